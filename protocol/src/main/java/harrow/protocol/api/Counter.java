@@ -1,0 +1,33 @@
+package harrow.protocol.api;
+
+/** The one catalogue of what a node counts. */
+public enum Counter {
+  PACKETS_SENT("Datagrams sent."),
+  PACKETS_RECEIVED("Datagrams received."),
+  BYTES_SENT("Bytes of UDP payload sent."),
+  PACKETS_MALFORMED("Datagrams dropped because they could not be parsed."),
+  PACKETS_FORGED("Datagrams dropped because they failed authentication or named no session."),
+  PACKETS_REPLAYED("Datagrams dropped because they had been seen before."),
+  HANDSHAKES("Link handshakes completed."),
+  HANDSHAKES_REFUSED("Handshakes refused for their credential."),
+  HANDSHAKES_SHED("Handshakes dropped or sent for a cookie because too many arrived."),
+  RETRANSMISSIONS("Link segments sent again."),
+  LINKS_DOWN("Verdicts that a link in use is down."),
+  FRAMES_REJECTED("Authenticated frames dropped as malformed, unauthorised or false."),
+  VIEWS("Views installed."),
+  REKEY_DH("X25519 operations for group keys, abandoned attempts included."),
+  REKEY_SIGNATURE_CHECKS("Signatures checked for group keys."),
+  REKEY_PACKETS("Datagrams sent that carried part of a view change."),
+  MESSAGES_SENT("Messages sent."),
+  MESSAGES_DELIVERED("Messages delivered.");
+
+  private final String help;
+
+  Counter(String help) {
+    this.help = help;
+  }
+
+  public String help() {
+    return help;
+  }
+}

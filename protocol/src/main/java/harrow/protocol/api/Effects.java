@@ -1,0 +1,12 @@
+package harrow.protocol.api;
+
+/** Everything that the protocol does to the world. None of these may call back into it. */
+public interface Effects {
+  /** Sends a datagram. The array is reused as soon as this returns. */
+  void transmit(Address to, byte[] datagram, int length);
+
+  void emit(Event event);
+
+  /** Asks that this replace what is kept for the next start. Losing it costs only time. */
+  void remember(Memory memory);
+}

@@ -1,0 +1,31 @@
+package harrow.protocol.api;
+
+import java.util.List;
+
+/** What the protocol tells the applications of a group. Members are written NAME/INCARNATION. */
+public sealed interface Event {
+  String group();
+
+  /** A view was installed. The cause is a few words for the log. */
+  record View(
+      String group,
+      String view,
+      String me,
+      List<String> members,
+      List<String> movedWith,
+      String keyId,
+      String cause)
+      implements Event {}
+
+  /** The view has ended, and sends are held until the next. */
+  record Rekeying(String group) implements Event {}
+
+  record Message(String group, String view, long seq, String from, Payload payload)
+      implements Event {}
+
+  /** The one outcome of the send with this token. */
+  record Outcome(String group, long token, Result result) implements Event {}
+
+  /** The membership is over, and every send of it has had its outcome. */
+  record Left(String group, String reason, boolean confirmed) implements Event {}
+}

@@ -1,0 +1,45 @@
+package harrow.protocol.api;
+
+/**
+ * One node's whole protocol, without sockets, threads or clocks. One thread drives it: any number
+ * of inputs, then {@link #advance}. Times are microseconds on any clock that never runs backwards.
+ */
+public interface Protocol {
+  /** No datagram is longer: it fits a 1,500-byte MTU under IPv6. */
+  int MAX_DATAGRAM_BYTES = 1452;
+
+  /** A datagram arrived. The array may be reused as soon as this returns. */
+  void receive(long nowUs, Address from, byte[] datagram, int length);
+
+  /**
+   * Becomes a new member of a group. After {@link #leave}, wait for {@link Event.Left} first.
+   *
+   * @throws IllegalArgumentException with a reason for a person, if it is not granted or joined
+   *     already
+   */
+  void join(long nowUs, String group);
+
+  /** Leaves politely. Ends with {@link Event.Left}, which repeats the reason. */
+  void leave(long nowUs, String group, String reason);
+
+  /** Ends with exactly one {@link Event.Outcome}, perhaps before this returns. */
+  void send(long nowUs, String group, Send send);
+
+  /** While on, deliveries go on but are not acknowledged, which soon stops the group's senders. */
+  void throttle(long nowUs, String group, boolean on);
+
+  /**
+   * Takes a signed revocation, and spreads it.
+   *
+   * @throws IllegalArgumentException with a reason for a person, if our authority did not sign it
+   */
+  void revoke(long nowUs, byte[] statement);
+
+  /** Tries for a few seconds to reach an address; {@link #status} shows what came of it. */
+  void probe(long nowUs, Address address);
+
+  /** Does all that is due, sends what should go out, and returns when to be called next. */
+  long advance(long nowUs);
+
+  Status status(long nowUs);
+}

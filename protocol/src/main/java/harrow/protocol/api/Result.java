@@ -1,0 +1,18 @@
+package harrow.protocol.api;
+
+import java.util.List;
+
+/** How a send ended. */
+public sealed interface Result {
+  /** Every member of the view holds it and will deliver it. */
+  record Stable(String view, long seq) implements Result {}
+
+  /** The view ended first. Every member that is not missing holds it and will deliver it. */
+  record Partial(String view, long seq, List<String> missing) implements Result {}
+
+  /** The view ended first. No one who moved with the sender delivers it; another side may. */
+  record Unknown(String view) implements Result {}
+
+  /** It never left this node. */
+  record Refused(String reason) implements Result {}
+}
