@@ -1,0 +1,63 @@
+package harrow.cli;
+
+import java.util.List;
+import java.util.Objects;
+import picocli.AutoComplete;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code harrow} command. */
+@Command(
+    name = "harrow",
+    description = "A secure group channel for networks that split.",
+    mixinStandardHelpOptions = true,
+    versionProvider = Main.Version.class,
+    scope = ScopeType.INHERIT)
+public final class Main {
+  /** In the order that help lists them. */
+  private static final List<Class<?>> VERBS =
+      List.of(
+          // Help and completion describe the other verbs, so they come last.
+          HelpCommand.class, AutoComplete.GenerateCompletion.class);
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine(args).execute(args));
+  }
+
+  /** A parser for these arguments. Modelling a verb costs start-up time, so most are left out. */
+  static CommandLine commandLine(String... args) {
+    CommandLine harrow = new CommandLine(new Main());
+    for (Class<?> verb : verbsFor(args.length == 0 ? "" : args[0])) {
+      harrow.addSubcommand(verb);
+    }
+    OneLineErrors errors = new OneLineErrors();
+    return harrow
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(errors)
+        .setExecutionExceptionHandler(errors);
+  }
+
+  private static List<Class<?>> verbsFor(String word) {
+    for (Class<?> verb : VERBS) {
+      Command command = verb.getAnnotation(Command.class);
+      if (command.name().equals(word) && !command.helpCommand()) {
+        return List.of(verb);
+      }
+    }
+    return VERBS;
+  }
+
+  static final class Version implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Main.class.getPackage().getImplementationVersion();
+      return new String[] {"harrow " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+}
