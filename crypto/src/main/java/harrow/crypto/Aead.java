@@ -1,0 +1,85 @@
+package harrow.crypto;
+
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * AES-256-GCM under one key, for one thread at a time.
+ *
+ * <p>The nonce is a lane and a counter. Each sealer owns a lane and never repeats a counter in it.
+ * Input and output may be the very same range, but must not otherwise overlap.
+ */
+public final class Aead {
+  public static final int TAG_BYTES = 16;
+
+  private final ByteBuffer nonce = ByteBuffer.allocate(Integer.BYTES + Long.BYTES);
+  private Suite.@Nullable Gcm gcm;
+
+  /** Copies the key; the caller still erases its own. */
+  public Aead(Secret key) {
+    gcm = Suite.ACTIVE.aes256Gcm(key.bytes());
+  }
+
+  /** Writes {@code len + TAG_BYTES} bytes. */
+  public void seal(
+      int lane,
+      long counter,
+      byte[] ad,
+      int adOff,
+      int adLen,
+      byte[] in,
+      int inOff,
+      int len,
+      byte[] out,
+      int outOff) {
+    Objects.checkFromIndexSize(adOff, adLen, ad.length);
+    Objects.checkFromIndexSize(inOff, len, in.length);
+    Objects.checkFromIndexSize(outOff, len + TAG_BYTES, out.length);
+    gcm().seal(nonce(lane, counter), ad, adOff, adLen, in, inOff, len, out, outOff);
+  }
+
+  /**
+   * Writes {@code len - TAG_BYTES} bytes.
+   *
+   * @return false if the input is not authentic; the output range then holds nothing of use
+   */
+  public boolean open(
+      int lane,
+      long counter,
+      byte[] ad,
+      int adOff,
+      int adLen,
+      byte[] in,
+      int inOff,
+      int len,
+      byte[] out,
+      int outOff) {
+    if (len < TAG_BYTES) {
+      return false;
+    }
+    Objects.checkFromIndexSize(adOff, adLen, ad.length);
+    Objects.checkFromIndexSize(inOff, len, in.length);
+    Objects.checkFromIndexSize(outOff, len - TAG_BYTES, out.length);
+    return gcm().open(nonce(lane, counter), ad, adOff, adLen, in, inOff, len, out, outOff);
+  }
+
+  /** Forgets the key. Any later use throws. */
+  public void erase() {
+    if (gcm != null) {
+      gcm.erase();
+      gcm = null;
+    }
+  }
+
+  private Suite.Gcm gcm() {
+    if (gcm == null) {
+      throw new IllegalStateException("key used after it was erased");
+    }
+    return gcm;
+  }
+
+  private byte[] nonce(int lane, long counter) {
+    return nonce.putInt(0, lane).putLong(Integer.BYTES, counter).array();
+  }
+}

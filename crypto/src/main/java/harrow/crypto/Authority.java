@@ -1,0 +1,32 @@
+package harrow.crypto;
+
+import java.util.HexFormat;
+import java.util.Optional;
+
+/** The public half of an authority: all that a node needs to judge credentials and revocations. */
+public final class Authority {
+  private final byte[] publicKey;
+
+  Authority(byte[] publicKey) {
+    this.publicKey = publicKey;
+  }
+
+  /** Empty unless the bytes are a credential that this authority signed. */
+  public Optional<Credential> check(byte[] encoded) {
+    return Credential.parse(encoded).filter(_ -> Statement.signedBy(publicKey, encoded));
+  }
+
+  /** Empty unless the bytes are a revocation that this authority signed. */
+  public Optional<Revocation> checkRevocation(byte[] encoded) {
+    return Revocation.parse(encoded).filter(_ -> Statement.signedBy(publicKey, encoded));
+  }
+
+  /** Tells this authority from any other, in 32 hexadecimal digits. */
+  public String fingerprint() {
+    return HexFormat.of().formatHex(Hash.of("authority id", publicKey), 0, 16);
+  }
+
+  byte[] encode() {
+    return publicKey.clone();
+  }
+}

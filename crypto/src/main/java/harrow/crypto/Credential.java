@@ -1,0 +1,123 @@
+package harrow.crypto;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * An authority's word that two public keys belong to a name, and which groups that name may join.
+ * An instance exists only if its signature was checked, or made, by this process.
+ *
+ * <p>It has no dates, so a wrong clock locks nobody out. It ends by {@link Revocation}.
+ */
+public final class Credential {
+  /** The largest encoding, chosen so that a handshake fits one datagram. */
+  public static final int MAX_BYTES = 1000;
+
+  private final byte[] encoded;
+  private final String name;
+  private final int generation;
+  private final byte[] dhKey;
+  private final byte[] verifyingKey;
+  private final List<String> grants;
+
+  private Credential(byte[] encoded, ByteBuffer fields) {
+    this.encoded = encoded;
+    name = Names.checkNode(Statement.getText(fields));
+    generation = fields.getInt();
+    dhKey = Statement.getBytes(fields, Suite.KEY_BYTES);
+    verifyingKey = Statement.getBytes(fields, Suite.KEY_BYTES);
+    List<String> globs = new ArrayList<>();
+    while (fields.hasRemaining()) {
+      globs.add(Names.checkGlob(Statement.getText(fields)));
+    }
+    grants = List.copyOf(globs);
+  }
+
+  static Credential sign(
+      SigningKey authority, KeyRequest request, int generation, List<String> grants) {
+    int size = 1 + request.name().length() + Integer.BYTES + 2 * Suite.KEY_BYTES;
+    for (String grant : grants) {
+      size += 1 + Names.checkGlob(grant).length();
+    }
+    if (size + Statement.OVERHEAD_BYTES > MAX_BYTES) {
+      throw new IllegalArgumentException(
+          grants.size() + " grants do not fit in one credential: use patterns such as 'ops-*'");
+    }
+    ByteBuffer fields = ByteBuffer.allocate(size);
+    Statement.putText(fields, request.name());
+    fields.putInt(generation).put(request.dhKey()).put(request.verifyingKey());
+    grants.forEach(grant -> Statement.putText(fields, grant));
+    return parse(Statement.CREDENTIAL.sign(authority, fields)).orElseThrow();
+  }
+
+  static Optional<Credential> parse(byte[] encoded) {
+    return encoded.length > MAX_BYTES
+        ? Optional.empty()
+        : Statement.CREDENTIAL.parse(encoded, fields -> new Credential(encoded.clone(), fields));
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** How many times this name had been revoked when this was issued. */
+  public int generation() {
+    return generation;
+  }
+
+  /** Globs over the groups that the holder may join. */
+  public List<String> grants() {
+    return grants;
+  }
+
+  public boolean grants(String group) {
+    for (String grant : grants) {
+      if (Names.matches(grant, group)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The holder's static X25519 key, which authenticates its links. */
+  public byte[] dhKey() {
+    return dhKey.clone();
+  }
+
+  /** Whether the holder made this signature with {@link Identity#sign}. */
+  public boolean verify(String label, byte[] message, byte[] signature) {
+    return SigningKey.verify(verifyingKey, label, message, signature);
+  }
+
+  public byte[] encode() {
+    return encoded.clone();
+  }
+
+  /** Tells this credential from any other, in 32 hexadecimal digits. */
+  public String id() {
+    return HexFormat.of().formatHex(Hash.of("credential id", encoded), 0, 16);
+  }
+
+  byte[] verifyingKey() {
+    return verifyingKey.clone();
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Credential that && Arrays.equals(encoded, that.encoded);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(encoded);
+  }
+
+  @Override
+  public String toString() {
+    return name + grants;
+  }
+}

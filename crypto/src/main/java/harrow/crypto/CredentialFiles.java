@@ -1,0 +1,145 @@
+package harrow.crypto;
+
+import static harrow.crypto.TextFiles.OWNER_ONLY;
+import static harrow.crypto.TextFiles.PUBLIC;
+
+import harrow.crypto.CertificateAuthority.Entry;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Enrolment on disk. A device's directory holds {@code device.key}, {@code credential} and {@code
+ * authority}; an authority's holds {@code authority.key}, {@code authority} and {@code ledger}.
+ * Only the {@code .key} files are secret, and they are written for their owner alone.
+ */
+public final class CredentialFiles {
+  public static final String DEVICE_KEY = "device.key";
+  public static final String CREDENTIAL = "credential";
+  public static final String AUTHORITY = "authority";
+  public static final String AUTHORITY_KEY = "authority.key";
+
+  private static final String LEDGER = "ledger";
+  private static final int MAX_LEDGER_BYTES = 64 << 20;
+
+  private CredentialFiles() {}
+
+  public static Identity loadIdentity(Path directory) throws CredentialException {
+    Authority authority = loadAuthority(directory);
+    Credential credential = loadCredential(directory.resolve(CREDENTIAL), authority);
+    Path keyFile = directory.resolve(DEVICE_KEY);
+    DeviceKey key = new DeviceKey(new Secret(readKey(keyFile, "device-key")));
+    if (!key.owns(credential)) {
+      throw new CredentialException(
+          keyFile + " is not the key that the credential beside it names");
+    }
+    return new Identity(key, credential, authority);
+  }
+
+  public static void saveIdentity(Path directory, Identity identity) throws CredentialException {
+    saveDeviceKey(directory, identity.key());
+    saveCredential(directory, identity.credential(), identity.authority());
+  }
+
+  public static void saveDeviceKey(Path directory, DeviceKey key) throws CredentialException {
+    TextFiles.writeLine(
+        directory.resolve(DEVICE_KEY), "device-key", key.seed().bytes(), OWNER_ONLY);
+  }
+
+  /** Writes the public files of a device's directory. */
+  public static void saveCredential(Path directory, Credential credential, Authority authority)
+      throws CredentialException {
+    TextFiles.writeLine(directory.resolve(CREDENTIAL), CREDENTIAL, credential.encode(), PUBLIC);
+    saveAuthority(directory, authority);
+  }
+
+  public static Credential loadCredential(Path file, Authority authority)
+      throws CredentialException {
+    return authority
+        .check(TextFiles.readLine(file, CREDENTIAL))
+        .orElseThrow(
+            () -> new CredentialException(file + " is damaged, or from another authority"));
+  }
+
+  /** From a device's directory or the authority's own. */
+  public static Authority loadAuthority(Path directory) throws CredentialException {
+    return new Authority(readKey(directory.resolve(AUTHORITY), AUTHORITY));
+  }
+
+  public static CertificateAuthority loadCa(Path directory) throws CredentialException {
+    Secret seed = new Secret(readKey(directory.resolve(AUTHORITY_KEY), "authority-key"));
+    CertificateAuthority ca = new CertificateAuthority(seed, readLedger(directory.resolve(LEDGER)));
+    if (!ca.authority().fingerprint().equals(loadAuthority(directory).fingerprint())) {
+      throw TextFiles.damaged(directory.resolve(AUTHORITY_KEY));
+    }
+    return ca;
+  }
+
+  /** Saves a new authority, or the ledger of one that is there. Never replaces another's key. */
+  public static void saveCa(Path directory, CertificateAuthority ca) throws CredentialException {
+    Path keyFile = directory.resolve(AUTHORITY_KEY);
+    boolean exists = Files.exists(keyFile);
+    if (exists && !loadAuthority(directory).fingerprint().equals(ca.authority().fingerprint())) {
+      throw new CredentialException(directory + " already holds an authority");
+    }
+    StringBuilder ledger = new StringBuilder();
+    ca.ledger()
+        .forEach((name, entry) ->
+            ledger.append(
+                name + " " + entry.generation() + (entry.revoked() ? " revoked\n" : " valid\n")));
+    TextFiles.write(directory.resolve(LEDGER), ledger.toString(), PUBLIC);
+    if (!exists) {
+      saveAuthority(directory, ca.authority());
+      TextFiles.writeLine(keyFile, "authority-key", ca.seed().bytes(), OWNER_ONLY);
+    }
+  }
+
+  public static KeyRequest loadRequest(Path file) throws CredentialException {
+    return KeyRequest.check(TextFiles.readLine(file, "request"))
+        .orElseThrow(() -> TextFiles.damaged(file));
+  }
+
+  public static void saveRequest(Path file, KeyRequest request) throws CredentialException {
+    TextFiles.writeLine(file, "request", request.encode(), PUBLIC);
+  }
+
+  /** The statement's bytes, unchecked: that is for the node that is handed them. */
+  public static byte[] loadRevocation(Path file) throws CredentialException {
+    return TextFiles.readLine(file, "revocation");
+  }
+
+  public static void saveRevocation(Path file, Revocation revocation) throws CredentialException {
+    TextFiles.writeLine(file, "revocation", revocation.encode(), PUBLIC);
+  }
+
+  private static void saveAuthority(Path directory, Authority authority)
+      throws CredentialException {
+    TextFiles.writeLine(directory.resolve(AUTHORITY), AUTHORITY, authority.encode(), PUBLIC);
+  }
+
+  private static byte[] readKey(Path file, String kind) throws CredentialException {
+    byte[] key = TextFiles.readLine(file, kind);
+    if (key.length != Suite.KEY_BYTES) {
+      throw TextFiles.damaged(file);
+    }
+    return key;
+  }
+
+  private static Map<String, Entry> readLedger(Path file) throws CredentialException {
+    Pattern format = Pattern.compile("(\\S+) (\\d{1,9}) (valid|revoked)");
+    Map<String, Entry> ledger = new TreeMap<>();
+    for (String line : TextFiles.read(file, MAX_LEDGER_BYTES).lines().toList()) {
+      Matcher fields = format.matcher(line);
+      if (!fields.matches()) {
+        throw TextFiles.damaged(file);
+      }
+      ledger.put(
+          fields.group(1),
+          new Entry(Integer.parseInt(fields.group(2)), fields.group(3).equals("revoked")));
+    }
+    return ledger;
+  }
+}

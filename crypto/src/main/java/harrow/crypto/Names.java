@@ -1,0 +1,73 @@
+package harrow.crypto;
+
+/**
+ * What nodes and groups may be called, and how a grant matches a group.
+ *
+ * <p>Names are plain ASCII, so that two that look alike are alike, and each is safe as a file name,
+ * a command's argument and a level of an MQTT topic.
+ */
+public final class Names {
+  public static final int MAX_BYTES = 64;
+
+  private Names() {}
+
+  /** Returns the name, or throws {@link IllegalArgumentException} with a reason for a person. */
+  public static String checkNode(String name) {
+    return check("a node's name", name, "");
+  }
+
+  /** Returns the name, or throws {@link IllegalArgumentException} with a reason for a person. */
+  public static String checkGroup(String name) {
+    return check("a group's name", name, "");
+  }
+
+  /** Returns the glob, or throws {@link IllegalArgumentException} with a reason for a person. */
+  public static String checkGlob(String glob) {
+    return check("a group pattern", glob, "*?");
+  }
+
+  /** In a glob, {@code *} stands for any run of characters and {@code ?} for any one. */
+  public static boolean matches(String glob, String name) {
+    int g = 0;
+    int n = 0;
+    int afterStar = -1;
+    int starEnd = 0;
+    while (n < name.length()) {
+      if (g < glob.length() && glob.charAt(g) == '*') {
+        afterStar = ++g;
+        starEnd = n;
+      } else if (g < glob.length() && (glob.charAt(g) == '?' || glob.charAt(g) == name.charAt(n))) {
+        g++;
+        n++;
+      } else if (afterStar >= 0) {
+        // Only the last star need ever give way, so no input takes more than quadratic time.
+        g = afterStar;
+        n = ++starEnd;
+      } else {
+        return false;
+      }
+    }
+    while (g < glob.length() && glob.charAt(g) == '*') {
+      g++;
+    }
+    return g == glob.length();
+  }
+
+  private static String check(String what, String text, String wildcards) {
+    if (text.isEmpty() || text.length() > MAX_BYTES) {
+      throw new IllegalArgumentException(
+          what + " must have 1 to " + MAX_BYTES + " characters, not " + text.length());
+    }
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      boolean alphanumeric = c < 128 && Character.isLetterOrDigit(c);
+      if (!alphanumeric && wildcards.indexOf(c) < 0 && (i == 0 || "._-".indexOf(c) < 0)) {
+        throw new IllegalArgumentException(
+            "'%s' is not %s: use letters and digits%s, and after the first character also . _ -"
+                .formatted(
+                    text.replaceAll("[^ -~]", "?"), what, wildcards.isEmpty() ? "" : ", * and ?"));
+      }
+    }
+    return text;
+  }
+}

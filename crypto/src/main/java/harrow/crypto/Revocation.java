@@ -1,0 +1,67 @@
+package harrow.crypto;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * An authority's word that every credential issued to a name so far is void. An instance exists
+ * only if its signature was checked, or made, by this process.
+ *
+ * <p>A replacement device can take the name over: its credential is of a later generation. Of two
+ * revocations for one name, only the one of the later generation need be kept.
+ */
+public final class Revocation {
+  private final byte[] encoded;
+  private final String name;
+  private final int generation;
+
+  private Revocation(byte[] encoded, ByteBuffer fields) {
+    this.encoded = encoded;
+    name = Names.checkNode(Statement.getText(fields));
+    generation = fields.getInt();
+  }
+
+  static Revocation sign(SigningKey authority, String name, int generation) {
+    ByteBuffer fields = ByteBuffer.allocate(1 + Names.checkNode(name).length() + Integer.BYTES);
+    Statement.putText(fields, name);
+    fields.putInt(generation);
+    return parse(Statement.REVOCATION.sign(authority, fields)).orElseThrow();
+  }
+
+  static Optional<Revocation> parse(byte[] encoded) {
+    return Statement.REVOCATION.parse(encoded, fields -> new Revocation(encoded.clone(), fields));
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** The last generation that is void. */
+  public int generation() {
+    return generation;
+  }
+
+  public boolean covers(Credential credential) {
+    return credential.name().equals(name) && credential.generation() <= generation;
+  }
+
+  public byte[] encode() {
+    return encoded.clone();
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Revocation that && Arrays.equals(encoded, that.encoded);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(encoded);
+  }
+
+  @Override
+  public String toString() {
+    return "revocation of " + name;
+  }
+}

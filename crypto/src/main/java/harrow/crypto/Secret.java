@@ -1,0 +1,88 @@
+package harrow.crypto;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Optional;
+
+/** Thirty-two secret bytes that never print and can be erased. Any use after erasure throws. */
+public final class Secret {
+  public static final int BYTES = 32;
+
+  private final byte[] bytes;
+  private boolean erased;
+
+  /** Takes the array over. */
+  Secret(byte[] bytes) {
+    if (bytes.length != BYTES) {
+      throw new IllegalArgumentException("a secret has " + BYTES + " bytes, not " + bytes.length);
+    }
+    this.bytes = bytes;
+  }
+
+  public static Secret random(Entropy entropy) {
+    byte[] bytes = new byte[BYTES];
+    entropy.fill(bytes);
+    return new Secret(bytes);
+  }
+
+  /** Copies the bytes; the caller wipes its own. */
+  public static Secret of(byte[] bytes) {
+    return new Secret(bytes.clone());
+  }
+
+  /** An independent secret for each label and context: HMAC-SHA256 keyed with this one. */
+  public Secret derive(String label, byte[]... context) {
+    return new Secret(Suite.ACTIVE.hmacSha256(bytes(), Hash.frame("derive " + label, context)));
+  }
+
+  /** A public value that commits to this secret and reveals nothing of it or of what it derives. */
+  public byte[] fingerprint(String label) {
+    return authenticate("fingerprint", label.getBytes(UTF_8));
+  }
+
+  /** A public tag over the parts, which only a holder of this secret can make. */
+  public byte[] authenticate(String label, byte[]... parts) {
+    return Suite.ACTIVE.hmacSha256(bytes(), Hash.frame("tag " + label, parts));
+  }
+
+  /** The X25519 public key of this secret. */
+  public byte[] blind() {
+    return Suite.ACTIVE.x25519Base(bytes());
+  }
+
+  /**
+   * X25519 with another's public key. Pass the result through {@link #derive} before using it.
+   *
+   * @return empty if the key has the wrong length, or low order, which would fix the result
+   */
+  public Optional<Secret> agree(byte[] publicKey) {
+    byte[] scalar = bytes();
+    byte[] shared = new byte[BYTES];
+    return publicKey.length == BYTES && Suite.ACTIVE.x25519(scalar, publicKey, shared)
+        ? Optional.of(new Secret(shared))
+        : Optional.empty();
+  }
+
+  public Secret copy() {
+    return of(bytes());
+  }
+
+  /** Overwrites the bytes. Erasing twice is harmless. */
+  public void erase() {
+    Arrays.fill(bytes, (byte) 0);
+    erased = true;
+  }
+
+  byte[] bytes() {
+    if (erased) {
+      throw new IllegalStateException("secret used after it was erased");
+    }
+    return bytes;
+  }
+
+  @Override
+  public String toString() {
+    return "Secret";
+  }
+}

@@ -1,0 +1,96 @@
+package harrow.crypto;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Base64;
+
+/**
+ * The small text files of enrolment. Most are one line, a kind and base64, so that they survive
+ * being pasted into a message or read out over a radio.
+ */
+final class TextFiles {
+  static final String OWNER_ONLY = "rw-------";
+  static final String PUBLIC = "rw-r--r--";
+
+  private static final int MAX_LINE_BYTES = 4096;
+
+  private TextFiles() {}
+
+  static byte[] readLine(Path file, String kind) throws CredentialException {
+    String[] words = read(file, MAX_LINE_BYTES).strip().split(" ", 2);
+    if (words.length != 2 || !words[0].equals("harrow-" + kind)) {
+      throw new CredentialException(file + " is not a Harrow " + kind + " file");
+    }
+    try {
+      return Base64.getDecoder().decode(words[1]);
+    } catch (IllegalArgumentException e) {
+      throw damaged(file);
+    }
+  }
+
+  static void writeLine(Path file, String kind, byte[] bytes, String mode)
+      throws CredentialException {
+    write(file, "harrow-" + kind + " " + Base64.getEncoder().encodeToString(bytes) + "\n", mode);
+  }
+
+  static String read(Path file, int maxBytes) throws CredentialException {
+    byte[] bytes;
+    try (InputStream in = Files.newInputStream(file)) {
+      bytes = in.readNBytes(maxBytes + 1);
+    } catch (IOException e) {
+      throw new CredentialException("cannot read " + file + ": " + reason(e));
+    }
+    if (bytes.length > maxBytes) {
+      throw damaged(file);
+    }
+    return new String(bytes, ISO_8859_1);
+  }
+
+  /** Replaces the file whole or not at all. It is never readable beyond its mode, even briefly. */
+  static void write(Path file, String text, String mode) throws CredentialException {
+    try {
+      Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+      Path draft = Files.createTempFile(directory, ".", ".tmp");
+      try (FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+        ByteBuffer bytes = ISO_8859_1.encode(text);
+        while (bytes.hasRemaining()) {
+          out.write(bytes);
+        }
+        out.force(true);
+        Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(mode));
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      } finally {
+        Files.deleteIfExists(draft);
+      }
+    } catch (IOException e) {
+      throw new CredentialException("cannot write " + file + ": " + reason(e));
+    }
+  }
+
+  static CredentialException damaged(Path file) {
+    return new CredentialException(file + " is damaged");
+  }
+
+  private static String reason(IOException e) {
+    return switch (e) {
+      case NoSuchFileException _ -> "no such file";
+      case AccessDeniedException _ -> "permission denied";
+      case FileAlreadyExistsException other -> other.getFile() + " is not a directory";
+      case FileSystemException other when other.getReason() != null -> other.getReason();
+      default -> String.valueOf(e.getMessage());
+    };
+  }
+}
