@@ -1,0 +1,89 @@
+package harrow.node.clients;
+
+import harrow.protocol.api.Event;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The clients that hear one membership, and what a latecomer must be told to catch up. */
+final class Audience {
+  static final String SLOW = "slow";
+
+  private final String group;
+  private final List<Session> sessions = new ArrayList<>();
+  private Event.@Nullable View view;
+  private long nextSeq;
+  private boolean rekeying;
+
+  Audience(String group) {
+    this.group = group;
+  }
+
+  boolean has(Session session) {
+    return sessions.contains(session);
+  }
+
+  int size() {
+    return sessions.size();
+  }
+
+  boolean holdingUp() {
+    return sessions.stream().anyMatch(session -> session.pace.holdingUp());
+  }
+
+  void attach(Session session) {
+    sessions.add(session);
+    if (view != null) {
+      session.tell(new Notice.View(view, nextSeq));
+      if (rekeying) {
+        session.tell(new Notice.Rekeying(group));
+      }
+    }
+  }
+
+  /** The node is still a member, so nobody has stopped sending, and nothing is confirmed. */
+  void detach(Session session, String reason) {
+    sessions.remove(session);
+    session.tell(new Notice.Left(group, reason, false));
+  }
+
+  void install(Event.View next) {
+    view = next;
+    nextSeq = 1;
+    rekeying = false;
+    tellAll(new Notice.View(next, nextSeq));
+  }
+
+  void rekey() {
+    rekeying = true;
+    tellAll(new Notice.Rekeying(group));
+  }
+
+  /** Returns whether a client had to be put out instead. */
+  boolean deliver(Event.Message message) {
+    nextSeq = message.seq() + 1;
+    Notice notice = new Notice.Message(message);
+    int before = sessions.size();
+    for (int i = before - 1; i >= 0; i--) {
+      Session session = sessions.get(i);
+      if (session.backlogBytes() < Pace.LIMIT_BYTES) {
+        session.tell(notice);
+      } else {
+        detach(session, SLOW);
+      }
+    }
+    return sessions.size() < before;
+  }
+
+  void dismiss(Event.Left left) {
+    tellAll(new Notice.Left(group, left.reason(), left.confirmed()));
+    sessions.clear();
+    view = null;
+  }
+
+  private void tellAll(Notice notice) {
+    for (Session session : sessions) {
+      session.tell(notice);
+    }
+  }
+}

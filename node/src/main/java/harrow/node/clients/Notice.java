@@ -1,0 +1,27 @@
+package harrow.node.clients;
+
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Result;
+import harrow.protocol.api.Status;
+import org.jspecify.annotations.Nullable;
+
+/** What a node tells one client. */
+public sealed interface Notice {
+  record View(Event.View view, long nextSeq) implements Notice {}
+
+  record Rekeying(String group) implements Notice {}
+
+  record Message(Event.Message message) implements Notice {}
+
+  record Outcome(String group, String ref, Result result) implements Notice {}
+
+  record Left(String group, String reason, boolean confirmed) implements Notice {}
+
+  /** The answer to {@link Request.Status}. */
+  record Report(Status status) implements Notice {}
+
+  record Revoked() implements Notice {}
+
+  /** A request was not carried out. The connection stays usable. */
+  record Rejected(String reason, @Nullable String group, @Nullable String ref) implements Notice {}
+}

@@ -1,0 +1,59 @@
+package harrow.node.clients;
+
+/**
+ * Judges whether a client keeps up. Its patience runs from when it first fell behind, not from when
+ * its buffer filled. So a burst slows the group until the client has caught up, while a client that
+ * simply stopped reading has used its patience up by then, and goes without holding anyone up.
+ */
+public final class Pace {
+  static final long BEHIND_BYTES = 1 << 20;
+  static final long FULL_BYTES = 4 << 20;
+
+  /** Room for what is already on its way when the buffer fills. No message is queued beyond it. */
+  public static final long LIMIT_BYTES = 16 << 20;
+
+  /** Leaves time to reopen the group within the 2 s that are promised. */
+  static final long PATIENCE_US = 1_500_000;
+
+  enum Verdict {
+    KEEPING_UP,
+    HOLDING_UP,
+    TOO_SLOW
+  }
+
+  private boolean behind;
+  private boolean filled;
+  private long patienceEndsUs;
+
+  Pace() {}
+
+  Verdict judge(long nowUs, long backlogBytes) {
+    if (backlogBytes <= BEHIND_BYTES) {
+      behind = false;
+      filled = false;
+      return Verdict.KEEPING_UP;
+    }
+    if (!behind) {
+      behind = true;
+      patienceEndsUs = nowUs + PATIENCE_US;
+    }
+    filled |= backlogBytes >= FULL_BYTES;
+    if (!filled) {
+      return Verdict.KEEPING_UP;
+    }
+    if (nowUs < patienceEndsUs) {
+      return Verdict.HOLDING_UP;
+    }
+    // If it joins again while it drains, only a buffer that is full again puts it out again.
+    filled = false;
+    return Verdict.TOO_SLOW;
+  }
+
+  boolean holdingUp() {
+    return filled;
+  }
+
+  long patienceEndsUs() {
+    return patienceEndsUs;
+  }
+}

@@ -1,0 +1,170 @@
+package harrow.node.clients;
+
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Protocol;
+import harrow.protocol.api.Send;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * This node's place in one group. The first client to join takes it, and the last to go gives it
+ * up; that one goes on hearing the group until the leave is over. Whoever joins meanwhile waits,
+ * and then begins a new membership.
+ */
+final class Seat {
+  private enum Phase {
+    VACANT,
+    TAKEN,
+    LEAVING
+  }
+
+  private final String group;
+  private final Protocol protocol;
+  private final Sends sends;
+  private final Audience audience;
+  private final List<Session> waiting = new ArrayList<>();
+  private final Parked parked;
+  private Phase phase = Phase.VACANT;
+  private boolean standing;
+  private boolean throttled;
+
+  Seat(String group, Protocol protocol, Sends sends) {
+    this.group = group;
+    this.protocol = protocol;
+    this.sends = sends;
+    this.audience = new Audience(group);
+    this.parked = new Parked(group, sends);
+  }
+
+  /** Takes the seat, and keeps it while no client is attached. */
+  void stand(long nowUs) {
+    if (phase == Phase.VACANT) {
+      take(nowUs);
+    }
+    standing = true;
+  }
+
+  boolean holds(Session session) {
+    return (phase == Phase.TAKEN && audience.has(session)) || waiting.contains(session);
+  }
+
+  boolean isIdle() {
+    return phase == Phase.VACANT && waiting.isEmpty();
+  }
+
+  void join(long nowUs, Session session) {
+    if (phase == Phase.TAKEN) {
+      audience.attach(session);
+      return;
+    }
+    waiting.add(session);
+    if (phase == Phase.VACANT) {
+      admitWaiting(nowUs);
+    }
+  }
+
+  /** Returns whether {@link #tend} is due. */
+  boolean send(long nowUs, Send send) {
+    if (phase == Phase.TAKEN) {
+      protocol.send(nowUs, group, send);
+      return false;
+    }
+    parked.add(nowUs, send);
+    return true;
+  }
+
+  /** Does nothing for a client that does not hold this seat. */
+  void leave(long nowUs, Session session, String reason) {
+    if (waiting.remove(session)) {
+      parked.refuseAllOf(session, "left the group before it had a view");
+      session.tell(new Notice.Left(group, reason, false));
+    } else if (holds(session)) {
+      if (standing || audience.size() > 1) {
+        audience.detach(session, reason);
+      } else {
+        giveUp(nowUs, reason);
+      }
+    }
+  }
+
+  /** Leaves on behalf of every client. */
+  void vacate(long nowUs, String reason) {
+    standing = false;
+    for (Session session : List.copyOf(waiting)) {
+      leave(nowUs, session, reason);
+    }
+    if (phase == Phase.TAKEN) {
+      giveUp(nowUs, reason);
+    }
+  }
+
+  /** The protocol may not be called from here, so this returns whether {@link #tend} is due. */
+  boolean hear(Event event) {
+    switch (event) {
+      case Event.Message message -> {
+        return audience.deliver(message);
+      }
+      case Event.Outcome outcome -> sends.close(outcome);
+      case Event.View view -> audience.install(view);
+      case Event.Rekeying _ -> audience.rekey();
+      case Event.Left left -> {
+        phase = Phase.VACANT;
+        throttled = false;
+        audience.dismiss(left);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Brings the membership into line with its clients, and returns when to do so again. */
+  long tend(long nowUs) {
+    if (phase == Phase.VACANT && !waiting.isEmpty()) {
+      admitWaiting(nowUs);
+    }
+    if (phase == Phase.TAKEN && audience.size() == 0 && !standing) {
+      giveUp(nowUs, Audience.SLOW);
+    }
+    if (phase == Phase.TAKEN) {
+      throttle(nowUs, audience.holdingUp());
+    }
+    return parked.expire(nowUs);
+  }
+
+  private void admitWaiting(long nowUs) {
+    List<Session> admitted = List.copyOf(waiting);
+    waiting.clear();
+    try {
+      take(nowUs);
+    } catch (IllegalArgumentException refusal) {
+      String reason = String.valueOf(refusal.getMessage());
+      for (Session session : admitted) {
+        session.tell(new Notice.Rejected(reason, group, null));
+        parked.refuseAllOf(session, reason);
+      }
+      return;
+    }
+    admitted.forEach(audience::attach);
+    for (Send send : parked.release(nowUs)) {
+      protocol.send(nowUs, group, send);
+    }
+  }
+
+  private void take(long nowUs) {
+    protocol.join(nowUs, group);
+    phase = Phase.TAKEN;
+  }
+
+  private void giveUp(long nowUs, String reason) {
+    throttle(nowUs, false);
+    phase = Phase.LEAVING;
+    protocol.leave(nowUs, group, reason);
+  }
+
+  private void throttle(long nowUs, boolean on) {
+    if (throttled != on) {
+      throttled = on;
+      protocol.throttle(nowUs, group, on);
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package harrow.node.clients;
+
+/** One client, from {@link Switchboard#connect} to {@link Switchboard#disconnect}. */
+public final class Session {
+  final long id;
+  final Pace pace = new Pace();
+  private final Outlet outlet;
+  private boolean connected = true;
+  int openSends;
+
+  Session(long id, Outlet outlet) {
+    this.id = id;
+    this.outlet = outlet;
+  }
+
+  /** Whether some send of this client has had no outcome yet. */
+  public boolean awaitsOutcomes() {
+    return openSends > 0;
+  }
+
+  void tell(Notice notice) {
+    if (connected) {
+      outlet.tell(notice);
+    }
+  }
+
+  long backlogBytes() {
+    return connected ? outlet.backlogBytes() : 0;
+  }
+
+  void disconnect() {
+    connected = false;
+  }
+}

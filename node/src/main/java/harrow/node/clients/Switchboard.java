@@ -1,0 +1,193 @@
+package harrow.node.clients;
+
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Protocol;
+import harrow.protocol.api.Send;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Connects a node's clients to its protocol. One thread drives it: any number of requests, and of
+ * datagrams to {@link #protocol}, then {@link #advance} in place of the protocol's own.
+ */
+public final class Switchboard {
+  private static final String STOPPING = "the node is stopping";
+
+  private final Map<String, Seat> seats = new LinkedHashMap<>();
+  private final List<Session> sessions = new ArrayList<>();
+  private final Sends sends = new Sends();
+  private final Protocol protocol;
+  private long lastSessionId;
+  private boolean stopping;
+
+  /** Seats are looked at only when something has changed for them, not on every cycle. */
+  private long tendAtUs = Long.MAX_VALUE;
+
+  /**
+   * Starts a protocol and takes charge of it.
+   *
+   * @param start makes the protocol, given where its events must go
+   */
+  public Switchboard(Function<Consumer<Event>, Protocol> start) {
+    protocol = start.apply(this::hear);
+  }
+
+  public Protocol protocol() {
+    return protocol;
+  }
+
+  /**
+   * Joins a group, and stays in it while no client is attached.
+   *
+   * @throws IllegalArgumentException if the group is not granted
+   */
+  public void stayIn(long nowUs, String group) {
+    seat(group).stand(nowUs);
+  }
+
+  public Session connect(Outlet outlet) {
+    Session session = new Session(++lastSessionId, outlet);
+    sessions.add(session);
+    return session;
+  }
+
+  /** The client is gone, which leaves all its groups. */
+  public void disconnect(long nowUs, Session session) {
+    session.disconnect();
+    sessions.remove(session);
+    leaveAll(nowUs, session, "disconnected");
+  }
+
+  public void handle(long nowUs, Session session, Request request) {
+    switch (request) {
+      case Request.Send send -> send(nowUs, session, send);
+      case Request.Join join -> join(nowUs, session, join.group());
+      case Request.Leave leave -> leave(nowUs, session, leave.group());
+      case Request.Status _ -> session.tell(new Notice.Report(protocol.status(nowUs)));
+      case Request.Revoke revoke -> revoke(nowUs, session, revoke.statement());
+      case Request.Probe probe -> protocol.probe(nowUs, probe.address());
+    }
+  }
+
+  /** Does all that is due, here and in the protocol, and returns when to be called next. */
+  public long advance(long nowUs) {
+    long nextUs = judgePaces(nowUs);
+    if (tendAtUs <= nowUs) {
+      tendSeats(nowUs);
+    }
+    nextUs = Math.min(nextUs, protocol.advance(nowUs));
+    return Math.min(nextUs, Math.max(nowUs, tendAtUs));
+  }
+
+  /** Leaves every group politely, and joins no more. Advance until {@link #hasStopped}. */
+  public void stop(long nowUs) {
+    stopping = true;
+    for (Seat seat : seats.values()) {
+      seat.vacate(nowUs, "shutdown");
+    }
+  }
+
+  public boolean hasStopped() {
+    return stopping && seats.values().stream().allMatch(Seat::isIdle);
+  }
+
+  private void join(long nowUs, Session session, String group) {
+    Seat seat = seat(group);
+    if (stopping || seat.holds(session)) {
+      String reason = stopping ? STOPPING : "this client has already joined " + group;
+      session.tell(new Notice.Rejected(reason, group, null));
+    } else {
+      seat.join(nowUs, session);
+    }
+    tendSoon();
+  }
+
+  private void leave(long nowUs, Session session, String group) {
+    Seat seat = seats.get(group);
+    if (seat == null || !seat.holds(session)) {
+      session.tell(new Notice.Rejected("this client has not joined " + group, group, null));
+    } else {
+      seat.leave(nowUs, session, "requested");
+      tendSoon();
+    }
+  }
+
+  private void send(long nowUs, Session session, Request.Send request) {
+    String group = request.group();
+    Send send = sends.open(session, request);
+    Seat seat = seats.get(group);
+    int size = send.payload().bytes().length;
+    if (seat == null || !seat.holds(session)) {
+      sends.refuse(group, send, stopping ? STOPPING : "join " + group + " before sending to it");
+    } else if (size > Payload.MAX_BYTES) {
+      sends.refuse(
+          group, send, "the payload is " + size + " bytes; the limit is " + Payload.MAX_BYTES);
+    } else if (seat.send(nowUs, send)) {
+      tendSoon();
+    }
+  }
+
+  private void revoke(long nowUs, Session session, byte[] statement) {
+    try {
+      protocol.revoke(nowUs, statement);
+      session.tell(new Notice.Revoked());
+    } catch (IllegalArgumentException refusal) {
+      session.tell(new Notice.Rejected(String.valueOf(refusal.getMessage()), null, null));
+    }
+  }
+
+  private void hear(Event event) {
+    Seat seat = seats.get(event.group());
+    if (seat == null) {
+      throw new IllegalStateException("an event for a group not joined: " + event.group());
+    }
+    if (seat.hear(event)) {
+      tendSoon();
+    }
+  }
+
+  private long judgePaces(long nowUs) {
+    long nextUs = Long.MAX_VALUE;
+    for (Session session : sessions) {
+      boolean wasHoldingUp = session.pace.holdingUp();
+      switch (session.pace.judge(nowUs, session.backlogBytes())) {
+        case KEEPING_UP -> {}
+        case HOLDING_UP -> nextUs = Math.min(nextUs, session.pace.patienceEndsUs());
+        case TOO_SLOW -> leaveAll(nowUs, session, Audience.SLOW);
+      }
+      if (wasHoldingUp != session.pace.holdingUp()) {
+        tendSoon();
+      }
+    }
+    return nextUs;
+  }
+
+  private void leaveAll(long nowUs, Session session, String reason) {
+    for (Seat seat : seats.values()) {
+      seat.leave(nowUs, session, reason);
+    }
+    tendSoon();
+  }
+
+  private void tendSeats(long nowUs) {
+    tendAtUs = Long.MAX_VALUE;
+    for (Seat seat : seats.values()) {
+      long nextUs = seat.tend(nowUs);
+      tendAtUs = Math.min(tendAtUs, nextUs);
+    }
+    seats.values().removeIf(Seat::isIdle);
+  }
+
+  private void tendSoon() {
+    tendAtUs = Long.MIN_VALUE;
+  }
+
+  private Seat seat(String group) {
+    return seats.computeIfAbsent(group, name -> new Seat(name, protocol, sends));
+  }
+}
