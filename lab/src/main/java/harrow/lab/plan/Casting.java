@@ -1,0 +1,110 @@
+package harrow.lab.plan;
+
+import harrow.lab.scenario.Scenario;
+import harrow.lab.scenario.ScenarioException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/** Draws the nodes' seed peers and the groups' members. */
+final class Casting {
+  private static final int SEEDS = 8;
+
+  private final Scenario scenario;
+  private final Dice dice;
+  private final List<Plan.Site> sites = new ArrayList<>();
+  private int nodeCount;
+
+  Casting(Scenario scenario) {
+    this.scenario = scenario;
+    this.dice = new Dice(scenario.seed());
+    for (Scenario.Sites entry : scenario.sites()) {
+      for (String name : entry.names()) {
+        sites.add(new Plan.Site(sites.size(), name, nodeCount, entry.nodes()));
+        nodeCount += entry.nodes();
+      }
+    }
+  }
+
+  Plan plan(double load) {
+    List<String> siteNames = sites.stream().map(Plan.Site::name).toList();
+    requireDistinct("site", siteNames);
+    requireDistinct("group", scenario.groups().stream().flatMap(g -> g.names().stream()).toList());
+    List<Plan.Node> nodes = new ArrayList<>();
+    for (Plan.Site site : sites) {
+      String label = scenario.siteLabels() ? site.name() : "";
+      for (int i = 0; i < site.size(); i++) {
+        nodes.add(
+            new Plan.Node(
+                nodes.size(), site.name() + "." + i, site.index(), label, seeds(site, i)));
+      }
+    }
+    List<Plan.Group> groups = new ArrayList<>();
+    for (Scenario.Groups entry : scenario.groups()) {
+      List<Integer> pool = entry.from().select(siteNames).stream().boxed().toList();
+      for (String name : entry.names()) {
+        groups.add(new Plan.Group(groups.size(), name, members(entry, name, pool), pool));
+      }
+    }
+    return new Plan(scenario, load, List.copyOf(sites), List.copyOf(nodes), List.copyOf(groups));
+  }
+
+  /**
+   * The next node of its site and a node of the next site join everyone up; the rest are random.
+   */
+  private List<Integer> seeds(Plan.Site site, int position) {
+    int self = site.firstNode() + position;
+    SplittableRandom random = dice.stream("seeds", self);
+    Set<Integer> seeds = new LinkedHashSet<>(List.of(self));
+    seeds.add(site.firstNode() + (position + 1) % site.size());
+    while (seeds.size() < Math.min(site.size(), 1 + SEEDS / 2)) {
+      seeds.add(site.firstNode() + random.nextInt(site.size()));
+    }
+    Plan.Site next = sites.get((site.index() + 1) % sites.size());
+    seeds.add(next.firstNode() + random.nextInt(next.size()));
+    while (seeds.size() < Math.min(nodeCount, 1 + SEEDS)) {
+      seeds.add(random.nextInt(nodeCount));
+    }
+    seeds.remove(self);
+    return List.copyOf(seeds);
+  }
+
+  private List<Integer> members(Scenario.Groups entry, String name, List<Integer> pool) {
+    int poolSize = pool.stream().mapToInt(site -> sites.get(site).size()).sum();
+    if (entry.size().max() > poolSize) {
+      throw new ScenarioException(
+          entry.key() + ".size",
+          entry.size().max() + " is more than its pool of " + poolSize + " nodes");
+    }
+    SplittableRandom random = dice.stream("members of " + name, 0);
+    int size = entry.size().draw(random);
+    int[] order = Dice.shuffled(pool.stream().mapToInt(site -> site), random);
+    int wanted = entry.sites().orElse(order.length);
+    BitSet candidates = new BitSet();
+    for (int i = 0; i < order.length && (i < wanted || candidates.cardinality() < size); i++) {
+      sites.get(order[i]).nodes().forEach(candidates::set);
+    }
+    return Arrays.stream(Dice.shuffled(candidates.stream(), random))
+        .limit(size)
+        .sorted()
+        .boxed()
+        .toList();
+  }
+
+  private static void requireDistinct(String key, List<String> names) {
+    if (names.isEmpty()) {
+      throw new ScenarioException(key, "is missing");
+    }
+    Set<String> seen = new HashSet<>();
+    for (String name : names) {
+      if (!seen.add(name)) {
+        throw new ScenarioException(key + ".name", "\"" + name + "\" is used twice");
+      }
+    }
+  }
+}

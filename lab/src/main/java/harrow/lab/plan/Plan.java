@@ -1,0 +1,75 @@
+package harrow.lab.plan;
+
+import harrow.lab.scenario.Scenario;
+import harrow.lab.scenario.Selector;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A scenario with its cast drawn from the seed. Everywhere in the lab, nodes, sites and groups are
+ * known by their positions in these lists.
+ *
+ * @param load multiplies every traffic rate
+ */
+public record Plan(
+    Scenario scenario, double load, List<Site> sites, List<Node> nodes, List<Group> groups) {
+
+  /** A site's nodes are consecutive. */
+  public record Site(int index, String name, int firstNode, int size) {
+    public IntStream nodes() {
+      return IntStream.range(firstNode, firstNode + size);
+    }
+  }
+
+  /**
+   * A node.
+   *
+   * @param label the site that it is told, which is empty when the scenario has no site labels
+   * @param seeds the at most eight nodes whose addresses it is told
+   */
+  public record Node(int index, String name, int site, String label, List<Integer> seeds) {}
+
+  /**
+   * A group.
+   *
+   * @param members its nodes at time 0, ascending
+   * @param pool the sites that joiners come from
+   */
+  public record Group(int index, String name, List<Integer> members, List<Integer> pool) {}
+
+  /**
+   * Draws the cast.
+   *
+   * @throws ScenarioException if any part of the scenario, its events included, does not fit it
+   */
+  public static Plan of(Scenario scenario, double load) {
+    Plan plan = new Casting(scenario).plan(load);
+    Selectors.check(plan);
+    return plan;
+  }
+
+  public Dice dice() {
+    return new Dice(scenario.seed());
+  }
+
+  public int siteOf(int node) {
+    return nodes.get(node).site();
+  }
+
+  public int machineOf(int node) {
+    return node / scenario.hazards().nodesEach();
+  }
+
+  public BitSet sites(Selector selector) {
+    return selector.select(sites.stream().map(Site::name).toList());
+  }
+
+  public BitSet nodes(Selector selector) {
+    return selector.select(nodes.stream().map(Node::name).toList());
+  }
+
+  public BitSet groups(Selector selector) {
+    return selector.select(groups.stream().map(Group::name).toList());
+  }
+}

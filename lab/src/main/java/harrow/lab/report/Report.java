@@ -1,0 +1,89 @@
+package harrow.lab.report;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What report.json holds, under the same names in snake case. A figure that is infinite, or of
+ * which there was no sample, is null.
+ *
+ * @param notes whatever else a reader must know, such as that the machine was the bottleneck
+ */
+public record Report(
+    String scenario,
+    String on,
+    long seed,
+    double load,
+    int nodes,
+    int groups,
+    List<String> notApplied,
+    Map<String, Long> violations,
+    Messages messages,
+    long deliveries,
+    Percentiles waitMs,
+    Percentiles calmWaitMs,
+    Percentiles calmDeliveryMs,
+    Judged splitMs,
+    Judged healMs,
+    long needlessViews,
+    Rekey rekey,
+    Node node,
+    Uplink uplink,
+    List<String> notes,
+    Detail detail) {
+
+  public boolean passed() {
+    return violations.getOrDefault("total", 0L) == 0;
+  }
+
+  public record Messages(long offered, long stable, long partial, long resent, long missed) {}
+
+  public record Percentiles(@Nullable Double p50, @Nullable Double p99, @Nullable Double max) {}
+
+  public record Judged(
+      long judged, @Nullable Double p50, @Nullable Double p99, @Nullable Double max) {}
+
+  public record Rekey(
+      double dhMean,
+      double dhMax,
+      double signatureChecksMax,
+      double packetsMean,
+      double packetsMax) {}
+
+  public record Node(
+      @Nullable Double cpuCoresMean,
+      @Nullable Double cpuCoresMax,
+      @Nullable Double rssMbMax,
+      double packetsPerSMean) {}
+
+  public record Uplink(
+      @Nullable Double kbitSMean, @Nullable Double kbitSPeak, @Nullable Double droppedPercent) {}
+
+  public record MeanMax(double mean, double max) {}
+
+  /**
+   * More than the format asks for, for whoever tunes or debugs.
+   *
+   * @param formedS from the start of the nodes until time 0
+   * @param violations the first few of each promise, in words
+   * @param counters the nodes' own counters after time 0, summed
+   */
+  public record Detail(
+      double formedS,
+      List<String> violations,
+      List<Aftermath> events,
+      MeanMax packetsPerS,
+      MeanMax kbitS,
+      MeanMax peers,
+      Map<String, Long> counters) {}
+
+  /**
+   * What came of one event or undoing.
+   *
+   * @param waitMs of the messages due around it in the groups that it touched
+   * @param slow how many of those waited more than 500 ms
+   */
+  public record Aftermath(
+      double atS, String what, Judged splitMs, Judged healMs, Percentiles waitMs, long slow) {}
+}

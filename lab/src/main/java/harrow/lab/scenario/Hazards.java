@@ -1,0 +1,26 @@
+package harrow.lab.scenario;
+
+/**
+ * The optional {@code [machines]} table: what many small machines do that one large one hides.
+ *
+ * @param nodesEach consecutive nodes that share a machine, and so its stalls and failures
+ * @param firstPacketUs a machine's first packets to one not spoken to for 30 s wait up to this long
+ * @param stallEveryUs the mean time between a machine's CPU stalls; 0 for none
+ * @param stallUs a stall lasts up to this long
+ * @param coldUs for this long after it starts, a node is slow
+ * @param coldStepUs a cold node is busy for up to this long after each batch of work
+ */
+public record Hazards(
+    int nodesEach,
+    long firstPacketUs,
+    long stallEveryUs,
+    long stallUs,
+    long coldUs,
+    long coldStepUs) {
+  public static final Hazards NONE = new Hazards(1, 0, 0, 0, 0, 0);
+
+  /** Whether any delay is asked for, which only the simulator can apply. */
+  public boolean delays() {
+    return firstPacketUs > 0 || stallEveryUs > 0 || coldUs > 0;
+  }
+}

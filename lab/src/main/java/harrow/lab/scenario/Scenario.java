@@ -1,0 +1,64 @@
+package harrow.lab.scenario;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+
+/** A scenario file as written, before any draw. Times are microseconds after time 0. */
+public record Scenario(
+    String name,
+    long seed,
+    long durationUs,
+    boolean siteLabels,
+    List<Sites> sites,
+    List<Link> links,
+    List<Groups> groups,
+    List<Flow> traffic,
+    List<Event> events,
+    Hazards hazards) {
+
+  /** One {@code [[site]]} entry, with its count spelled out as names. */
+  public record Sites(List<String> names, int nodes) {}
+
+  /** One {@code [[group]]} entry, with its count spelled out as names. */
+  public record Groups(
+      String key, List<String> names, Range size, Selector from, OptionalInt sites) {}
+
+  /** One {@code [[traffic]]} entry. */
+  public record Flow(
+      Selector groups,
+      double perS,
+      Range bytes,
+      double groupSkew,
+      double senderSkew,
+      long fromUs,
+      long untilUs) {}
+
+  /** One {@code [[event]]} entry. The verb is its {@code do}. */
+  public record Event(
+      String key,
+      String verb,
+      Action action,
+      long atUs,
+      OptionalLong forUs,
+      OptionalLong everyUs,
+      long untilUs,
+      long jitterUs) {}
+
+  public Scenario withSeed(long other) {
+    return new Scenario(
+        name, other, durationUs, siteLabels, sites, links, groups, traffic, events, hazards);
+  }
+
+  /** Every link entry that is ever in force, those of {@code degrade} events included. */
+  public List<Link> everyLink() {
+    List<Link> all = new ArrayList<>(links);
+    for (Event event : events) {
+      if (event.action() instanceof Action.Degrade(Link link)) {
+        all.add(link);
+      }
+    }
+    return all;
+  }
+}

@@ -1,0 +1,10 @@
+package harrow.lab.scenario;
+
+/** A scenario that cannot be run. The message is one line that names the key. */
+public final class ScenarioException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  public ScenarioException(String key, String problem) {
+    super(key + ": " + problem);
+  }
+}

@@ -1,0 +1,201 @@
+package harrow.lab.scenario;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Reads scenario files. Whether patterns match anything is the plan's to say. */
+public final class ScenarioParser {
+  private static final int MAX_PAYLOAD_BYTES = 64 * 1024;
+  private static final double MAX_MS = 600_000;
+  private static final double MAX_SKEW = 20;
+  private static final String BUSIEST = "busiest:";
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
+
+  private ScenarioParser() {}
+
+  public static Scenario read(Path file) throws IOException {
+    return parse(Files.readString(file));
+  }
+
+  public static Scenario parse(String toml) {
+    try {
+      return new Table("", new TomlMapper().readTree(toml)).parse(ScenarioParser::scenario);
+    } catch (JsonProcessingException e) {
+      String where = e.getLocation() == null ? "file" : "line " + e.getLocation().getLineNr();
+      throw new ScenarioException(where, "not TOML: " + e.getOriginalMessage());
+    }
+  }
+
+  private static Scenario scenario(Table file) {
+    long durationUs = file.span("duration_s");
+    return new Scenario(
+        file.text("name"),
+        file.whole("seed"),
+        durationUs,
+        file.flag("site_labels", true),
+        file.tables("site", site -> new Scenario.Sites(names(site), site.count("nodes"))),
+        file.tables("link", ScenarioParser::link),
+        file.tables("group", ScenarioParser::groups),
+        file.tables("traffic", flow -> flow(flow, durationUs)),
+        file.tables("event", event -> event(event, durationUs)),
+        file.has("machines") ? file.table("machines", ScenarioParser::hazards) : Hazards.NONE);
+  }
+
+  private static List<String> names(Table table) {
+    String name = table.text("name");
+    if (!NAME.matcher(name).matches()) {
+      throw table.error("name", "may hold only letters, digits, '.', '_' and '-'");
+    }
+    return table.has("count")
+        ? IntStream.range(0, table.count("count")).mapToObj(i -> name + "-" + i).toList()
+        : List.of(name);
+  }
+
+  private static Link link(Table link) {
+    return switch (link.oneOf("between", "within", "uplink")) {
+      case "within" -> new Link.Within(link.selector("within"), quality(link));
+      case "uplink" -> new Link.Uplink(link.selector("uplink"), link.number("kbit_s", 1, 1e9));
+      default -> {
+        List<Selector> ends = link.selectors("between");
+        if (ends.size() != 2) {
+          throw link.error("between", "must name two ends");
+        }
+        yield new Link.Between(ends.get(0), ends.get(1), quality(link));
+      }
+    };
+  }
+
+  private static Link.Quality quality(Table link) {
+    return new Link.Quality(
+        link.optionalNumber("rtt_ms", MAX_MS),
+        link.optionalNumber("jitter_ms", MAX_MS),
+        link.optionalNumber("loss_percent", 100),
+        link.optionalNumber("duplicate_percent", 100),
+        link.optionalNumber("reorder_percent", 100));
+  }
+
+  private static Scenario.Groups groups(Table group) {
+    return new Scenario.Groups(
+        group.path(),
+        names(group),
+        group.range("size"),
+        group.selector("from"),
+        group.optionalCount("sites"));
+  }
+
+  private static Scenario.Flow flow(Table flow, long durationUs) {
+    if (flow.range("bytes").max() > MAX_PAYLOAD_BYTES) {
+      throw flow.error("bytes", "a payload is at most " + MAX_PAYLOAD_BYTES + " bytes");
+    }
+    long fromUs = flow.time("from_s", 0);
+    return new Scenario.Flow(
+        flow.selector("groups"),
+        flow.number("per_s", 0, 1e9),
+        flow.range("bytes"),
+        flow.optionalNumber("group_skew", MAX_SKEW).orElse(0),
+        flow.optionalNumber("sender_skew", MAX_SKEW).orElse(0),
+        fromUs,
+        until(flow, "from_s", fromUs, durationUs));
+  }
+
+  private static Scenario.Event event(Table event, long durationUs) {
+    if (event.has("until_s") && !event.has("every_s")) {
+      throw event.error("until_s", "needs every_s");
+    }
+    Action action = action(event);
+    long atUs = event.time("at_s");
+    return new Scenario.Event(
+        event.path(),
+        event.text("do"),
+        action,
+        atUs,
+        action instanceof Action.Heal ? OptionalLong.empty() : event.optionalSpan("for_s"),
+        event.optionalSpan("every_s"),
+        until(event, "at_s", atUs, durationUs),
+        event.time("jitter_s", 0));
+  }
+
+  private static long until(Table table, String startKey, long startUs, long durationUs) {
+    if (startUs > durationUs) {
+      throw table.error(startKey, "is after duration_s");
+    }
+    long untilUs = table.time("until_s", Long.MAX_VALUE);
+    if (untilUs <= startUs) {
+      throw table.error("until_s", "must be after " + startKey);
+    }
+    return Math.min(untilUs, durationUs);
+  }
+
+  private static Action action(Table event) {
+    return switch (event.text("do")) {
+      case "isolate" -> new Action.Isolate(target(event));
+      case "split" -> new Action.Split(event.selectors("sides"));
+      case "cut" ->
+          new Action.CutPairs(
+              event.selector("from"), event.selector("to"), event.flag("one_way", false));
+      case "scatter" -> new Action.Scatter(event.count("parts"));
+      case "heal" -> new Action.Heal();
+      case "degrade" -> new Action.Degrade(link(event));
+      case "crash" -> new Action.Crash(target(event), disk(event));
+      case "pause" -> new Action.Pause(target(event));
+      case "leave" ->
+          new Action.Leave(
+              event.selector("groups"), event.optionalCount("pick"), event.count("members"));
+      case "join" ->
+          new Action.Join(
+              event.selector("groups"), event.optionalCount("pick"), event.count("members"));
+      case "stall" -> new Action.Stall(nodes(event));
+      case "clock" -> new Action.Clock(nodes(event), event.signedTime("offset_s"));
+      default -> throw event.error("do", "\"" + event.text("do") + "\" is not an event");
+    };
+  }
+
+  private static Target target(Table event) {
+    return switch (event.oneOf("sites", "nodes", "machines")) {
+      case "sites" -> new Target.Sites(event.selector("sites"), event.optionalCount("pick"));
+      case "machines" ->
+          new Target.Machines(event.selector("machines"), event.optionalCount("pick"));
+      default -> nodes(event);
+    };
+  }
+
+  private static Target nodes(Table event) {
+    Selector nodes = event.selector("nodes");
+    OptionalInt pick = event.optionalCount("pick");
+    if (nodes.patterns().stream().noneMatch(pattern -> pattern.startsWith(BUSIEST))) {
+      return new Target.Nodes(nodes, pick);
+    }
+    if (nodes.patterns().size() > 1 || pick.orElse(1) > 1) {
+      throw event.error("nodes", "\"busiest:GROUP\" names one node, and stands alone");
+    }
+    String group = nodes.patterns().getFirst().substring(BUSIEST.length());
+    return new Target.Busiest(new Selector(nodes.key(), List.of(group)));
+  }
+
+  private static Disk disk(Table event) {
+    return switch (event.has("disk") ? event.text("disk") : "kept") {
+      case "kept" -> Disk.KEPT;
+      case "stale" -> Disk.STALE;
+      case "empty" -> Disk.EMPTY;
+      default -> throw event.error("disk", "must be kept, stale or empty");
+    };
+  }
+
+  private static Hazards hazards(Table machines) {
+    return new Hazards(
+        machines.optionalCount("nodes").orElse(1),
+        machines.time("first_packet_ms", 0),
+        machines.time("stall_every_s", 0),
+        machines.time("stall_ms", 0),
+        machines.time("cold_s", 0),
+        machines.time("cold_step_ms", 0));
+  }
+}
