@@ -1,0 +1,194 @@
+package harrow.protocol.session;
+
+import static harrow.protocol.session.Packets.ANSWER_BODY;
+import static harrow.protocol.session.Packets.ANSWER_ECHO;
+import static harrow.protocol.session.Packets.COOKIE_BYTES;
+import static harrow.protocol.session.Packets.ECHO_BYTES;
+import static harrow.protocol.session.Packets.INITIATION_NOISE;
+import static harrow.protocol.session.Packets.RESPONSE_NOISE;
+
+import harrow.crypto.Noise;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Status.Reach;
+import harrow.protocol.session.Endpoint.Verdict;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Optional;
+import java.util.SequencedMap;
+
+/** The initiator's side of handshakes: at most one in progress for each address (S4). */
+final class Dialer {
+  /** How long after its last repeat a dial can still be answered. */
+  static final long PATIENCE_US = 15_000_000;
+
+  /** Beyond this, the dial that was repeated least recently is forgotten. */
+  static final int MAX_DIALS = 4096;
+
+  /** How much longer than our own the responder's credential may be without costing a cookie. */
+  private static final int SLACK_BYTES = 128;
+
+  private static final int PADDING_BYTES =
+      (RESPONSE_NOISE + Noise.RESPONSE_OVERHEAD_BYTES)
+          - (INITIATION_NOISE + Noise.INITIATION_OVERHEAD_BYTES)
+          + SLACK_BYTES;
+
+  /** Bounds the work that whoever saw an initiation can cause by forging answers to it (S11). */
+  private static final int ANSWERS_FOR_EACH_REPEAT = 4;
+
+  private static final class Dial {
+    final int index;
+    final Noise.Initiator handshake;
+    final byte[] packet;
+    final long startedUs;
+    long repeatedUs;
+    int answersLeft;
+    boolean cookieSent;
+
+    Dial(int index, Noise.Initiator handshake, long nowUs) {
+      this.index = index;
+      this.handshake = handshake;
+      this.startedUs = nowUs;
+      byte[] message = handshake.message();
+      packet = new byte[INITIATION_NOISE + message.length];
+      packet[0] = Packets.INITIATION;
+      System.arraycopy(message, 0, packet, INITIATION_NOISE, message.length);
+    }
+
+    /** Relative to the dial, so that it tells an eavesdropper nothing of our clock. */
+    int stamp(long nowUs) {
+      return (int) (nowUs - startedUs);
+    }
+
+    boolean echoedBy(byte[] answer) {
+      return Arrays.equals(
+          answer,
+          ANSWER_ECHO,
+          ANSWER_BODY,
+          packet,
+          INITIATION_NOISE,
+          INITIATION_NOISE + ECHO_BYTES);
+    }
+  }
+
+  private final Endpoint endpoint;
+  private final SequencedMap<Address, Dial> dials = new LinkedHashMap<>();
+
+  Dialer(Endpoint endpoint) {
+    this.endpoint = endpoint;
+  }
+
+  void dial(long nowUs, Address to) {
+    Dial dial = dials.get(to);
+    if (dial == null) {
+      if (dials.size() == MAX_DIALS) {
+        forgetOldest();
+      }
+      if (endpoint.table.full()) {
+        endpoint.counters.count(Counter.HANDSHAKES_SHED);
+        return;
+      }
+      int index = endpoint.table.reserve();
+      byte[] payload = endpoint.hello(index).encode(PADDING_BYTES);
+      dial = new Dial(index, endpoint.noise.initiate(payload, endpoint.entropy), nowUs);
+    }
+    dials.putLast(to, dial);
+    dial.repeatedUs = nowUs;
+    dial.answersLeft = ANSWERS_FOR_EACH_REPEAT;
+    dial.cookieSent = false;
+    send(nowUs, to, dial);
+  }
+
+  /** Takes a response, a cookie or a refusal. */
+  void receive(long nowUs, Address from, byte[] packet, int length) {
+    if (!wellFormed(packet, length)) {
+      endpoint.counters.count(Counter.PACKETS_MALFORMED);
+      return;
+    }
+    Dial dial = dials.get(from);
+    if (dial == null || !dial.echoedBy(packet)) {
+      // Mostly the answer to a repeat, after the answer to the first has ended the dial.
+      endpoint.counters.count(Counter.PACKETS_REPLAYED);
+    } else if (packet[0] == Packets.COOKIE) {
+      onCookie(nowUs, from, dial, packet);
+    } else if (dial.answersLeft == 0) {
+      endpoint.counters.count(Counter.HANDSHAKES_SHED);
+    } else {
+      dial.answersLeft--;
+      if (packet[0] == Packets.RESPONSE) {
+        onResponse(nowUs, from, dial, packet, length);
+      } else {
+        // Anyone on the path can forge this, so the dial goes on (S3).
+        boolean revoked = packet[ANSWER_BODY] == Packets.REASON_REVOKED;
+        endpoint.refuse(from, revoked ? Reach.REVOKED : Reach.OTHER_AUTHORITY);
+      }
+    }
+  }
+
+  void expire(long nowUs) {
+    while (!dials.isEmpty() && nowUs - dials.firstEntry().getValue().repeatedUs > PATIENCE_US) {
+      forgetOldest();
+    }
+  }
+
+  private static boolean wellFormed(byte[] packet, int length) {
+    return switch (packet[0]) {
+      case Packets.COOKIE -> length == ANSWER_BODY + COOKIE_BYTES;
+      case Packets.REFUSAL -> length == ANSWER_BODY + 1;
+      default -> length >= RESPONSE_NOISE + Noise.RESPONSE_OVERHEAD_BYTES;
+    };
+  }
+
+  private void onCookie(long nowUs, Address from, Dial dial, byte[] packet) {
+    System.arraycopy(packet, ANSWER_BODY, dial.packet, Packets.INITIATION_COOKIE, COOKIE_BYTES);
+    if (!dial.cookieSent) {
+      dial.cookieSent = true;
+      send(nowUs, from, dial);
+    }
+  }
+
+  private void onResponse(long nowUs, Address from, Dial dial, byte[] packet, int length) {
+    Optional<Noise.Completion> completion =
+        dial.handshake.complete(Arrays.copyOfRange(packet, RESPONSE_NOISE, length));
+    if (completion.isEmpty()) {
+      endpoint.counters.count(Counter.PACKETS_FORGED);
+      return;
+    }
+    Noise.Keys keys = completion.get().keys();
+    Optional<Hello> hello = Hello.parse(completion.get().payload());
+    if (hello.isEmpty()) {
+      endpoint.counters.count(Counter.PACKETS_MALFORMED);
+      keys.erase();
+    } else if (endpoint.judge(from, hello.get(), completion.get().staticKey())
+        instanceof Verdict.Accept accept) {
+      dials.remove(from);
+      dial.handshake.erase();
+      Session session =
+          new Session(
+              endpoint,
+              dial.index,
+              true,
+              keys,
+              new Session.Remote(from, accept.credential(), hello.get()));
+      endpoint.table.put(dial.index, session);
+      endpoint.counters.count(Counter.HANDSHAKES);
+      long roundTripUs = dial.stamp(nowUs) - Packets.readInt(packet, ANSWER_BODY);
+      boolean possible =
+          roundTripUs > 0 && roundTripUs <= Math.min(PATIENCE_US, nowUs - dial.startedUs);
+      endpoint.host.established(nowUs, session, possible ? roundTripUs : 0);
+    } else {
+      keys.erase();
+    }
+  }
+
+  private void send(long nowUs, Address to, Dial dial) {
+    Packets.writeInt(dial.packet, Packets.INITIATION_STAMP, dial.stamp(nowUs));
+    endpoint.host.transmit(to, dial.packet, dial.packet.length);
+  }
+
+  private void forgetOldest() {
+    Dial dial = dials.pollFirstEntry().getValue();
+    dial.handshake.erase();
+    endpoint.table.release(dial.index);
+  }
+}

@@ -1,0 +1,76 @@
+package harrow.protocol.session;
+
+import harrow.crypto.Credential;
+import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
+import harrow.crypto.Noise;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Counters;
+import harrow.protocol.api.Protocol;
+import harrow.protocol.api.Status.Reach;
+import java.util.Arrays;
+import java.util.Optional;
+
+/** This node as its handshakes and sessions see it: who it is, and whom it accepts. */
+final class Endpoint {
+  /** What to do about a peer's credential. */
+  sealed interface Verdict {
+    record Accept(Credential credential) implements Verdict {}
+
+    record Refuse(Reach why) implements Verdict {}
+
+    record Ignore() implements Verdict {}
+  }
+
+  final Noise noise;
+  final Entropy entropy;
+  final Counters counters;
+  final Sessions.Host host;
+  final SessionTable table = new SessionTable();
+
+  /** Every transport packet is sealed here, one at a time. */
+  final byte[] outgoing = new byte[Protocol.MAX_DATAGRAM_BYTES];
+
+  private final Identity identity;
+  private final byte[] greeting;
+  private final byte[] credential;
+
+  Endpoint(
+      Identity identity, byte[] greeting, Entropy entropy, Counters counters, Sessions.Host host) {
+    this.identity = identity;
+    this.greeting = greeting;
+    this.credential = identity.credential().encode();
+    this.noise = new Noise(identity, Packets.prologue());
+    this.entropy = entropy;
+    this.counters = counters;
+    this.host = host;
+  }
+
+  Hello hello(int index) {
+    return new Hello(index, greeting, credential);
+  }
+
+  /** S2 and S3. Counts and reports whatever it does not accept. */
+  Verdict judge(Address from, Hello hello, byte[] staticKey) {
+    Optional<Credential> checked = identity.authority().check(hello.credential());
+    if (checked.isEmpty()) {
+      return refuse(from, Reach.OTHER_AUTHORITY);
+    }
+    Credential peer = checked.get();
+    if (!Arrays.equals(peer.dhKey(), staticKey)) {
+      counters.count(Counter.PACKETS_FORGED);
+      return new Verdict.Ignore();
+    }
+    if (host.revoked(peer)) {
+      return refuse(from, Reach.REVOKED);
+    }
+    return peer.name().equals(identity.name()) ? new Verdict.Ignore() : new Verdict.Accept(peer);
+  }
+
+  Verdict refuse(Address from, Reach why) {
+    counters.count(Counter.HANDSHAKES_REFUSED);
+    host.refused(from, why);
+    return new Verdict.Refuse(why);
+  }
+}

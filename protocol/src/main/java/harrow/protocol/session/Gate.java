@@ -1,0 +1,97 @@
+package harrow.protocol.session;
+
+import harrow.crypto.Entropy;
+import harrow.crypto.Secret;
+import harrow.protocol.api.Address;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.Arrays;
+
+/** Decides, before any public-key work and without state for each address, who is served (S10). */
+final class Gate {
+  enum Decision {
+    SERVE,
+    ASK_FOR_COOKIE,
+    DROP
+  }
+
+  /** Enough for a whole group to dial one node at the same instant. */
+  static final int BURST = 512;
+
+  static final int UNPROVEN_PER_SECOND = 100;
+  static final int PROVEN_PER_SECOND = 500;
+  static final int EACH_HOST_PER_SECOND = 100;
+  static final int COOKIES_PER_SECOND = 10_000;
+
+  private static final long EPOCH_US = 60_000_000;
+  private static final int HOST_BITS = 6;
+
+  private final Secret cookieKey;
+  private final long hostSalt;
+  private final TokenBucket unproven = new TokenBucket(BURST, UNPROVEN_PER_SECOND);
+  private final TokenBucket proven = new TokenBucket(BURST, PROVEN_PER_SECOND);
+  private final TokenBucket cookies = new TokenBucket(BURST, COOKIES_PER_SECOND);
+  private final TokenBucket[] hosts = new TokenBucket[1 << HOST_BITS];
+
+  Gate(Entropy entropy) {
+    cookieKey = Secret.random(entropy);
+    hostSalt = entropy.nextLong() | 1;
+    for (int i = 0; i < hosts.length; i++) {
+      hosts[i] = new TokenBucket(EACH_HOST_PER_SECOND, EACH_HOST_PER_SECOND);
+    }
+  }
+
+  /**
+   * Spends from the budget of whatever it decides.
+   *
+   * @param amplifies whether the response would be longer than the initiation
+   */
+  Decision admit(long nowUs, Address from, byte[] cookie, boolean amplifies) {
+    if (proves(nowUs, from, cookie)) {
+      return host(from).take(nowUs) && proven.take(nowUs) ? Decision.SERVE : Decision.DROP;
+    }
+    if (!amplifies && unproven.take(nowUs)) {
+      return Decision.SERVE;
+    }
+    return cookies.take(nowUs) ? Decision.ASK_FOR_COOKIE : Decision.DROP;
+  }
+
+  /** Good for one to two minutes, from that address only. */
+  byte[] cookie(long nowUs, Address address) {
+    return cookieOf(Math.floorDiv(nowUs, EPOCH_US), address);
+  }
+
+  private boolean proves(long nowUs, Address from, byte[] cookie) {
+    long epoch = Math.floorDiv(nowUs, EPOCH_US);
+    if (cookie[0] != mark(epoch)) {
+      epoch--;
+    }
+    return cookie[0] == mark(epoch) && MessageDigest.isEqual(cookie, cookieOf(epoch, from));
+  }
+
+  private byte[] cookieOf(long epoch, Address address) {
+    byte[] subject =
+        ByteBuffer.allocate(3 * Long.BYTES + Integer.BYTES)
+            .putLong(epoch)
+            .putLong(address.high())
+            .putLong(address.low())
+            .putInt(address.port())
+            .array();
+    byte[] cookie = Arrays.copyOf(cookieKey.authenticate("cookie", subject), Packets.COOKIE_BYTES);
+    cookie[0] = mark(epoch);
+    return cookie;
+  }
+
+  /**
+   * Names a cookie's epoch, so that checking takes one MAC; never 0, so that no cookie takes none.
+   */
+  private static byte mark(long epoch) {
+    return (byte) (1 + (epoch & 1));
+  }
+
+  /** One machine has all of its ports, and in IPv6 a whole /64. */
+  private TokenBucket host(Address address) {
+    long machine = address.isV4() ? address.low() : address.high();
+    return hosts[(int) (machine * hostSalt >>> (Long.SIZE - HOST_BITS))];
+  }
+}

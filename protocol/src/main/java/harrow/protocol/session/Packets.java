@@ -1,0 +1,68 @@
+package harrow.protocol.session;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+/**
+ * The layout of the five datagrams, in bytes. Numbers are big-endian.
+ *
+ * <pre>
+ * initiation  type 1, stamp 4, cookie 16, first Noise message
+ * response    type 1, echo 8, stamp 4, second Noise message
+ * cookie      type 1, echo 8, cookie 16
+ * refusal     type 1, echo 8, reason 1
+ * transport   type 1, receiver's index 2, counter 4, ciphertext, tag 16
+ * </pre>
+ *
+ * The echo is the start of the initiator's ephemeral key. The stamp is the initiator's own, and
+ * comes back unchanged, so that it can tell which of its repeats was answered.
+ */
+final class Packets {
+  static final byte INITIATION = 1;
+  static final byte RESPONSE = 2;
+  static final byte COOKIE = 3;
+  static final byte REFUSAL = 4;
+  static final byte TRANSPORT = 5;
+
+  static final int ECHO_BYTES = 8;
+  static final int COOKIE_BYTES = 16;
+
+  static final int INITIATION_STAMP = 1;
+  static final int INITIATION_COOKIE = INITIATION_STAMP + Integer.BYTES;
+  static final int INITIATION_NOISE = INITIATION_COOKIE + COOKIE_BYTES;
+
+  static final int ANSWER_ECHO = 1;
+  static final int ANSWER_BODY = ANSWER_ECHO + ECHO_BYTES;
+  static final int RESPONSE_NOISE = ANSWER_BODY + Integer.BYTES;
+
+  static final int TRANSPORT_INDEX = 1;
+  static final int TRANSPORT_COUNTER = TRANSPORT_INDEX + Short.BYTES;
+  static final int TRANSPORT_BODY = TRANSPORT_COUNTER + Integer.BYTES;
+
+  static final byte REASON_OTHER_AUTHORITY = 1;
+  static final byte REASON_REVOKED = 2;
+
+  private Packets() {}
+
+  /** Mixed into every handshake, so that one of another protocol or version fails. */
+  static byte[] prologue() {
+    return "harrow link 1".getBytes(US_ASCII);
+  }
+
+  static int readUnsignedShort(byte[] bytes, int at) {
+    return (bytes[at] & 0xff) << 8 | (bytes[at + 1] & 0xff);
+  }
+
+  static int readInt(byte[] bytes, int at) {
+    return readUnsignedShort(bytes, at) << 16 | readUnsignedShort(bytes, at + 2);
+  }
+
+  static void writeShort(byte[] bytes, int at, int value) {
+    bytes[at] = (byte) (value >> 8);
+    bytes[at + 1] = (byte) value;
+  }
+
+  static void writeInt(byte[] bytes, int at, int value) {
+    writeShort(bytes, at, value >> 16);
+    writeShort(bytes, at + 2, value);
+  }
+}

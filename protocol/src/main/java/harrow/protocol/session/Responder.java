@@ -1,0 +1,193 @@
+package harrow.protocol.session;
+
+import static harrow.protocol.session.Packets.ANSWER_BODY;
+import static harrow.protocol.session.Packets.INITIATION_COOKIE;
+import static harrow.protocol.session.Packets.INITIATION_NOISE;
+import static harrow.protocol.session.Packets.RESPONSE_NOISE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import harrow.crypto.Noise;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Status.Reach;
+import harrow.protocol.session.Endpoint.Verdict;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Optional;
+import java.util.SequencedMap;
+
+/** The responder's side of handshakes: answers initiations, and holds each until it is proved. */
+final class Responder {
+  /** How long after the last copy of an initiation its answer is kept. */
+  static final long PATIENCE_US = 30_000_000;
+
+  /** Beyond this, the answer that was asked for least recently is forgotten (S5). */
+  static final int MAX_ANSWERS = 2048;
+
+  /** A response that was sent, and the session that it offered. */
+  static final class Answer {
+    private final Session session;
+    private final byte[] packet;
+    private long sentUs;
+    private long copies;
+
+    private Answer(Session session, byte[] packet) {
+      this.session = session;
+      this.packet = packet;
+    }
+  }
+
+  private final Endpoint endpoint;
+  private final Gate gate;
+  private final int responseBytes;
+  private final SequencedMap<String, Answer> answers = new LinkedHashMap<>();
+
+  Responder(Endpoint endpoint) {
+    this.endpoint = endpoint;
+    this.gate = new Gate(endpoint.entropy);
+    this.responseBytes = RESPONSE_NOISE + Noise.RESPONSE_OVERHEAD_BYTES + endpoint.hello(0).size();
+  }
+
+  void receive(long nowUs, Address from, byte[] packet, int length) {
+    if (length < INITIATION_NOISE + Noise.INITIATION_OVERHEAD_BYTES) {
+      endpoint.counters.count(Counter.PACKETS_MALFORMED);
+      return;
+    }
+    String key = key(from, packet, length);
+    Answer answer = answers.get(key);
+    if (answer == null) {
+      answer =
+          admit(nowUs, from, packet, length) ? answer(from, packet, length).orElse(null) : null;
+    } else if (answer.session.unproven == null) {
+      endpoint.counters.count(Counter.PACKETS_REPLAYED);
+      return;
+    }
+    if (answer != null) {
+      answers.putLast(key, answer);
+      answer.sentUs = nowUs;
+      answer.copies++;
+      System.arraycopy(packet, Packets.INITIATION_STAMP, answer.packet, ANSWER_BODY, Integer.BYTES);
+      endpoint.host.transmit(from, answer.packet, answer.packet.length);
+      if (answers.size() > MAX_ANSWERS) {
+        forgetOldest();
+      }
+    }
+  }
+
+  /**
+   * An authentic transport packet has proved the initiator (S5).
+   *
+   * @param first whether it was the first that the initiator sent
+   */
+  void prove(long nowUs, Answer answer, boolean first) {
+    Session session = answer.session;
+    session.unproven = null;
+    if (endpoint.host.revoked(session.credential())) {
+      session.close();
+      endpoint.refuse(session.address(), Reach.REVOKED);
+      return;
+    }
+    endpoint.counters.count(Counter.HANDSHAKES);
+    boolean unambiguous = first && answer.copies == 1;
+    endpoint.host.established(nowUs, session, unambiguous ? nowUs - answer.sentUs : 0);
+  }
+
+  void expire(long nowUs) {
+    while (!answers.isEmpty() && nowUs - answers.firstEntry().getValue().sentUs > PATIENCE_US) {
+      forgetOldest();
+    }
+  }
+
+  int held() {
+    return answers.size();
+  }
+
+  /**
+   * The whole Noise message is the key, or a tampered copy could poison the answer to the real one.
+   * It is a string because a hash table keeps those in a tree when their hashes are made to
+   * collide.
+   */
+  private static String key(Address from, byte[] packet, int length) {
+    ByteBuffer key =
+        ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES + length - INITIATION_NOISE)
+            .putLong(from.high())
+            .putLong(from.low())
+            .putInt(from.port())
+            .put(packet, INITIATION_NOISE, length - INITIATION_NOISE);
+    return new String(key.array(), ISO_8859_1);
+  }
+
+  private boolean admit(long nowUs, Address from, byte[] packet, int length) {
+    byte[] cookie = Arrays.copyOfRange(packet, INITIATION_COOKIE, INITIATION_NOISE);
+    Gate.Decision decision =
+        endpoint.table.full()
+            ? Gate.Decision.DROP
+            : gate.admit(nowUs, from, cookie, responseBytes > length);
+    if (decision == Gate.Decision.SERVE) {
+      return true;
+    }
+    if (decision == Gate.Decision.ASK_FOR_COOKIE) {
+      send(from, begin(Packets.COOKIE, packet, Packets.COOKIE_BYTES).put(gate.cookie(nowUs, from)));
+    }
+    endpoint.counters.count(Counter.HANDSHAKES_SHED);
+    return false;
+  }
+
+  private Optional<Answer> answer(Address from, byte[] packet, int length) {
+    Noise.Initiation initiation =
+        Noise.Initiation.parse(Arrays.copyOfRange(packet, INITIATION_NOISE, length)).orElseThrow();
+    Optional<Hello> hello = Hello.parse(initiation.payload());
+    if (hello.isEmpty()) {
+      endpoint.counters.count(Counter.PACKETS_MALFORMED);
+      return Optional.empty();
+    }
+    return switch (endpoint.judge(from, hello.get(), initiation.staticKey())) {
+      case Verdict.Accept accept ->
+          offer(new Session.Remote(from, accept.credential(), hello.get()), initiation, packet);
+      case Verdict.Refuse refuse -> {
+        byte reason =
+            refuse.why() == Reach.REVOKED ? Packets.REASON_REVOKED : Packets.REASON_OTHER_AUTHORITY;
+        send(from, begin(Packets.REFUSAL, packet, 1).put(reason));
+        yield Optional.empty();
+      }
+      case Verdict.Ignore _ -> Optional.empty();
+    };
+  }
+
+  private Optional<Answer> offer(
+      Session.Remote remote, Noise.Initiation initiation, byte[] packet) {
+    int index = endpoint.table.reserve();
+    Optional<Noise.Response> response =
+        endpoint.noise.respond(initiation, endpoint.hello(index).encode(0), endpoint.entropy);
+    if (response.isEmpty()) {
+      endpoint.table.release(index);
+      endpoint.counters.count(Counter.PACKETS_FORGED);
+      return Optional.empty();
+    }
+    byte[] message = response.get().message();
+    ByteBuffer reply = begin(Packets.RESPONSE, packet, Integer.BYTES + message.length);
+    Session session = new Session(endpoint, index, false, response.get().keys(), remote);
+    Answer answer = new Answer(session, reply.put(RESPONSE_NOISE, message).array());
+    session.unproven = answer;
+    endpoint.table.put(index, session);
+    return Optional.of(answer);
+  }
+
+  private static ByteBuffer begin(byte type, byte[] initiation, int bodyBytes) {
+    return ByteBuffer.allocate(ANSWER_BODY + bodyBytes)
+        .put(type)
+        .put(initiation, INITIATION_NOISE, Packets.ECHO_BYTES);
+  }
+
+  private void send(Address to, ByteBuffer packet) {
+    endpoint.host.transmit(to, packet.array(), packet.capacity());
+  }
+
+  private void forgetOldest() {
+    Session session = answers.pollFirstEntry().getValue().session;
+    if (session.unproven != null) {
+      session.close();
+    }
+  }
+}

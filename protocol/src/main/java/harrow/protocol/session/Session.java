@@ -1,0 +1,137 @@
+package harrow.protocol.session;
+
+import static harrow.protocol.session.Packets.TRANSPORT_BODY;
+import static harrow.protocol.session.Packets.TRANSPORT_COUNTER;
+
+import harrow.crypto.Aead;
+import harrow.crypto.Credential;
+import harrow.crypto.Noise;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Protocol;
+import org.jspecify.annotations.Nullable;
+
+/** A pair of keys shared with one run of one device at one address. */
+public final class Session {
+  /** What a transport packet adds to its plaintext. */
+  public static final int OVERHEAD_BYTES = TRANSPORT_BODY + Aead.TAG_BYTES;
+
+  public static final int MAX_PLAINTEXT_BYTES = Protocol.MAX_DATAGRAM_BYTES - OVERHEAD_BYTES;
+
+  private static final long COUNTER_END = 1L << Integer.SIZE;
+
+  /** The other end, as its handshake message described it. */
+  record Remote(Address address, Credential credential, Hello hello) {}
+
+  private final Endpoint endpoint;
+  private final int index;
+  private final boolean initiator;
+  private final Noise.Keys keys;
+  private final Address address;
+  private final Credential credential;
+  private final byte[] greeting;
+  private final int remoteIndex;
+  private final ReplayWindow window = new ReplayWindow();
+  private long nextCounter;
+  private boolean closed;
+  private @Nullable Object attachment;
+
+  /** Set while this is the responder's half of a handshake that the initiator has yet to prove. */
+  Responder.@Nullable Answer unproven;
+
+  Session(Endpoint endpoint, int index, boolean initiator, Noise.Keys keys, Remote remote) {
+    this.endpoint = endpoint;
+    this.index = index;
+    this.initiator = initiator;
+    this.keys = keys;
+    this.address = remote.address();
+    this.credential = remote.credential();
+    this.greeting = remote.hello().greeting();
+    this.remoteIndex = remote.hello().index();
+  }
+
+  /** The peer's. */
+  public Credential credential() {
+    return credential;
+  }
+
+  /** The peer's. */
+  public byte[] greeting() {
+    return greeting.clone();
+  }
+
+  public Address address() {
+    return address;
+  }
+
+  /** Whether this node dialled. */
+  public boolean initiator() {
+    return initiator;
+  }
+
+  /** True once half of the counters are spent: time to dial another (S8). */
+  public boolean worn() {
+    return nextCounter >= COUNTER_END / 2;
+  }
+
+  public boolean closed() {
+    return closed;
+  }
+
+  /** Whatever the host keeps with this session. */
+  public @Nullable Object attachment() {
+    return attachment;
+  }
+
+  public void attachment(@Nullable Object attachment) {
+    this.attachment = attachment;
+  }
+
+  /** Sends one datagram, which may be empty. A closed or spent session loses it. */
+  public void send(byte[] plain, int length) {
+    if (length > MAX_PLAINTEXT_BYTES) {
+      throw new IllegalArgumentException(length + " bytes do not fit a datagram");
+    }
+    if (closed || nextCounter == COUNTER_END) {
+      return;
+    }
+    long counter = nextCounter++;
+    byte[] packet = endpoint.outgoing;
+    packet[0] = Packets.TRANSPORT;
+    Packets.writeShort(packet, Packets.TRANSPORT_INDEX, remoteIndex);
+    Packets.writeInt(packet, TRANSPORT_COUNTER, (int) counter);
+    keys.sending()
+        .seal(0, counter, packet, 0, TRANSPORT_BODY, plain, 0, length, packet, TRANSPORT_BODY);
+    endpoint.host.transmit(address, packet, length + OVERHEAD_BYTES);
+  }
+
+  /** Decrypts a transport packet into {@code plain}, or counts why not (S7). */
+  boolean open(byte[] packet, int length, byte[] plain) {
+    long counter = Integer.toUnsignedLong(Packets.readInt(packet, TRANSPORT_COUNTER));
+    if (!window.fresh(counter)) {
+      endpoint.counters.count(Counter.PACKETS_REPLAYED);
+      return false;
+    }
+    int sealed = length - TRANSPORT_BODY;
+    if (!keys.receiving()
+        .open(0, counter, packet, 0, TRANSPORT_BODY, packet, TRANSPORT_BODY, sealed, plain, 0)) {
+      endpoint.counters.count(Counter.PACKETS_FORGED);
+      return false;
+    }
+    window.mark(counter);
+    return true;
+  }
+
+  void close() {
+    if (!closed) {
+      closed = true;
+      keys.erase();
+      endpoint.table.release(index);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return credential.name() + "@" + address;
+  }
+}

@@ -1,0 +1,123 @@
+package harrow.protocol.session;
+
+import harrow.crypto.Credential;
+import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Counters;
+import harrow.protocol.api.Protocol;
+import harrow.protocol.api.Status;
+
+/**
+ * All of a node's sessions, and the handshakes that make them. It has no timers and repairs no
+ * loss: its host dials again, and closes what it no longer wants.
+ *
+ * <p>It counts handshakes and every packet that it drops; packets sent and received are the host's
+ * to count.
+ */
+public final class Sessions {
+  public static final int MAX_GREETING_BYTES = 96;
+
+  /** The layer above. From established and received it may send, dial and close. */
+  public interface Host {
+    /** The array is reused as soon as this returns. */
+    void transmit(Address to, byte[] datagram, int length);
+
+    /**
+     * The peer is proved. An initiator should send something at once, since the responder hears of
+     * the session only then.
+     *
+     * @param roundTripUs as the handshake measured it, or 0 if it could not
+     */
+    void established(long nowUs, Session session, long roundTripUs);
+
+    /** The array is reused as soon as this returns. */
+    void received(long nowUs, Session session, byte[] plain, int offset, int length);
+
+    /**
+     * A handshake with that address failed on a credential, theirs or ours. This is a hint for
+     * people: it can be forged, for any address, so keep few and act on none (S3).
+     */
+    void refused(Address address, Status.Reach why);
+
+    boolean revoked(Credential credential);
+  }
+
+  private final Endpoint endpoint;
+  private final Dialer dialer;
+  private final Responder responder;
+  private final byte[] plain = new byte[Session.MAX_PLAINTEXT_BYTES];
+
+  /** The greeting is given, authenticated but not secret, to every peer. */
+  public Sessions(
+      Identity identity, byte[] greeting, Entropy entropy, Counters counters, Host host) {
+    if (greeting.length > MAX_GREETING_BYTES) {
+      throw new IllegalArgumentException("a greeting of " + greeting.length + " bytes is too long");
+    }
+    endpoint = new Endpoint(identity, greeting.clone(), entropy, counters, host);
+    dialer = new Dialer(endpoint);
+    responder = new Responder(endpoint);
+  }
+
+  /**
+   * Sends one initiation. Until it is answered, calling again repeats it at no cost in public-key
+   * work; after that, it begins a further session. Our own address never answers.
+   */
+  public void dial(long nowUs, Address address) {
+    dialer.dial(nowUs, address);
+  }
+
+  /** Takes any datagram at all, and leaves the array as it was. */
+  public void receive(long nowUs, Address from, byte[] datagram, int length) {
+    if (length == 0 || length > Protocol.MAX_DATAGRAM_BYTES) {
+      endpoint.counters.count(Counter.PACKETS_MALFORMED);
+      return;
+    }
+    switch (datagram[0]) {
+      case Packets.TRANSPORT -> transport(nowUs, from, datagram, length);
+      case Packets.INITIATION -> responder.receive(nowUs, from, datagram, length);
+      case Packets.RESPONSE, Packets.COOKIE, Packets.REFUSAL ->
+          dialer.receive(nowUs, from, datagram, length);
+      default -> endpoint.counters.count(Counter.PACKETS_MALFORMED);
+    }
+  }
+
+  /** Erases the session's keys, and tells the peer nothing. Closing twice is harmless. */
+  public void close(Session session) {
+    session.close();
+  }
+
+  /** Forgets handshakes that came to nothing. Call it about once a second. */
+  public void expire(long nowUs) {
+    dialer.expire(nowUs);
+    responder.expire(nowUs);
+  }
+
+  int answersHeld() {
+    return responder.held();
+  }
+
+  private void transport(long nowUs, Address from, byte[] packet, int length) {
+    if (length < Session.OVERHEAD_BYTES) {
+      endpoint.counters.count(Counter.PACKETS_MALFORMED);
+      return;
+    }
+    Session session =
+        endpoint.table.get(Packets.readUnsignedShort(packet, Packets.TRANSPORT_INDEX));
+    if (session == null || !session.address().equals(from)) {
+      endpoint.counters.count(Counter.PACKETS_FORGED);
+      return;
+    }
+    if (!session.open(packet, length, plain)) {
+      return;
+    }
+    if (session.unproven != null) {
+      boolean first = Packets.readInt(packet, Packets.TRANSPORT_COUNTER) == 0;
+      responder.prove(nowUs, session.unproven, first);
+    }
+    if (!session.closed()) {
+      endpoint.host.received(nowUs, session, plain, 0, length - Session.OVERHEAD_BYTES);
+    }
+  }
+}
