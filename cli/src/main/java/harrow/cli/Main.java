@@ -20,8 +20,10 @@ public final class Main {
   /** In the order that help lists them. */
   private static final List<Class<?>> VERBS =
       List.of(
+          NodeCommand.class,
           // Help and completion describe the other verbs, so they come last.
-          HelpCommand.class, AutoComplete.GenerateCompletion.class);
+          HelpCommand.class,
+          AutoComplete.GenerateCompletion.class);
 
   private Main() {}
 

@@ -1,6 +1,5 @@
 package harrow.cli;
 
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -44,7 +43,7 @@ final class OneLineErrors implements IParameterExceptionHandler, IExecutionExcep
 
   private static String describe(Exception problem) {
     return switch (problem) {
-      case UncheckedIOException e when e.getCause() instanceof IOException cause -> describe(cause);
+      case UncheckedIOException e -> describe(Objects.requireNonNull(e.getCause()));
       case NoSuchFileException e -> e.getFile() + ": no such file or directory";
       case AccessDeniedException e -> e.getFile() + ": permission denied";
       case FileAlreadyExistsException e -> e.getFile() + ": already exists";

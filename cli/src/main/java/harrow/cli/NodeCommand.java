@@ -1,0 +1,109 @@
+package harrow.cli;
+
+import harrow.node.Log;
+import harrow.node.Node;
+import harrow.node.settings.ConfigFile;
+import harrow.node.settings.Options;
+import harrow.node.settings.Settings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code harrow node}. */
+@Command(
+    name = "node",
+    description = "Run this machine's node until it is told to stop.",
+    sortOptions = false,
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  harrow node --credentials keys/ana --peer 10.0.3.1",
+      "  harrow node --config /etc/harrow/harrow.toml --check"
+    })
+final class NodeCommand implements Callable<Integer> {
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description = "This device's directory from 'harrow ca issue'.")
+  private @Nullable Path credentials;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "IP[:PORT]",
+      description = "The UDP address for all traffic. Default: 0.0.0.0:7400.")
+  private @Nullable String listen;
+
+  @Option(
+      names = "--peer",
+      paramLabel = "HOST[:PORT]",
+      description = "Another node to start from. Give a few; the rest are found.")
+  private List<String> peers = new ArrayList<>();
+
+  @Option(
+      names = "--site",
+      paramLabel = "NAME",
+      description = "The same for nodes that share a local network. It only saves traffic.")
+  private @Nullable String site;
+
+  @Option(
+      names = "--state",
+      paramLabel = "DIR",
+      description = "Where peers and revocations are kept. Default: ~/.local/state/harrow/NAME.")
+  private @Nullable Path state;
+
+  @Option(
+      names = "--socket",
+      paramLabel = "PATH",
+      description = "The socket for clients. Default: one that they find by themselves.")
+  private @Nullable Path socket;
+
+  @Option(
+      names = {"--group", "--groups"},
+      paramLabel = "GROUP",
+      split = ",",
+      description = "Stay in this group even while no client is attached.")
+  private List<String> groups = new ArrayList<>();
+
+  @Option(
+      names = "--signed-groups",
+      paramLabel = "GLOB",
+      split = ",",
+      description = "In these groups, every message is signed by its sender.")
+  private List<String> signedGroups = new ArrayList<>();
+
+  @Option(
+      names = "--metrics",
+      paramLabel = "IP[:PORT]",
+      description = "Serve Prometheus metrics over HTTP. Default port: 9740.")
+  private @Nullable String metrics;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "A TOML file of these settings. Flags override it.")
+  private @Nullable Path config;
+
+  @Option(names = "--check", description = "Check the settings and credentials, and exit.")
+  private boolean check;
+
+  @Override
+  public Integer call() throws IOException {
+    Log log = new Log(System.err);
+    Options flags =
+        new Options(credentials, listen, site, peers, state, socket, groups, signedGroups, metrics);
+    Settings settings =
+        Settings.check(config == null ? flags : flags.or(ConfigFile.read(config)), log::warn);
+    if (check) {
+      System.out.printf(
+          "ok: %s would listen on %s, with its socket at %s and its state in %s%n",
+          settings.identity().name(), settings.listen(), settings.socket(), settings.state());
+    } else {
+      Node.run(settings, log);
+    }
+    return 0;
+  }
+}

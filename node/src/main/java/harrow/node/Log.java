@@ -1,0 +1,39 @@
+package harrow.node;
+
+import harrow.protocol.api.Event;
+import java.io.PrintStream;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
+/** One line for each thing that an operator may ask about later. Never a key or a payload. */
+public final class Log {
+  private final PrintStream out;
+
+  public Log(PrintStream out) {
+    this.out = out;
+  }
+
+  public void warn(String text) {
+    info("warning: " + text);
+  }
+
+  void info(String text) {
+    out.println(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + text);
+  }
+
+  void record(Event event) {
+    if (event instanceof Event.View view) {
+      info(
+          ("view group=" + view.group())
+              + (" view=" + view.view())
+              + (" members=" + view.members().size())
+              + (" key_id=" + view.keyId())
+              + (" cause=\"" + view.cause() + '"'));
+    } else if (event instanceof Event.Left left) {
+      info(
+          ("left group=" + left.group())
+              + (" confirmed=" + left.confirmed())
+              + (" reason=\"" + left.reason() + '"'));
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package harrow.node;
+
+import harrow.node.clients.Switchboard;
+import harrow.node.socket.ClientSocket;
+import harrow.node.udp.UdpPort;
+import java.io.IOException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** The one thread that owns a node's state. It sleeps until a socket or a deadline wakes it. */
+final class Loop {
+  private final Selector selector;
+  private final UdpPort udp;
+  private final ClientSocket clients;
+  private final Switchboard switchboard;
+  private final Clock clock;
+  private final List<SelectionKey> ready = new ArrayList<>();
+  private final Consumer<SelectionKey> collect = ready::add;
+
+  /** Each thread that adds to it then waits, so it is bounded by their number. */
+  private final Queue<LongConsumer> errands = new ConcurrentLinkedQueue<>();
+
+  Loop(Selector selector, UdpPort udp, ClientSocket clients, Switchboard switchboard, Clock clock) {
+    this.selector = selector;
+    this.udp = udp;
+    this.clients = clients;
+    this.switchboard = switchboard;
+    this.clock = clock;
+  }
+
+  /** From any thread: has the loop do something in its next cycle, given the time. */
+  void submit(LongConsumer errand) {
+    errands.add(errand);
+    selector.wakeup();
+  }
+
+  void run() throws IOException {
+    long nextUs = 0;
+    while (!switchboard.hasStopped()) {
+      nextUs = cycle(nextUs);
+    }
+  }
+
+  private long cycle(long dueUs) throws IOException {
+    sleepUntil(dueUs);
+    long nowUs = clock.nowUs();
+    for (SelectionKey key : ready) {
+      if (key.attachment() == udp) {
+        udp.drainTo(switchboard.protocol(), nowUs);
+      } else {
+        clients.onReady(nowUs, key);
+      }
+    }
+    for (LongConsumer errand = errands.poll(); errand != null; errand = errands.poll()) {
+      errand.accept(nowUs);
+    }
+    // Clients get their deliveries before the protocol acknowledges them.
+    clients.flush();
+    long nextUs = switchboard.advance(nowUs);
+    clients.flush();
+    return Math.min(nextUs, clients.reap(nowUs));
+  }
+
+  private void sleepUntil(long dueUs) throws IOException {
+    ready.clear();
+    long nowUs = clock.nowUs();
+    if (dueUs <= nowUs) {
+      selector.selectNow(collect);
+    } else {
+      selector.select(collect, Math.ceilDiv(dueUs - nowUs, 1000));
+    }
+  }
+}

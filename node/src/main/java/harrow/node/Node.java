@@ -1,0 +1,131 @@
+package harrow.node;
+
+import harrow.crypto.Identity;
+import harrow.node.clients.Switchboard;
+import harrow.node.metrics.MetricsServer;
+import harrow.node.settings.Settings;
+import harrow.node.socket.ClientSocket;
+import harrow.node.socket.Self;
+import harrow.node.state.StateDirectory;
+import harrow.node.udp.UdpPort;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Effects;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Memory;
+import harrow.protocol.api.Protocol;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.Selector;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Puts a node together, runs it until the process is told to end, and takes it apart. */
+public final class Node {
+  private Node() {}
+
+  /**
+   * Runs a node on this thread.
+   *
+   * @throws IOException if it cannot start, with one line that says why
+   * @throws IllegalStateException if an invariant broke, after which nothing more was sent
+   */
+  public static void run(Settings settings, Log log) throws IOException {
+    Clock clock = new Clock();
+    try (Termination termination = new Termination();
+        StateDirectory state = StateDirectory.open(settings.state(), log::warn);
+        Selector selector = Selector.open();
+        UdpPort udp = UdpPort.bind(settings.listen(), selector)) {
+      Switchboard switchboard =
+          new Switchboard(events ->
+              engine(settings, state.load(), new World(udp, state, log, events), clock.nowUs()));
+      for (String group : settings.groups()) {
+        switchboard.stayIn(clock.nowUs(), group);
+      }
+      try (ClientSocket clients =
+          new ClientSocket(settings.socket(), selector, switchboard, self(settings), log::warn)) {
+        Loop loop = new Loop(selector, udp, clients, switchboard, clock);
+        try (Closeable _ = metrics(settings, loop, switchboard.protocol(), clients, udp)) {
+          termination.onSignal(() -> loop.submit(switchboard::stop));
+          log.info(
+              ("ready node=" + settings.identity().name())
+                  + (" listen=" + settings.listen())
+                  + (" socket=" + settings.socket()));
+          serve(loop);
+        }
+      }
+      log.info("stopped");
+      termination.succeed();
+    }
+  }
+
+  private static Protocol engine(Settings settings, Memory memory, Effects effects, long nowUs) {
+    throw new IllegalArgumentException("this build has no protocol engine");
+  }
+
+  private static void serve(Loop loop) throws IOException {
+    try {
+      loop.run();
+    } catch (RuntimeException e) {
+      throw new IllegalStateException("an invariant broke, so this node stops", e);
+    }
+  }
+
+  private static Closeable metrics(
+      Settings settings, Loop loop, Protocol protocol, ClientSocket clients, UdpPort udp)
+      throws IOException {
+    if (settings.metrics().isEmpty()) {
+      return () -> {};
+    }
+    return MetricsServer.start(
+        settings.metrics().get(),
+        () -> {
+          CompletableFuture<MetricsServer.Reading> reading = new CompletableFuture<>();
+          loop.submit(nowUs ->
+              reading.complete(
+                  new MetricsServer.Reading(
+                      protocol.status(nowUs), clients.clients(), udp.unsent())));
+          return reading.join();
+        });
+  }
+
+  private static Self self(Settings settings) {
+    Identity identity = settings.identity();
+    return new Self(
+        identity.name(),
+        settings.site(),
+        settings.listen(),
+        identity.authority().fingerprint(),
+        identity.credential().grants());
+  }
+
+  /** Where the protocol's effects go. */
+  private static final class World implements Effects {
+    private final UdpPort udp;
+    private final StateDirectory state;
+    private final Log log;
+    private final Consumer<Event> events;
+
+    World(UdpPort udp, StateDirectory state, Log log, Consumer<Event> events) {
+      this.udp = udp;
+      this.state = state;
+      this.log = log;
+      this.events = events;
+    }
+
+    @Override
+    public void transmit(Address to, byte[] datagram, int length) {
+      udp.send(to, datagram, length);
+    }
+
+    @Override
+    public void emit(Event event) {
+      log.record(event);
+      events.accept(event);
+    }
+
+    @Override
+    public void remember(Memory memory) {
+      state.save(memory);
+    }
+  }
+}

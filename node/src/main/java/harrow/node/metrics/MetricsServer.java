@@ -1,0 +1,112 @@
+package harrow.node.metrics;
+
+import harrow.node.udp.Addresses;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Status;
+import io.prometheus.metrics.exporter.httpserver.HTTPServer;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+
+/** Serves {@code /metrics}. Each scrape takes one reading, so nothing is paid between scrapes. */
+public final class MetricsServer {
+  /** A node's figures at one instant. */
+  public record Reading(Status status, int clients, long packetsUnsent) {}
+
+  private MetricsServer() {}
+
+  public static Closeable start(Address address, Supplier<Reading> node) throws IOException {
+    PrometheusRegistry registry = new PrometheusRegistry();
+    registry.register((MultiCollector) () -> new MetricSnapshots(metrics(node.get())));
+    try {
+      return HTTPServer.builder()
+          .inetAddress(Addresses.toSocket(address).getAddress())
+          .port(address.port())
+          .registry(registry)
+          .buildAndStart();
+    } catch (IOException e) {
+      throw new IOException("cannot serve metrics on " + address + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static List<MetricSnapshot> metrics(Reading reading) {
+    Status status = reading.status();
+    List<MetricSnapshot> all = new ArrayList<>();
+    for (Counter counter : Counter.values()) {
+      String name = lowerCase(counter);
+      all.add(counter(name, counter.help(), status.counters().getOrDefault(name, 0L)));
+    }
+    all.add(
+        counter("packets_unsent", "Datagrams that the kernel refused.", reading.packetsUnsent()));
+    all.add(single("clients", "Clients connected.", reading.clients()));
+    all.add(single("revoked", "Devices known to be revoked.", status.revoked().size()));
+    all.add(peers(status));
+    all.add(byGroup(status, "members", "Members of the view.", group -> group.members().size()));
+    all.add(
+        byGroup(status, "missing", "Members lost impolitely.", group -> group.missing().size()));
+    all.add(byGroup(status, "held_sends", "Sends being held.", Status.Group::heldSends));
+    all.add(
+        byGroup(
+            status,
+            "open",
+            "1 unless sends are held.",
+            group -> group.phase().equals("open") ? 1 : 0));
+    return all;
+  }
+
+  private static MetricSnapshot counter(String name, String help, long total) {
+    return CounterSnapshot.builder()
+        .name("harrow_" + name)
+        .help(help)
+        .dataPoint(CounterDataPointSnapshot.builder().value((double) total).build())
+        .build();
+  }
+
+  private static MetricSnapshot single(String name, String help, int value) {
+    return gauge(name, help).dataPoint(point(Labels.EMPTY, value)).build();
+  }
+
+  private static MetricSnapshot peers(Status status) {
+    GaugeSnapshot.Builder gauge = gauge("peers", "Peers, by what is known of the way to them.");
+    for (Status.Reach reach : Status.Reach.values()) {
+      long count = status.peers().stream().filter(peer -> peer.reach() == reach).count();
+      gauge.dataPoint(point(Labels.of("reach", lowerCase(reach)), count));
+    }
+    return gauge.build();
+  }
+
+  private static MetricSnapshot byGroup(
+      Status status, String name, String help, ToIntFunction<Status.Group> value) {
+    GaugeSnapshot.Builder gauge = gauge("group_" + name, help);
+    for (Status.Group group : status.groups()) {
+      gauge.dataPoint(point(Labels.of("group", group.group()), value.applyAsInt(group)));
+    }
+    return gauge.build();
+  }
+
+  private static GaugeSnapshot.Builder gauge(String name, String help) {
+    return GaugeSnapshot.builder().name("harrow_" + name).help(help);
+  }
+
+  private static GaugeDataPointSnapshot point(Labels labels, long value) {
+    return GaugeDataPointSnapshot.builder().labels(labels).value((double) value).build();
+  }
+
+  private static String lowerCase(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,55 @@
+package harrow.node.settings;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
+import java.util.Set;
+
+/** Where a node keeps things when it is not told. Clients look for the socket in this order. */
+final class DefaultPaths {
+  private static final String SOCKET = "harrow.sock";
+
+  private DefaultPaths() {}
+
+  static Path socket() throws IOException {
+    Optional<Path> chosen =
+        variable("HARROW_SOCKET")
+            .or(() -> socketIn(Path.of("/run/harrow")))
+            .or(() -> variable("XDG_RUNTIME_DIR").flatMap(DefaultPaths::socketIn));
+    return chosen.isPresent() ? chosen.get() : privateDirectory().resolve(SOCKET);
+  }
+
+  static Path state(String node) {
+    return variable("XDG_STATE_HOME")
+        .orElse(Path.of(System.getProperty("user.home"), ".local", "state"))
+        .resolve("harrow", node);
+  }
+
+  private static Optional<Path> socketIn(Path directory) {
+    return Optional.of(directory).filter(Files::isWritable).map(found -> found.resolve(SOCKET));
+  }
+
+  /** Anyone can make this name first, so it is used only if it is ours alone. */
+  private static Path privateDirectory() throws IOException {
+    String user = System.getProperty("user.name");
+    Path directory = Path.of("/tmp", "harrow-" + user);
+    Set<PosixFilePermission> ownerOnly = PosixFilePermissions.fromString("rwx------");
+    Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(ownerOnly));
+    PosixFileAttributes found =
+        Files.readAttributes(directory, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+    if (!found.owner().getName().equals(user) || !found.permissions().equals(ownerOnly)) {
+      throw new IOException(
+          directory + " is not private to " + user + ": remove it, or give --socket");
+    }
+    return directory;
+  }
+
+  private static Optional<Path> variable(String name) {
+    return Optional.ofNullable(System.getenv(name)).filter(text -> !text.isEmpty()).map(Path::of);
+  }
+}

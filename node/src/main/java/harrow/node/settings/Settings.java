@@ -1,0 +1,99 @@
+package harrow.node.settings;
+
+import static java.util.Objects.requireNonNullElse;
+
+import harrow.crypto.CredentialFiles;
+import harrow.crypto.Identity;
+import harrow.crypto.Names;
+import harrow.node.udp.Addresses;
+import harrow.protocol.api.Address;
+import java.io.IOException;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Settings that have been checked and completed.
+ *
+ * @param site empty if there is none
+ * @param groups those that the node stays in while no client is attached
+ * @param signedGroups globs over the groups in which every message is signed by its sender
+ */
+public record Settings(
+    Identity identity,
+    Address listen,
+    String site,
+    List<Address> peers,
+    Path state,
+    Path socket,
+    List<String> groups,
+    List<String> signedGroups,
+    Optional<Address> metrics) {
+  private static final int METRICS_PORT = 9740;
+
+  /** Every exception's message is one line that says what to mend. */
+  public static Settings check(Options options, Consumer<String> warn) throws IOException {
+    if (options.credentials() == null) {
+      throw new IOException("give --credentials DIR, which 'harrow ca issue' makes, or --config");
+    }
+    Identity identity = CredentialFiles.loadIdentity(options.credentials());
+    options.signedGroups().forEach(Names::checkGlob);
+    for (String group : options.groups()) {
+      if (!identity.credential().grants(Names.checkGroup(group))) {
+        throw new IOException(
+            "%s is not granted the group %s, only %s"
+                .formatted(identity.name(), group, identity.credential().grants()));
+      }
+    }
+    return new Settings(
+        identity,
+        local(requireNonNullElse(options.listen(), "0.0.0.0")),
+        site(requireNonNullElse(options.site(), "")),
+        peers(options.peers(), warn),
+        options.state() != null ? options.state() : DefaultPaths.state(identity.name()),
+        options.socket() != null ? options.socket() : DefaultPaths.socket(),
+        List.copyOf(options.groups()),
+        List.copyOf(options.signedGroups()),
+        metrics(options.metrics()));
+  }
+
+  private static String site(String site) throws IOException {
+    if (site.length() > Names.MAX_BYTES || !site.chars().allMatch(c -> c >= ' ' && c <= '~')) {
+      throw new IOException("a site is at most " + Names.MAX_BYTES + " plain ASCII characters");
+    }
+    return site;
+  }
+
+  /** A valley that is cut off may have no DNS, and its nodes must start all the same. */
+  private static List<Address> peers(List<String> texts, Consumer<String> warn) {
+    List<Address> peers = new ArrayList<>();
+    for (String text : texts) {
+      try {
+        peers.add(Addresses.resolve(text));
+      } catch (UnknownHostException _) {
+        warn.accept("going on without the peer " + text + ", whose name does not resolve");
+      }
+    }
+    return List.copyOf(peers);
+  }
+
+  private static Optional<Address> metrics(@Nullable String text) throws IOException {
+    if (text == null) {
+      return Optional.empty();
+    }
+    boolean hasPort = text.lastIndexOf(':') > text.lastIndexOf(']');
+    return Optional.of(local(hasPort ? text : text + ":" + METRICS_PORT));
+  }
+
+  private static Address local(String text) throws IOException {
+    try {
+      return Addresses.resolve(text);
+    } catch (UnknownHostException e) {
+      throw new IOException("cannot listen on " + text + ": no such host", e);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package harrow.node.socket;
+
+import harrow.node.clients.Notice;
+import harrow.node.clients.Switchboard;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The listening socket, and the connections that came from it. */
+public final class ClientSocket implements Closeable {
+  /** One more is told so, and closed. */
+  private static final int MAX_CLIENTS = 256;
+
+  /** For the buffers of all clients together. Beyond it, the one that holds most is closed. */
+  private static final long MAX_MEMORY_BYTES = 40 << 20;
+
+  private final Path path;
+  private final ServerSocketChannel server;
+  private final Switchboard switchboard;
+  private final Self self;
+  private final Consumer<String> warn;
+  private final List<Connection> connections = new ArrayList<>();
+
+  public ClientSocket(
+      Path path, Selector selector, Switchboard switchboard, Self self, Consumer<String> warn)
+      throws IOException {
+    this.path = path;
+    this.switchboard = switchboard;
+    this.self = self;
+    this.warn = warn;
+    server = SocketFile.bind(path);
+    server.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
+  }
+
+  public void onReady(long nowUs, SelectionKey key) throws IOException {
+    if (key.attachment() instanceof Connection connection) {
+      connection.onReady(nowUs);
+    } else {
+      accept(nowUs, key.selector());
+    }
+  }
+
+  /** Hands each client what is queued for it, as far as its socket takes it. */
+  public void flush() {
+    for (Connection connection : connections) {
+      connection.flush();
+    }
+  }
+
+  /** Closes connections that are over, and returns when the node should next run a cycle. */
+  public long reap(long nowUs) throws IOException {
+    long nextUs = Long.MAX_VALUE;
+    long memoryBytes = 0;
+    for (Connection connection : connections) {
+      if (connection.isOver(nowUs)) {
+        drop(nowUs, connection);
+        return nowUs;
+      }
+      nextUs = Math.min(nextUs, connection.closeByUs());
+      memoryBytes += connection.memoryBytes();
+    }
+    if (memoryBytes > MAX_MEMORY_BYTES) {
+      warn.accept("too many clients have stopped reading: closing the one that is furthest behind");
+      drop(nowUs, Collections.max(connections, Comparator.comparingLong(Connection::memoryBytes)));
+      return nowUs;
+    }
+    return nextUs;
+  }
+
+  public int clients() {
+    return connections.size();
+  }
+
+  /** The connections themselves end with the process. */
+  @Override
+  public void close() throws IOException {
+    Files.deleteIfExists(path);
+    server.close();
+  }
+
+  private void accept(long nowUs, Selector selector) throws IOException {
+    SocketChannel channel = server.accept();
+    if (channel == null) {
+      return;
+    }
+    Connection connection = new Connection(channel, selector, switchboard, self);
+    if (connections.size() < MAX_CLIENTS) {
+      connections.add(connection);
+    } else {
+      String reason = "this node already has " + MAX_CLIENTS + " clients";
+      connection.tell(new Notice.Rejected(reason, null, null));
+      connection.flush();
+      connection.close(nowUs);
+    }
+  }
+
+  private void drop(long nowUs, Connection connection) throws IOException {
+    connections.remove(connection);
+    connection.close(nowUs);
+  }
+}

@@ -1,0 +1,190 @@
+package harrow.node.socket;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import harrow.node.clients.Notice;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Result;
+import harrow.protocol.api.Status;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+
+/** Writes one client's events, as JSON lines. */
+final class NoticeWriter {
+  private static final int PROTOCOL = 1;
+
+  private final JsonGenerator json;
+  private final Self self;
+
+  /** Begins with the greeting. */
+  NoticeWriter(OutputStream out, Self self) throws IOException {
+    this.json = RequestParser.JSON.createGenerator(out);
+    this.self = self;
+    begin("hello");
+    json.writeStringField("node", self.name());
+    json.writeNumberField("protocol", PROTOCOL);
+    end();
+  }
+
+  void write(Notice notice) throws IOException {
+    switch (notice) {
+      case Notice.Message message -> message(message.message());
+      case Notice.Outcome outcome -> outcome(outcome);
+      case Notice.View view -> view(view.view(), view.nextSeq());
+      case Notice.Rekeying rekeying -> begin("rekeying", rekeying.group());
+      case Notice.Left left -> left(left);
+      case Notice.Report report -> status(report.status());
+      case Notice.Revoked _ -> begin("revoked");
+      case Notice.Rejected rejected -> error(rejected);
+    }
+    end();
+  }
+
+  private void message(Event.Message message) throws IOException {
+    begin("message", message.group());
+    place(message.view(), message.seq());
+    json.writeStringField("from", message.from());
+    byte[] bytes = message.payload().bytes();
+    if (message.payload().text()) {
+      // Decoded, not copied: a member that calls other bytes text must not break our clients' JSON.
+      json.writeStringField("text", new String(bytes, UTF_8));
+    } else {
+      byte[] base64 = Base64.getEncoder().encode(bytes);
+      json.writeFieldName("data");
+      json.writeRawUTF8String(base64, 0, base64.length);
+    }
+  }
+
+  private void outcome(Notice.Outcome outcome) throws IOException {
+    begin("outcome", outcome.group());
+    json.writeStringField("ref", outcome.ref());
+    switch (outcome.result()) {
+      case Result.Stable stable -> {
+        json.writeStringField("result", "stable");
+        place(stable.view(), stable.seq());
+      }
+      case Result.Partial partial -> {
+        json.writeStringField("result", "partial");
+        place(partial.view(), partial.seq());
+        strings("missing", partial.missing());
+      }
+      case Result.Unknown unknown -> {
+        json.writeStringField("result", "unknown");
+        json.writeStringField("view", unknown.view());
+      }
+      case Result.Refused refused -> {
+        json.writeStringField("result", "refused");
+        json.writeStringField("reason", refused.reason());
+      }
+    }
+  }
+
+  private void view(Event.View view, long nextSeq) throws IOException {
+    begin("view", view.group());
+    json.writeStringField("view", view.view());
+    json.writeStringField("me", view.me());
+    strings("members", view.members());
+    strings("moved_with", view.movedWith());
+    json.writeStringField("key_id", view.keyId());
+    json.writeNumberField("next_seq", nextSeq);
+  }
+
+  private void left(Notice.Left left) throws IOException {
+    begin("left", left.group());
+    json.writeStringField("reason", left.reason());
+    json.writeBooleanField("confirmed", left.confirmed());
+  }
+
+  private void error(Notice.Rejected rejected) throws IOException {
+    begin("error");
+    json.writeStringField("reason", rejected.reason());
+    if (rejected.group() != null) {
+      json.writeStringField("group", rejected.group());
+    }
+    if (rejected.ref() != null) {
+      json.writeStringField("ref", rejected.ref());
+    }
+  }
+
+  private void status(Status status) throws IOException {
+    begin("status");
+    json.writeStringField("node", self.name());
+    json.writeStringField("site", self.site());
+    json.writeStringField("listen", self.listen().toString());
+    json.writeStringField("authority", self.authority());
+    strings("grants", self.grants());
+    json.writeArrayFieldStart("groups");
+    for (Status.Group group : status.groups()) {
+      group(group);
+    }
+    json.writeEndArray();
+    json.writeArrayFieldStart("peers");
+    for (Status.Peer peer : status.peers()) {
+      peer(peer);
+    }
+    json.writeEndArray();
+    strings("revoked", status.revoked());
+    json.writeObjectFieldStart("counters");
+    for (var counter : status.counters().entrySet()) {
+      json.writeNumberField(counter.getKey(), counter.getValue());
+    }
+    json.writeEndObject();
+  }
+
+  private void group(Status.Group group) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("group", group.group());
+    json.writeStringField("phase", group.phase());
+    json.writeStringField("view", group.view());
+    json.writeStringField("key_id", group.keyId());
+    strings("members", group.members());
+    strings("missing", group.missing());
+    json.writeNumberField("held_sends", group.heldSends());
+    strings("waiting_for", group.waitingFor());
+    json.writeEndObject();
+  }
+
+  private void peer(Status.Peer peer) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("name", peer.name());
+    json.writeStringField("site", peer.site());
+    json.writeStringField("address", peer.address().toString());
+    json.writeStringField("reach", peer.reach().name().toLowerCase(Locale.ROOT));
+    json.writeNumberField("rtt_ms", peer.roundTripUs() / 1000.0);
+    strings("grants", peer.grants());
+    json.writeEndObject();
+  }
+
+  private void place(String view, long seq) throws IOException {
+    json.writeStringField("view", view);
+    json.writeNumberField("seq", seq);
+  }
+
+  private void strings(String name, List<String> values) throws IOException {
+    json.writeArrayFieldStart(name);
+    for (String value : values) {
+      json.writeString(value);
+    }
+    json.writeEndArray();
+  }
+
+  private void begin(String event, String group) throws IOException {
+    begin(event);
+    json.writeStringField("group", group);
+  }
+
+  private void begin(String event) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("event", event);
+  }
+
+  private void end() throws IOException {
+    json.writeEndObject();
+    json.writeRaw('\n');
+    json.flush();
+  }
+}

@@ -1,0 +1,172 @@
+package harrow.node.socket;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import harrow.crypto.Names;
+import harrow.node.clients.Notice;
+import harrow.node.clients.Request;
+import harrow.node.udp.Addresses;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Result;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Turns one line into a {@link Request}. Fields that it does not know are ignored. */
+public final class RequestParser {
+  static final JsonFactory JSON =
+      new JsonFactoryBuilder()
+          .rootValueSeparator((String) null)
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .build();
+
+  private static final Set<String> KNOWN =
+      Set.of("op", "group", "ref", "text", "data", "hold_ms", "min_members", "address");
+  private static final int MAX_REF_CHARS = 1024;
+
+  /** A string, a whole number, or else the kind of value that was there. */
+  private final Map<String, Object> fields = new HashMap<>();
+
+  private RequestParser() {}
+
+  /** Takes any bytes at all. */
+  public static Request parse(byte[] line, int offset, int length) throws BadRequest {
+    RequestParser parser = new RequestParser();
+    try {
+      parser.read(line, offset, length);
+      return parser.request();
+    } catch (JsonProcessingException e) {
+      throw parser.refusal("not JSON: " + e.getOriginalMessage());
+    } catch (IOException | IllegalArgumentException e) {
+      throw parser.refusal(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** The answer to a line that was too long. It names the send, if the line's start does. */
+  static Notice tooLong(byte[] start, int offset, int length) {
+    RequestParser parser = new RequestParser();
+    try {
+      parser.read(start, offset, length);
+    } catch (IOException | IllegalArgumentException _) {
+      // It breaks off in the middle. The fields before that are all that is wanted.
+    }
+    String reason = "the request is too long; a payload is at most " + Payload.MAX_BYTES + " bytes";
+    return parser.refusal(reason).answer();
+  }
+
+  private void read(byte[] line, int offset, int length) throws IOException {
+    try (JsonParser json = JSON.createParser(line, offset, length)) {
+      require(json.nextToken() == JsonToken.START_OBJECT, "a request is a JSON object");
+      for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+        JsonToken token = json.nextToken();
+        if (KNOWN.contains(name) && token != JsonToken.VALUE_NULL) {
+          require(fields.put(name, value(json, token)) == null, "a field is given twice");
+        }
+        json.skipChildren();
+      }
+      require(json.nextToken() == null, "put one JSON object on each line");
+    }
+  }
+
+  private static Object value(JsonParser json, JsonToken token) throws IOException {
+    return switch (token) {
+      case VALUE_STRING -> json.getText();
+      case VALUE_NUMBER_INT -> json.getNumberValue();
+      default -> token;
+    };
+  }
+
+  private Request request() {
+    return switch (string("op")) {
+      case "send" -> send();
+      case "join" -> new Request.Join(group());
+      case "leave" -> new Request.Leave(group());
+      case "status" -> new Request.Status();
+      case "revoke" -> new Request.Revoke(data());
+      case "probe" -> new Request.Probe(Addresses.parse(string("address")));
+      default ->
+          throw new IllegalArgumentException(
+              "'op' must be join, leave, send, status, revoke or probe");
+    };
+  }
+
+  private Request send() {
+    String ref = string("ref");
+    require(ref.length() <= MAX_REF_CHARS, "'ref' is at most " + MAX_REF_CHARS + " characters");
+    return new Request.Send(
+        group(),
+        ref,
+        payload(),
+        count("hold_ms", (int) Request.Send.DEFAULT_HOLD_MS),
+        count("min_members", 0));
+  }
+
+  private Payload payload() {
+    boolean isText = fields.containsKey("text");
+    require(isText != fields.containsKey("data"), "a send has either 'text' or 'data'");
+    if (!isText) {
+      return new Payload(data(), false);
+    }
+    String text = string("text");
+    byte[] bytes = text.getBytes(UTF_8);
+    require(new String(bytes, UTF_8).equals(text), "'text' is not Unicode; send it as 'data'");
+    return new Payload(bytes, true);
+  }
+
+  private byte[] data() {
+    String base64 = string("data");
+    try {
+      return Base64.getDecoder().decode(base64);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("'data' is not base64", e);
+    }
+  }
+
+  private String group() {
+    return Names.checkGroup(string("group"));
+  }
+
+  private String string(String name) {
+    if (fields.get(name) instanceof String text) {
+      return text;
+    }
+    throw new IllegalArgumentException("this request needs '" + name + "', as a string");
+  }
+
+  /** Larger numbers mean the same as the largest: 24 days, or more members than there are. */
+  private int count(String name, int absent) {
+    if (fields.getOrDefault(name, absent) instanceof Number n && n.doubleValue() >= 0) {
+      return (int) n.doubleValue();
+    }
+    throw new IllegalArgumentException("'" + name + "' must be a whole number, 0 or more");
+  }
+
+  /** A send that can be recognised gets its one outcome, however it is malformed. */
+  private BadRequest refusal(String reason) {
+    String group = optional("group");
+    String ref = optional("ref");
+    return new BadRequest(
+        "send".equals(optional("op")) && group != null && ref != null
+            ? new Notice.Outcome(group, ref, new Result.Refused(reason))
+            : new Notice.Rejected(reason, group, ref));
+  }
+
+  private @Nullable String optional(String name) {
+    return fields.get(name) instanceof String text ? text : null;
+  }
+
+  private static void require(boolean condition, String reason) {
+    if (!condition) {
+      throw new IllegalArgumentException(reason);
+    }
+  }
+}

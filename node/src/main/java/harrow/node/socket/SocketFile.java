@@ -1,0 +1,58 @@
+package harrow.node.socket;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.Set;
+
+/** Claims the socket's path: from a node that crashed, but never from one that runs. */
+final class SocketFile {
+  private static final int BACKLOG = 256;
+
+  private SocketFile() {}
+
+  static ServerSocketChannel bind(Path path) throws IOException {
+    ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
+    try {
+      Path directory = path.toAbsolutePath().getParent();
+      if (directory != null) {
+        Files.createDirectories(directory);
+      }
+      if (Files.exists(path)) {
+        removeIfStale(path);
+      }
+      server.bind(UnixDomainSocketAddress.of(path), BACKLOG);
+      // Whoever can connect reads the groups. The umask may let our Unix group in, but no others.
+      Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(path);
+      permissions.remove(PosixFilePermission.OTHERS_WRITE);
+      Files.setPosixFilePermissions(path, permissions);
+      return server;
+    } catch (IOException e) {
+      server.close();
+      String why = e instanceof AccessDeniedException ? "permission denied" : e.getMessage();
+      throw new IOException("cannot use the socket " + path + ": " + why, e);
+    }
+  }
+
+  private static void removeIfStale(Path path) throws IOException {
+    if (!Files.readAttributes(path, BasicFileAttributes.class).isOther()) {
+      throw new IOException("something that is not a socket is there");
+    }
+    try (SocketChannel probe = SocketChannel.open(StandardProtocolFamily.UNIX)) {
+      probe.configureBlocking(false);
+      probe.connect(UnixDomainSocketAddress.of(path));
+    } catch (ConnectException _) {
+      Files.delete(path);
+      return;
+    }
+    throw new IOException("it is in use by another node; give this one its own --socket");
+  }
+}

@@ -1,0 +1,2 @@
+/** The client socket: JSON lines over a Unix stream, in bounded buffers. */
+package harrow.node.socket;

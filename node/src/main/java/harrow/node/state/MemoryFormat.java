@@ -1,0 +1,54 @@
+package harrow.node.state;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import harrow.node.udp.Addresses;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Memory;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One fact to a line, so that damage costs only the lines that it touches. */
+public final class MemoryFormat {
+  private static final String PEER = "peer ";
+  private static final String REVOCATION = "revocation ";
+
+  private MemoryFormat() {}
+
+  public static byte[] encode(Memory memory) {
+    StringBuilder text = new StringBuilder();
+    for (byte[] revocation : memory.revocations()) {
+      text.append(REVOCATION).append(Base64.getEncoder().encodeToString(revocation)).append('\n');
+    }
+    for (Address peer : memory.peers()) {
+      text.append(PEER).append(peer).append('\n');
+    }
+    return text.toString().getBytes(US_ASCII);
+  }
+
+  /** Takes any bytes at all. */
+  public static Memory decode(byte[] bytes, Consumer<String> warn) {
+    List<Address> peers = new ArrayList<>();
+    List<byte[]> revocations = new ArrayList<>();
+    int damaged = 0;
+    for (String line : (Iterable<String>) new String(bytes, US_ASCII).lines()::iterator) {
+      try {
+        if (line.startsWith(PEER)) {
+          peers.add(Addresses.parse(line.substring(PEER.length())));
+        } else if (line.startsWith(REVOCATION)) {
+          revocations.add(Base64.getDecoder().decode(line.substring(REVOCATION.length())));
+        } else {
+          damaged++;
+        }
+      } catch (IllegalArgumentException _) {
+        damaged++;
+      }
+    }
+    if (damaged > 0) {
+      warn.accept("ignored " + damaged + " damaged lines in the state directory");
+    }
+    return new Memory(List.copyOf(peers), List.copyOf(revocations));
+  }
+}

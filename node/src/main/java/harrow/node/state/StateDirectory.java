@@ -1,0 +1,135 @@
+package harrow.node.state;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import harrow.protocol.api.Memory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a node's {@link Memory}. A disk that is damaged or full earns a warning and no more. */
+public final class StateDirectory implements Closeable {
+  private static final int MAX_BYTES = 4 << 20;
+
+  private final Path directory;
+  private final Path file;
+  private final Consumer<String> warn;
+  private final ExecutorService writer = Executors.newSingleThreadExecutor();
+
+  /** A queue of one: only the newest memory is worth writing. */
+  private final AtomicReference<@Nullable Memory> unsaved = new AtomicReference<>();
+
+  private @Nullable FileChannel lock;
+  private boolean failing;
+
+  private StateDirectory(Path directory, Consumer<String> warn) {
+    this.directory = directory;
+    this.file = directory.resolve("memory");
+    this.warn = warn;
+  }
+
+  /** Fails only for what a person must mend: a wrong path, or another node in the directory. */
+  public static StateDirectory open(Path directory, Consumer<String> warn) throws IOException {
+    StateDirectory state = new StateDirectory(directory, warn);
+    try {
+      Files.createDirectories(
+          directory,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    } catch (AccessDeniedException | FileAlreadyExistsException e) {
+      String why = e instanceof AccessDeniedException ? "permission denied" : "a file is there";
+      throw new IOException("cannot make the state directory " + directory + ": " + why, e);
+    } catch (IOException e) {
+      warn.accept("cannot make the state directory: " + e.getMessage());
+      return state;
+    }
+    if (state.isHeldByAnother()) {
+      state.close();
+      throw new IOException("the state directory " + directory + " is in use by another node");
+    }
+    return state;
+  }
+
+  public Memory load() {
+    if (!Files.isRegularFile(file)) {
+      return Memory.EMPTY;
+    }
+    try (InputStream in = Files.newInputStream(file)) {
+      return MemoryFormat.decode(in.readNBytes(MAX_BYTES), warn);
+    } catch (IOException e) {
+      warn.accept("starting afresh, since the state cannot be read: " + e);
+      return Memory.EMPTY;
+    }
+  }
+
+  /** Returns at once. */
+  public void save(Memory memory) {
+    if (unsaved.getAndSet(memory) == null) {
+      writer.execute(this::flush);
+    }
+  }
+
+  /** Waits for the disk, and returns whether all that was given to {@link #save} is on it. */
+  public synchronized boolean flush() {
+    Memory memory = unsaved.getAndSet(null);
+    if (memory != null) {
+      try {
+        replace(MemoryFormat.encode(memory));
+        failing = false;
+      } catch (IOException e) {
+        if (!failing) {
+          warn.accept("going on without saving peers and revocations: " + e);
+        }
+        failing = true;
+      }
+    }
+    return !failing;
+  }
+
+  @Override
+  public void close() throws IOException {
+    writer.close();
+    if (lock != null) {
+      lock.close();
+    }
+  }
+
+  private boolean isHeldByAnother() {
+    try {
+      lock = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
+      return lock.tryLock() == null;
+    } catch (IOException e) {
+      warn.accept("cannot lock the state directory: " + e);
+      return false;
+    }
+  }
+
+  private void replace(byte[] bytes) throws IOException {
+    Path draft = directory.resolve("memory.new");
+    Files.deleteIfExists(draft);
+    try (FileChannel out = FileChannel.open(draft, CREATE_NEW, WRITE)) {
+      for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
+        out.write(rest);
+      }
+      out.force(false);
+    }
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    try (FileChannel entries = FileChannel.open(directory)) {
+      entries.force(true);
+    }
+  }
+}

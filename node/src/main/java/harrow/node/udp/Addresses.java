@@ -1,0 +1,65 @@
+package harrow.node.udp;
+
+import harrow.protocol.api.Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.UnknownHostException;
+
+/** Between the protocol's addresses, the JDK's, and text. */
+public final class Addresses {
+  public static final int DEFAULT_PORT = 7400;
+
+  private Addresses() {}
+
+  /**
+   * From {@code IP} or {@code IP:PORT}. It never blocks.
+   *
+   * @throws IllegalArgumentException with a reason for a person
+   */
+  public static Address parse(String text) {
+    InetSocketAddress named = split(text);
+    try {
+      return Address.of(InetAddress.ofLiteral(named.getHostString()).getAddress(), named.getPort());
+    } catch (IllegalArgumentException e) {
+      throw malformed(text, e);
+    }
+  }
+
+  /** Like {@link #parse}, but looks a host name up. */
+  public static Address resolve(String text) throws UnknownHostException {
+    InetSocketAddress named = split(text);
+    return Address.of(InetAddress.getByName(named.getHostString()).getAddress(), named.getPort());
+  }
+
+  public static InetSocketAddress toSocket(Address address) {
+    try {
+      return new InetSocketAddress(InetAddress.getByAddress(address.ip()), address.port());
+    } catch (UnknownHostException e) {
+      throw new IllegalStateException("an address has 4 or 16 bytes", e);
+    }
+  }
+
+  static Address of(InetSocketAddress address) {
+    return Address.of(address.getAddress().getAddress(), address.getPort());
+  }
+
+  private static InetSocketAddress split(String text) {
+    try {
+      URI uri = new URI("udp://" + text).parseServerAuthority();
+      if (!text.equals(uri.getRawAuthority()) || uri.getUserInfo() != null || uri.getPort() == 0) {
+        throw new URISyntaxException(text, "not a host and a port");
+      }
+      int port = uri.getPort() < 0 ? DEFAULT_PORT : uri.getPort();
+      return InetSocketAddress.createUnresolved(uri.getHost(), port);
+    } catch (URISyntaxException | IllegalArgumentException e) {
+      throw malformed(text, e);
+    }
+  }
+
+  private static IllegalArgumentException malformed(String text, Exception cause) {
+    return new IllegalArgumentException(
+        "'" + text + "' is not an address such as 10.0.3.7:7400 or [fd00::7]:7400", cause);
+  }
+}

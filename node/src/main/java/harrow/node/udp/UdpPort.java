@@ -1,0 +1,85 @@
+package harrow.node.udp;
+
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Protocol;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardProtocolFamily;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.UnsupportedAddressTypeException;
+
+/** Carries all of a node's traffic. It never blocks: what cannot be sent is lost, as on a wire. */
+public final class UdpPort implements Closeable {
+  /** Holds a merge storm through a pause of ours. The kernel grants at most net.core.rmem_max. */
+  private static final int BUFFER_BYTES = 4 << 20;
+
+  /** So that timers and clients get their turn under a flood. */
+  private static final int MAX_DATAGRAMS_A_CYCLE = 1024;
+
+  private final DatagramChannel channel;
+
+  /** A longer datagram is cut short here, and then fails the protocol's checks like any junk. */
+  private final byte[] datagram = new byte[Protocol.MAX_DATAGRAM_BYTES];
+
+  private final ByteBuffer in = ByteBuffer.allocateDirect(Protocol.MAX_DATAGRAM_BYTES);
+  private final ByteBuffer out = ByteBuffer.allocateDirect(Protocol.MAX_DATAGRAM_BYTES);
+  private long unsent;
+
+  private UdpPort(DatagramChannel channel) {
+    this.channel = channel;
+  }
+
+  public static UdpPort bind(Address listen, Selector selector) throws IOException {
+    DatagramChannel channel =
+        listen.isV4() ? DatagramChannel.open(StandardProtocolFamily.INET) : DatagramChannel.open();
+    try {
+      channel.setOption(StandardSocketOptions.SO_RCVBUF, BUFFER_BYTES);
+      channel.setOption(StandardSocketOptions.SO_SNDBUF, BUFFER_BYTES);
+      channel.bind(Addresses.toSocket(listen)).configureBlocking(false);
+    } catch (IOException | UnsupportedAddressTypeException e) {
+      channel.close();
+      String why = e instanceof IOException ? e.getMessage() : "IPv6 is not available";
+      throw new IOException("cannot listen on " + listen + ": " + why, e);
+    }
+    UdpPort port = new UdpPort(channel);
+    channel.register(selector, SelectionKey.OP_READ, port);
+    return port;
+  }
+
+  public void drainTo(Protocol protocol, long nowUs) throws IOException {
+    for (int i = 0; i < MAX_DATAGRAMS_A_CYCLE; i++) {
+      if (!(channel.receive(in.clear()) instanceof InetSocketAddress from)) {
+        return;
+      }
+      int length = in.position();
+      in.get(0, datagram, 0, length);
+      protocol.receive(nowUs, Addresses.of(from), datagram, length);
+    }
+  }
+
+  public void send(Address to, byte[] bytes, int length) {
+    try {
+      if (channel.send(out.clear().put(bytes, 0, length).flip(), Addresses.toSocket(to)) == 0) {
+        unsent++;
+      }
+    } catch (IOException | UnsupportedAddressTypeException _) {
+      // No route, a local firewall, or a peer in the other address family: all are just a cut.
+      unsent++;
+    }
+  }
+
+  /** How many datagrams this machine's own kernel would not take. */
+  public long unsent() {
+    return unsent;
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}

@@ -1,0 +1,2 @@
+/** The node's one UDP socket. */
+package harrow.node.udp;
