@@ -8,10 +8,6 @@
   </parent>
   <artifactId>harrow-cli</artifactId>
 
-  <properties>
-    <harrow.lib>${project.build.directory}/lib</harrow.lib>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -41,7 +37,6 @@
   </dependencies>
 
   <build>
-    <finalName>harrow-cli</finalName>
     <plugins>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
@@ -53,22 +48,59 @@
           </archive>
         </configuration>
       </plugin>
-      <plugin>
-        <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.11.0</version>
-        <executions>
-          <execution>
-            <phase>package</phase>
-            <goals>
-              <goal>copy-dependencies</goal>
-            </goals>
-            <configuration>
-              <includeScope>runtime</includeScope>
-              <outputDirectory>${harrow.lib}</outputDirectory>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- One unsigned jar: the JVM checks a signed one at every start, and never caches its classes. -->
+    <profile>
+      <id>image</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-shade-plugin</artifactId>
+            <version>3.6.2</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>shade</goal>
+                </goals>
+                <configuration>
+                  <outputFile>${harrow.jar}</outputFile>
+                  <createDependencyReducedPom>false</createDependencyReducedPom>
+                  <filters>
+                    <filter>
+                      <artifact>*:*</artifact>
+                      <excludes>
+                        <exclude>META-INF/*.SF</exclude>
+                        <exclude>META-INF/*.DSA</exclude>
+                        <exclude>META-INF/*.RSA</exclude>
+                        <exclude>META-INF/INDEX.LIST</exclude>
+                        <exclude>**/module-info.class</exclude>
+                      </excludes>
+                    </filter>
+                    <filter>
+                      <artifact>org.bouncycastle:*</artifact>
+                      <!-- Half of its jar, and Harrow uses only its curves. -->
+                      <excludes>
+                        <exclude>META-INF/versions/**</exclude>
+                        <exclude>META-INF/services/**</exclude>
+                        <exclude>org/bouncycastle/jcajce/**</exclude>
+                        <exclude>org/bouncycastle/jce/**</exclude>
+                        <exclude>org/bouncycastle/pqc/**</exclude>
+                      </excludes>
+                    </filter>
+                  </filters>
+                  <transformers>
+                    <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
+                    <transformer implementation="org.apache.maven.plugins.shade.resource.ApacheNoticeResourceTransformer"/>
+                  </transformers>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -1,0 +1,56 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- Repacks the tarball as a .deb. The script `package` gives the properties. -->
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <groupId>harrow</groupId>
+  <artifactId>harrow-deb</artifactId>
+  <version>${revision}</version>
+
+  <build>
+    <directory>${work}/deb</directory>
+    <plugins>
+      <plugin>
+        <groupId>org.vafer</groupId>
+        <artifactId>jdeb</artifactId>
+        <version>1.15</version>
+        <configuration>
+          <deb>${deb}</deb>
+          <controlDir>${project.basedir}/control</controlDir>
+          <attach>false</attach>
+          <dataSet>
+            <data>
+              <type>archive</type>
+              <src>${tarball}</src>
+              <mapper>
+                <type>perm</type>
+                <strip>1</strip>
+                <prefix>/usr/lib/harrow</prefix>
+              </mapper>
+            </data>
+            <data>
+              <type>file</type>
+              <src>${tree}/share/harrow.service</src>
+              <dst>/lib/systemd/system/harrow.service</dst>
+            </data>
+            <data>
+              <type>file</type>
+              <src>${tree}/share/harrow.toml</src>
+              <dst>/etc/harrow/harrow.toml</dst>
+              <conffile>true</conffile>
+            </data>
+            <data>
+              <type>file</type>
+              <src>${tree}/share/harrow.bash</src>
+              <dst>/usr/share/bash-completion/completions/harrow</dst>
+            </data>
+            <data>
+              <type>link</type>
+              <linkName>/usr/bin/harrow</linkName>
+              <linkTarget>../lib/harrow/bin/harrow</linkTarget>
+            </data>
+          </dataSet>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>
