@@ -1,0 +1,230 @@
+package harrow.client;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * A program's connection to its node. Any thread may call it.
+ *
+ * {@snippet :
+ * try (Client client = Client.connect(System.out::println)) {
+ *   client.join("ops").join();
+ *   Outcome outcome = client.send(Send.text("ops", "the bridge is out")).join();
+ * }
+ * }
+ *
+ * <p><b>Threads.</b> One thread calls the listener and completes the futures, in the node's order.
+ * Code that runs on it must not wait for one of this client's futures.
+ *
+ * <p><b>Back-pressure.</b> While the listener runs, nothing more is read. One that falls too far
+ * behind gets all that the node buffered and then {@link Event.Left}, never a silent gap. In the
+ * other direction, {@link #send} waits while {@value #WINDOW} sends have no outcome.
+ *
+ * <p><b>Reconnection.</b> If the node goes away, open sends end {@link Outcome.Unknown} and each
+ * group ends with {@link Event.Left}. When the node is back the client joins those groups again, as
+ * a new member that has missed whatever was sent meanwhile.
+ */
+public final class Client implements AutoCloseable {
+  /** How many sends may be waiting for their outcomes. */
+  public static final int WINDOW = 512;
+
+  private static final Duration REDIAL = Duration.ofMillis(250);
+
+  private final Path socket;
+  private final Consumer<Event> listener;
+  private final Semaphore window = new Semaphore(WINDOW, true);
+  private final Set<String> toRejoin = ConcurrentHashMap.newKeySet();
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private final Thread reader =
+      Thread.ofPlatform().daemon().name("harrow-client").unstarted(this::serve);
+  private volatile Session session;
+
+  private Client(Path socket, Consumer<Event> listener) throws IOException {
+    this.socket = socket;
+    this.listener = listener;
+    this.session = new Session(Connection.open(socket), this::tell);
+  }
+
+  /** Connects to the node that {@link NodeSocket#find} finds. */
+  public static Client connect(Consumer<Event> listener) throws IOException {
+    return connect(NodeSocket.find(), listener);
+  }
+
+  /**
+   * Connects to the node at this socket.
+   *
+   * @throws IOException if there is none, with a message that says what to do
+   */
+  public static Client connect(Path socket, Consumer<Event> listener) throws IOException {
+    Client client = new Client(socket, listener);
+    client.reader.start();
+    return client;
+  }
+
+  /** Returns the node's name. */
+  public String node() {
+    return session.node();
+  }
+
+  /**
+   * Joins a group, unless this client is already in it.
+   *
+   * @return the membership's first view, or a {@link HarrowException} if the node refuses
+   */
+  public CompletableFuture<Event.View> join(String group) {
+    return session.join(group);
+  }
+
+  /** Leaves a group politely. The node itself stays a member while any of its clients is one. */
+  public CompletableFuture<Event.Left> leave(String group) {
+    toRejoin.remove(group);
+    return session.leave(group);
+  }
+
+  /**
+   * Sends to a joined group, first waiting for room in the window. Called from the listener, which
+   * must never wait for that, it behaves as {@link #trySend}.
+   *
+   * @return the outcome; the future never fails
+   */
+  public CompletableFuture<Outcome> send(Send send) {
+    if (Thread.currentThread().equals(reader)) {
+      return trySend(send);
+    }
+    try {
+      window.acquire();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return refused("interrupted while waiting to send");
+    }
+    return start(send);
+  }
+
+  /** Sends like {@link #send}, but ends {@link Outcome.Refused} rather than wait for room. */
+  public CompletableFuture<Outcome> trySend(Send send) {
+    return window.tryAcquire() ? start(send) : refused(WINDOW + " sends are already waiting");
+  }
+
+  /** Asks the node for its groups, peers and counters. */
+  public CompletableFuture<Status> status() {
+    return session.status();
+  }
+
+  /** Has the node try {@code IP:PORT} for a few seconds. The result shows in {@link #status}. */
+  public void probe(String address) {
+    session.probe(address);
+  }
+
+  /** Disconnects for good. Open sends end unknown, and the listener is told nothing further. */
+  @Override
+  public void close() {
+    closed.countDown();
+    session.close();
+  }
+
+  private CompletableFuture<Outcome> start(Send send) {
+    Payload payload = send.resends() > 0 ? Repeats.mark(send.payload()) : send.payload();
+    int bytes = payload.bytes().length;
+    CompletableFuture<Outcome> outcome =
+        bytes > Payload.MAX_BYTES
+            ? refused(bytes + " bytes is over the limit of " + Payload.MAX_BYTES + ": split it up")
+            : attempt(
+                new Send(send.group(), payload, send.hold(), send.minMembers(), send.resends()));
+    // A copy, so that a caller who cancels it cannot skip the release.
+    return outcome.whenComplete((_, _) -> window.release()).copy();
+  }
+
+  private CompletableFuture<Outcome> attempt(Send send) {
+    return session
+        .send(send)
+        .thenCompose(outcome ->
+            outcome instanceof Outcome.Unknown && send.resends() > 0
+                ? resend(send)
+                : CompletableFuture.completedFuture(outcome));
+  }
+
+  private CompletableFuture<Outcome> resend(Send send) {
+    // An earlier copy did leave the node, so "refused" would no longer be true.
+    return attempt(send.resending(send.resends() - 1))
+        .thenApply(outcome -> outcome instanceof Outcome.Refused ? new Outcome.Unknown() : outcome);
+  }
+
+  private static CompletableFuture<Outcome> refused(String reason) {
+    return CompletableFuture.completedFuture(new Outcome.Refused(reason));
+  }
+
+  private void serve() {
+    do {
+      toRejoin.addAll(session.run());
+    } while (redial());
+  }
+
+  private boolean redial() {
+    while (!closedWithin(REDIAL)) {
+      try {
+        session = new Session(Connection.open(socket), this::tell);
+      } catch (IOException stillDown) {
+        continue;
+      }
+      if (isClosed()) {
+        session.close();
+      }
+      List.copyOf(toRejoin).forEach(this::rejoin);
+      return true;
+    }
+    return false;
+  }
+
+  private void rejoin(String group) {
+    var _ =
+        session
+            .join(group)
+            .whenComplete((_, failure) -> {
+              String reason = failure == null ? "" : reasonOf(failure);
+              if (reason.equals(Event.Left.DISCONNECTED)) {
+                return;
+              }
+              toRejoin.remove(group);
+              if (failure != null) {
+                tell(new Event.Problem("could not rejoin " + group + ": " + reason));
+              }
+            });
+  }
+
+  private static String reasonOf(Throwable failure) {
+    return String.valueOf((failure.getCause() == null ? failure : failure.getCause()).getMessage());
+  }
+
+  private void tell(Event event) {
+    if (isClosed()) {
+      return;
+    }
+    try {
+      listener.accept(event);
+    } catch (RuntimeException e) {
+      // A listener's bug is reported, but must not strand the futures that this thread completes.
+      reader.getUncaughtExceptionHandler().uncaughtException(reader, e);
+    }
+  }
+
+  private boolean isClosed() {
+    return closed.getCount() == 0;
+  }
+
+  private boolean closedWithin(Duration wait) {
+    try {
+      return closed.await(wait.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package harrow.client;
+
+import java.util.List;
+
+/** What a {@link Client} tells its listener, in the order in which it happened. */
+public sealed interface Event {
+  /** The node has accepted this client: first of all events, and again after each reconnection. */
+  record Connected(String node) implements Event {}
+
+  /** The node is gone. A {@link Left} follows for each group, and the client keeps redialling. */
+  record Disconnected() implements Event {}
+
+  /**
+   * The group has a new member list and a new key.
+   *
+   * @param view an opaque id, never reused
+   * @param movedWith the members that, if they install this view, come straight from the same view
+   *     as {@code me}, having delivered exactly the same messages in it
+   * @param keyId a one-way fingerprint of the key that this node installed
+   * @param nextSeq the number of the first message that this client will get in the view
+   */
+  record View(
+      String group,
+      String view,
+      Member me,
+      List<Member> members,
+      List<Member> movedWith,
+      String keyId,
+      long nextSeq)
+      implements Event {}
+
+  /** The view is ending. Sends are held until the next one. */
+  record Rekeying(String group) implements Event {}
+
+  /**
+   * A delivery. Senders receive their own messages too.
+   *
+   * @param seq 1, 2, … within the view, without gaps
+   */
+  record Message(String group, String view, long seq, Member from, Payload payload)
+      implements Event {}
+
+  /**
+   * The membership is over.
+   *
+   * @param reason the node's, such as {@code slow}, or else {@link #DISCONNECTED}
+   * @param confirmed every other member has stopped sending under the key that this node held
+   */
+  record Left(String group, String reason, boolean confirmed) implements Event {
+    /** The reason when the node went away. The client rejoins by itself when the node is back. */
+    public static final String DISCONNECTED = "disconnected";
+  }
+
+  /** The node objected to something that no future is waiting for. */
+  record Problem(String reason) implements Event {}
+}

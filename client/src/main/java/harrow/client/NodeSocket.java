@@ -1,0 +1,63 @@
+package harrow.client;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Finds the node on this machine. */
+public final class NodeSocket {
+  private NodeSocket() {}
+
+  /**
+   * Returns {@code $HARROW_SOCKET} if it is set. Otherwise returns the first that is in use of
+   * {@code /run/harrow/harrow.sock}, {@code $XDG_RUNTIME_DIR/harrow.sock} and {@code
+   * /tmp/harrow-$USER/harrow.sock}.
+   *
+   * @throws IOException if there is none, saying where it looked
+   */
+  public static Path find() throws IOException {
+    String chosen = System.getenv("HARROW_SOCKET");
+    if (chosen != null && !chosen.isEmpty()) {
+      return Path.of(chosen);
+    }
+    List<Path> places = usualPlaces();
+    for (Path place : places) {
+      if (inUse(place)) {
+        return place;
+      }
+    }
+    throw new IOException(
+        "no node is running here: start one with `harrow node`, or name its socket with --socket"
+            + places.stream()
+                .map(Path::toString)
+                .collect(Collectors.joining(", ", " (looked at ", ")")));
+  }
+
+  private static List<Path> usualPlaces() {
+    List<Path> places = new ArrayList<>(List.of(Path.of("/run/harrow/harrow.sock")));
+    String runtime = System.getenv("XDG_RUNTIME_DIR");
+    if (runtime != null && !runtime.isEmpty()) {
+      places.add(Path.of(runtime, "harrow.sock"));
+    }
+    String user = System.getenv().getOrDefault("USER", System.getProperty("user.name"));
+    places.add(Path.of("/tmp/harrow-" + user, "harrow.sock"));
+    return places;
+  }
+
+  private static boolean inUse(Path place) {
+    try (var _ = SocketChannel.open(UnixDomainSocketAddress.of(place))) {
+      return true;
+    } catch (ConnectException leftByCrash) {
+      return false;
+    } catch (IOException e) {
+      // A socket that this user may not open is still the answer: connecting will say what to do.
+      return Files.exists(place) || Connection.denied(e);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package harrow.client;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Drops second copies of messages sent with {@link Send#resending}. Not thread-safe.
+ *
+ * <p>Such a payload starts with {@code [once UUID] }, so that a receiver in any language can do the
+ * same. The last 65,536 marks are remembered.
+ */
+public final class Repeats {
+  private static final int REMEMBERED = 65_536;
+  private static final Pattern MARK = Pattern.compile("\\[once [0-9a-f-]{36}] ");
+  private static final int MARK_BYTES = 44;
+
+  // A mark counts for its sender alone, or one member could silence another by copying it.
+  private record Seen(String group, String sender, String mark) {}
+
+  private final SequencedSet<Seen> seen = new LinkedHashSet<>();
+
+  /** Returns the message without its mark, or nothing if it has been here before. */
+  public Optional<Event.Message> admit(Event.Message message) {
+    byte[] bytes = message.payload().bytes();
+    Matcher mark =
+        MARK.matcher(new String(bytes, 0, Math.min(bytes.length, MARK_BYTES), ISO_8859_1));
+    if (!mark.matches()) {
+      return Optional.of(message);
+    }
+    if (!seen.add(new Seen(message.group(), message.from().name(), mark.group()))) {
+      return Optional.empty();
+    }
+    if (seen.size() > REMEMBERED) {
+      seen.removeFirst();
+    }
+    Payload bare =
+        switch (message.payload()) {
+          case Payload.Text(String text) -> new Payload.Text(text.substring(MARK_BYTES));
+          case Payload.Data _ ->
+              new Payload.Data(Arrays.copyOfRange(bytes, MARK_BYTES, bytes.length));
+        };
+    return Optional.of(
+        new Event.Message(message.group(), message.view(), message.seq(), message.from(), bare));
+  }
+
+  static Payload mark(Payload payload) {
+    String mark = "[once " + UUID.randomUUID() + "] ";
+    return switch (payload) {
+      case Payload.Text(String text) -> new Payload.Text(mark + text);
+      case Payload.Data(byte[] bytes) -> {
+        byte[] marked = Arrays.copyOf(mark.getBytes(ISO_8859_1), MARK_BYTES + bytes.length);
+        System.arraycopy(bytes, 0, marked, MARK_BYTES, bytes.length);
+        yield new Payload.Data(marked);
+      }
+    };
+  }
+}

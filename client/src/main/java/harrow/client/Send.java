@@ -1,0 +1,49 @@
+package harrow.client;
+
+import java.time.Duration;
+
+/**
+ * A message, and how to send it.
+ *
+ * @param hold how long it may wait for a rekey, or for {@code minMembers}; zero refuses instead
+ * @param minMembers it is held until the view is this large
+ * @param resends how many times it is sent again after coming back {@link Outcome.Unknown}
+ */
+public record Send(String group, Payload payload, Duration hold, int minMembers, int resends) {
+  /** Rejects negative settings. */
+  public Send {
+    if (hold.isNegative() || minMembers < 1 || resends < 0) {
+      throw new IllegalArgumentException("hold and resends start at 0, and minMembers at 1");
+    }
+  }
+
+  /** Returns a send that is held for up to 30 s, goes to a view of any size, and is sent once. */
+  public static Send of(String group, Payload payload) {
+    return new Send(group, payload, Duration.ofSeconds(30), 1, 0);
+  }
+
+  /** Returns a send of text, as {@link #of} does. */
+  public static Send text(String group, String text) {
+    return of(group, new Payload.Text(text));
+  }
+
+  /** Returns this send with another limit on how long it is held. */
+  public Send holdingFor(Duration hold) {
+    return new Send(group, payload, hold, minMembers, resends);
+  }
+
+  /** Returns this send, held until the view has this many members, the sender included. */
+  public Send toAtLeast(int members) {
+    return new Send(group, payload, hold, members, resends);
+  }
+
+  /**
+   * Returns this send, sent again up to this many times while it comes back unknown.
+   *
+   * <p>The payload gains a mark by which {@link Repeats} drops second copies. A resend may be read
+   * by members that joined since, and may arrive after messages that were sent later.
+   */
+  public Send resending(int times) {
+    return new Send(group, payload, hold, minMembers, times);
+  }
+}

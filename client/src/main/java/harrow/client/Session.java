@@ -1,0 +1,239 @@
+package harrow.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Matches one connection's answers to its requests. It ends with the connection, and then every
+ * future that it gave out has been completed.
+ *
+ * <p>Listeners and futures run the caller's code, so they are never called under the lock.
+ */
+final class Session {
+  private static final String GONE = "the node is not running";
+  private static final int VIEWS_REMEMBERED = 8;
+
+  private static final class Membership {
+    final CompletableFuture<Event.View> joined = new CompletableFuture<>();
+    final CompletableFuture<Event.Left> left = new CompletableFuture<>();
+    // An outcome may name a view that has just been replaced.
+    final SequencedMap<String, List<Member>> views = new LinkedHashMap<>();
+    boolean leaving;
+  }
+
+  private final Connection connection;
+  private final Consumer<Event> listener;
+  private final Map<String, Membership> memberships = new LinkedHashMap<>();
+  private final Map<String, CompletableFuture<Outcome>> sends = new LinkedHashMap<>();
+  private final Queue<CompletableFuture<Status>> statuses = new ArrayDeque<>();
+  private long lastRef;
+  private boolean ended;
+
+  Session(Connection connection, Consumer<Event> listener) {
+    this.connection = connection;
+    this.listener = listener;
+  }
+
+  String node() {
+    return connection.node();
+  }
+
+  synchronized CompletableFuture<Event.View> join(String group) {
+    if (ended) {
+      return failure(GONE);
+    }
+    Membership membership = memberships.get(group);
+    if (membership == null) {
+      membership = new Membership();
+      memberships.put(group, membership);
+      connection.write(Wire.request("join").put("group", group));
+    }
+    return membership.leaving ? failure("still leaving " + group) : membership.joined.copy();
+  }
+
+  synchronized CompletableFuture<Event.Left> leave(String group) {
+    Membership membership = memberships.get(group);
+    if (membership == null) {
+      return failure("not in " + group);
+    }
+    if (!membership.leaving) {
+      membership.leaving = true;
+      connection.write(Wire.request("leave").put("group", group));
+    }
+    return membership.left.copy();
+  }
+
+  synchronized CompletableFuture<Outcome> send(Send send) {
+    if (ended) {
+      return CompletableFuture.completedFuture(new Outcome.Refused(GONE));
+    }
+    String ref = Long.toString(++lastRef);
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    sends.put(ref, outcome);
+    connection.write(Wire.send(ref, send));
+    return outcome;
+  }
+
+  synchronized CompletableFuture<Status> status() {
+    if (ended) {
+      return failure(GONE);
+    }
+    CompletableFuture<Status> status = new CompletableFuture<>();
+    statuses.add(status);
+    connection.write(Wire.request("status"));
+    return status;
+  }
+
+  synchronized void probe(String address) {
+    if (!ended) {
+      connection.write(Wire.request("probe").put("address", address));
+    }
+  }
+
+  /** Dispatches what the node says until the connection ends. Returns the groups to rejoin. */
+  List<String> run() {
+    listener.accept(new Event.Connected(node()));
+    try (connection) {
+      while (true) {
+        dispatch(connection.read());
+      }
+    } catch (IOException lost) {
+      return end();
+    }
+  }
+
+  void close() {
+    connection.close();
+  }
+
+  private void dispatch(JsonNode json) {
+    switch (Wire.text(json, "event")) {
+      case "message" -> listener.accept(Wire.message(json));
+      case "rekeying" -> listener.accept(new Event.Rekeying(Wire.text(json, "group")));
+      case "view" -> onView(Wire.view(json));
+      case "left" -> onLeft(Wire.left(json));
+      case "outcome" -> complete(takeSend(json), Wire.outcome(json, sendingView(json)));
+      case "status" -> complete(takeStatus(), Wire.status(json));
+      case "error" -> onError(json);
+      default -> {}
+    }
+  }
+
+  private void onView(Event.View view) {
+    Membership membership = remember(view);
+    listener.accept(view);
+    if (membership != null) {
+      membership.joined.complete(view);
+    }
+  }
+
+  private void onLeft(Event.Left left) {
+    Membership membership = forget(left.group());
+    listener.accept(left);
+    if (membership != null) {
+      finish(membership, left);
+    }
+  }
+
+  private void onError(JsonNode json) {
+    String reason = Wire.text(json, "reason");
+    if (json.has("ref")) {
+      complete(takeSend(json), new Outcome.Refused(reason));
+      return;
+    }
+    String group = Wire.text(json, "group");
+    Membership refused = forgetIfJoining(group);
+    if (refused == null) {
+      listener.accept(new Event.Problem(reason));
+    } else {
+      finish(refused, new Event.Left(group, reason, false));
+    }
+  }
+
+  private List<String> end() {
+    Map<String, Membership> lost;
+    List<CompletableFuture<Outcome>> open;
+    List<CompletableFuture<Status>> asked;
+    synchronized (this) {
+      ended = true;
+      lost = new HashMap<>(memberships);
+      open = List.copyOf(sends.values());
+      asked = List.copyOf(statuses);
+      memberships.clear();
+    }
+    listener.accept(new Event.Disconnected());
+    open.forEach(send -> send.complete(new Outcome.Unknown()));
+    asked.forEach(status -> status.completeExceptionally(new HarrowException(GONE)));
+    List<String> rejoin = new ArrayList<>();
+    lost.forEach((group, membership) -> {
+      if (membership.joined.isDone() && !membership.leaving) {
+        rejoin.add(group);
+      }
+      Event.Left left = new Event.Left(group, Event.Left.DISCONNECTED, false);
+      listener.accept(left);
+      finish(membership, left);
+    });
+    return rejoin;
+  }
+
+  private static void finish(Membership membership, Event.Left left) {
+    membership.joined.completeExceptionally(new HarrowException(left.reason()));
+    membership.left.complete(left);
+  }
+
+  private synchronized @Nullable Membership remember(Event.View view) {
+    Membership membership = memberships.get(view.group());
+    if (membership != null) {
+      membership.views.put(view.view(), view.members());
+      if (membership.views.size() > VIEWS_REMEMBERED) {
+        membership.views.pollFirstEntry();
+      }
+    }
+    return membership;
+  }
+
+  private synchronized List<Member> sendingView(JsonNode outcome) {
+    Membership membership = memberships.get(Wire.text(outcome, "group"));
+    return membership == null
+        ? List.of()
+        : membership.views.getOrDefault(Wire.text(outcome, "view"), List.of());
+  }
+
+  private synchronized @Nullable Membership forget(String group) {
+    return memberships.remove(group);
+  }
+
+  private synchronized @Nullable Membership forgetIfJoining(String group) {
+    Membership membership = memberships.get(group);
+    return membership == null || membership.joined.isDone() ? null : forget(group);
+  }
+
+  private synchronized @Nullable CompletableFuture<Outcome> takeSend(JsonNode json) {
+    return sends.remove(Wire.text(json, "ref"));
+  }
+
+  private synchronized @Nullable CompletableFuture<Status> takeStatus() {
+    return statuses.poll();
+  }
+
+  private static <T> void complete(@Nullable CompletableFuture<T> future, T value) {
+    if (future != null) {
+      future.complete(value);
+    }
+  }
+
+  private static <T> CompletableFuture<T> failure(String reason) {
+    return CompletableFuture.failedFuture(new HarrowException(reason));
+  }
+}

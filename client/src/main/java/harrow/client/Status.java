@@ -1,0 +1,50 @@
+package harrow.client;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a node knows at one moment.
+ *
+ * @param authority the fingerprint of the authority that enrolled it
+ * @param grants patterns of the groups that it may join
+ * @param revoked names that it knows to be revoked
+ */
+public record Status(
+    String node,
+    String site,
+    String listen,
+    String authority,
+    List<String> grants,
+    List<Group> groups,
+    List<Peer> peers,
+    List<String> revoked,
+    Map<String, Long> counters) {
+
+  /**
+   * One of the node's memberships.
+   *
+   * @param phase {@code joining}, {@code open}, {@code rekeying} or {@code leaving}
+   * @param missing names that were in an earlier view and did not leave politely
+   * @param waitingFor names whose answer a rekey is waiting for
+   */
+  public record Group(
+      String group,
+      String phase,
+      String view,
+      String keyId,
+      List<Member> members,
+      List<String> missing,
+      int heldSends,
+      List<String> waitingFor) {}
+
+  /**
+   * Another node. Its name, site and grants are empty until it has proved them.
+   *
+   * @param reach {@code up}, {@code idle}, {@code probing}, {@code no_answer}, {@code one_way},
+   *     {@code other_authority} or {@code revoked}
+   * @param rttMs the round trip, or 0 if none has been measured
+   */
+  public record Peer(
+      String name, String site, String address, String reach, double rttMs, List<String> grants) {}
+}

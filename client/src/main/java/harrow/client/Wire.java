@@ -1,0 +1,131 @@
+package harrow.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** The socket's JSON, to and from this package's types. Unknown fields are ignored. */
+final class Wire {
+  private Wire() {}
+
+  static ObjectNode request(String op) {
+    return JsonNodeFactory.instance.objectNode().put("op", op);
+  }
+
+  static ObjectNode send(String ref, Send send) {
+    ObjectNode json =
+        request("send")
+            .put("group", send.group())
+            .put("ref", ref)
+            .put("hold_ms", send.hold().toMillis())
+            .put("min_members", send.minMembers());
+    return switch (send.payload()) {
+      case Payload.Text(String text) -> json.put("text", text);
+      case Payload.Data(byte[] bytes) -> json.put("data", bytes);
+    };
+  }
+
+  static Event.View view(JsonNode json) {
+    return new Event.View(
+        text(json, "group"),
+        text(json, "view"),
+        Member.parse(text(json, "me")),
+        members(json, "members"),
+        members(json, "moved_with"),
+        text(json, "key_id"),
+        json.path("next_seq").asLong(1));
+  }
+
+  static Event.Message message(JsonNode json) {
+    return new Event.Message(
+        text(json, "group"),
+        text(json, "view"),
+        json.path("seq").asLong(),
+        Member.parse(text(json, "from")),
+        json.has("text")
+            ? new Payload.Text(text(json, "text"))
+            : new Payload.Data(Base64.getDecoder().decode(text(json, "data"))));
+  }
+
+  static Event.Left left(JsonNode json) {
+    return new Event.Left(
+        text(json, "group"), text(json, "reason"), json.path("confirmed").asBoolean());
+  }
+
+  /** Reads an outcome, given the members of the view that it names. */
+  static Outcome outcome(JsonNode json, List<Member> members) {
+    String view = text(json, "view");
+    long seq = json.path("seq").asLong();
+    return switch (text(json, "result")) {
+      case "stable" -> new Outcome.Stable(view, seq, members);
+      case "partial" -> {
+        List<Member> missing = members(json, "missing");
+        List<Member> reached = members.stream().filter(m -> !missing.contains(m)).toList();
+        yield new Outcome.Partial(view, seq, reached, missing);
+      }
+      case "refused" -> new Outcome.Refused(text(json, "reason"));
+      default -> new Outcome.Unknown();
+    };
+  }
+
+  static Status status(JsonNode json) {
+    Map<String, Long> counters = new TreeMap<>();
+    json.path("counters")
+        .properties()
+        .forEach(c -> counters.put(c.getKey(), c.getValue().asLong()));
+    return new Status(
+        text(json, "node"),
+        text(json, "site"),
+        text(json, "listen"),
+        text(json, "authority"),
+        texts(json, "grants"),
+        list(json, "groups", Wire::group),
+        list(json, "peers", Wire::peer),
+        texts(json, "revoked"),
+        Collections.unmodifiableMap(counters));
+  }
+
+  private static Status.Group group(JsonNode json) {
+    return new Status.Group(
+        text(json, "group"),
+        text(json, "phase"),
+        text(json, "view"),
+        text(json, "key_id"),
+        members(json, "members"),
+        texts(json, "missing"),
+        json.path("held_sends").asInt(),
+        texts(json, "waiting_for"));
+  }
+
+  private static Status.Peer peer(JsonNode json) {
+    return new Status.Peer(
+        text(json, "name"),
+        text(json, "site"),
+        text(json, "address"),
+        text(json, "reach"),
+        json.path("rtt_ms").asDouble(),
+        texts(json, "grants"));
+  }
+
+  static String text(JsonNode json, String field) {
+    return json.path(field).asText("");
+  }
+
+  private static List<String> texts(JsonNode json, String field) {
+    return list(json, field, JsonNode::asText);
+  }
+
+  private static List<Member> members(JsonNode json, String field) {
+    return list(json, field, member -> Member.parse(member.asText()));
+  }
+
+  private static <T> List<T> list(JsonNode json, String field, Function<JsonNode, T> read) {
+    return json.path(field).valueStream().map(read).toList();
+  }
+}
