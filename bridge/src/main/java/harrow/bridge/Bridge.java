@@ -1,0 +1,136 @@
+package harrow.bridge;
+
+import harrow.client.Client;
+import harrow.client.Event;
+import harrow.client.Outcome;
+import harrow.client.Payload;
+import harrow.client.Send;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.mqtt.MqttDecoder;
+import io.netty.handler.codec.mqtt.MqttEncoder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The running bridge: a TCP port, one client of the node, and one event loop that owns all state.
+ *
+ * <p>It stays in a group once it has used it, so that a sensor which connects for each reading does
+ * not cost the group two rekeys each time.
+ */
+public final class Bridge implements AutoCloseable {
+  static final int MOST_PACKET_BYTES = Payload.MAX_BYTES + 1024;
+  private static final int MOST_EVENTS_QUEUED = 256;
+
+  private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  // Sends wait here for room in the client's window. Each outbox bounds its share of the queue.
+  private final ExecutorService sender = Executors.newSingleThreadExecutor();
+  private final Semaphore eventRoom = new Semaphore(MOST_EVENTS_QUEUED);
+  private final Broker broker;
+  private final Client client;
+  private final ChannelFuture bound;
+
+  private Bridge(Path socket, InetSocketAddress listen, Consumer<String> log) throws IOException {
+    broker = new Broker(log);
+    client = Client.connect(socket, this::pass);
+    Groups groups = new NodeGroups();
+    bound =
+        new ServerBootstrap()
+            .group(loop)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    serve(channel.pipeline(), broker, groups);
+                  }
+                })
+            .bind(listen)
+            .awaitUninterruptibly();
+  }
+
+  /** Connects to the node at this socket, and starts to accept MQTT clients. */
+  public static Bridge start(Path socket, InetSocketAddress listen, Consumer<String> log)
+      throws IOException {
+    Bridge bridge = new Bridge(socket, listen, log);
+    Throwable failure = bridge.bound.cause();
+    if (failure != null) {
+      bridge.close();
+      throw new IOException(
+          "cannot listen on %s:%d (%s): choose another --listen"
+              .formatted(listen.getHostString(), listen.getPort(), failure.getMessage()),
+          failure);
+    }
+    return bridge;
+  }
+
+  static void serve(ChannelPipeline pipeline, Broker broker, Groups groups) {
+    pipeline.addLast(
+        new MqttDecoder(MOST_PACKET_BYTES), MqttEncoder.INSTANCE, new Doorway(broker, groups));
+  }
+
+  public int port() {
+    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  /** Joins a group before any client has asked for it. */
+  public CompletableFuture<Event.View> join(String group) {
+    return client.join(group);
+  }
+
+  public void awaitClose() throws InterruptedException {
+    bound.channel().closeFuture().await();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    sender.shutdownNow();
+    loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private void pass(Event event) {
+    eventRoom.acquireUninterruptibly();
+    loop.execute(() -> {
+      eventRoom.release();
+      broker.on(event);
+    });
+  }
+
+  private final class NodeGroups implements Groups {
+    @Override
+    public CompletableFuture<Optional<String>> join(String group) {
+      return client
+          .join(group)
+          .handleAsync((_, failure) -> Optional.ofNullable(failure).map(Bridge::reason), loop);
+    }
+
+    @Override
+    public CompletableFuture<Outcome> send(Send send) {
+      CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+      sender.execute(() -> {
+        var _ = client.send(send).thenAcceptAsync(outcome::complete, loop);
+      });
+      return outcome;
+    }
+  }
+
+  private static String reason(Throwable failure) {
+    return String.valueOf((failure.getCause() == null ? failure : failure.getCause()).getMessage());
+  }
+}

@@ -1,0 +1,91 @@
+package harrow.bridge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import harrow.client.Event;
+import harrow.client.Repeats;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Hands what the groups deliver to the MQTT clients. Only the event loop calls it. */
+final class Broker {
+  private final Consumer<String> log;
+  private final Map<String, Session> sessions = new HashMap<>();
+  private final Retained retained = new Retained();
+  private final Repeats repeats = new Repeats();
+
+  Broker(Consumer<String> log) {
+    this.log = log;
+  }
+
+  void attach(String clientId, Session session) {
+    Session old = sessions.put(clientId, session);
+    if (old != null) {
+      old.end(Disconnect.SESSION_TAKEN_OVER, "another client took its id");
+    }
+  }
+
+  void detach(String clientId, Session session) {
+    sessions.remove(clientId, session);
+  }
+
+  List<Publication> retained(String filter) {
+    return retained.matching(filter, nowS());
+  }
+
+  void log(String line) {
+    log.accept(line.replaceAll("\\p{Cc}", "?"));
+  }
+
+  void on(Event event) {
+    switch (event) {
+      case Event.Message message -> repeats.admit(message).ifPresent(this::deliver);
+      case Event.View view -> publishView(view.group(), describe(view).getBytes(UTF_8));
+      case Event.Left left -> {
+        // Dropping the subscribers is how MQTT can tell them of a gap.
+        log("out of " + left.group() + ": " + left.reason());
+        publishView(left.group(), new byte[0]);
+        List.copyOf(sessions.values()).forEach(session -> session.lost(left.group()));
+      }
+      case Event.Connected(String node) -> log("connected to the node " + node);
+      case Event.Disconnected _ -> log("the node has stopped; waiting for it to return");
+      case Event.Problem(String reason) -> log(reason);
+      case Event.Rekeying _ -> {}
+    }
+  }
+
+  private void deliver(Event.Message message) {
+    route(Envelope.unwrap(message.group(), message.payload()));
+  }
+
+  private void publishView(String group, byte[] body) {
+    route(new Publication(Topics.VIEWS + group, body, 1, true, MqttProperties.NO_PROPERTIES, ""));
+  }
+
+  private void route(Publication publication) {
+    if (publication.retain()) {
+      retained.keep(publication, nowS());
+    }
+    List.copyOf(sessions.values()).forEach(session -> session.offer(publication));
+  }
+
+  private static String describe(Event.View view) {
+    ObjectNode json = JsonNodeFactory.instance.objectNode();
+    json.put("group", view.group()).put("view", view.view()).put("key_id", view.keyId());
+    json.put("me", view.me().toString());
+    view.members().forEach(m -> json.withArrayProperty("members").add(m.toString()));
+    view.movedWith().forEach(m -> json.withArrayProperty("moved_with").add(m.toString()));
+    return json.toString();
+  }
+
+  private static long nowS() {
+    return TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
+  }
+}

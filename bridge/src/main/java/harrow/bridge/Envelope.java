@@ -1,0 +1,139 @@
+package harrow.bridge;
+
+import static io.netty.handler.codec.mqtt.MqttProperties.CONTENT_TYPE;
+import static io.netty.handler.codec.mqtt.MqttProperties.CORRELATION_DATA;
+import static io.netty.handler.codec.mqtt.MqttProperties.PAYLOAD_FORMAT_INDICATOR;
+import static io.netty.handler.codec.mqtt.MqttProperties.PUBLICATION_EXPIRY_INTERVAL;
+import static io.netty.handler.codec.mqtt.MqttProperties.RESPONSE_TOPIC;
+import static io.netty.handler.codec.mqtt.MqttProperties.USER_PROPERTY;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import harrow.client.Payload;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttProperties.BinaryProperty;
+import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
+import io.netty.handler.codec.mqtt.MqttProperties.StringPair;
+import io.netty.handler.codec.mqtt.MqttProperties.StringProperty;
+import io.netty.handler.codec.mqtt.MqttProperties.UserProperty;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.Map;
+
+/**
+ * How a publication travels in a group. One to the group's own topic goes bare, so that MQTT
+ * clients and {@code harrow chat} understand each other. Any other goes as JSON that starts with
+ * {@code {"mqtt":TOPIC}}.
+ */
+final class Envelope {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final String OPENING = "{\"mqtt\":";
+  private static final Map<String, Integer> STRINGS =
+      Map.of("content_type", CONTENT_TYPE, "response_topic", RESPONSE_TOPIC);
+  private static final Map<String, Integer> NUMBERS =
+      Map.of("format", PAYLOAD_FORMAT_INDICATOR, "expiry_s", PUBLICATION_EXPIRY_INTERVAL);
+
+  private Envelope() {}
+
+  static Payload wrap(Publication publication) {
+    Payload body = Payload.of(publication.body());
+    if (publication.topic().equals(publication.group())
+        && !publication.retain()
+        && publication.properties().isEmpty()
+        && publication.origin().isEmpty()
+        && !isEnvelope(body)) {
+      return body;
+    }
+    ObjectNode json = JSON.createObjectNode().put("mqtt", publication.topic());
+    switch (body) {
+      case Payload.Text(String text) -> json.put("text", text);
+      case Payload.Data(byte[] bytes) -> json.put("data", bytes);
+    }
+    json.put("qos", publication.qos());
+    if (publication.retain()) {
+      json.put("retain", true);
+    }
+    if (!publication.origin().isEmpty()) {
+      json.put("origin", publication.origin());
+    }
+    writeProperties(publication.properties(), json);
+    return new Payload.Text(json.toString());
+  }
+
+  /** Any member can send anything, so what is not a sound envelope for its group is a bare body. */
+  static Publication unwrap(String group, Payload payload) {
+    Publication bare =
+        new Publication(group, payload.bytes(), 1, false, MqttProperties.NO_PROPERTIES, "");
+    if (!isEnvelope(payload)) {
+      return bare;
+    }
+    try {
+      JsonNode json = JSON.readTree(payload.bytes());
+      String topic = json.path("mqtt").asText();
+      if (!Topics.isName(topic) || !Topics.firstLevel(topic).equals(group)) {
+        return bare;
+      }
+      return new Publication(
+          topic,
+          json.has("data") ? base64(json.get("data")) : json.path("text").asText().getBytes(UTF_8),
+          Math.clamp(json.path("qos").asInt(1), 0, 1),
+          json.path("retain").asBoolean(),
+          readProperties(json),
+          json.path("origin").asText());
+    } catch (IOException | IllegalArgumentException unsound) {
+      return bare;
+    }
+  }
+
+  private static boolean isEnvelope(Payload payload) {
+    return payload instanceof Payload.Text(String text) && text.startsWith(OPENING);
+  }
+
+  private static void writeProperties(MqttProperties properties, ObjectNode json) {
+    STRINGS.forEach((field, id) -> {
+      if (properties.getProperty(id) instanceof StringProperty string) {
+        json.put(field, string.value());
+      }
+    });
+    NUMBERS.forEach((field, id) -> {
+      if (properties.getProperty(id) instanceof IntegerProperty number) {
+        json.put(field, Integer.toUnsignedLong(number.value()));
+      }
+    });
+    if (properties.getProperty(CORRELATION_DATA) instanceof BinaryProperty correlation) {
+      json.put("correlation", correlation.value());
+    }
+    for (var property : properties.getProperties(USER_PROPERTY)) {
+      if (property.value() instanceof StringPair pair) {
+        json.withArrayProperty("user").addArray().add(pair.key).add(pair.value);
+      }
+    }
+  }
+
+  private static MqttProperties readProperties(JsonNode json) {
+    MqttProperties properties = new MqttProperties();
+    STRINGS.forEach((field, id) -> {
+      if (json.has(field)) {
+        properties.add(new StringProperty(id, json.get(field).asText()));
+      }
+    });
+    NUMBERS.forEach((field, id) -> {
+      if (json.has(field)) {
+        properties.add(new IntegerProperty(id, (int) json.get(field).asLong()));
+      }
+    });
+    if (json.has("correlation")) {
+      properties.add(new BinaryProperty(CORRELATION_DATA, base64(json.get("correlation"))));
+    }
+    for (JsonNode pair : json.path("user")) {
+      properties.add(new UserProperty(pair.path(0).asText(), pair.path(1).asText()));
+    }
+    return properties;
+  }
+
+  private static byte[] base64(JsonNode text) {
+    return Base64.getDecoder().decode(text.asText());
+  }
+}

@@ -1,0 +1,135 @@
+package harrow.bridge;
+
+import harrow.client.Outcome;
+import harrow.client.Payload;
+import harrow.client.Send;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's publications on their way into the groups. It outlives the connection, since a
+ * sensor may publish and hang up.
+ *
+ * <p>QoS 1 is at least once, so one that ends unknown is sent again. A topic has only one of those
+ * in flight, or the second copy could overtake its successor (MQTT-4.6.0-6).
+ */
+final class Outbox {
+  private static final int MOST_IN_FLIGHT = 32;
+  private static final int MOST_QUEUED = 128;
+  private static final int RESENDS = 5;
+
+  /** How a publication ended; the reason is empty for success. */
+  record Verdict(PubAck code, String reason) {}
+
+  private static final class Entry {
+    final Publication publication;
+    final CompletableFuture<Optional<String>> joined;
+    final Consumer<Verdict> whenDone;
+    @Nullable Verdict verdict;
+
+    Entry(
+        Publication publication,
+        CompletableFuture<Optional<String>> joined,
+        Consumer<Verdict> whenDone) {
+      this.publication = publication;
+      this.joined = joined;
+      this.whenDone = whenDone;
+    }
+  }
+
+  private final Groups groups;
+  private final Consumer<Boolean> hasRoom;
+  private final Queue<Entry> waiting = new ArrayDeque<>();
+  private final Queue<Entry> inFlight = new ArrayDeque<>();
+  private final Set<String> busyTopics = new HashSet<>();
+
+  /** Takes a switch by which a full outbox stops the client's socket being read. */
+  Outbox(Groups groups, Consumer<Boolean> hasRoom) {
+    this.groups = groups;
+    this.hasRoom = hasRoom;
+  }
+
+  /** Verdicts are given in the order of the calls, as PUBACKs must be (MQTT-4.6.0-2). */
+  void add(Publication publication, Consumer<Verdict> whenDone) {
+    String group = publication.group();
+    CompletableFuture<Optional<String>> joined =
+        group.startsWith("$")
+            ? CompletableFuture.completedFuture(Optional.of("topics under $ are read-only"))
+            : groups.join(group);
+    waiting.add(new Entry(publication, joined, whenDone));
+    var _ = joined.thenRun(this::advance);
+    hasRoom.accept(waiting.size() < MOST_QUEUED);
+  }
+
+  private void advance() {
+    while (true) {
+      Entry oldest = inFlight.peek();
+      Entry next = waiting.peek();
+      if (oldest != null && oldest.verdict != null) {
+        inFlight.remove();
+        oldest.whenDone.accept(oldest.verdict);
+      } else if (next != null && mayStart(next)) {
+        inFlight.add(waiting.remove());
+        start(next);
+      } else {
+        hasRoom.accept(waiting.size() < MOST_QUEUED);
+        return;
+      }
+    }
+  }
+
+  private boolean mayStart(Entry entry) {
+    return entry.joined.isDone()
+        && inFlight.size() < MOST_IN_FLIGHT
+        && !busyTopics.contains(entry.publication.topic());
+  }
+
+  private void start(Entry entry) {
+    Optional<String> refusal = entry.joined.join();
+    Payload payload = Envelope.wrap(entry.publication);
+    if (refusal.isPresent()) {
+      entry.verdict = new Verdict(PubAck.NOT_AUTHORIZED, refusal.get());
+    } else if (payload.bytes().length > Payload.MAX_BYTES) {
+      entry.verdict = new Verdict(PubAck.QUOTA_EXCEEDED, "over 64 KiB with its topic: split it up");
+    } else {
+      boolean atLeastOnce = entry.publication.qos() == 1;
+      if (atLeastOnce) {
+        busyTopics.add(entry.publication.topic());
+      }
+      send(entry, Send.of(entry.publication.group(), payload), atLeastOnce ? RESENDS : 0);
+    }
+  }
+
+  private void send(Entry entry, Send send, int resends) {
+    var _ =
+        groups
+            .send(send)
+            .thenAccept(outcome -> {
+              if (outcome instanceof Outcome.Unknown && resends > 0) {
+                send(entry, send, resends - 1);
+              } else {
+                finish(entry, outcome);
+              }
+            });
+  }
+
+  private void finish(Entry entry, Outcome outcome) {
+    entry.verdict =
+        switch (outcome) {
+          case Outcome.Confirmed _ -> new Verdict(PubAck.SUCCESS, "");
+          case Outcome.Unknown _ -> new Verdict(PubAck.UNSPECIFIED_ERROR, "it was not confirmed");
+          case Outcome.Refused(String reason) -> new Verdict(PubAck.UNSPECIFIED_ERROR, reason);
+        };
+    if (entry.publication.qos() == 1) {
+      busyTopics.remove(entry.publication.topic());
+    }
+    advance();
+  }
+}

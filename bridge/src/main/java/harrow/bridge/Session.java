@@ -1,0 +1,196 @@
+package harrow.bridge;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.mqtt.MqttConnectMessage;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttReasonCodeAndPropertiesVariableHeader;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
+import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
+import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** One connected MQTT client. Nothing of it is kept once it has gone. */
+final class Session extends SimpleChannelInboundHandler<MqttMessage> {
+  private final Channel channel;
+  private final String clientId;
+  private final boolean v5;
+  private final Broker broker;
+  private final Outbox outbox;
+  private final Subscriber subscriber;
+  private @Nullable Publication will;
+  private boolean ended;
+
+  Session(
+      Channel channel, String clientId, MqttConnectMessage connect, Broker broker, Groups groups) {
+    this.channel = channel;
+    this.clientId = clientId;
+    this.v5 = connect.variableHeader().version() == 5;
+    this.broker = broker;
+    this.outbox = new Outbox(groups, channel.config()::setAutoRead);
+    this.subscriber = new Subscriber(channel, clientId, connect, broker, groups, this::end);
+    this.will = willOf(connect);
+  }
+
+  private static @Nullable Publication willOf(MqttConnectMessage connect) {
+    var header = connect.variableHeader();
+    var payload = connect.payload();
+    return header.isWillFlag()
+        ? new Publication(
+            payload.willTopic(),
+            payload.willMessageInBytes(),
+            Math.min(1, header.willQos()),
+            header.isWillRetain(),
+            payload.willProperties(),
+            "")
+        : null;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, MqttMessage message) {
+    if (ended) {
+      return;
+    }
+    Throwable fault = message.decoderResult().cause();
+    if (fault instanceof TooLongFrameException) {
+      end(Disconnect.PACKET_TOO_LARGE, "a message holds at most 64 KiB");
+      return;
+    }
+    if (fault != null) {
+      end(Disconnect.MALFORMED_PACKET, "malformed packet: " + fault.getMessage());
+      return;
+    }
+    switch (message.fixedHeader().messageType()) {
+      case PUBLISH -> publish((MqttPublishMessage) message);
+      case PUBACK ->
+          subscriber.acknowledged(
+              ((MqttMessageIdVariableHeader) message.variableHeader()).messageId());
+      case SUBSCRIBE -> subscriber.subscribe((MqttSubscribeMessage) message);
+      case UNSUBSCRIBE -> subscriber.unsubscribe((MqttUnsubscribeMessage) message);
+      case PINGREQ -> write(MqttMessage.PINGRESP);
+      case DISCONNECT -> disconnect(message);
+      default ->
+          end(Disconnect.PROTOCOL_ERROR, "unexpected " + message.fixedHeader().messageType());
+    }
+  }
+
+  private void publish(MqttPublishMessage message) {
+    var header = message.variableHeader();
+    int qos = message.fixedHeader().qosLevel().value();
+    if (qos > 1) {
+      end(Disconnect.QOS_NOT_SUPPORTED, "QoS 2 is not supported; use QoS 1");
+    } else if (header.properties().getProperty(MqttProperties.TOPIC_ALIAS) != null) {
+      end(Disconnect.TOPIC_ALIAS_INVALID, "topic aliases are not supported");
+    } else if (!Topics.isName(header.topicName())) {
+      end(Disconnect.TOPIC_NAME_INVALID, "not a topic name: " + header.topicName());
+    } else {
+      Publication publication =
+          new Publication(
+              header.topicName(),
+              ByteBufUtil.getBytes(message.payload()),
+              qos,
+              message.fixedHeader().isRetain(),
+              header.properties(),
+              subscriber.shunsOwn(header.topicName()) ? clientId : "");
+      int packetId = header.packetId();
+      outbox.add(publication, verdict -> answer(publication, packetId, verdict));
+    }
+  }
+
+  private void answer(Publication publication, int packetId, Outbox.Verdict verdict) {
+    if (verdict.code() != PubAck.SUCCESS) {
+      broker.log(
+          clientId + " could not publish to " + publication.topic() + ": " + verdict.reason());
+    }
+    if (publication.qos() == 0 || ended) {
+      return;
+    }
+    if (v5 || verdict.code() == PubAck.SUCCESS) {
+      write(
+          MqttMessageBuilders.pubAck()
+              .packetId(packetId)
+              .reasonCode(verdict.code().byteValue())
+              .build());
+    } else {
+      end(Disconnect.UNSPECIFIED_ERROR, "MQTT 3.1.1 has no other way to refuse a publication");
+    }
+  }
+
+  private void disconnect(MqttMessage message) {
+    if (!(message.variableHeader() instanceof MqttReasonCodeAndPropertiesVariableHeader header)
+        || header.reasonCode() == Disconnect.NORMAL_DISCONNECT.byteValue()) {
+      will = null;
+    }
+    ended = true;
+    var _ = channel.close();
+  }
+
+  void offer(Publication publication) {
+    if (!ended) {
+      subscriber.offer(publication);
+    }
+  }
+
+  void lost(String group) {
+    if (subscriber.needs(group)) {
+      end(Disconnect.SERVER_SHUTTING_DOWN, "the bridge is out of " + group);
+    }
+  }
+
+  /** Closes the connection, telling an MQTT 5 client why. */
+  void end(Disconnect code, String reason) {
+    if (ended) {
+      return;
+    }
+    ended = true;
+    broker.log("dropped " + clientId + ": " + reason);
+    if (v5) {
+      write(MqttMessageBuilders.disconnect().reasonCode(code.byteValue()).build());
+    }
+    var _ = channel.close();
+  }
+
+  private void write(MqttMessage message) {
+    var _ = channel.writeAndFlush(message);
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    subscriber.drain();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    // While the outbox is full, it is we who are not reading.
+    if (event instanceof IdleStateEvent && channel.config().isAutoRead()) {
+      end(Disconnect.KEEP_ALIVE_TIMEOUT, "silent for longer than its keep-alive");
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    end(
+        Disconnect.UNSPECIFIED_ERROR,
+        cause instanceof IOException ? "connection lost" : cause.toString());
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    ended = true;
+    broker.detach(clientId, this);
+    Publication last = will;
+    if (last != null) {
+      outbox.add(last, verdict -> answer(last, 0, verdict));
+    }
+  }
+}

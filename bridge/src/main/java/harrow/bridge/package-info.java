@@ -1,0 +1,2 @@
+/** An MQTT server whose topics are Harrow groups. docs/mqtt.md states the mapping. */
+package harrow.bridge;
