@@ -1,8 +1,13 @@
 package harrow.cli;
 
+import harrow.cli.inspect.NetcheckCommand;
+import harrow.cli.inspect.StatusCommand;
+import harrow.cli.talk.ChatCommand;
+import harrow.cli.talk.MqttCommand;
+import harrow.cli.talk.PubCommand;
+import harrow.cli.talk.SubCommand;
 import java.util.List;
 import java.util.Objects;
-import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -21,9 +26,15 @@ public final class Main {
   private static final List<Class<?>> VERBS =
       List.of(
           NodeCommand.class,
+          ChatCommand.class,
+          PubCommand.class,
+          SubCommand.class,
+          StatusCommand.class,
+          NetcheckCommand.class,
+          MqttCommand.class,
           // Help and completion describe the other verbs, so they come last.
           HelpCommand.class,
-          AutoComplete.GenerateCompletion.class);
+          CompletionCommand.class);
 
   private Main() {}
 

@@ -1,0 +1,53 @@
+package harrow.cli.front;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import harrow.client.Event;
+import harrow.client.Member;
+import harrow.client.Outcome;
+import harrow.client.Payload;
+import java.util.Locale;
+
+/** The output of {@code --json}: one object to a line, with the field names of the socket. */
+public final class Json {
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper()
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .registerModule(
+              new SimpleModule().addSerializer(Member.class, ToStringSerializer.instance));
+
+  private Json() {}
+
+  public static ObjectNode of(Record value) {
+    return MAPPER.valueToTree(value);
+  }
+
+  public static ObjectNode event(Event event) {
+    ObjectNode json = tagged("event", event);
+    if (!(event instanceof Event.Message message)) {
+      return json;
+    }
+    json.remove("payload");
+    return switch (message.payload()) {
+      case Payload.Text(String text) -> json.put("text", text);
+      case Payload.Data(byte[] bytes) -> json.put("data", bytes);
+    };
+  }
+
+  public static ObjectNode outcome(Outcome outcome) {
+    ObjectNode json = tagged("result", outcome);
+    if (outcome instanceof Outcome.Confirmed confirmed) {
+      json.put("reached", confirmed.reached().size()).put("alone", confirmed.alone());
+      json.set("missing", MAPPER.valueToTree(confirmed.missing()));
+    }
+    return json;
+  }
+
+  private static ObjectNode tagged(String tag, Object value) {
+    String kind = value.getClass().getSimpleName().toLowerCase(Locale.ROOT);
+    return MAPPER.createObjectNode().put(tag, kind).setAll(MAPPER.<ObjectNode>valueToTree(value));
+  }
+}

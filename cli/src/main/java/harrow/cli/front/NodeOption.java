@@ -1,0 +1,38 @@
+package harrow.cli.front;
+
+import harrow.client.Client;
+import harrow.client.Event;
+import harrow.client.NodeSocket;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Which node a verb talks to. */
+public final class NodeOption {
+  @Option(
+      names = "--socket",
+      paramLabel = "PATH",
+      description = "The node's socket. Default: $HARROW_SOCKET, or the node on this machine.")
+  private @Nullable Path socket;
+
+  public Path socket() throws IOException {
+    return socket == null ? NodeSocket.find() : socket;
+  }
+
+  public Client connect(Consumer<Event> listener) throws IOException {
+    return Client.connect(socket(), listener);
+  }
+
+  /** Waits for the node's answer. A refusal comes out in the node's own words. */
+  public static <T> T await(Future<T> answer) throws IOException, InterruptedException {
+    try {
+      return answer.get();
+    } catch (ExecutionException e) {
+      throw new IOException((e.getCause() == null ? e : e.getCause()).getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package harrow.cli.inspect;
+
+import harrow.cli.front.Ink;
+import harrow.cli.front.Json;
+import harrow.cli.front.NodeOption;
+import harrow.client.Client;
+import harrow.client.Status;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code harrow netcheck}. */
+@Command(
+    name = "netcheck",
+    header = "Say why this node cannot reach another.",
+    description = {
+      "Tells apart: no answer, one way only, another authority, revoked, and not granted.",
+      "Exits 0 only if all is well."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  harrow netcheck",
+      "  harrow netcheck 192.168.1.12:7400",
+      "  harrow netcheck carol --group medics"
+    })
+public final class NetcheckCommand implements Callable<Integer> {
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final int MOST_POLLS = 40;
+  private static final int MOST_PEERS = 32;
+  private static final int DEFAULT_PORT = 7400;
+  private static final Set<String> UNSETTLED = Set.of("probing", "idle");
+
+  @Parameters(
+      paramLabel = "PEER",
+      description = "A node's name, or its IP:PORT. Default: the peers that this node knows.")
+  private List<String> targets = new ArrayList<>();
+
+  @Option(names = "--group", paramLabel = "GROUP", description = "Check that both may join it.")
+  private List<String> groups = new ArrayList<>();
+
+  @Option(names = "--json", description = "Print a line of JSON for each peer.")
+  private boolean json;
+
+  @Mixin private final NodeOption node = new NodeOption();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (Client client = node.connect(_ -> {})) {
+      List<String> addresses = addresses(NodeOption.await(client.status()));
+      addresses.forEach(client::probe);
+      Status status = settle(client, addresses);
+      List<Diagnosis> found =
+          addresses.stream().map(at -> Diagnosis.of(status, peerAt(status, at), groups)).toList();
+      found.forEach(this::print);
+      return found.stream().allMatch(Diagnosis::ok) ? 0 : 1;
+    }
+  }
+
+  private List<String> addresses(Status status) throws IOException {
+    List<String> addresses = new ArrayList<>();
+    for (String target : targets) {
+      addresses.add(resolve(status, target));
+    }
+    if (addresses.contains(status.listen())) {
+      throw new IOException(status.listen() + " is this node; name another");
+    }
+    if (targets.isEmpty()) {
+      status.peers().stream().limit(MOST_PEERS).forEach(peer -> addresses.add(peer.address()));
+      if (status.peers().size() > MOST_PEERS) {
+        System.err.println("Checking " + MOST_PEERS + " of " + status.peers().size() + " peers.");
+      }
+    }
+    if (addresses.isEmpty()) {
+      throw new IOException("this node knows no peers; try `harrow netcheck IP:PORT`");
+    }
+    return addresses;
+  }
+
+  private static String resolve(Status status, String target) throws IOException {
+    for (Status.Peer peer : status.peers()) {
+      if (peer.name().equals(target) || peer.address().equals(target)) {
+        return peer.address();
+      }
+    }
+    if (target.equals(status.node())) {
+      return status.listen();
+    }
+    boolean hasPort = target.matches("(\\[.*]|[^:]*):\\d{1,5}");
+    int colon = target.lastIndexOf(':');
+    int port = hasPort ? Integer.parseInt(target.substring(colon + 1)) : DEFAULT_PORT;
+    try {
+      String ip =
+          InetAddress.getByName(hasPort ? target.substring(0, colon) : target).getHostAddress();
+      return (ip.contains(":") ? "[" + ip + "]" : ip) + ":" + port;
+    } catch (UnknownHostException e) {
+      throw new IOException("this node has not heard of " + target + "; give its IP:PORT", e);
+    }
+  }
+
+  private static Status settle(Client client, List<String> addresses)
+      throws IOException, InterruptedException {
+    for (int poll = 1; ; poll++) {
+      Thread.sleep(POLL);
+      Status status = NodeOption.await(client.status());
+      if (poll == MOST_POLLS
+          || addresses.stream().noneMatch(at -> UNSETTLED.contains(peerAt(status, at).reach()))) {
+        return status;
+      }
+    }
+  }
+
+  private static Status.Peer peerAt(Status status, String address) {
+    return status.peers().stream()
+        .filter(peer -> peer.address().equals(address))
+        .findFirst()
+        .orElse(new Status.Peer("", "", address, "probing", 0, List.of()));
+  }
+
+  private void print(Diagnosis found) {
+    if (json) {
+      System.out.println(Json.of(found));
+      return;
+    }
+    String who = found.name().isEmpty() ? "" : found.name() + " at ";
+    String verdict = (found.ok() ? Ink.GOOD : Ink.BAD).on(found.verdict().replace('_', ' '));
+    System.out.println(who + found.address() + ": " + verdict + ": " + found.explanation());
+  }
+}

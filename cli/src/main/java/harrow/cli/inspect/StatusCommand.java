@@ -1,0 +1,75 @@
+package harrow.cli.inspect;
+
+import harrow.cli.front.Ink;
+import harrow.cli.front.Json;
+import harrow.cli.front.NodeOption;
+import harrow.client.Client;
+import harrow.client.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code harrow status}. */
+@Command(
+    name = "status",
+    header = "Show who can hear this node.",
+    description = "Members that show the same key for a group are on the same side of any split.",
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  harrow status",
+      "  harrow status --watch",
+      "  harrow status --json | jq '.groups[].missing'"
+    })
+public final class StatusCommand implements Callable<Integer> {
+  private static final Duration REFRESH = Duration.ofMillis(500);
+  private static final String CLEAR = "\033[H\033[2J";
+
+  @Option(names = "--watch", description = "Keep it up to date until Ctrl-C.")
+  private boolean watch;
+
+  @Option(names = "--all", description = "List every member and peer, however many.")
+  private boolean all;
+
+  @Option(names = "--json", description = "Print it as a line of JSON, with the counters.")
+  private boolean json;
+
+  @Mixin private final NodeOption node = new NodeOption();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (Client client = node.connect(_ -> {})) {
+      if (watch) {
+        watch(client);
+      } else {
+        System.out.println(render(NodeOption.await(client.status())));
+      }
+    }
+    return 0;
+  }
+
+  private void watch(Client client) throws InterruptedException {
+    String gone = json ? "{\"error\":\"the node is not running\"}" : "The node is not running.";
+    String shown = "";
+    while (!System.out.checkError()) {
+      String page = client.status().thenApply(this::render).exceptionally(_ -> gone).join();
+      if (!page.equals(shown)) {
+        String before = json ? "" : Ink.onTerminal() ? CLEAR : shown.isEmpty() ? "" : "\n";
+        System.out.println(before + page);
+        shown = page;
+      }
+      Thread.sleep(REFRESH);
+    }
+  }
+
+  private String render(Status status) {
+    if (json) {
+      return Json.of(status).toString();
+    }
+    List<String> lines = new StatusPage(status, all).lines();
+    return String.join("\n", lines);
+  }
+}

@@ -1,0 +1,145 @@
+package harrow.cli.inspect;
+
+import harrow.cli.front.Ink;
+import harrow.cli.front.Words;
+import harrow.client.Status;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * A node's status, laid out to be read at a glance.
+ *
+ * @param all whether to list every name and peer, however many
+ */
+record StatusPage(Status status, boolean all) {
+  private static final int MOST_PEERS = 20;
+
+  List<String> lines() {
+    List<String> lines = new ArrayList<>();
+    String site = status.site().isEmpty() ? "" : " in " + status.site();
+    lines.add(Ink.BOLD.on(status.node()) + site + ", at " + status.listen());
+    lines.add(
+        Ink.FAINT.on(
+            "authority %s, may join %s"
+                .formatted(Words.key(status.authority()), String.join(" ", status.grants()))));
+    lines.add("");
+    lines.addAll(groups());
+    lines.add("");
+    lines.addAll(peers());
+    if (!status.revoked().isEmpty()) {
+      lines.add("");
+      lines.add("Revoked: " + Ink.BAD.on(names(status.revoked())));
+    }
+    return lines;
+  }
+
+  private List<String> groups() {
+    if (status.groups().isEmpty()) {
+      return List.of("In no group. Join one with `harrow chat GROUP` or `harrow sub GROUP`.");
+    }
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(heading("GROUP", "STATE", "KEY", "WHO CAN HEAR YOU"));
+    for (Status.Group group : status.groups()) {
+      List<String> others =
+          Words.names(group.members()).stream().filter(n -> !n.equals(status.node())).toList();
+      String side = others.isEmpty() ? Ink.WARN.on("no one") : names(others);
+      rows.add(List.of(Ink.BOLD.on(group.group()), state(group), Words.key(group.keyId()), side));
+      if (!group.missing().isEmpty()) {
+        rows.add(note(Ink.BAD.on("missing: " + names(group.missing()))));
+      }
+      if (!group.waitingFor().isEmpty()) {
+        rows.add(note(Ink.WARN.on("the new key waits for: " + names(group.waitingFor()))));
+      }
+      if (group.heldSends() > 0) {
+        rows.add(note(Ink.WARN.on(Words.count(group.heldSends(), "send") + " held")));
+      }
+    }
+    return align(rows);
+  }
+
+  private static String state(Status.Group group) {
+    if (!group.phase().equals("open")) {
+      return Ink.WARN.on(group.phase());
+    }
+    int here = group.members().size();
+    return group.missing().isEmpty()
+        ? Ink.GOOD.on(here + " here")
+        : Ink.WARN.on("split, " + here + " of " + (here + group.missing().size()));
+  }
+
+  private List<String> peers() {
+    if (status.peers().isEmpty()) {
+      return List.of("No peers known. Give the node one with --peer IP:PORT.");
+    }
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(heading("PEER", "SITE", "ADDRESS", "ROUND TRIP", "LINK"));
+    status.peers().stream()
+        .sorted(
+            Comparator.comparing((Status.Peer peer) -> peer.reach().equals("idle"))
+                .thenComparing(peer -> peer.reach().equals("up"))
+                .thenComparing(Status.Peer::name))
+        .limit(all ? Long.MAX_VALUE : MOST_PEERS)
+        .forEach(peer -> rows.add(row(peer)));
+    List<String> lines = new ArrayList<>(align(rows));
+    int hidden = status.peers().size() - (rows.size() - 1);
+    if (hidden > 0) {
+      lines.add(Ink.FAINT.on("and " + hidden + " more: see --all"));
+    }
+    return lines;
+  }
+
+  private static List<String> row(Status.Peer peer) {
+    Ink ink =
+        switch (peer.reach()) {
+          case "up" -> Ink.GOOD;
+          case "idle", "probing" -> Ink.FAINT;
+          default -> Ink.BAD;
+        };
+    return List.of(
+        orDash(peer.name()),
+        orDash(peer.site()),
+        peer.address(),
+        peer.rttMs() > 0 && ink != Ink.BAD ? millis(peer.rttMs()) : "-",
+        ink.on(peer.reach().replace('_', ' ')));
+  }
+
+  static String millis(double ms) {
+    return String.format(Locale.ROOT, ms < 10 ? "%.1f ms" : "%.0f ms", ms);
+  }
+
+  private String names(List<String> names) {
+    return all ? String.join(", ", names) : Words.list(names);
+  }
+
+  private static String orDash(String text) {
+    return text.isEmpty() ? "-" : text;
+  }
+
+  private static List<String> heading(String... titles) {
+    return List.of(titles).stream().map(Ink.FAINT::on).toList();
+  }
+
+  private static List<String> note(String text) {
+    return List.of("", "", "", text);
+  }
+
+  private static List<String> align(List<List<String>> rows) {
+    int[] widths = new int[rows.getFirst().size()];
+    for (List<String> row : rows) {
+      for (int i = 0; i < widths.length; i++) {
+        widths[i] = Math.max(widths[i], Ink.width(row.get(i)));
+      }
+    }
+    List<String> lines = new ArrayList<>();
+    for (List<String> row : rows) {
+      StringBuilder line = new StringBuilder();
+      for (int i = 0; i < widths.length; i++) {
+        line.append(row.get(i)).repeat(' ', widths[i] - Ink.width(row.get(i)) + 2);
+      }
+      lines.add(line.toString().stripTrailing());
+    }
+    return lines;
+  }
+}

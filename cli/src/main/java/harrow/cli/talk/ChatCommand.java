@@ -1,0 +1,69 @@
+package harrow.cli.talk;
+
+import harrow.cli.front.Ink;
+import harrow.cli.front.NodeOption;
+import harrow.cli.front.Words;
+import harrow.client.Client;
+import harrow.client.Outcome;
+import harrow.client.Payload;
+import harrow.client.Send;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code harrow chat}. */
+@Command(
+    name = "chat",
+    header = "Talk in a group.",
+    description = {
+      "Each line that you type shows whether it is held, is stable, or who missed it.",
+      "The arrow keys edit and recall lines. Ctrl-D leaves."
+    },
+    footerHeading = "%nExample:%n",
+    footer = "  harrow chat ops")
+public final class ChatCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "GROUP", description = "The group to talk in.")
+  private String group = "";
+
+  @Mixin private final NodeOption node = new NodeOption();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (Client aside = node.connect(_ -> {});
+        ChatScreen screen = openScreen()) {
+      ChatRoom room = new ChatRoom(group, screen, Narrator.asking(aside));
+      try (Client client = node.connect(room::on)) {
+        NodeOption.await(client.join(group));
+        converse(client, screen, room);
+      }
+    }
+    return 0;
+  }
+
+  private static ChatScreen openScreen() throws IOException {
+    if (!Ink.onTerminal()) {
+      throw new IOException("this needs a terminal; in a pipe, use `harrow pub` or `harrow sub`");
+    }
+    return new ChatScreen();
+  }
+
+  private void converse(Client client, ChatScreen screen, ChatRoom room) {
+    List<CompletableFuture<?>> open = new ArrayList<>();
+    for (Optional<String> line = screen.read(); line.isPresent(); line = screen.read()) {
+      if (!line.get().isBlank()) {
+        Payload text = new Payload.Text(line.get());
+        ChatRoom.Line shown = room.said(Words.payload(text));
+        CompletableFuture<Outcome> outcome = client.send(Send.of(group, text));
+        open.removeIf(CompletableFuture::isDone);
+        open.add(outcome.thenAccept(result -> room.settled(shown, result)));
+      }
+    }
+    open.forEach(CompletableFuture::join);
+  }
+}

@@ -1,0 +1,115 @@
+package harrow.cli.talk;
+
+import harrow.cli.front.Ink;
+import harrow.cli.front.Words;
+import harrow.client.Event;
+import harrow.client.Outcome;
+import harrow.client.Repeats;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a chat shows. A typed line stays live until its outcome, then joins the transcript. */
+final class ChatRoom {
+  private static final DateTimeFormatter CLOCK = DateTimeFormatter.ofPattern("HH:mm:ss");
+  private static final int MOST_LIVE_LINES = 5;
+
+  /** A typed line that has no outcome yet. */
+  static final class Line {
+    private final String text;
+    private boolean echoed;
+
+    private Line(String text) {
+      this.text = text;
+    }
+  }
+
+  private final String group;
+  private final ChatScreen screen;
+  private final Narrator narrator;
+  private final Repeats repeats = new Repeats();
+  private final List<Line> open = new ArrayList<>();
+  private Event.@Nullable View view;
+  private String name = "";
+  private boolean rekeying;
+
+  ChatRoom(String group, ChatScreen screen, Narrator narrator) {
+    this.group = group;
+    this.screen = screen;
+    this.narrator = narrator;
+  }
+
+  synchronized void on(Event event) {
+    narrator.tell(event).ifPresent(sentence -> print(Ink.NOTE.on(sentence)));
+    switch (event) {
+      case Event.Connected(String node) -> name = node;
+      case Event.Message message -> repeats.admit(message).ifPresent(this::heard);
+      case Event.Rekeying _ -> rekeying = true;
+      case Event.View next -> {
+        view = next;
+        rekeying = false;
+      }
+      case Event.Left left -> {
+        view = null;
+        if (!left.reason().equals(Event.Left.DISCONNECTED)) {
+          print(Ink.BAD.on("You are out of " + group + ": " + left.reason()));
+        }
+      }
+      case Event.Disconnected _, Event.Problem _ -> {}
+    }
+    redraw();
+  }
+
+  synchronized Line said(String text) {
+    Line line = new Line(text);
+    open.add(line);
+    redraw();
+    return line;
+  }
+
+  synchronized void settled(Line line, Outcome outcome) {
+    open.remove(line);
+    redraw();
+    print(Ink.BOLD.on(name + ":") + " " + line.text + "  [" + Words.outcome(outcome) + "]");
+  }
+
+  private void heard(Event.Message message) {
+    String text = Words.payload(message.payload());
+    // Other programs on this node send under its name too, and their messages are shown.
+    if (message.from().name().equals(name)) {
+      for (Line line : open) {
+        if (!line.echoed && line.text.equals(text)) {
+          line.echoed = true;
+          return;
+        }
+      }
+    }
+    print(Ink.BOLD.on(message.from().name() + ":") + " " + text);
+  }
+
+  private void print(String line) {
+    screen.print(Ink.FAINT.on(LocalTime.now(ZoneId.systemDefault()).format(CLOCK)) + " " + line);
+  }
+
+  private void redraw() {
+    List<String> live = new ArrayList<>();
+    String state = Ink.WARN.on(rekeying ? "held for the new key" : "waiting for everyone");
+    open.stream()
+        .skip(Math.max(0, open.size() - MOST_LIVE_LINES))
+        .forEach(line -> live.add("         " + name + ": " + line.text + "  [" + state + "]"));
+    live.add(Ink.FAINT.on("-- " + group + ": " + summary()));
+    screen.showLive(live);
+  }
+
+  private String summary() {
+    if (view == null) {
+      return "not joined";
+    }
+    return rekeying
+        ? "agreeing a new key"
+        : Words.list(Words.names(view.members())) + ", key " + Words.key(view.keyId());
+  }
+}

@@ -1,0 +1,65 @@
+package harrow.cli.talk;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jline.reader.EndOfFileException;
+import org.jline.reader.LineReader;
+import org.jline.reader.UserInterruptException;
+import org.jline.reader.impl.LineReaderImpl;
+import org.jline.terminal.Terminal;
+import org.jline.terminal.TerminalBuilder;
+
+/** A transcript that scrolls, above a few live lines and the line being typed. */
+final class ChatScreen implements AutoCloseable {
+  private static final String PROMPT = "> ";
+
+  private final Terminal terminal;
+  private final LineReaderImpl editor;
+  private volatile String prompt = PROMPT;
+
+  ChatScreen() throws IOException {
+    terminal = TerminalBuilder.builder().system(true).graphemeCluster(false).build();
+    editor = new LineReaderImpl(terminal, "harrow");
+    editor.setOpt(LineReader.Option.ERASE_LINE_ON_FINISH);
+    editor.setOpt(LineReader.Option.DISABLE_EVENT_EXPANSION);
+    // Live lines can change between one readLine and the next.
+    editor
+        .getWidgets()
+        .put(
+            LineReader.CALLBACK_INIT,
+            () -> {
+              editor.setPrompt(prompt);
+              return true;
+            });
+  }
+
+  /** Returns the next line typed, or nothing after Ctrl-D or Ctrl-C. */
+  Optional<String> read() {
+    try {
+      return Optional.of(editor.readLine(prompt));
+    } catch (EndOfFileException | UserInterruptException leaving) {
+      return Optional.empty();
+    }
+  }
+
+  void print(String line) {
+    editor.printAbove(line);
+  }
+
+  void showLive(List<String> lines) {
+    // JLine expands % in a prompt.
+    prompt = (String.join("\n", lines) + "\n").replace("%", "%%") + PROMPT;
+    try {
+      editor.setPrompt(prompt);
+      editor.callWidget(LineReader.REDISPLAY);
+    } catch (IllegalStateException betweenLines) {
+      // The next readLine draws it.
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    terminal.close();
+  }
+}

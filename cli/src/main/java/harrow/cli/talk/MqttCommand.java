@@ -1,0 +1,70 @@
+package harrow.cli.talk;
+
+import harrow.bridge.Bridge;
+import harrow.cli.front.NodeOption;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code harrow mqtt}. */
+@Command(
+    name = "mqtt",
+    header = "Let MQTT 3.1.1 and 5 clients use the groups.",
+    description = {
+      "The first topic level is the group. A QoS 1 PUBACK means confirmed.",
+      "Each group's members are published at $harrow/views/GROUP."
+    },
+    footerHeading = "%nExample:%n",
+    footer = {
+      "  harrow mqtt --group sensors &",
+      "  mosquitto_sub -t 'sensors/#' -v &",
+      "  mosquitto_pub -t sensors/river/level -m 4.2 -q 1"
+    })
+public final class MqttCommand implements Callable<Integer> {
+  @Option(
+      names = "--listen",
+      paramLabel = "IP:PORT",
+      description = "Default: ${DEFAULT-VALUE}. Whoever can connect speaks as this node.")
+  private String listen = "127.0.0.1:1883";
+
+  @Option(
+      names = "--group",
+      paramLabel = "GROUP",
+      description = "Join now, rather than when a client first uses it. May be repeated.")
+  private List<String> groups = new ArrayList<>();
+
+  @Mixin private final NodeOption node = new NodeOption();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    InetSocketAddress address = address();
+    try (Bridge bridge = Bridge.start(node.socket(), address, System.err::println)) {
+      for (var joined : groups.stream().map(bridge::join).toList()) {
+        NodeOption.await(joined);
+      }
+      System.err.println("MQTT is served on " + address.getHostString() + ":" + bridge.port());
+      if (!address.getAddress().isLoopbackAddress()) {
+        System.err.println("Anyone who can reach that port can read and send, unencrypted.");
+      }
+      bridge.awaitClose();
+    }
+    return 0;
+  }
+
+  private InetSocketAddress address() {
+    int colon = listen.lastIndexOf(':');
+    if (colon > 0 && listen.substring(colon + 1).matches("\\d{1,5}")) {
+      int port = Integer.parseInt(listen.substring(colon + 1));
+      InetSocketAddress address = new InetSocketAddress(listen.substring(0, colon), port);
+      if (!address.isUnresolved()) {
+        return address;
+      }
+    }
+    throw new IllegalArgumentException("--listen takes IP:PORT, such as 127.0.0.1:1883");
+  }
+}

@@ -1,0 +1,93 @@
+package harrow.cli.talk;
+
+import harrow.cli.front.Words;
+import harrow.client.Client;
+import harrow.client.Event;
+import harrow.client.Member;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Tells of joins, leaves, splits and merges in plain sentences. */
+final class Narrator {
+  private final Function<String, List<String>> missingFrom;
+  private final Map<String, Event.View> views = new HashMap<>();
+  private final Map<String, List<String>> lost = new HashMap<>();
+
+  /** Takes a way to learn which names are gone from a group without having left it. */
+  Narrator(Function<String, List<String>> missingFrom) {
+    this.missingFrom = missingFrom;
+  }
+
+  /** Asks through a client of its own, since a listener cannot wait for its own client. */
+  static Narrator asking(Client aside) {
+    return new Narrator(group ->
+        aside
+            .status()
+            .thenApply(status ->
+                status.groups().stream()
+                    .filter(g -> g.group().equals(group))
+                    .flatMap(g -> g.missing().stream())
+                    .toList())
+            .exceptionally(_ -> List.of())
+            .join());
+  }
+
+  Optional<String> tell(Event event) {
+    return switch (event) {
+      case Event.View view -> Optional.of(change(view));
+      case Event.Disconnected _ -> Optional.of("The node has stopped. Waiting for it to return.");
+      case Event.Problem(String reason) -> Optional.of("The node says: " + reason);
+      case Event.Left left -> {
+        views.remove(left.group());
+        yield Optional.empty();
+      }
+      case Event.Connected _, Event.Rekeying _, Event.Message _ -> Optional.empty();
+    };
+  }
+
+  private String change(Event.View view) {
+    List<String> missing = missingFrom.apply(view.group());
+    List<String> wasLost = lost.getOrDefault(view.group(), List.of());
+    lost.put(view.group(), missing);
+    Event.View before = views.put(view.group(), view);
+    String key = Words.key(view.keyId());
+    if (before == null) {
+      List<String> others = names(view.members(), member -> !member.equals(view.me()));
+      return others.isEmpty()
+          ? "You are alone in %s. Key %s.".formatted(view.group(), key)
+          : "You are in %s with %s. Key %s.".formatted(view.group(), Words.list(others), key);
+    }
+    List<String> here = Words.names(view.members());
+    List<String> gone = names(before.members(), member -> !here.contains(member.name()));
+    List<String> came = names(view.members(), member -> !before.members().contains(member));
+    List<String> parts = new ArrayList<>();
+    add(parts, "Split: lost touch with %s.", gone, missing::contains);
+    add(parts, "%s left.", gone, name -> !missing.contains(name));
+    add(parts, "Merged: back in touch with %s.", came, wasLost::contains);
+    add(parts, "%s joined.", came, name -> !wasLost.contains(name));
+    parts.add(
+        here.size() == 1
+            ? "You are alone in %s.".formatted(view.group())
+            : "%d in %s.".formatted(here.size(), view.group()));
+    parts.add("New key " + key + ".");
+    return String.join(" ", parts);
+  }
+
+  private static List<String> names(Collection<Member> members, Predicate<Member> which) {
+    return Words.names(members.stream().filter(which).toList());
+  }
+
+  private static void add(
+      List<String> parts, String sentence, List<String> names, Predicate<String> which) {
+    List<String> chosen = names.stream().filter(which).toList();
+    if (!chosen.isEmpty()) {
+      parts.add(sentence.replace("%s", Words.list(chosen)));
+    }
+  }
+}

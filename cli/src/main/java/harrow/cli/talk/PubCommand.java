@@ -1,0 +1,146 @@
+package harrow.cli.talk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import harrow.cli.front.Json;
+import harrow.cli.front.NodeOption;
+import harrow.cli.front.Words;
+import harrow.client.Client;
+import harrow.client.Outcome;
+import harrow.client.Payload;
+import harrow.client.Send;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Phaser;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code harrow pub}. */
+@Command(
+    name = "pub",
+    header = "Send a message, and say who got it.",
+    description = {
+      "Without MESSAGE, sends each line of standard input.",
+      "Exits 0 only if every message was confirmed: stable, or partial."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  harrow pub ops 'the bridge is out'",
+      "  harrow pub ops --min-members 3 'all teams: check in'",
+      "  tail -f gauge.log | harrow pub sensors",
+      "  harrow pub maps --whole < route.gpx"
+    })
+public final class PubCommand implements Callable<Integer> {
+  private static final int RESENDS = 5;
+
+  @Parameters(index = "0", paramLabel = "GROUP", description = "The group to send to.")
+  private String group = "";
+
+  @Parameters(index = "1..*", paramLabel = "MESSAGE", description = "The words to send.")
+  private @Nullable List<String> words;
+
+  @Option(names = "--whole", description = "Send all of standard input as one message.")
+  private boolean whole;
+
+  @Option(
+      names = "--min-members",
+      paramLabel = "N",
+      description = "Hold until N members are here, counting this one.")
+  private int minMembers = 1;
+
+  @Option(
+      names = "--hold",
+      paramLabel = "SECONDS",
+      description = "Give up on a held message after this long. Default: 30.")
+  private double holdS = 30;
+
+  @Option(names = "--resend", description = "Send again what ends unknown; sub drops repeats.")
+  private boolean resend;
+
+  @Option(names = "--json", description = "Print each outcome as a line of JSON.")
+  private boolean json;
+
+  @Mixin private final NodeOption node = new NodeOption();
+
+  private final Phaser open = new Phaser(1);
+  private volatile boolean allConfirmed = true;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (minMembers < 1 || holdS < 0) {
+      throw new IllegalArgumentException("--min-members starts at 1, and --hold at 0");
+    }
+    try (Client client = node.connect(_ -> {})) {
+      NodeOption.await(client.join(group));
+      try {
+        sendAll(client);
+      } finally {
+        open.arriveAndAwaitAdvance();
+      }
+    }
+    return allConfirmed ? 0 : 1;
+  }
+
+  private void sendAll(Client client) throws IOException {
+    if (words != null) {
+      send(client, String.join(" ", words).getBytes(UTF_8), 0);
+    } else if (whole) {
+      send(client, System.in.readNBytes(Payload.MAX_BYTES + 1), 0);
+    } else {
+      long number = 0;
+      for (byte[] line = readLine(System.in); line != null; line = readLine(System.in)) {
+        send(client, line, ++number);
+      }
+    }
+  }
+
+  /** Reads bytes, not characters, so that a line in any encoding arrives as it was. */
+  private static byte @Nullable [] readLine(InputStream in) throws IOException {
+    ByteArrayOutputStream line = new ByteArrayOutputStream();
+    int next;
+    while (line.size() <= Payload.MAX_BYTES && (next = in.read()) != '\n') {
+      if (next < 0) {
+        return line.size() == 0 ? null : line.toByteArray();
+      }
+      line.write(next);
+    }
+    return line.toByteArray();
+  }
+
+  private void send(Client client, byte[] bytes, long line) throws IOException {
+    if (bytes.length > Payload.MAX_BYTES) {
+      throw new IOException(
+          label(line) + "too large: a message holds at most 64 KiB, so split it up");
+    }
+    Duration hold = Duration.ofMillis(Math.round(holdS * 1000));
+    Send send = new Send(group, Payload.of(bytes), hold, minMembers, resend ? RESENDS : 0);
+    open.register();
+    var _ = client.send(send).thenAccept(outcome -> report(line, outcome));
+  }
+
+  private void report(long line, Outcome outcome) {
+    boolean confirmed = outcome instanceof Outcome.Confirmed;
+    if (!confirmed) {
+      allConfirmed = false;
+    }
+    if (json) {
+      var result = Json.outcome(outcome).put("group", group);
+      System.out.println(line == 0 ? result : result.put("line", line));
+    } else {
+      (confirmed ? System.out : System.err).println(label(line) + Words.outcome(outcome));
+    }
+    open.arriveAndDeregister();
+  }
+
+  /** Lines count from 1; a message that is not one of many has line 0. */
+  private static String label(long line) {
+    return line == 0 ? "" : "line " + line + ": ";
+  }
+}
