@@ -81,27 +81,21 @@ final class GroupStrip {
 
   private void bend(Stack before, Stack after, Flow flow, double right) {
     double left = after.x();
-    double middle = (left + right) / 2;
+    double half = Math.ceil((right - left) / 2);
     double from = top(before, flow.from()) + flow.fromOffset() * perMember;
     double to = top(after, flow.to()) + flow.toOffset() * perMember;
     double thick = flow.size() * perMember;
+    double drop = to - from;
     outline(flow.to().view())
-        .add("M{} {}C{} {} {} {} {} {}", left, from, middle, from, middle, to, right, to)
-        .add("V{}C{} {} {} {}", to + thick, middle, to + thick, middle, from + thick)
-        .add(" {} {}z", left, from + thick);
+        .add("M{} {}c{} 0 {} {} {} {}", left, from, half, half, drop, 2 * half, drop)
+        .add("v{}c{} 0 {} {} {} {}z", thick, -half, -half, -drop, -2 * half, -drop);
   }
 
   private void endRun(View view) {
     Run run = running.remove(view);
     if (run != null && run.to() > run.from()) {
       outline(view)
-          .add(
-              "M{} {}H{}V{}H{}z",
-              run.from(),
-              run.top(),
-              run.to(),
-              run.top() + run.height(),
-              run.from());
+          .add("M{} {}H{}v{}H{}z", run.from(), run.top(), run.to(), run.height(), run.from());
       longest.merge(view, run, (a, b) -> a.to() - a.from() >= b.to() - b.from() ? a : b);
     }
   }
@@ -116,7 +110,7 @@ final class GroupStrip {
     outlines.forEach((view, outline) -> {
       keys.putIfAbsent(view.keyId(), keys.size());
       double hue = (240 + keys.getOrDefault(view.keyId(), 0) * GOLDEN_ANGLE) % 360;
-      out.add("<path class=\"view\" fill=\"oklch(.79 .115 {})\" d=\"{}\">", hue, outline);
+      out.add("<path fill=\"oklch(.8 .11 {})\" d=\"{}\">", Math.round(hue), outline);
       out.add("<title>key {}: {} members", key(view), view.size());
       out.add(", {} to {} s</title></path>", view.startS(), view.endS());
     });
