@@ -13,6 +13,11 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 /** The suite on any JVM: the JDK's hash and cipher, and Bouncy Castle's faster curves. */
 final class JavaSuite implements Suite {
   @Override
+  public String name() {
+    return "java";
+  }
+
+  @Override
   public byte[] sha256(byte[] message) {
     try {
       return MessageDigest.getInstance("SHA-256").digest(message);

@@ -6,7 +6,10 @@ interface Suite {
   int SIGNATURE_BYTES = 64;
 
   /** The implementation that this process uses. */
-  Suite ACTIVE = new JavaSuite();
+  Suite ACTIVE = Suites.choose();
+
+  /** For people. */
+  String name();
 
   byte[] sha256(byte[] message);
 

@@ -1,0 +1,121 @@
+package harrow.crypto;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+
+/**
+ * Calls to short C functions, with their buffers in this thread's scratch memory, which is wiped on
+ * closing. Every access from Java is bounds-checked.
+ *
+ * <p>All calls share one signature of nine words, because linking each further one is slow and
+ * copying is not (journal/native-crypto.md). On 64-bit Linux pointers and sizes are words, and a
+ * function ignores the arguments that it does not declare.
+ */
+final class NativeCall implements AutoCloseable {
+  static final long NULL = 0;
+
+  private static final MethodHandle CALL =
+      Linker.nativeLinker()
+          .downcallHandle(
+              FunctionDescriptor.of(
+                  JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG,
+                  JAVA_LONG, JAVA_LONG, JAVA_LONG),
+              Linker.Option.critical(false));
+
+  /** Room for any call's keys, nonce, tag and signature. */
+  private static final int FIXED_BYTES = 256;
+
+  private static final byte[] ZEROS = new byte[4096];
+  private static final ThreadLocal<NativeCall> CURRENT = ThreadLocal.withInitial(NativeCall::new);
+
+  private MemorySegment scratch = Arena.ofAuto().allocate(ZEROS.length);
+  private long base = scratch.address();
+  private long capacity = scratch.byteSize();
+  private long used;
+
+  private NativeCall() {}
+
+  /** Calls do not nest. */
+  static NativeCall begin(long messageBytes) {
+    NativeCall call = CURRENT.get();
+    if (messageBytes + FIXED_BYTES > call.capacity) {
+      call.scratch =
+          Arena.ofAuto().allocate(Math.max(2 * call.capacity, messageBytes + FIXED_BYTES));
+      call.base = call.scratch.address();
+      call.capacity = call.scratch.byteSize();
+    }
+    return call;
+  }
+
+  /** Returns the address of a buffer that follows the last one directly. */
+  long reserve(int length) {
+    if (used + length > capacity) {
+      throw new IllegalStateException("a native call needs more room than it asked for");
+    }
+    used += length;
+    return base + used - length;
+  }
+
+  long put(byte[] bytes) {
+    return put(bytes, 0, bytes.length);
+  }
+
+  long put(byte[] bytes, int offset, int length) {
+    long address = reserve(length);
+    MemorySegment.copy(bytes, offset, scratch, JAVA_BYTE, address - base, length);
+    return address;
+  }
+
+  byte[] get(long address, int length) {
+    byte[] bytes = new byte[length];
+    get(address, bytes, 0, length);
+    return bytes;
+  }
+
+  void get(long address, byte[] bytes, int offset, int length) {
+    MemorySegment.copy(scratch, JAVA_BYTE, address - base, bytes, offset, length);
+  }
+
+  int invoke(MemorySegment function) {
+    return invoke(function, 0, 0, 0, 0, 0);
+  }
+
+  int invoke(MemorySegment function, long a, long b, long c, long d, long e) {
+    return invoke(function, a, b, c, d, e, 0, 0, 0, 0);
+  }
+
+  int invoke(
+      MemorySegment function,
+      long a,
+      long b,
+      long c,
+      long d,
+      long e,
+      long f,
+      long g,
+      long h,
+      long i) {
+    try {
+      return (int) CALL.invokeExact(function, a, b, c, d, e, f, g, h, i);
+    } catch (RuntimeException | Error unchecked) {
+      throw unchecked;
+    } catch (Throwable impossible) {
+      throw new AssertionError(impossible);
+    }
+  }
+
+  @Override
+  public void close() {
+    for (long at = 0; at < used; at += ZEROS.length) {
+      MemorySegment.copy(ZEROS, 0, scratch, JAVA_BYTE, at, (int) Math.min(ZEROS.length, used - at));
+    }
+    used = 0;
+  }
+}
