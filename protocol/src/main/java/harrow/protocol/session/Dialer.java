@@ -172,7 +172,7 @@ final class Dialer {
               new Session.Remote(from, accept.credential(), hello.get()));
       endpoint.table.put(dial.index, session);
       endpoint.counters.count(Counter.HANDSHAKES);
-      long roundTripUs = dial.stamp(nowUs) - Packets.readInt(packet, ANSWER_BODY);
+      int roundTripUs = dial.stamp(nowUs) - Packets.readInt(packet, ANSWER_BODY);
       boolean possible =
           roundTripUs > 0 && roundTripUs <= Math.min(PATIENCE_US, nowUs - dial.startedUs);
       endpoint.host.established(nowUs, session, possible ? roundTripUs : 0);

@@ -30,11 +30,12 @@ final class Gate {
   private final long hostSalt;
   private final TokenBucket unproven = new TokenBucket(BURST, UNPROVEN_PER_SECOND);
   private final TokenBucket proven = new TokenBucket(BURST, PROVEN_PER_SECOND);
-  private final TokenBucket cookies = new TokenBucket(BURST, COOKIES_PER_SECOND);
+  private final Lottery cookies;
   private final TokenBucket[] hosts = new TokenBucket[1 << HOST_BITS];
 
   Gate(Entropy entropy) {
     cookieKey = Secret.random(entropy);
+    cookies = new Lottery(COOKIES_PER_SECOND, entropy);
     hostSalt = entropy.nextLong() | 1;
     for (int i = 0; i < hosts.length; i++) {
       hosts[i] = new TokenBucket(EACH_HOST_PER_SECOND, EACH_HOST_PER_SECOND);
@@ -53,7 +54,7 @@ final class Gate {
     if (!amplifies && unproven.take(nowUs)) {
       return Decision.SERVE;
     }
-    return cookies.take(nowUs) ? Decision.ASK_FOR_COOKIE : Decision.DROP;
+    return cookies.wins(nowUs) ? Decision.ASK_FOR_COOKIE : Decision.DROP;
   }
 
   /** Good for one to two minutes, from that address only. */
@@ -92,6 +93,6 @@ final class Gate {
   /** One machine has all of its ports, and in IPv6 a whole /64. */
   private TokenBucket host(Address address) {
     long machine = address.isV4() ? address.low() : address.high();
-    return hosts[(int) (machine * hostSalt >>> (Long.SIZE - HOST_BITS))];
+    return hosts[(int) ((machine * hostSalt) >>> (Long.SIZE - HOST_BITS))];
   }
 }

@@ -68,7 +68,7 @@ final class Responder {
       answer.sentUs = nowUs;
       answer.copies++;
       System.arraycopy(packet, Packets.INITIATION_STAMP, answer.packet, ANSWER_BODY, Integer.BYTES);
-      endpoint.host.transmit(from, answer.packet, answer.packet.length);
+      send(from, answer.packet);
       if (answers.size() > MAX_ANSWERS) {
         forgetOldest();
       }
@@ -128,7 +128,7 @@ final class Responder {
       return true;
     }
     if (decision == Gate.Decision.ASK_FOR_COOKIE) {
-      send(from, begin(Packets.COOKIE, packet, Packets.COOKIE_BYTES).put(gate.cookie(nowUs, from)));
+      send(from, reply(Packets.COOKIE, packet, ANSWER_BODY, gate.cookie(nowUs, from)));
     }
     endpoint.counters.count(Counter.HANDSHAKES_SHED);
     return false;
@@ -148,7 +148,7 @@ final class Responder {
       case Verdict.Refuse refuse -> {
         byte reason =
             refuse.why() == Reach.REVOKED ? Packets.REASON_REVOKED : Packets.REASON_OTHER_AUTHORITY;
-        send(from, begin(Packets.REFUSAL, packet, 1).put(reason));
+        send(from, reply(Packets.REFUSAL, packet, ANSWER_BODY, new byte[] {reason}));
         yield Optional.empty();
       }
       case Verdict.Ignore _ -> Optional.empty();
@@ -165,23 +165,24 @@ final class Responder {
       endpoint.counters.count(Counter.PACKETS_FORGED);
       return Optional.empty();
     }
-    byte[] message = response.get().message();
-    ByteBuffer reply = begin(Packets.RESPONSE, packet, Integer.BYTES + message.length);
+    byte[] reply = reply(Packets.RESPONSE, packet, RESPONSE_NOISE, response.get().message());
     Session session = new Session(endpoint, index, false, response.get().keys(), remote);
-    Answer answer = new Answer(session, reply.put(RESPONSE_NOISE, message).array());
+    Answer answer = new Answer(session, reply);
     session.unproven = answer;
     endpoint.table.put(index, session);
     return Optional.of(answer);
   }
 
-  private static ByteBuffer begin(byte type, byte[] initiation, int bodyBytes) {
-    return ByteBuffer.allocate(ANSWER_BODY + bodyBytes)
+  private static byte[] reply(byte type, byte[] initiation, int bodyAt, byte[] body) {
+    return ByteBuffer.allocate(bodyAt + body.length)
         .put(type)
-        .put(initiation, INITIATION_NOISE, Packets.ECHO_BYTES);
+        .put(initiation, INITIATION_NOISE, Packets.ECHO_BYTES)
+        .put(bodyAt, body)
+        .array();
   }
 
-  private void send(Address to, ByteBuffer packet) {
-    endpoint.host.transmit(to, packet.array(), packet.capacity());
+  private void send(Address to, byte[] packet) {
+    endpoint.host.transmit(to, packet, packet.length);
   }
 
   private void forgetOldest() {

@@ -1,0 +1,177 @@
+package harrow.protocol.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.Entropy;
+import harrow.crypto.Noise;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Protocol;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Eve is enrolled, and owns the network. */
+class AttackTest {
+  private final Devices devices = new Devices(1);
+  private final Device ann = devices.enrol("ann");
+  private final Device bob = devices.enrol("bob");
+  private final Device eve = devices.enrol("eve");
+
+  @Test
+  void aReplayedPacketIsDeliveredOnce() {
+    ann.connect(0, bob);
+    byte[] first = ann.say("first");
+    byte[] second = ann.say("second");
+    bob.hear(1, ann, second).hear(2, ann, first).hear(3, ann, first).hear(4, ann, second);
+
+    assertThat(bob.heard).containsExactly("second", "first");
+    assertThat(bob.count(Counter.PACKETS_REPLAYED)).isEqualTo(2);
+  }
+
+  @Test
+  void aWholeRecordedConversationEstablishesNothing() {
+    byte[] initiation = ann.dial(0, bob);
+    byte[] response = bob.hear(1, ann, initiation).take();
+    byte[] packet = ann.hear(2, bob, response).say("open the gate");
+    bob.hear(3, ann, packet);
+
+    Device newBob = devices.restart(bob).hear(4, ann, initiation).hear(5, ann, packet);
+    bob.hear(4, ann, initiation).hear(5, ann, packet);
+    ann.dial(6, bob);
+    ann.hear(7, bob, response);
+
+    assertThat(newBob.established).isEmpty();
+    assertThat(bob.established).hasSize(1);
+    assertThat(bob.heard).hasSize(1);
+    assertThat(ann.established).hasSize(1);
+  }
+
+  @Test
+  void reflectedPacketsAreDropped() {
+    ann.connect(0, bob);
+    ann.hear(1, bob, ann.say("echo")).hear(2, bob, ann.dial(2, bob));
+
+    assertThat(ann.heard).isEmpty();
+    assertThat(ann.outbox).isEmpty();
+    assertThat(ann.count(Counter.PACKETS_FORGED)).isEqualTo(1);
+  }
+
+  @Test
+  void aPacketThatIsChangedOrMovedIsDroppedAndDoesNotSpoilTheRealOne() {
+    ann.connect(0, bob);
+    byte[] packet = ann.say("real");
+    for (int i = 0; i < packet.length; i++) {
+      byte[] changed = packet.clone();
+      changed[i] ^= 0x40;
+      bob.hear(1, ann, changed).hear(1, ann, Arrays.copyOf(packet, i));
+    }
+    assertThat(bob.hear(1, eve, packet).heard).isEmpty();
+    assertThat(bob.hear(2, ann, packet).heard).containsExactly("real");
+  }
+
+  @Test
+  void aCopiedCredentialIsUselessToAnInitiator() {
+    Hello asAnn = new Hello(0, new byte[0], ann.identity.credential().encode());
+    byte[] message = evesNoise().initiate(asAnn.encode(200), Entropy.seeded(9)).message();
+    byte[] packet =
+        ByteBuffer.allocate(Packets.INITIATION_NOISE + message.length)
+            .put(Packets.INITIATION)
+            .put(Packets.INITIATION_NOISE, message)
+            .array();
+
+    assertThat(bob.hear(0, eve, packet).outbox).isEmpty();
+    assertThat(bob.count(Counter.PACKETS_FORGED)).isEqualTo(1);
+  }
+
+  @Test
+  void aCopiedCredentialIsUselessToAResponder() {
+    byte[] initiation = ann.dial(0, bob);
+    ann.hear(1, bob, evesResponse(initiation, bob));
+    assertThat(ann.established).isEmpty();
+
+    // She can answer for the address, but only under her own name.
+    ann.hear(1, bob, evesResponse(initiation, eve));
+    assertThat(ann.established.getFirst().credential().name()).isEqualTo("eve");
+  }
+
+  @Test
+  void aTamperedCopyThatArrivesFirstDoesNotBlockTheHandshake() {
+    byte[] initiation = ann.dial(0, bob);
+    byte[] tampered = initiation.clone();
+    tampered[Packets.INITIATION_NOISE + Noise.INITIATION_OVERHEAD_BYTES + 4] ^= 1; // The greeting.
+
+    assertThat(ann.hear(2, bob, bob.hear(1, ann, tampered).take()).established).isEmpty();
+    assertThat(ann.hear(2, bob, bob.hear(1, ann, initiation).take()).established).hasSize(1);
+  }
+
+  @Test
+  void anEphemeralKeyOfLowOrderGetsNoAnswer() {
+    byte[] initiation = ann.dial(0, bob);
+    Arrays.fill(initiation, Packets.INITIATION_NOISE, Packets.INITIATION_NOISE + 32, (byte) 0);
+
+    assertThat(bob.hear(1, ann, initiation).outbox).isEmpty();
+    assertThat(bob.count(Counter.PACKETS_FORGED)).isEqualTo(1);
+  }
+
+  @Test
+  void aForgedRefusalDoesNotEndTheDial() {
+    byte[] response = bob.hear(1, ann, ann.dial(0, bob)).take();
+    byte[] refusal = Arrays.copyOf(response, Packets.ANSWER_BODY + 1);
+    refusal[0] = Packets.REFUSAL;
+    assertThat(ann.hear(2, bob, refusal).hear(3, bob, response).established).hasSize(1);
+  }
+
+  @Test
+  void mangledPacketsOfEveryKindNeverThrowDeliverOrAmplify() {
+    ann.connect(0, bob);
+    byte[] initiation = ann.dial(0, bob);
+    byte[] response = bob.hear(0, ann, initiation).take();
+    List<byte[]> samples = List.of(initiation, response, ann.say("x"), bob.say("y"));
+    Random random = new Random(1);
+    for (long nowUs = 0; nowUs < 200_000_000; nowUs += 10_000) {
+      byte[] sample = samples.get(random.nextInt(samples.size()));
+      int length =
+          random.nextBoolean()
+              ? sample.length
+              : 1 + random.nextInt(Protocol.MAX_DATAGRAM_BYTES + 9);
+      byte[] packet = Arrays.copyOf(sample, length);
+      packet[random.nextInt(length)] ^= (byte) (1 + random.nextInt(255));
+      if (random.nextInt(8) == 0) {
+        packet[0] = (byte) (Packets.COOKIE + random.nextInt(2));
+      }
+      Address from = random.nextBoolean() ? ann.address : eve.address;
+      bob.hear(nowUs, from, packet);
+      assertThat(bob.outbox.stream().mapToInt(sent -> sent.bytes().length).sum())
+          .isLessThanOrEqualTo(length);
+      bob.outbox.clear();
+      ann.dial(nowUs, bob);
+      ann.hear(nowUs, bob, packet).outbox.clear();
+    }
+    assertThat(bob.heard).isEmpty();
+    assertThat(ann.heard).isEmpty();
+    assertThat(bob.established).hasSize(1);
+  }
+
+  private Noise evesNoise() {
+    return new Noise(eve.identity, Packets.prologue());
+  }
+
+  private byte[] evesResponse(byte[] initiation, Device claimed) {
+    byte[] first = Arrays.copyOfRange(initiation, Packets.INITIATION_NOISE, initiation.length);
+    byte[] hello = new Hello(0, new byte[0], claimed.identity.credential().encode()).encode(0);
+    byte[] second =
+        evesNoise()
+            .respond(Noise.Initiation.parse(first).orElseThrow(), hello, Entropy.seeded(9))
+            .orElseThrow()
+            .message();
+    return ByteBuffer.allocate(Packets.RESPONSE_NOISE + second.length)
+        .put(Packets.RESPONSE)
+        .put(first, 0, Packets.ECHO_BYTES)
+        .putInt(0)
+        .put(second)
+        .array();
+  }
+}

@@ -1,0 +1,124 @@
+package harrow.protocol.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Counter;
+import java.util.Collections;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Work is counted in responses, each of which stands for one round of public-key operations. */
+class FloodTest {
+  private final Devices devices = new Devices(1);
+  private final Device ann = devices.enrol("ann");
+  private final Device bob = devices.enrol("bob");
+  private final Device eve = devices.enrol("eve");
+
+  @Test
+  void threeHundredHonestDialsAtOneInstantNeedNoCookie() {
+    for (int i = 0; i < 300; i++) {
+      devices.enrol("member-" + i).connect(0, bob);
+    }
+    assertThat(bob.established).hasSize(300);
+    assertThat(bob.count(Counter.HANDSHAKES_SHED)).isZero();
+  }
+
+  @Test
+  void fiftyThousandForgedInitiationsASecondCostBoundedWorkAndStopNobody() {
+    Device old = devices.enrol("old");
+    old.connect(0, bob);
+    byte[] initiation = eve.dial(0, bob);
+    Random random = new Random(1);
+    int seconds = 20;
+    int responses = 0;
+    long dialUs = 2_000_000;
+    long connectedUs = 0;
+    for (long nowUs = 0; nowUs < seconds * 1_000_000L; nowUs += 20) {
+      initiation[Packets.INITIATION_COOKIE] = (byte) random.nextInt(3);
+      bob.hear(nowUs, Address.v4(random.nextInt(), 1 + random.nextInt(65_535)), initiation);
+      if (!bob.outbox.isEmpty()) {
+        byte[] reply = bob.take();
+        assertThat(reply.length).isLessThanOrEqualTo(initiation.length);
+        responses += reply[0] == Packets.RESPONSE ? 1 : 0;
+      }
+      if (ann.established.isEmpty() && nowUs >= dialUs) {
+        dialUs += 30_000 + random.nextInt(1_000);
+        ann.sessions.dial(nowUs, bob.address);
+        exchange(nowUs + random.nextInt(20), ann, bob);
+        connectedUs = nowUs;
+      }
+    }
+    bob.hear(seconds * 1_000_000L, old, old.say("old"));
+
+    assertThat(responses).isLessThanOrEqualTo(Gate.BURST + seconds * Gate.UNPROVEN_PER_SECOND);
+    assertThat(bob.sessions.answersHeld()).isEqualTo(Responder.MAX_ANSWERS);
+    assertThat(connectedUs).isLessThan(3_000_000);
+    assertThat(bob.established).hasSize(2);
+    assertThat(bob.heard).containsExactly("proof", "old");
+  }
+
+  @Test
+  void aMachineThatProvesItsAddressGetsOnlyItsShare() {
+    int responses = 0;
+    for (int port = 1; port <= 2_000; port++) {
+      Address from = new Address(eve.address.high(), eve.address.low(), port);
+      byte[] reply = bob.hear(port * 200L, from, eve.dial(0, ann)).take();
+      if (reply[0] == Packets.COOKIE) {
+        bob.hear(port * 200L, from, eve.hear(0, ann, reply).take());
+        reply = bob.outbox.isEmpty() ? reply : bob.take();
+      }
+      responses += reply[0] == Packets.RESPONSE ? 1 : 0;
+    }
+    ann.sessions.dial(400_000, bob.address);
+    exchange(400_000, ann, bob);
+
+    assertThat(responses)
+        .isLessThan(Gate.BURST + Gate.UNPROVEN_PER_SECOND + 2 * Gate.EACH_HOST_PER_SECOND);
+    assertThat(bob.heard).containsExactly("proof");
+  }
+
+  @Test
+  void aResponseLongerThanItsInitiationWaitsForACookieFromThatAddressAndTime() {
+    Device big =
+        devices.enrol("big", Collections.nCopies(60, "a-long-group").toArray(String[]::new));
+    byte[] cookie = big.hear(0, ann, ann.dial(0, big)).take();
+    byte[] withCookie = ann.hear(0, big, cookie).take();
+
+    assertThat(cookie[0]).isEqualTo(Packets.COOKIE);
+    assertThat(big.hear(0, eve, withCookie).take()[0]).isEqualTo(Packets.COOKIE);
+    assertThat(devices.restart(big).hear(0, ann, withCookie).take()[0]).isEqualTo(Packets.COOKIE);
+    byte[] response = big.hear(61_000_000, ann, withCookie).take();
+    assertThat(ann.hear(61_000_000, big, response).established).hasSize(1);
+
+    big.sessions.expire(121_000_000);
+    assertThat(big.hear(121_000_000, ann, withCookie).take()[0]).isEqualTo(Packets.COOKIE);
+  }
+
+  @Test
+  void forgedAnswersCostADiallerLittle() {
+    byte[] response = bob.hear(0, ann, ann.dial(0, bob)).take();
+    response[response.length - 1] ^= 1;
+    byte[] cookie = new byte[Packets.ANSWER_BODY + Packets.COOKIE_BYTES];
+    System.arraycopy(response, 0, cookie, 0, cookie.length);
+    cookie[0] = Packets.COOKIE;
+    for (int i = 0; i < 100; i++) {
+      ann.hear(i, bob, response).hear(i, bob, cookie);
+    }
+    assertThat(ann.count(Counter.PACKETS_FORGED)).isEqualTo(4);
+    assertThat(ann.outbox).hasSize(1);
+  }
+
+  /** Carries packets both ways until they stop, and proves the session if there is one. */
+  private static void exchange(long nowUs, Device dialler, Device other) {
+    while (!dialler.outbox.isEmpty()) {
+      other.hear(nowUs, dialler, dialler.take());
+      if (!other.outbox.isEmpty()) {
+        dialler.hear(nowUs, other, other.take());
+      }
+    }
+    if (!dialler.established.isEmpty()) {
+      other.hear(nowUs, dialler, dialler.say("proof"));
+    }
+  }
+}
