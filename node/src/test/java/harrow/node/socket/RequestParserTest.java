@@ -1,0 +1,79 @@
+package harrow.node.socket;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import harrow.node.clients.Notice;
+import harrow.node.clients.Request;
+import harrow.protocol.api.Result;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RequestParserTest {
+  @Test
+  void aSendHasDefaultsAndIgnoresUnknownFields() throws BadRequest {
+    var send =
+        (Request.Send) parse("{'x':{'op':[1]},'op':'send','group':'g','ref':'r','text':'é😀'}");
+    assertThat(send.payload().bytes()).isEqualTo("é😀".getBytes(UTF_8));
+    assertThat(send.payload().text()).isTrue();
+    assertThat(send.holdMs()).isEqualTo(30_000);
+  }
+
+  @Test
+  void hugeNumbersSaturate() throws BadRequest {
+    var send =
+        (Request.Send)
+            parse("{'op':'send','group':'g','ref':'','data':'','hold_ms':99999999999999999999}");
+    assertThat(send.holdMs()).isEqualTo(Integer.MAX_VALUE);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          hello                                  | not JSON
+          [1]                                    | JSON object
+          {'op':'status'} {'op':'status'}        | one JSON object
+          {'op':'status','op':'join'}            | twice
+          {'op':'dance'}                         | join, leave, send
+          {'op':'join','group':7}                | 'group'
+          {'op':'join','group':'a b'}            | group's name
+          {'op':'send','group':'g','text':'x'}   | 'ref'
+          {'op':'probe','address':'example.org'} | not an address
+          """)
+  void otherBadLinesGetAnError(String line, String reason) {
+    assertThat(((Notice.Rejected) answer(line)).reason()).contains(reason);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'hold_ms':1                  | either
+          'text':'a','data':'YQ=='     | either
+          'data':'!'                   | base64
+          'text':'\\ud800'             | Unicode
+          'text':'a','hold_ms':-1      | hold_ms
+          'text':'a','min_members':1.5 | min_members
+          """)
+  void aBadSendGetsItsOneOutcome(String fields, String reason) {
+    var outcome = (Notice.Outcome) answer("{'op':'send','group':'g','ref':'r'," + fields + "}");
+    assertThat(outcome.ref()).isEqualTo("r");
+    assertThat(((Result.Refused) outcome.result()).reason()).contains(reason);
+  }
+
+  private static Notice answer(String line) {
+    return assertThrows(BadRequest.class, () -> parse(line)).answer();
+  }
+
+  private static Request parse(String line) throws BadRequest {
+    byte[] bytes = line.replace('\'', '"').getBytes(UTF_8);
+    return RequestParser.parse(bytes, 0, bytes.length);
+  }
+}

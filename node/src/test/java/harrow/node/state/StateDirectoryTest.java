@@ -1,0 +1,54 @@
+package harrow.node.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.node.udp.Addresses;
+import harrow.protocol.api.Memory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StateDirectoryTest {
+  private static final Memory MEMORY =
+      new Memory(
+          List.of(Addresses.parse("10.0.3.7:1"), Addresses.parse("[fd00::7]")),
+          List.of(new byte[] {1, 2, 3}));
+
+  private final List<String> warnings = new ArrayList<>();
+  @TempDir Path directory;
+
+  @Test
+  void damageCostsOnlyTheLinesThatItTouches() throws IOException {
+    try (var state = StateDirectory.open(directory, warnings::add)) {
+      state.save(Memory.EMPTY);
+      state.save(MEMORY);
+    }
+    Files.writeString(directory.resolve("memory"), "peer 10.\n\0é\n", StandardOpenOption.APPEND);
+    try (var state = StateDirectory.open(directory, warnings::add)) {
+      assertThat(state.load()).usingRecursiveComparison().isEqualTo(MEMORY);
+    }
+    assertThat(warnings).singleElement().asString().contains("2 damaged lines");
+  }
+
+  @Test
+  void aDiskThatTakesNothingIsReportedOnceAndTriedAgain() throws IOException {
+    Path obstacle = Files.createDirectories(directory.resolve("memory").resolve("obstacle"));
+    try (var state = StateDirectory.open(directory, warnings::add)) {
+      for (int i = 0; i < 2; i++) {
+        state.save(MEMORY);
+        assertThat(state.flush()).isFalse();
+      }
+      assertThat(warnings).hasSize(1);
+      Files.delete(obstacle);
+      Files.delete(obstacle.getParent());
+      state.save(MEMORY);
+      assertThat(state.flush()).isTrue();
+      assertThat(state.load().peers()).isEqualTo(MEMORY.peers());
+    }
+  }
+}
