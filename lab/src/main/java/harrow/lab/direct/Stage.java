@@ -37,4 +37,9 @@ public interface Stage {
    * and every director of a run must be given the same answer.
    */
   int busiest(List<Integer> nodes);
+
+  /** How long after a view a node is asked for its counters, so that asking cannot slow a rekey. */
+  default long statusDelayUs() {
+    return 500_000;
+  }
 }

@@ -1,0 +1,207 @@
+package harrow.lab.direct;
+
+import harrow.lab.plan.Plan;
+import harrow.lab.record.NodeRecord;
+import harrow.lab.record.Outcome;
+import harrow.lab.record.Promise;
+import harrow.lab.record.Recorder;
+import harrow.lab.record.Rosters;
+import harrow.lab.record.SeatRecord;
+import harrow.lab.record.Stamp;
+import harrow.lab.record.ViewNotice;
+import harrow.lab.record.Violations;
+import harrow.lab.schedule.Chronicle;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The program on one node, over all the node's lives: it joins, sends, resends and rejoins, and
+ * records what it reads. Each has its own lock, so different nodes may be read on different
+ * threads. Whatever is read between a crash and the next {@link #attached} is ignored.
+ */
+public final class Application {
+  private final Plan plan;
+  private final Rosters rosters;
+  private final Chronicle chronicle;
+  private final int node;
+  private final long statusDelayUs;
+  private final Map<String, Seat> seats = new LinkedHashMap<>();
+  private final CalmDeliveries calmDeliveries = new CalmDeliveries();
+  private final CounterReadings readings = new CounterReadings();
+  private final Violations violations = Violations.none();
+  private @Nullable Connection connection;
+  private boolean measuring;
+  private long statusDueUs = Long.MAX_VALUE;
+  private int peers;
+
+  Application(Plan plan, Rosters rosters, Chronicle chronicle, int node, long statusDelayUs) {
+    this.plan = plan;
+    this.rosters = rosters;
+    this.chronicle = chronicle;
+    this.node = node;
+    this.statusDelayUs = statusDelayUs;
+  }
+
+  /** The node has accepted a client. */
+  public synchronized void attached(long nowUs, Connection next) {
+    connection = next;
+    seats.values().forEach(seat -> seat.attach(nowUs, next));
+  }
+
+  public synchronized void view(long nowUs, String group, ViewNotice notice) {
+    Seat seat = reading(nowUs, group);
+    if (seat != null) {
+      seat.view(nowUs, notice);
+      if (measuring) {
+        statusDueUs = Math.min(statusDueUs, nowUs + statusDelayUs);
+        askIfDue(nowUs);
+      }
+    }
+  }
+
+  public synchronized void rekeying(long nowUs, String group) {
+    Seat seat = reading(nowUs, group);
+    if (seat != null) {
+      seat.recorder.rekeying(nowUs);
+    }
+  }
+
+  /** The payload is not kept. */
+  public synchronized void message(
+      long nowUs, String group, String view, long seq, String from, byte[] payload) {
+    Seat seat = reading(nowUs, group);
+    if (seat != null) {
+      Optional<Stamp> stamp = seat.recorder.message(nowUs, view, seq, from, payload);
+      if (stamp.isPresent()) {
+        calmDeliveries.add(nowUs, seat.history, stamp.get().dueUs());
+      }
+    }
+  }
+
+  public synchronized void outcome(long nowUs, String group, long ref, Outcome outcome) {
+    Seat seat = reading(nowUs, group);
+    if (seat != null && seat.recorder.outcome(nowUs, ref, outcome)) {
+      seat.outbox.outcome(nowUs, ref, outcome);
+    }
+  }
+
+  public synchronized void left(long nowUs, String group, String reason, boolean confirmed) {
+    Seat seat = reading(nowUs, group);
+    if (seat != null) {
+      seat.left(nowUs, reason, confirmed);
+    }
+  }
+
+  public synchronized void status(Map<String, Long> counters, int peerCount) {
+    if (connection != null && measuring) {
+      readings.read(counters);
+      peers = peerCount;
+    }
+  }
+
+  public synchronized void error(long nowUs, String reason) {
+    if (connection != null && seats.values().stream().noneMatch(Seat::expectsErrors)) {
+      violations.add(Promise.CLIENT_API, nowUs, name() + " got the error \"" + reason + "\"");
+    }
+  }
+
+  /** The node ended by itself, or could not start. */
+  public synchronized void failed(long nowUs, String how) {
+    violations.add(Promise.NODE_FAILURE, nowUs, name() + ": " + how);
+    crashed(nowUs);
+  }
+
+  /** Sends a message of the traffic, unless the node has just stopped being a member. */
+  public synchronized void offer(long nowUs, Arrival arrival) {
+    Seat seat = seat(arrival.group());
+    if (seat.ready()) {
+      seat.outbox.offer(nowUs, arrival.dueUs(), arrival.bytes());
+    }
+  }
+
+  synchronized boolean ready(int group) {
+    return seat(group).ready();
+  }
+
+  synchronized Optional<Recorder.Current> current(int group) {
+    return seat(group).recorder.current();
+  }
+
+  synchronized void want(long nowUs, int group, boolean member) {
+    seat(group).want(nowUs, member);
+  }
+
+  synchronized void stalled() {
+    seats.values().forEach(Seat::stalled);
+  }
+
+  synchronized void crashed(long nowUs) {
+    connection = null;
+    seats.values().forEach(seat -> seat.crashed(nowUs));
+    if (measuring) {
+      readings.restart();
+    }
+  }
+
+  /** Reads the counters now. The first call marks time 0. */
+  synchronized void measure(long nowUs) {
+    measuring = true;
+    statusDueUs = nowUs;
+    askIfDue(nowUs);
+  }
+
+  synchronized void tick(long nowUs) {
+    seats.values().forEach(seat -> seat.outbox.tick(nowUs));
+    askIfDue(nowUs);
+  }
+
+  synchronized boolean idle() {
+    return seats.values().stream().allMatch(seat -> seat.outbox.idle());
+  }
+
+  synchronized NodeRecord finish(boolean reading, Consumer<SeatRecord> records) {
+    connection = null;
+    seats.values().forEach(seat -> records.accept(seat.finish(reading)));
+    return new NodeRecord(
+        calmDeliveries.finish(), readings.cost(), readings.totals(), peers, violations);
+  }
+
+  private void askIfDue(long nowUs) {
+    if (connection != null && statusDueUs <= nowUs) {
+      statusDueUs = Long.MAX_VALUE;
+      connection.status();
+    }
+  }
+
+  private @Nullable Seat reading(long nowUs, String group) {
+    if (connection == null) {
+      return null;
+    }
+    Seat seat = seats.get(group);
+    if (seat == null) {
+      violations.add(
+          Promise.ONLY_MEMBERS, nowUs, name() + " heard of " + group + ", which it never joined");
+    }
+    return seat;
+  }
+
+  private Seat seat(int group) {
+    String name = plan.groups().get(group).name();
+    Seat seat = seats.get(name);
+    if (seat == null) {
+      seat = new Seat(plan, rosters, chronicle.of(group), node, group);
+      seats.put(name, seat);
+      if (connection != null) {
+        seat.attach(0, connection);
+      }
+    }
+    return seat;
+  }
+
+  private String name() {
+    return plan.nodes().get(node).name();
+  }
+}

@@ -1,0 +1,177 @@
+package harrow.lab.direct;
+
+import harrow.lab.record.Outcome;
+import harrow.lab.record.Recorder;
+import harrow.lab.record.Roster;
+import harrow.lab.record.Rosters;
+import harrow.lab.record.SeatRecord;
+import harrow.lab.record.SeatRecord.Fate;
+import harrow.lab.record.Spread;
+import harrow.lab.record.Stamp;
+import harrow.lab.schedule.Epoch;
+import harrow.lab.schedule.History;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * One sender's messages to one group: sends each again until it is confirmed, and times the wait.
+ */
+final class Outbox {
+  private record Message(long dueUs, int bytes) {}
+
+  /** Confirmed in a view that left out these nodes, so its wait runs on. */
+  private record Shrunk(Message message, Fate fate, List<Integer> absent) {}
+
+  private final int node;
+  private final History history;
+  private final Rosters rosters;
+  private final Recorder recorder;
+  private final BiConsumer<Integer, byte[]> transmit;
+  private final Map<Long, Message> open = new LinkedHashMap<>();
+  private final List<Message> refused = new ArrayList<>();
+  private final List<Shrunk> shrunk = new ArrayList<>();
+  private final List<SeatRecord.Offered> done = new ArrayList<>();
+
+  /** The rosters of the last few views, since an outcome may follow the next view. */
+  private final Map<String, Roster> recent = new LinkedHashMap<>();
+
+  private static final int RECENT_VIEWS = 4;
+
+  Outbox(
+      int node,
+      History history,
+      Rosters rosters,
+      Recorder recorder,
+      BiConsumer<Integer, byte[]> transmit) {
+    this.node = node;
+    this.history = history;
+    this.rosters = rosters;
+    this.recorder = recorder;
+    this.transmit = transmit;
+  }
+
+  void offer(long nowUs, long dueUs, int bytes) {
+    send(nowUs, new Message(dueUs, bytes));
+  }
+
+  boolean idle() {
+    return open.isEmpty() && refused.isEmpty() && shrunk.isEmpty();
+  }
+
+  void outcome(long nowUs, long serial, Outcome outcome) {
+    Message message = open.remove(serial);
+    if (message == null) {
+      return;
+    }
+    switch (outcome.kind()) {
+      case STABLE -> confirm(nowUs, message, Fate.STABLE, outcome.view());
+      case PARTIAL -> {
+        if (excused(outcome)) {
+          confirm(nowUs, message, Fate.PARTIAL, outcome.view());
+        } else {
+          send(nowUs, message);
+        }
+      }
+      case UNKNOWN -> send(nowUs, message);
+      // Sent again at the next tick, or a full queue would make a busy loop.
+      case REFUSED -> refused.add(message);
+    }
+  }
+
+  void view(long nowUs, String view, Roster roster) {
+    recent.put(view, roster);
+    if (recent.size() > RECENT_VIEWS) {
+      recent.remove(recent.keySet().iterator().next());
+    }
+    release(nowUs, roster::listsNode);
+  }
+
+  void tick(long nowUs) {
+    if (!idle()) {
+      List<Message> again = List.copyOf(refused);
+      refused.clear();
+      again.forEach(message -> send(nowUs, message));
+      // Nobody can share a view with a node that has since gone.
+      release(nowUs, other -> !history.latest().together(node, other));
+    }
+  }
+
+  /** Gives up all that is not confirmed. */
+  void close(Fate fate) {
+    Stream.of(open.values().stream(), refused.stream(), shrunk.stream().map(Shrunk::message))
+        .flatMap(messages -> messages)
+        .forEach(message -> giveUp(message, fate));
+    open.clear();
+    refused.clear();
+    shrunk.clear();
+  }
+
+  List<SeatRecord.Offered> done() {
+    return List.copyOf(done);
+  }
+
+  private void send(long nowUs, Message message) {
+    if (recorder.leaving()) {
+      giveUp(message, Fate.ABANDONED);
+      return;
+    }
+    Stamp stamp = recorder.send(nowUs, message.dueUs());
+    open.put((long) stamp.serial(), message);
+    transmit.accept(stamp.serial(), stamp.payload(message.bytes()));
+  }
+
+  private void giveUp(Message message, Fate fate) {
+    done.add(new SeatRecord.Offered(message.dueUs(), fate, Spread.INFINITE));
+  }
+
+  private boolean excused(Outcome partial) {
+    long sinceUs = recorder.installedUs(partial.view());
+    return partial.missing().stream()
+        .noneMatch(member -> history.togetherSince(node, rosters.nodeOf(member), sinceUs));
+  }
+
+  private void confirm(long nowUs, Message message, Fate fate, String view) {
+    List<Integer> absent = absentFrom(view, nowUs);
+    if (absent.isEmpty()) {
+      done.add(new SeatRecord.Offered(message.dueUs(), fate, nowUs - message.dueUs()));
+    } else {
+      shrunk.add(new Shrunk(message, fate, absent));
+    }
+  }
+
+  /** Who should have been in the sending view, and has shared no view with the sender since. */
+  private List<Integer> absentFrom(String view, long nowUs) {
+    List<Integer> absent = new ArrayList<>();
+    Epoch epoch = history.latest();
+    Roster sending = recent.get(view);
+    if (sending == null || epoch.sideOf(node) == Epoch.NO_SIDE) {
+      return absent;
+    }
+    Roster now = recorder.current().map(Recorder.Current::roster).orElse(sending);
+    for (int other : epoch.sides().get(epoch.sideOf(node))) {
+      if (!sending.listsNode(other)
+          && !now.listsNode(other)
+          && history.togetherSince(node, other, nowUs - History.QUIET_US)) {
+        absent.add(other);
+      }
+    }
+    return absent;
+  }
+
+  private void release(long nowUs, Predicate<Integer> found) {
+    for (Shrunk each : shrunk) {
+      each.absent().removeIf(found);
+      if (each.absent().isEmpty()) {
+        done.add(
+            new SeatRecord.Offered(
+                each.message().dueUs(), each.fate(), nowUs - each.message().dueUs()));
+      }
+    }
+    shrunk.removeIf(each -> each.absent().isEmpty());
+  }
+}

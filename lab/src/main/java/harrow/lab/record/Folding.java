@@ -1,0 +1,71 @@
+package harrow.lab.record;
+
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Folds one member's deliveries in one view as they arrive. */
+final class Folding {
+  final String view;
+  final Roster roster;
+  final long installedUs;
+  long rekeyingUs = SeatRecord.NEVER;
+
+  private final String keyId;
+  private final String cause;
+  private final Roster movedWith;
+  private final ByteArrayOutputStream trail = new ByteArrayOutputStream();
+  private long hash;
+  private int delivered;
+
+  /** For each position in the roster: first serial, last serial, count. */
+  private final int[] runs;
+
+  Folding(long nowUs, ViewNotice notice, Rosters rosters) {
+    view = notice.view();
+    keyId = notice.keyId();
+    cause = notice.cause();
+    roster = rosters.of(notice.members());
+    movedWith = rosters.of(notice.movedWith());
+    installedUs = nowUs;
+    runs = new int[3 * roster.size()];
+  }
+
+  long nextSeq() {
+    return delivered + 1L;
+  }
+
+  /** Returns whether the message comes after its sender's previous one. */
+  boolean add(int sender, Stamp stamp) {
+    hash = stamp.chain(hash);
+    trail.write((int) hash);
+    delivered++;
+    int at = 3 * sender;
+    boolean first = runs[at + 2]++ == 0;
+    boolean inOrder = first || stamp.serial() > runs[at + 1];
+    if (first) {
+      runs[at] = stamp.serial();
+    }
+    runs[at + 1] = stamp.serial();
+    return inOrder;
+  }
+
+  SeatRecord.Tenure close() {
+    List<SeatRecord.Run> senders = new ArrayList<>();
+    for (int at = 0; at < runs.length; at += 3) {
+      if (runs[at + 2] > 0) {
+        senders.add(
+            new SeatRecord.Run(roster.nodeAt(at / 3), runs[at], runs[at + 1], runs[at + 2]));
+      }
+    }
+    return new SeatRecord.Tenure(
+        view,
+        keyId,
+        roster.members(),
+        movedWith.members(),
+        cause,
+        installedUs,
+        rekeyingUs,
+        new SeatRecord.Delivered(hash, trail.toByteArray(), List.copyOf(senders)));
+  }
+}

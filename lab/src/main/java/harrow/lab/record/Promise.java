@@ -1,0 +1,22 @@
+package harrow.lab.record;
+
+import java.util.Locale;
+
+/** What can be broken: the seven promises, the client API's own rules, and a node as a whole. */
+public enum Promise {
+  /** A node threw, or died by itself. */
+  NODE_FAILURE,
+  ONE_KEY,
+  ONLY_MEMBERS,
+  ONE_ORDER,
+  STABLE_IS_SAVED,
+  HELD_OR_REFUSED,
+  RESTART_IS_NEW,
+  /** Exactly one outcome for each send, no error for a good request, no one put out for nothing. */
+  CLIENT_API,
+  DEADLINES;
+
+  public String key() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,93 @@
+package harrow.lab.record;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.DataFormatException;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.PackedHistogram;
+import org.jspecify.annotations.Nullable;
+
+/** A mergeable distribution of times, some of them perhaps infinite. Not thread-safe. */
+public final class Spread {
+  public static final long INFINITE = Long.MAX_VALUE;
+  private static final int DIGITS = 3;
+  private static final long UNIT_US = 100;
+
+  /** How it travels. */
+  public record Wire(byte[] histogram, long infinite, long maxUs) {}
+
+  private final Histogram finite;
+  private long infinite;
+  private long maxUs;
+
+  private Spread(Histogram finite) {
+    this.finite = finite;
+  }
+
+  /** Small, for when there are many. */
+  public Spread() {
+    this(new PackedHistogram(DIGITS));
+  }
+
+  /** Larger, and quick enough for every delivery. */
+  public static Spread quick() {
+    return new Spread(new Histogram(DIGITS));
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static Spread from(Wire wire) throws DataFormatException {
+    Spread spread = new Spread();
+    spread.finite.add(
+        Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(wire.histogram()), 0));
+    spread.infinite = wire.infinite();
+    spread.maxUs = wire.maxUs();
+    return spread;
+  }
+
+  @JsonValue
+  Wire wire() {
+    ByteBuffer buffer = ByteBuffer.allocate(finite.getNeededByteBufferCapacity());
+    int length = finite.encodeIntoCompressedByteBuffer(buffer);
+    return new Wire(Arrays.copyOf(buffer.array(), length), infinite, maxUs);
+  }
+
+  public void add(long timeUs) {
+    if (timeUs == INFINITE) {
+      infinite++;
+    } else {
+      // Machines' clocks differ a little, so a very short time can come out negative.
+      finite.recordValue(Math.ceilDiv(Math.max(0, timeUs), UNIT_US));
+      maxUs = Math.max(maxUs, timeUs);
+    }
+  }
+
+  public void addAll(Spread other) {
+    other
+        .finite
+        .recordedValues()
+        .forEach(v ->
+            finite.recordValueWithCount(v.getValueIteratedTo(), v.getCountAtValueIteratedTo()));
+    infinite += other.infinite;
+    maxUs = Math.max(maxUs, other.maxUs);
+  }
+
+  public long count() {
+    return finite.getTotalCount() + infinite;
+  }
+
+  public long infinite() {
+    return infinite;
+  }
+
+  /** In milliseconds, by nearest rank; null if it is infinite or there is no sample. */
+  public @Nullable Double percentileMs(int percent) {
+    long rank = Math.ceilDiv(count() * percent, 100);
+    if (rank == 0 || rank > finite.getTotalCount()) {
+      return null;
+    }
+    long units = finite.getValueAtPercentile(100 * (rank - 0.5) / finite.getTotalCount());
+    return Math.min(units, Math.ceilDiv(maxUs, UNIT_US)) * UNIT_US / 1000.0;
+  }
+}

@@ -1,0 +1,66 @@
+package harrow.lab.schedule;
+
+import harrow.lab.plan.Plan;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** What really happened to one group, so far. One thread adds to it, and any may read. */
+public final class History {
+  /** After this long untouched, a group must be at rest. */
+  public static final long QUIET_US = 10_000_000;
+
+  /** A message is calm only if no touch follows this soon. */
+  public static final long CALM_AHEAD_US = 5_000_000;
+
+  private final Plan plan;
+  private final int group;
+  private final List<Epoch> epochs = new CopyOnWriteArrayList<>();
+
+  History(Plan plan, int group, Situation initial) {
+    this.plan = plan;
+    this.group = group;
+    epochs.add(new Epoch(plan, group, null, initial));
+  }
+
+  void add(Step step) {
+    if (latest().touchedBy(group, step.after())) {
+      epochs.add(new Epoch(plan, group, step, step.after()));
+    }
+  }
+
+  public List<Epoch> epochs() {
+    return epochs;
+  }
+
+  public Epoch latest() {
+    return epochs.getLast();
+  }
+
+  public Epoch at(long timeUs) {
+    return epochs.get(indexAt(timeUs));
+  }
+
+  /** Whether nothing touched the group from 10 s before this time until 5 s after it. */
+  public boolean calm(long timeUs) {
+    Epoch epoch = at(timeUs + CALM_AHEAD_US - 1);
+    return !epoch.disturbed() && epoch.startUs() + QUIET_US <= timeUs;
+  }
+
+  /** Whether two nodes have been {@link Epoch#together} ever since this time. */
+  public boolean togetherSince(int node, int other, long sinceUs) {
+    for (int i = indexAt(sinceUs); i < epochs.size(); i++) {
+      if (!epochs.get(i).together(node, other)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private int indexAt(long timeUs) {
+    int index = epochs.size() - 1;
+    while (epochs.get(index).startUs() > timeUs) {
+      index--;
+    }
+    return index;
+  }
+}

@@ -1,0 +1,169 @@
+package harrow.lab.schedule;
+
+import harrow.lab.network.Cut;
+import harrow.lab.network.Links;
+import harrow.lab.network.Network;
+import harrow.lab.plan.Demand;
+import harrow.lab.plan.Plan;
+import harrow.lab.scenario.Link;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The faults that have been done and not undone, and the situation that they add up to. */
+final class InForce {
+  private final Plan plan;
+  private final List<Demand> demands;
+  private final Map<Occurrence, Fault> faults = new LinkedHashMap<>();
+  private final List<BitSet> members = new ArrayList<>();
+  private Links links;
+
+  InForce(Plan plan) {
+    this.plan = plan;
+    this.demands = Demand.of(plan);
+    this.links = Network.initial(plan).links();
+    for (Plan.Group group : plan.groups()) {
+      members.add(new BitSet());
+      group.members().forEach(members.getLast()::set);
+    }
+  }
+
+  void apply(Occurrence occurrence, Fault fault) {
+    faults.put(occurrence, fault);
+    switch (fault) {
+      case Fault.Healed _ -> faults.values().removeIf(Fault.Severed.class::isInstance);
+      case Fault.Degraded _ -> relink();
+      case Fault.Moved moved -> move(moved, moved.joined());
+      case Fault.Crashed crashed ->
+          faults.replaceAll((_, other) -> without(other, crashed.nodes()));
+      case Fault.Severed _, Fault.Paused _, Fault.Stalled _, Fault.Skewed _ -> {}
+    }
+  }
+
+  /** Empty if a heal has ended it already. */
+  Optional<Fault> undo(Occurrence occurrence) {
+    Fault fault = faults.remove(occurrence);
+    if (fault instanceof Fault.Moved moved) {
+      move(moved, !moved.joined());
+    } else if (fault instanceof Fault.Degraded) {
+      relink();
+    }
+    return Optional.ofNullable(fault);
+  }
+
+  /** The nodes that wait for something to be undone. */
+  BitSet awaitingUndoing() {
+    BitSet nodes = new BitSet();
+    faults.forEach((occurrence, fault) -> {
+      if (occurrence.endUs() != Occurrence.NEVER) {
+        switch (fault) {
+          case Fault.Moved moved -> moved.nodes().values().forEach(nodes::or);
+          case Fault.Paused paused -> nodes.or(paused.nodes());
+          case Fault.Stalled stalled -> nodes.or(stalled.nodes());
+          default -> {}
+        }
+      }
+    });
+    return nodes;
+  }
+
+  Situation situation(long atUs) {
+    List<Cut> cuts = new ArrayList<>();
+    List<Cut> lasting = new ArrayList<>();
+    BitSet down = new BitSet();
+    BitSet paused = new BitSet();
+    BitSet longPaused = new BitSet();
+    BitSet stalled = new BitSet();
+    long[] offsetsUs = new long[plan.nodes().size()];
+    faults.forEach((occurrence, fault) -> {
+      switch (fault) {
+        case Fault.Severed(Cut cut) -> {
+          cuts.add(cut);
+          if (!occurrence.brief()) {
+            lasting.add(cut);
+          }
+        }
+        case Fault.Paused(BitSet nodes) -> {
+          paused.or(nodes);
+          if (!occurrence.brief()) {
+            longPaused.or(nodes);
+          }
+        }
+        case Fault.Crashed crashed -> down.or(crashed.nodes());
+        case Fault.Stalled(BitSet nodes) -> stalled.or(nodes);
+        case Fault.Skewed(BitSet nodes, long offsetUs) ->
+            nodes.stream().forEach(n -> offsetsUs[n] += offsetUs);
+        case Fault.Healed _, Fault.Degraded _, Fault.Moved _ -> {}
+      }
+    });
+    return new Situation(
+        new Network(links, List.copyOf(cuts)),
+        new Network(links, List.copyOf(lasting)),
+        down,
+        paused,
+        longPaused,
+        stalled,
+        List.copyOf(members),
+        offsetsUs,
+        crowded(atUs));
+  }
+
+  private BitSet crowded(long atUs) {
+    double[] kbitS = new double[plan.sites().size()];
+    for (Demand demand : demands) {
+      if (demand.flow().fromUs() <= atUs && atUs < demand.flow().untilUs()) {
+        BitSet sites = new BitSet();
+        members.get(demand.group()).stream().forEach(node -> sites.set(plan.siteOf(node)));
+        if (sites.cardinality() > 1) {
+          sites.stream()
+              .forEach(
+                  site -> kbitS[site] += demand.perS() * demand.flow().bytes().mean() * 8 / 1000);
+        }
+      }
+    }
+    BitSet crowded = new BitSet();
+    for (int site = 0; site < kbitS.length; site++) {
+      crowded.set(
+          site, 2 * kbitS[site] >= links.uplinkKbitS(site).orElse(Double.POSITIVE_INFINITY));
+    }
+    return crowded;
+  }
+
+  private void relink() {
+    List<Link> entries = new ArrayList<>(plan.scenario().links());
+    for (Fault fault : faults.values()) {
+      if (fault instanceof Fault.Degraded(Link link)) {
+        entries.add(link);
+      }
+    }
+    links = new Links(plan, entries);
+  }
+
+  private void move(Fault.Moved moved, boolean in) {
+    moved
+        .nodes()
+        .forEach((group, nodes) -> {
+          BitSet next = (BitSet) members.get(group).clone();
+          nodes.stream().forEach(node -> next.set(node, in));
+          members.set(group, next);
+        });
+  }
+
+  /** A crash ends its victims' pauses and stalls. */
+  private static Fault without(Fault fault, BitSet victims) {
+    return switch (fault) {
+      case Fault.Paused(BitSet nodes) -> new Fault.Paused(minus(nodes, victims));
+      case Fault.Stalled(BitSet nodes) -> new Fault.Stalled(minus(nodes, victims));
+      default -> fault;
+    };
+  }
+
+  static BitSet minus(BitSet all, BitSet some) {
+    BitSet rest = (BitSet) all.clone();
+    rest.andNot(some);
+    return rest;
+  }
+}

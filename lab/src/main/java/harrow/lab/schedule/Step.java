@@ -1,0 +1,23 @@
+package harrow.lab.schedule;
+
+import harrow.lab.scenario.Disk;
+
+/**
+ * An event, or its undoing, as it happened.
+ *
+ * @param atUs on the stage's clock
+ * @param occurrence the same for an event and its undoing
+ * @param disk for the nodes that this step starts
+ */
+public record Step(
+    int index,
+    long atUs,
+    Occurrence occurrence,
+    boolean undoing,
+    String what,
+    Disk disk,
+    Situation after) {
+  public String describe() {
+    return undoing ? "undo " + what : what;
+  }
+}
