@@ -181,7 +181,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     end(
         Disconnect.UNSPECIFIED_ERROR,
-        cause instanceof IOException ? "connection lost" : cause.toString());
+        cause instanceof IOException ? "connection lost" : "internal error: " + cause);
   }
 
   @Override

@@ -7,7 +7,6 @@ import harrow.client.Client;
 import harrow.client.Status;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,12 +36,17 @@ public final class StatusCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print it as a line of JSON, with the counters.")
   private boolean json;
 
+  @Option(names = "--socket-path", description = "Print only where the node's socket is.")
+  private boolean socketPath;
+
   @Mixin private final NodeOption node = new NodeOption();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Client client = node.connect(_ -> {})) {
-      if (watch) {
+      if (socketPath) {
+        System.out.println(node.socket());
+      } else if (watch) {
         watch(client);
       } else {
         System.out.println(render(NodeOption.await(client.status())));
@@ -66,10 +70,8 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private String render(Status status) {
-    if (json) {
-      return Json.of(status).toString();
-    }
-    List<String> lines = new StatusPage(status, all).lines();
-    return String.join("\n", lines);
+    return json
+        ? Json.of(status).toString()
+        : String.join("\n", new StatusPage(status, all).lines());
   }
 }

@@ -1,0 +1,170 @@
+package harrow.bridge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.client.Event;
+import harrow.client.Member;
+import harrow.client.Outcome;
+import harrow.client.Payload;
+import harrow.client.Send;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** MQTT bytes in, MQTT bytes out. The test plays the group {@code g} (67 in hex). */
+class WireTest {
+  private static final String CONNECT_3 = "100d 00044d515454 04 02 0000 000161";
+  private static final String CONNECT_5 = "100e 00044d515454 05 02 0000 00 000161";
+  private static final Outcome STABLE = new Outcome.Stable("v", 1, List.of());
+
+  private record Sent(Send send, CompletableFuture<Outcome> outcome) {}
+
+  private final List<Sent> sent = new ArrayList<>();
+  private final List<String> log = new ArrayList<>();
+  private final Broker broker = new Broker(log::add);
+  private EmbeddedChannel channel = dial();
+
+  private EmbeddedChannel dial() {
+    EmbeddedChannel dialled = new EmbeddedChannel();
+    Bridge.serve(
+        dialled.pipeline(),
+        broker,
+        new Groups() {
+          @Override
+          public CompletableFuture<Optional<String>> join(String group) {
+            return CompletableFuture.completedFuture(
+                group.equals("g") ? Optional.empty() : Optional.of("not granted"));
+          }
+
+          @Override
+          public CompletableFuture<Outcome> send(Send send) {
+            sent.add(new Sent(send, new CompletableFuture<>()));
+            return sent.getLast().outcome();
+          }
+        });
+    return dialled;
+  }
+
+  private String say(String hex) {
+    channel.writeInbound(Unpooled.wrappedBuffer(HexFormat.of().parseHex(hex.replace(" ", ""))));
+    return heard();
+  }
+
+  private String heard() {
+    StringBuilder hex = new StringBuilder();
+    for (ByteBuf packet; (packet = channel.readOutbound()) != null; packet.release()) {
+      hex.append(ByteBufUtil.hexDump(packet));
+    }
+    return hex.toString();
+  }
+
+  private void deliver(String text) {
+    broker.on(new Event.Message("g", "v", 1, Member.parse("b/1"), new Payload.Text(text)));
+  }
+
+  @Test
+  void acknowledgesOnlyWhatIsConfirmedAndInOrder() {
+    say(CONNECT_3);
+    assertThat(say("3207 0003672f78 0001" + "3207 0003672f79 0002")).isEmpty();
+    sent.get(1).outcome().complete(STABLE);
+    sent.get(0).outcome().complete(new Outcome.Unknown());
+    assertThat(heard()).isEmpty();
+
+    assertThat(sent.get(2).send()).isEqualTo(sent.get(0).send());
+    sent.get(2).outcome().complete(STABLE);
+    assertThat(heard()).isEqualTo("40020001" + "40020002");
+  }
+
+  @Test
+  void aResendCannotBeOvertakenOnItsTopic() {
+    say(CONNECT_3 + "3206 000167 0001 31" + "3206 000167 0002 32");
+    sent.get(0).outcome().complete(new Outcome.Unknown());
+    sent.get(1).outcome().complete(STABLE);
+    assertThat(sent)
+        .map(s -> ((Payload.Text) s.send().payload()).text())
+        .containsExactly("1", "1", "2");
+  }
+
+  @Test
+  void aRefusalIsNeverAPubackInVersion3() {
+    say(CONNECT_3 + "3205 000167 0001");
+    sent.get(0).outcome().complete(new Outcome.Refused("held too long"));
+    assertThat(heard()).isEmpty();
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "QoS 2, 3406 000167 0001 00, 9b",
+    "a topic alias, 3007 000167 03230001, 94",
+    "a subscription id, 8209 0001 020b01 000167 00, a1",
+    "a second CONNECT, 100e 00044d515454 05 02 0000 00 000161, 82",
+    "an endless length, 30ffffffff7f, 81",
+    "reserved flags, 8007 0001 00 000167 00, 81",
+    "a misplaced wildcard, 8208 0001 00 00026723 00, 81",
+  })
+  void version5IsToldWhyItIsDropped(String what, String packet, String reason) {
+    say(CONNECT_5);
+    assertThat(say(packet)).matches("e00." + reason + "(00)?");
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void eachFilterGetsItsOwnAnswer() {
+    String filters = "000167 02" + "000168 00" + "000123 00";
+    say(CONNECT_5);
+    assertThat(say("820f 0001 00" + filters)).isEqualTo("9006000100" + "01878f");
+    channel = dial();
+    say(CONNECT_3);
+    assertThat(say("820e 0001" + filters)).isEqualTo("90050001" + "018080");
+  }
+
+  @Test
+  void aMemberCannotPublishOutsideItsGroup() {
+    say(CONNECT_3 + "820e 0001 0009" + HexFormat.of().formatHex("$harrow/#".getBytes()) + "00");
+    deliver("{\"mqtt\":\"$harrow/views/g\",\"text\":\"forged\"}");
+    assertThat(heard()).isEmpty();
+  }
+
+  @Test
+  void aSubscriberThatStopsAcknowledgingIsDroppedRatherThanSkipped() {
+    say("1011 00044d515454 05 02 0000 03210001 000161" + "8207 0001 00 000167 01");
+    for (int i = 0; i < 300; i++) {
+      deliver("x".repeat(60_000));
+    }
+    assertThat(heard()).hasSizeLessThan(2 * 61_000).matches(".*e00.97(00)?");
+  }
+
+  @Test
+  void mangledPacketsNeverReachABug() {
+    byte[] sound =
+        HexFormat.of()
+            .parseHex(
+                (CONNECT_5
+                        + "8207000100000167 01"
+                        + "320a000167000103 030000 31"
+                        + "40020001 a206000200000167 c000 e000")
+                    .replace(" ", ""));
+    Random random = new Random(1);
+    for (int round = 0; round < 20_000; round++) {
+      byte[] mangled = sound.clone();
+      for (int hits = 1 + random.nextInt(3); hits > 0; hits--) {
+        mangled[random.nextInt(mangled.length)] = (byte) random.nextInt(256);
+      }
+      channel = dial();
+      channel.writeInbound(Unpooled.wrappedBuffer(mangled));
+      channel.finishAndReleaseAll();
+    }
+    assertThat(log).isNotEmpty().noneMatch(line -> line.contains("internal error"));
+  }
+}

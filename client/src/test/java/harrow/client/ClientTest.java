@@ -1,0 +1,145 @@
+package harrow.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The test plays the node's side of a real socket, to reach cases that a node seldom produces. */
+@Timeout(60)
+class ClientTest {
+  private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+  private ServerSocketChannel server;
+  private SocketChannel node;
+  private BufferedReader requests;
+  private Client client;
+
+  @BeforeEach
+  void joinAGroupOfTwo(@TempDir Path dir) throws Exception {
+    Path socket = dir.resolve("s");
+    server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
+    server.bind(UnixDomainSocketAddress.of(socket));
+    var connecting = new FutureTask<>(() -> Client.connect(socket, events::add));
+    Thread.startVirtualThread(connecting);
+    accept();
+    client = connecting.get();
+    var joined = client.join("g");
+    request();
+    say("{'event':'from the future'}");
+    say("{'event':'view','group':'g','view':'v','me':'a/1','members':['a/1','b/1'],'new':1}");
+    joined.get();
+    events.clear();
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    client.close();
+    node.close();
+    server.close();
+  }
+
+  private void accept() throws IOException {
+    node = server.accept();
+    requests = new BufferedReader(Channels.newReader(node, UTF_8));
+    say("{'event':'hello','node':'a','protocol':1}");
+  }
+
+  private void say(String json) throws IOException {
+    node.write(UTF_8.encode(json.replace('\'', '"') + "\n"));
+  }
+
+  private JsonNode request() throws IOException {
+    return new ObjectMapper().readTree(requests.readLine());
+  }
+
+  private JsonNode answer(String result) throws IOException {
+    JsonNode send = request();
+    say(
+        "{'event':'outcome','group':'g','view':'v','ref':%s,%s}"
+            .formatted(send.get("ref"), result));
+    return send;
+  }
+
+  @Test
+  void aPartialCountsTheViewThatItWasSentIn() throws Exception {
+    var outcome = client.send(Send.text("g", "x"));
+    say("{'event':'view','group':'g','view':'w','me':'a/1','members':['a/1','c/1']}");
+    answer("'result':'partial','seq':4,'missing':['b/1']");
+    assertThat(outcome.get())
+        .isEqualTo(
+            new Outcome.Partial(
+                "v", 4, List.of(Member.parse("a/1")), List.of(Member.parse("b/1"))));
+  }
+
+  @Test
+  void aRefusedJoinFailsWithTheReason() throws Exception {
+    var joined = client.join("h");
+    request();
+    say("{'event':'error','group':'h','reason':'not granted'}");
+    assertThatThrownBy(joined::get).hasRootCauseMessage("not granted");
+  }
+
+  @Test
+  void aFullWindowHoldsTheSenderUntilAnOutcome() throws Exception {
+    for (int i = 0; i < Client.WINDOW; i++) {
+      client.send(Send.text("g", "x")).cancel(true);
+    }
+    assertThat(client.trySend(Send.text("g", "x")).get()).isInstanceOf(Outcome.Refused.class);
+    var waiting = CompletableFuture.supplyAsync(() -> client.send(Send.text("g", "x")));
+    answer("'result':'stable'");
+    assertThat(waiting.get()).isNotDone();
+  }
+
+  @Test
+  void aResendRepeatsItsMarkAndReceiversDropIt() throws Exception {
+    var outcome = client.send(Send.text("g", "x").resending(2));
+    String first = answer("'result':'unknown'").get("text").asText();
+    String second = answer("'result':'refused','reason':'held too long'").get("text").asText();
+    assertThat(outcome.get()).isEqualTo(new Outcome.Unknown());
+
+    Repeats repeats = new Repeats();
+    assertThat(repeats.admit(from("a/1", first))).contains(from("a/1", "x"));
+    assertThat(repeats.admit(from("a/2", second))).isEmpty();
+    assertThat(repeats.admit(from("b/1", second))).isPresent();
+  }
+
+  @Test
+  void aLostNodeEndsOpenSendsAndTheMembershipThenRejoins() throws Exception {
+    var outcome = client.send(Send.text("g", "x"));
+    request();
+    node.close();
+    assertThat(outcome.get()).isEqualTo(new Outcome.Unknown());
+    accept();
+
+    assertThat(request().toString()).isEqualTo("{\"op\":\"join\",\"group\":\"g\"}");
+    assertThat(List.of(events.take(), events.take(), events.take()))
+        .containsExactly(
+            new Event.Disconnected(),
+            new Event.Left("g", Event.Left.DISCONNECTED, false),
+            new Event.Connected("a"));
+  }
+
+  private static Event.Message from(String member, String text) {
+    return new Event.Message("g", "v", 1, Member.parse(member), new Payload.Text(text));
+  }
+}
