@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One connected MQTT client. Nothing of it is kept once it has gone. */
 final class Session extends SimpleChannelInboundHandler<MqttMessage> {
+  private static final int MOST_UNREAD_BYTES = 1 << 20;
+
   private final Channel channel;
   private final String clientId;
   private final boolean v5;
@@ -59,6 +61,10 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, MqttMessage message) {
     if (ended) {
+      return;
+    }
+    if (channel.bytesBeforeWritable() > MOST_UNREAD_BYTES) {
+      end(Disconnect.QUOTA_EXCEEDED, "it asks, but does not read the answers");
       return;
     }
     Throwable fault = message.decoderResult().cause();
