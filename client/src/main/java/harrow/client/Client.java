@@ -124,6 +124,14 @@ public final class Client implements AutoCloseable {
     session.probe(address);
   }
 
+  /**
+   * Hands the node a statement from {@code harrow ca revoke}. Once taken it shows in {@link
+   * #status}; one that the node rejects comes back as an {@link Event.Problem}.
+   */
+  public void revoke(byte[] statement) {
+    session.revoke(statement);
+  }
+
   /** Disconnects for good. Open sends end unknown, and the listener is told nothing further. */
   @Override
   public void close() {

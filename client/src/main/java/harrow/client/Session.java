@@ -101,6 +101,12 @@ final class Session {
     }
   }
 
+  synchronized void revoke(byte[] statement) {
+    if (!ended) {
+      connection.write(Wire.request("revoke").put("data", statement.clone()));
+    }
+  }
+
   /** Dispatches what the node says until the connection ends. Returns the groups to rejoin. */
   List<String> run() {
     listener.accept(new Event.Connected(node()));
