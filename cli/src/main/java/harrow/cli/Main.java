@@ -1,5 +1,6 @@
 package harrow.cli;
 
+import harrow.cli.ca.CaCommand;
 import harrow.cli.inspect.NetcheckCommand;
 import harrow.cli.inspect.StatusCommand;
 import harrow.cli.talk.ChatCommand;
@@ -25,6 +26,7 @@ public final class Main {
   /** In the order that help lists them. */
   private static final List<Class<?>> VERBS =
       List.of(
+          CaCommand.class,
           NodeCommand.class,
           ChatCommand.class,
           PubCommand.class,

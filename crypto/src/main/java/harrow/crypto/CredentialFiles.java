@@ -6,6 +6,7 @@ import static harrow.crypto.TextFiles.PUBLIC;
 import harrow.crypto.CertificateAuthority.Entry;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -19,6 +20,8 @@ import java.util.regex.Pattern;
 public final class CredentialFiles {
   public static final String DEVICE_KEY = "device.key";
   public static final String CREDENTIAL = "credential";
+  public static final String REQUEST = "request";
+  public static final String REVOCATION = "revocation";
   public static final String AUTHORITY = "authority";
   public static final String AUTHORITY_KEY = "authority.key";
 
@@ -31,7 +34,7 @@ public final class CredentialFiles {
     Authority authority = loadAuthority(directory);
     Credential credential = loadCredential(directory.resolve(CREDENTIAL), authority);
     Path keyFile = directory.resolve(DEVICE_KEY);
-    DeviceKey key = new DeviceKey(new Secret(readKey(keyFile, "device-key")));
+    DeviceKey key = loadDeviceKey(keyFile);
     if (!key.owns(credential)) {
       throw new CredentialException(
           keyFile + " is not the key that the credential beside it names");
@@ -98,21 +101,42 @@ public final class CredentialFiles {
   }
 
   public static KeyRequest loadRequest(Path file) throws CredentialException {
-    return KeyRequest.check(TextFiles.readLine(file, "request"))
+    return KeyRequest.check(TextFiles.readLine(file, REQUEST))
         .orElseThrow(() -> TextFiles.damaged(file));
   }
 
   public static void saveRequest(Path file, KeyRequest request) throws CredentialException {
-    TextFiles.writeLine(file, "request", request.encode(), PUBLIC);
+    TextFiles.writeLine(file, REQUEST, request.encode(), PUBLIC);
   }
 
   /** The statement's bytes, unchecked: that is for the node that is handed them. */
   public static byte[] loadRevocation(Path file) throws CredentialException {
-    return TextFiles.readLine(file, "revocation");
+    return TextFiles.readLine(file, REVOCATION);
   }
 
   public static void saveRevocation(Path file, Revocation revocation) throws CredentialException {
-    TextFiles.writeLine(file, "revocation", revocation.encode(), PUBLIC);
+    TextFiles.writeLine(file, REVOCATION, revocation.encode(), PUBLIC);
+  }
+
+  /** What a one-line file says that it is, such as {@link #CREDENTIAL}; empty for a stranger. */
+  public static String kindOf(Path file) throws CredentialException {
+    return TextFiles.kindOf(file);
+  }
+
+  /**
+   * Whether the directory holds an authority's key, or a device's that did not make the request.
+   */
+  public static boolean holdsAnotherKey(Path directory, KeyRequest request)
+      throws CredentialException {
+    Path keyFile = directory.resolve(DEVICE_KEY);
+    return Files.exists(directory.resolve(AUTHORITY_KEY))
+        || (Files.exists(keyFile)
+            && !Arrays.equals(
+                loadDeviceKey(keyFile).request(request.name()).encode(), request.encode()));
+  }
+
+  private static DeviceKey loadDeviceKey(Path file) throws CredentialException {
+    return new DeviceKey(new Secret(readKey(file, "device-key")));
   }
 
   private static void saveAuthority(Path directory, Authority authority)

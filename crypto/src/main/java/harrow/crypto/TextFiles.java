@@ -19,19 +19,25 @@ import java.util.Base64;
 
 /**
  * The small text files of enrolment. Most are one line, a kind and base64, so that they survive
- * being pasted into a message or read out over a radio.
+ * being pasted into a message.
  */
 final class TextFiles {
   static final String OWNER_ONLY = "rw-------";
   static final String PUBLIC = "rw-r--r--";
 
+  private static final String PREFIX = "harrow-";
   private static final int MAX_LINE_BYTES = 4096;
 
   private TextFiles() {}
 
+  static String kindOf(Path file) throws CredentialException {
+    String word = read(file, MAX_LINE_BYTES).strip().split(" ", 2)[0];
+    return word.startsWith(PREFIX) ? word.substring(PREFIX.length()) : "";
+  }
+
   static byte[] readLine(Path file, String kind) throws CredentialException {
     String[] words = read(file, MAX_LINE_BYTES).strip().split(" ", 2);
-    if (words.length != 2 || !words[0].equals("harrow-" + kind)) {
+    if (words.length != 2 || !words[0].equals(PREFIX + kind)) {
       throw new CredentialException(file + " is not a Harrow " + kind + " file");
     }
     try {
@@ -43,7 +49,7 @@ final class TextFiles {
 
   static void writeLine(Path file, String kind, byte[] bytes, String mode)
       throws CredentialException {
-    write(file, "harrow-" + kind + " " + Base64.getEncoder().encodeToString(bytes) + "\n", mode);
+    write(file, PREFIX + kind + " " + Base64.getEncoder().encodeToString(bytes) + "\n", mode);
   }
 
   static String read(Path file, int maxBytes) throws CredentialException {

@@ -1,0 +1,50 @@
+package harrow.cli.ca;
+
+import harrow.crypto.CertificateAuthority;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** What {@code issue} and {@code sign} share: the grants, and where the result goes. */
+final class Enrolment {
+  @Option(
+      names = "--groups",
+      required = true,
+      split = ",",
+      paramLabel = "PATTERN",
+      description = "Groups that it may join; * and ? are wildcards. Repeatable.")
+  private List<String> grants = new ArrayList<>();
+
+  @Option(names = "--out", paramLabel = "DIR", description = "Write DIR/NAME/. Default: here.")
+  private Path out = Path.of("");
+
+  List<String> grants() {
+    return grants.stream().distinct().toList();
+  }
+
+  Path directoryOf(String name) {
+    return out.resolve(name);
+  }
+
+  static void requireAbsent(Path keyFile) throws IOException {
+    if (Files.exists(keyFile)) {
+      throw new IOException(
+          keyFile + " exists, and a key is never overwritten: move it away first");
+    }
+  }
+
+  /** Issuing again changes grants or replaces a device, but takes nothing away from the old one. */
+  static void warnIfEnrolled(CertificateAuthority ca, String name, PrintWriter err) {
+    CertificateAuthority.Entry entry = ca.ledger().get(name);
+    if (entry != null && !entry.revoked()) {
+      err.println(
+          "warning: the earlier credential of "
+              + name
+              + " stays valid; to end it, revoke and issue again");
+    }
+  }
+}

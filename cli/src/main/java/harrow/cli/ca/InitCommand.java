@@ -1,0 +1,40 @@
+package harrow.cli.ca;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.CredentialFiles;
+import harrow.crypto.Entropy;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "init",
+    header = "Make a new authority.",
+    description = "Whoever can read CA_DIR/authority.key can enrol any device in any group.",
+    footerHeading = "%nExample:%n",
+    footer = "  harrow ca init ca")
+@SuppressWarnings("NullAway.Init") // Picocli fills the fields.
+final class InitCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Parameters(paramLabel = "CA_DIR", description = "Where to keep it.")
+  private Path directory;
+
+  @Override
+  public Integer call() throws IOException {
+    if (Files.exists(directory.resolve(CredentialFiles.CREDENTIAL))) {
+      throw new IOException(directory + " belongs to a device: choose another directory");
+    }
+    CertificateAuthority ca = CertificateAuthority.create(Entropy.system());
+    CredentialFiles.saveCa(directory, ca);
+    spec.commandLine()
+        .getOut()
+        .println("made authority " + ca.authority().fingerprint() + " in " + directory);
+    return 0;
+  }
+}

@@ -1,0 +1,66 @@
+package harrow.cli.ca;
+
+import harrow.crypto.CredentialFiles;
+import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
+import harrow.crypto.Names;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "issue",
+    header = "Make keys and credentials for devices.",
+    description = {
+      "Each DIR/NAME/ holds a secret key: move it to its device, and give it to",
+      "`harrow node --credentials`. To make the key on the device, see `request`."
+    },
+    footerHeading = "%nExample:%n",
+    footer = "  harrow ca issue ca --groups 'ops-*' --groups medics --out keys ana ben")
+@SuppressWarnings("NullAway.Init") // Picocli fills the fields.
+final class IssueCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Parameters(index = "0", paramLabel = "CA_DIR", description = "From `harrow ca init`.")
+  private Path directory;
+
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "NAME",
+      description = "One for each device.")
+  private List<String> names = new ArrayList<>();
+
+  @Mixin private final Enrolment enrolment = new Enrolment();
+
+  @Override
+  public Integer call() throws IOException {
+    for (String name : names) {
+      Enrolment.requireAbsent(
+          enrolment.directoryOf(Names.checkNode(name)).resolve(CredentialFiles.DEVICE_KEY));
+    }
+    Entropy entropy = Entropy.system();
+    List<Identity> issued = new ArrayList<>();
+    try (OpenAuthority open = new OpenAuthority(directory)) {
+      for (String name : new LinkedHashSet<>(names)) {
+        Enrolment.warnIfEnrolled(open.ca(), name, spec.commandLine().getErr());
+        issued.add(open.ca().issue(name, enrolment.grants(), entropy));
+      }
+      open.saveLedger();
+    }
+    for (Identity identity : issued) {
+      Path out = enrolment.directoryOf(identity.name());
+      CredentialFiles.saveIdentity(out, identity);
+      spec.commandLine().getOut().println("issued " + identity.name() + " in " + out);
+    }
+    return 0;
+  }
+}

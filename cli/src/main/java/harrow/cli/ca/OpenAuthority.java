@@ -1,0 +1,47 @@
+package harrow.cli.ca;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.CredentialFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** An authority's directory, locked so that two commands cannot lose each other's entries. */
+final class OpenAuthority implements AutoCloseable {
+  private final Path directory;
+  private final FileChannel lock;
+  private final CertificateAuthority ca;
+
+  OpenAuthority(Path directory) throws IOException {
+    if (!Files.exists(directory.resolve(CredentialFiles.AUTHORITY_KEY))) {
+      throw new IOException("no authority in " + directory + ": make one with `harrow ca init`");
+    }
+    this.directory = directory;
+    lock = FileChannel.open(directory.resolve(".lock"), CREATE, WRITE);
+    try {
+      lock.lock();
+      ca = CredentialFiles.loadCa(directory);
+    } catch (IOException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  CertificateAuthority ca() {
+    return ca;
+  }
+
+  /** Comes before anything is handed out, so that whatever was issued can be revoked. */
+  void saveLedger() throws IOException {
+    CredentialFiles.saveCa(directory, ca);
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

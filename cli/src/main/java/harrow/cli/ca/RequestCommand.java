@@ -1,0 +1,50 @@
+package harrow.cli.ca;
+
+import harrow.crypto.CredentialFiles;
+import harrow.crypto.DeviceKey;
+import harrow.crypto.Entropy;
+import harrow.crypto.KeyRequest;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "request",
+    header = "Make a key on this device, so that its secret never leaves it.",
+    description = {
+      "Writes DIR/NAME/device.key and DIR/NAME/request. Carry the request to the",
+      "authority, and bring the two files that `sign` writes back into DIR/NAME/."
+    },
+    footerHeading = "%nExample:%n",
+    footer = "  harrow ca request --out keys ana")
+@SuppressWarnings("NullAway.Init") // Picocli fills the fields.
+final class RequestCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Parameters(paramLabel = "NAME", description = "What this device is to be called.")
+  private String name;
+
+  @Option(names = "--out", paramLabel = "DIR", description = "Write DIR/NAME/. Default: here.")
+  private Path out = Path.of("");
+
+  @Override
+  public Integer call() throws IOException {
+    DeviceKey key = DeviceKey.create(Entropy.system());
+    KeyRequest request = key.request(name);
+    Path directory = out.resolve(name);
+    Path file = directory.resolve(CredentialFiles.REQUEST);
+    Enrolment.requireAbsent(directory.resolve(CredentialFiles.DEVICE_KEY));
+    CredentialFiles.saveDeviceKey(directory, key);
+    CredentialFiles.saveRequest(file, request);
+    PrintWriter say = spec.commandLine().getOut();
+    say.println("made a key for " + name + ", with fingerprint " + request.fingerprint());
+    say.println("carry " + file + " to the authority, for `harrow ca sign`");
+    return 0;
+  }
+}

@@ -1,0 +1,88 @@
+package harrow.cli.ca;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.CredentialFiles;
+import harrow.crypto.Revocation;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "revoke",
+    header = "Shut out a lost or stolen device.",
+    description = {
+      "Writes DIR/NAME.revocation, which voids every credential that the name has had.",
+      "It takes effect once any one node is given it, by --socket or by `announce`.",
+      "The name can then be issued again, to a replacement."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  harrow ca revoke ca ben",
+      "  harrow ca revoke ca ben --socket /run/harrow/harrow.sock"
+    })
+@SuppressWarnings("NullAway.Init") // Picocli fills the fields.
+final class RevokeCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Parameters(index = "0", paramLabel = "CA_DIR", description = "From `harrow ca init`.")
+  private Path directory;
+
+  @Parameters(index = "1..*", paramLabel = "NAME", description = "The devices to revoke.")
+  private List<String> names = new ArrayList<>();
+
+  @Option(
+      names = "--credential",
+      paramLabel = "FILE",
+      description = "Revoke by credential, for when CA_DIR is an old copy that never saw it.")
+  private List<Path> credentials = new ArrayList<>();
+
+  @Option(names = "--out", paramLabel = "DIR", description = "Where to write. Default: here.")
+  private Path out = Path.of("");
+
+  @Option(names = "--socket", paramLabel = "PATH", description = "Also hand it to this node.")
+  private @Nullable Path socket;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (names.isEmpty() && credentials.isEmpty()) {
+      throw new ParameterException(spec.commandLine(), "name a device to revoke");
+    }
+    PrintWriter say = spec.commandLine().getOut();
+    List<Path> files = new ArrayList<>();
+    for (Revocation revocation : revoke()) {
+      Path file = out.resolve(revocation.name() + ".revocation");
+      CredentialFiles.saveRevocation(file, revocation);
+      files.add(file);
+      say.println("wrote " + file);
+    }
+    if (socket == null) {
+      say.println("no node knows yet: give it to any one with `harrow ca announce`");
+    } else {
+      AnnounceCommand.announce(socket, files, say);
+    }
+    return 0;
+  }
+
+  private List<Revocation> revoke() throws IOException {
+    try (OpenAuthority open = new OpenAuthority(directory)) {
+      CertificateAuthority ca = open.ca();
+      List<Revocation> revocations = new ArrayList<>();
+      names.forEach(name -> revocations.add(ca.revoke(name)));
+      for (Path file : credentials) {
+        revocations.add(ca.revoke(CredentialFiles.loadCredential(file, ca.authority())));
+      }
+      open.saveLedger();
+      return revocations;
+    }
+  }
+}

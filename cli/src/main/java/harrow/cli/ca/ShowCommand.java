@@ -1,0 +1,154 @@
+package harrow.cli.ca;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import harrow.cli.front.Json;
+import harrow.crypto.Authority;
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.Credential;
+import harrow.crypto.CredentialFiles;
+import harrow.crypto.KeyRequest;
+import harrow.crypto.Revocation;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "show",
+    header = "Check and print a credential, an authority, a request or a revocation.",
+    description = "Prints no secret.",
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  harrow ca show keys/ana",
+      "  harrow ca show ca --json",
+      "  harrow ca show ben.revocation --authority keys/ana"
+    })
+@SuppressWarnings("NullAway.Init") // Picocli fills the fields.
+final class ShowCommand implements Callable<Integer> {
+  record OfCredential(
+      String kind, String name, List<String> groups, int generation, String id, String authority) {}
+
+  record OfAuthority(
+      String kind, String fingerprint, List<String> enrolled, List<String> revoked) {}
+
+  record OfRequest(String kind, String name, String fingerprint) {}
+
+  record OfRevocation(String kind, String name, int generation, String authority) {}
+
+  @Spec private CommandSpec spec;
+
+  @Parameters(
+      paramLabel = "PATH",
+      description = "A device's or an authority's directory, or a file.")
+  private Path path;
+
+  @Option(
+      names = "--authority",
+      paramLabel = "DIR",
+      description = "Check a file against the authority in DIR. Default: the file's directory.")
+  private @Nullable Path authorityDirectory;
+
+  @Option(names = "--json", description = "Print one line of JSON.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws IOException {
+    ObjectNode fields = Json.of(Files.isDirectory(path) ? ofDirectory() : ofFile());
+    PrintWriter say = spec.commandLine().getOut();
+    if (json) {
+      say.println(fields);
+    } else {
+      for (Map.Entry<String, JsonNode> field : fields.properties()) {
+        say.println("%-12s %s".formatted(field.getKey(), text(field.getValue())));
+      }
+    }
+    return 0;
+  }
+
+  private Record ofDirectory() throws IOException {
+    if (holds(CredentialFiles.AUTHORITY_KEY)) {
+      CertificateAuthority ca = CredentialFiles.loadCa(path);
+      return new OfAuthority(
+          "authority", ca.authority().fingerprint(), names(ca, false), names(ca, true));
+    }
+    if (!holds(CredentialFiles.CREDENTIAL) && holds(CredentialFiles.REQUEST)) {
+      return ofRequest(path.resolve(CredentialFiles.REQUEST));
+    }
+    if (holds(CredentialFiles.DEVICE_KEY)) {
+      // Fails as the node would, if the key and the credential do not belong together.
+      CredentialFiles.loadIdentity(path);
+    }
+    return ofCredential(path.resolve(CredentialFiles.CREDENTIAL));
+  }
+
+  private Record ofFile() throws IOException {
+    return switch (CredentialFiles.kindOf(path)) {
+      case CredentialFiles.CREDENTIAL -> ofCredential(path);
+      case CredentialFiles.REQUEST -> ofRequest(path);
+      case CredentialFiles.REVOCATION -> ofRevocation();
+      default -> throw new IOException(path + " is not a credential, a request or a revocation");
+    };
+  }
+
+  private Record ofCredential(Path file) throws IOException {
+    Authority authority = authorityFor(file);
+    Credential it = CredentialFiles.loadCredential(file, authority);
+    return new OfCredential(
+        "credential", it.name(), it.grants(), it.generation(), it.id(), authority.fingerprint());
+  }
+
+  private static Record ofRequest(Path file) throws IOException {
+    KeyRequest request = CredentialFiles.loadRequest(file);
+    return new OfRequest("request", request.name(), request.fingerprint());
+  }
+
+  private Record ofRevocation() throws IOException {
+    Authority authority = authorityFor(path);
+    Revocation it =
+        authority
+            .checkRevocation(CredentialFiles.loadRevocation(path))
+            .orElseThrow(() -> new IOException(path + " is damaged, or from another authority"));
+    return new OfRevocation("revocation", it.name(), it.generation(), authority.fingerprint());
+  }
+
+  private Authority authorityFor(Path file) throws IOException {
+    if (authorityDirectory != null) {
+      return CredentialFiles.loadAuthority(authorityDirectory);
+    }
+    if (Files.exists(file) && !Files.exists(file.resolveSibling(CredentialFiles.AUTHORITY))) {
+      throw new IOException("nothing to check " + file + " against: give --authority DIR");
+    }
+    return CredentialFiles.loadAuthority(file.resolveSibling(""));
+  }
+
+  private boolean holds(String file) {
+    return Files.exists(path.resolve(file));
+  }
+
+  private static List<String> names(CertificateAuthority ca, boolean revoked) {
+    return ca.ledger().entrySet().stream()
+        .filter(entry -> entry.getValue().revoked() == revoked)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private static String text(JsonNode value) {
+    if (!value.isArray()) {
+      return value.asText();
+    }
+    return value.isEmpty()
+        ? "(none)"
+        : value.valueStream().map(JsonNode::asText).collect(Collectors.joining(" "));
+  }
+}

@@ -1,0 +1,2 @@
+/** The verbs of {@code harrow ca}: enrolling devices, and revoking them. */
+package harrow.cli.ca;

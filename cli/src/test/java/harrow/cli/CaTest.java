@@ -1,0 +1,147 @@
+package harrow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import harrow.crypto.CredentialFiles;
+import harrow.crypto.Identity;
+import harrow.crypto.Revocation;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** In these command lines, {@code ~} is a directory of the test's own. */
+class CaTest {
+  private record Run(int exit, String out, String err) {}
+
+  @TempDir Path home;
+
+  @BeforeEach
+  void enrolAnaAndBen() {
+    succeed("init ~/ca");
+    succeed("issue ~/ca --groups ops-* --groups medics --out ~/keys ana ben");
+  }
+
+  @Test
+  void issuedDirectoriesAreReadyForANode() throws IOException {
+    assertThat(identity("keys/ana").credential().grants()).containsExactly("ops-*", "medics");
+    assertThat(succeed("show ~/keys/ben"))
+        .containsPattern("name +ben")
+        .containsPattern("groups +ops-\\* medics");
+    assertThat(show("~/keys/ana/credential").get("authority"))
+        .isEqualTo(show("~/ca").get("fingerprint"));
+  }
+
+  @Test
+  void aKeyMadeOnTheDeviceIsEnrolledWithoutItsSecretMoving() throws IOException {
+    String made = succeed("request --out ~/device cleo");
+    Files.copy(home.resolve("device/cleo/request"), home.resolve("carried"));
+    assertThat(made).contains(show("~/carried").get("fingerprint").asText());
+
+    succeed("sign ~/ca --groups medics --out ~/signed ~/carried");
+    assertThat(home.resolve("signed/cleo").toFile().list())
+        .containsExactlyInAnyOrder("credential", "authority");
+    for (String file : List.of("credential", "authority")) {
+      Files.copy(home.resolve("signed/cleo/" + file), home.resolve("device/cleo/" + file));
+    }
+    assertThat(identity("device/cleo").credential().grants("medics")).isTrue();
+  }
+
+  @Test
+  void aRevokedNameCanGoToAReplacement() throws IOException {
+    assertThat(succeed("revoke ~/ca ben --out ~")).contains("no node knows yet");
+    assertThat(show("~/ca").get("revoked")).hasToString("[\"ben\"]");
+    assertThat(show("~/ben.revocation --authority ~/keys/ana").get("name").asText())
+        .isEqualTo("ben");
+    succeed("issue ~/ca --groups medics --out ~/new ben");
+
+    byte[] statement = CredentialFiles.loadRevocation(home.resolve("ben.revocation"));
+    Revocation revocation =
+        identity("keys/ana").authority().checkRevocation(statement).orElseThrow();
+    assertThat(revocation.covers(identity("keys/ben").credential())).isTrue();
+    assertThat(revocation.covers(identity("new/ben").credential())).isFalse();
+  }
+
+  @Test
+  void issuingANameAgainWarnsThatTheOldCredentialStands() {
+    assertThat(run("issue ~/ca --groups medics --out ~/new ben").err()).contains("stays valid");
+  }
+
+  @Test
+  void aRequestCannotOverwriteAnotherDevicesCredential() throws IOException {
+    succeed("request --out ~/impostor ana");
+    assertThat(run("sign ~/ca --groups * --out ~/keys ~/impostor/ana/request").err())
+        .contains("holds another key");
+    assertThat(identity("keys/ana").credential().grants()).containsExactly("ops-*", "medics");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          init ~/ca                                         | already holds an authority
+          init ~/keys/ana                                   | belongs to a device
+          issue ~/none --groups a --out ~/keys cleo         | harrow ca init
+          issue ~/ca --out ~/keys cleo                      | --groups
+          issue ~/ca --groups a --out ~/keys cleo ana       | never overwritten
+          issue ~/ca --groups a --out ~/keys cleo ../dan    | is not a node's name
+          issue ~/ca --groups a/b --out ~/keys cleo         | is not a group pattern
+          request --out ~/keys ana                          | never overwritten
+          sign ~/ca --groups a ~/keys/ana/credential        | is not a Harrow request file
+          revoke ~/ca                                       | name a device
+          revoke ~/ca --out ~ ben bne                       | issued nothing to 'bne'
+          announce --socket ~/no.sock ~/ben.revocation      | no node is running
+          show ~/keys/ana/device.key                        | is not a credential
+          show ~/nothing                                    | no such file
+          """)
+  void aMistakeGetsOneLineAndChangesNothing(String line, String advice) throws IOException {
+    JsonNode before = show("~/ca");
+    Run run = run(line);
+
+    assertThat(run.exit()).isNotZero();
+    assertThat(run.err()).hasLineCount(1).contains(advice);
+    assertThat(show("~/ca")).isEqualTo(before);
+    assertThat(home.resolve("keys").toFile().list()).containsExactlyInAnyOrder("ana", "ben");
+  }
+
+  private Identity identity(String directory) throws IOException {
+    return CredentialFiles.loadIdentity(home.resolve(directory));
+  }
+
+  private JsonNode show(String what) throws IOException {
+    return new ObjectMapper().readTree(succeed("show --json " + what));
+  }
+
+  private String succeed(String line) {
+    Run run = run(line);
+    assertThat(run.err()).isEmpty();
+    assertThat(run.exit()).isZero();
+    return run.out();
+  }
+
+  private Run run(String line) {
+    String[] args =
+        Arrays.stream(("ca " + line).split(" "))
+            .map(word -> word.replace("~", home.toString()))
+            .toArray(String[]::new);
+    StringWriter out = new StringWriter();
+    StringWriter err = new StringWriter();
+    int exit =
+        Main.commandLine(args)
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(err))
+            .execute(args);
+    return new Run(exit, out.toString(), err.toString());
+  }
+}
