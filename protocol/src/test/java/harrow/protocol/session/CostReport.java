@@ -14,7 +14,8 @@ import java.util.function.IntConsumer;
  * most, and so does the compiler's own time, so this reads the process's CPU clock and not JMH's.
  */
 final class CostReport {
-  private static final OperatingSystemMXBean SYSTEM = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private static final OperatingSystemMXBean SYSTEM =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
   private CostReport() {}
 
