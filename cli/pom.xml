@@ -100,6 +100,12 @@
                         <exclude>org/bouncycastle/pqc/**</exclude>
                       </excludes>
                     </filter>
+                    <filter>
+                      <artifact>com.goterl:lazysodium-java</artifact>
+                      <includes>
+                        <include>linux64/libsodium.so</include>
+                      </includes>
+                    </filter>
                   </filters>
                   <transformers>
                     <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
