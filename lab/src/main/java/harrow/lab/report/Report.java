@@ -1,7 +1,9 @@
 package harrow.lab.report;
 
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +62,12 @@ public record Report(
   public record Uplink(
       @Nullable Double kbitSMean, @Nullable Double kbitSPeak, @Nullable Double droppedPercent) {}
 
-  public record MeanMax(double mean, double max) {}
+  public record MeanMax(double mean, double max) {
+    public static MeanMax of(DoubleStream values) {
+      DoubleSummaryStatistics all = values.summaryStatistics();
+      return new MeanMax(all.getAverage(), Math.max(0, all.getMax()));
+    }
+  }
 
   /**
    * More than the format asks for, for whoever tunes or debugs.

@@ -59,6 +59,11 @@ public final class Epoch {
     return at < 0 ? NO_SIDE : sideOf[at];
   }
 
+  /** The network without its brief cuts. */
+  public Network lasting() {
+    return situation.lasting();
+  }
+
   public boolean isDown(int node) {
     return situation.down().get(node);
   }

@@ -1,0 +1,63 @@
+package harrow.lab.check;
+
+import harrow.lab.record.Promise;
+import harrow.lab.record.Recording;
+import harrow.lab.record.Rosters;
+import harrow.lab.record.SeatRecord;
+import harrow.lab.record.Violations;
+import java.util.List;
+
+/**
+ * Judges a run from what its clients sent and got, and from what was done to it. It knows nothing
+ * of the protocol.
+ */
+public final class Checker {
+  private final Recording run;
+  private final Rosters rosters;
+
+  /** Only the plan, the steps and the times of the recording are used until {@link #judgeAll}. */
+  public Checker(Recording run) {
+    this.run = run;
+    this.rosters = new Rosters(run.plan());
+  }
+
+  /** Judges a recording that holds every node. */
+  public Findings judgeAll() {
+    Findings findings = new Findings();
+    run.seats().forEach((group, seats) -> judge(group, seats, findings));
+    run.nodes().forEach(findings::add);
+    return findings;
+  }
+
+  /** Judges one group, given the seats of all its members from wherever they ran. */
+  public void judge(int group, List<SeatRecord> seats, Findings findings) {
+    Evidence evidence = new Evidence(run, group, seats, rosters, findings.violations);
+    seats.forEach(seat -> findings.violations.addAll(seat.violations()));
+    Keys.check(evidence);
+    Order.check(evidence);
+    Provenance.check(evidence);
+    Outcomes.check(evidence);
+    checkFormed(evidence);
+    Deadlines.check(evidence, findings);
+    Waits.measure(evidence, findings);
+    findings.add(Lanes.of(evidence));
+    if (evidence.history.epochs().getFirst().disturbed()) {
+      findings.neverAtRest.add(evidence.group.name());
+    }
+  }
+
+  /** A group's faults, rekeyings and views as lines of text, in order of time. */
+  public List<String> diary(int group, List<SeatRecord> seats) {
+    return Diary.of(new Evidence(run, group, seats, rosters, Violations.none()));
+  }
+
+  /** A run that never began has no epoch to judge. */
+  private static void checkFormed(Evidence evidence) {
+    int[] members = evidence.group.members().stream().mapToInt(node -> node).toArray();
+    Side all = new Side(evidence, members, evidence.zeroUs + 1);
+    if (evidence.zeroUs == evidence.endUs && all.agreedBy(evidence.zeroUs).isEmpty()) {
+      evidence.breach(
+          Promise.DEADLINES, evidence.zeroUs, "never formed: " + all.describe(evidence.zeroUs));
+    }
+  }
+}

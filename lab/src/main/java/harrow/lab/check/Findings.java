@@ -1,0 +1,100 @@
+package harrow.lab.check;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import harrow.lab.record.NodeRecord;
+import harrow.lab.record.RekeyCost;
+import harrow.lab.record.SeatRecord;
+import harrow.lab.record.Spread;
+import harrow.lab.record.Violations;
+import harrow.lab.report.Timeline;
+import harrow.lab.schedule.Step;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What judging some groups and nodes found. Findings add up in any order, and Jackson can carry
+ * them, so that a run can be judged in parts on many threads or machines. Not thread-safe.
+ */
+@JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+public final class Findings {
+  /** What came of one step. */
+  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+  static final class Aftermath {
+    Spread splits = new Spread();
+    Spread heals = new Spread();
+    Spread waits = new Spread();
+    long slow;
+  }
+
+  Violations violations = Violations.none();
+  Map<SeatRecord.Fate, Long> fates = new TreeMap<>();
+  long resent;
+  long deliveries;
+  long needlessViews;
+  Spread waits = new Spread();
+  Spread calmWaits = new Spread();
+  Spread calmDeliveries = new Spread();
+  Map<Integer, Spread> seconds = new TreeMap<>();
+  Map<Integer, Aftermath> steps = new TreeMap<>();
+  List<Timeline.Group> lanes = new ArrayList<>();
+  List<String> neverAtRest = new ArrayList<>();
+  RekeyCost rekey = RekeyCost.NONE;
+  Map<String, Long> counters = new TreeMap<>();
+  List<Integer> peers = new ArrayList<>();
+
+  public void add(NodeRecord node) {
+    violations.addAll(node.violations());
+    calmDeliveries.addAll(node.calmDelivery());
+    rekey = rekey.plus(node.rekey());
+    node.counters().forEach((name, value) -> counters.merge(name, value, Long::sum));
+    peers.add(node.peers());
+  }
+
+  public void add(Findings other) {
+    violations.addAll(other.violations);
+    other.fates.forEach((fate, count) -> fates.merge(fate, count, Long::sum));
+    resent += other.resent;
+    deliveries += other.deliveries;
+    needlessViews += other.needlessViews;
+    waits.addAll(other.waits);
+    calmWaits.addAll(other.calmWaits);
+    calmDeliveries.addAll(other.calmDeliveries);
+    other.seconds.forEach(
+        (second, spread) -> seconds.computeIfAbsent(second, _ -> new Spread()).addAll(spread));
+    other.steps.forEach((step, theirs) -> {
+      Aftermath ours = aftermath(step);
+      ours.splits.addAll(theirs.splits);
+      ours.heals.addAll(theirs.heals);
+      ours.waits.addAll(theirs.waits);
+      ours.slow += theirs.slow;
+    });
+    other.lanes.forEach(this::add);
+    neverAtRest.addAll(other.neverAtRest);
+    rekey = rekey.plus(other.rekey);
+    other.counters.forEach((name, value) -> counters.merge(name, value, Long::sum));
+    peers.addAll(other.peers);
+  }
+
+  void add(Timeline.Group lane) {
+    lanes.add(lane);
+    lanes.sort(
+        Comparator.comparingInt(Timeline.Group::size)
+            .reversed()
+            .thenComparing(Timeline.Group::name));
+    if (lanes.size() > Timeline.MAX_GROUPS) {
+      lanes.removeLast();
+    }
+  }
+
+  void judged(Step step, boolean heal, long tookUs) {
+    Aftermath aftermath = aftermath(step.index());
+    (heal ? aftermath.heals : aftermath.splits).add(tookUs);
+  }
+
+  Aftermath aftermath(int step) {
+    return steps.computeIfAbsent(step, _ -> new Aftermath());
+  }
+}

@@ -1,0 +1,49 @@
+package harrow.lab.check;
+
+import harrow.lab.record.SeatRecord;
+import harrow.lab.record.Spread;
+import harrow.lab.schedule.Epoch;
+import harrow.lab.schedule.History;
+
+/** Counts a group's messages and sorts their waits: in all, when calm, by second and by event. */
+final class Waits {
+  /** A message due just before a cut is still on its way when the cut comes. */
+  private static final long IN_FLIGHT_US = 500_000;
+
+  private static final long SLOW_US = 500_000;
+
+  private Waits() {}
+
+  static void measure(Evidence evidence, Findings findings) {
+    for (SeatRecord seat : evidence.seats.values()) {
+      findings.resent += seat.sends().size() - seat.offered().size();
+      for (SeatRecord.Offered message : seat.offered()) {
+        findings.fates.merge(message.fate(), 1L, Long::sum);
+        if (message.fate() != SeatRecord.Fate.ABANDONED) {
+          measure(evidence, findings, message.dueUs(), message.waitUs());
+        }
+      }
+      seat.memberships()
+          .forEach(each ->
+              each.tenures().forEach(tenure -> findings.deliveries += tenure.delivered().count()));
+    }
+  }
+
+  private static void measure(Evidence evidence, Findings findings, long dueUs, long waitUs) {
+    findings.waits.add(waitUs);
+    findings
+        .seconds
+        .computeIfAbsent((int) ((dueUs - evidence.zeroUs) / 1_000_000), _ -> new Spread())
+        .add(waitUs);
+    if (evidence.history.calm(dueUs)) {
+      findings.calmWaits.add(waitUs);
+    }
+    Epoch epoch = evidence.history.at(dueUs + IN_FLIGHT_US);
+    if (epoch.step().isPresent()
+        && (epoch.disturbed() || dueUs < epoch.startUs() + History.QUIET_US)) {
+      Findings.Aftermath aftermath = findings.aftermath(epoch.step().get().index());
+      aftermath.waits.add(waitUs);
+      aftermath.slow += waitUs > SLOW_US ? 1 : 0;
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package harrow.lab.report;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A report as a short table for the terminal. */
+public final class ReportTable {
+  private static final int MAX_EVENTS = 30;
+  private static final int MAX_VIOLATIONS = 12;
+
+  private final StringBuilder text = new StringBuilder();
+
+  private ReportTable() {}
+
+  /** With detail, it adds a line for each event and the nodes' counters. */
+  public static String of(Report report, boolean detail) {
+    ReportTable table = new ReportTable();
+    table.figures(report);
+    if (detail) {
+      table.events(report.detail().events());
+      table.line("%ncounters: %s", report.detail().counters());
+    }
+    table.verdict(report);
+    return table.text.toString();
+  }
+
+  private void figures(Report report) {
+    Report.Messages messages = report.messages();
+    Report.Detail detail = report.detail();
+    line(
+        "%s on %s, seed %d, load %s: %d nodes, %d groups, formed in %.1f s%n",
+        report.scenario(),
+        report.on(),
+        report.seed(),
+        report.load(),
+        report.nodes(),
+        report.groups(),
+        detail.formedS());
+    line("%-16s %8s %8s %8s", "ms", "p50", "p99", "max");
+    line("%-16s %s", "wait", cells(report.waitMs()));
+    line("%-16s %s", "calm wait", cells(report.calmWaitMs()));
+    line("%-16s %s", "calm delivery", cells(report.calmDeliveryMs()));
+    line("%-16s %s   %d judged", "split", cells(report.splitMs()), report.splitMs().judged());
+    line("%-16s %s   %d judged%n", "heal", cells(report.healMs()), report.healMs().judged());
+    line(
+        "messages  %d offered, %d stable, %d partial, %d resent, %d missed; %d deliveries checked",
+        messages.offered(),
+        messages.stable(),
+        messages.partial(),
+        messages.resent(),
+        messages.missed(),
+        report.deliveries());
+    Report.Rekey rekey = report.rekey();
+    line(
+        "rekey     DH %.1f (max %.0f), signature checks max %.0f, packets %.1f (max %.0f); %d needless views",
+        rekey.dhMean(),
+        rekey.dhMax(),
+        rekey.signatureChecksMax(),
+        rekey.packetsMean(),
+        rekey.packetsMax(),
+        report.needlessViews());
+    line(
+        "a node    %.0f packets/s (max %.0f), %.0f kbit/s (max %.0f), %.0f peers (max %.0f)",
+        detail.packetsPerS().mean(),
+        detail.packetsPerS().max(),
+        detail.kbitS().mean(),
+        detail.kbitS().max(),
+        detail.peers().mean(),
+        detail.peers().max());
+    if (report.node().cpuCoresMean() != null) {
+      line(
+          "          %.3f cores (max %.3f), at most %.0f MB",
+          report.node().cpuCoresMean(), report.node().cpuCoresMax(), report.node().rssMbMax());
+    }
+    if (report.uplink().kbitSMean() != null) {
+      line(
+          "uplink    %.0f kbit/s (peak %.0f), %.2f%% dropped",
+          report.uplink().kbitSMean(),
+          report.uplink().kbitSPeak(),
+          report.uplink().droppedPercent());
+    }
+  }
+
+  private void events(List<Report.Aftermath> events) {
+    line(
+        "%n%7s  %-40s %-21s %8s %8s %8s %8s",
+        "s", "event", "judged: n, p50, max", "wait p50", "p99", "max", "> 500");
+    for (Report.Aftermath event : events.subList(0, Math.min(MAX_EVENTS, events.size()))) {
+      String judged = (judged("split", event.splitMs()) + judged("heal", event.healMs())).strip();
+      line(
+          "%7.2f  %-40.40s %-21s %s %8d",
+          event.atS(), event.what(), judged, cells(event.waitMs()), event.slow());
+    }
+    if (events.size() > MAX_EVENTS) {
+      line("         and %d more in report.json", events.size() - MAX_EVENTS);
+    }
+  }
+
+  private void verdict(Report report) {
+    report.notApplied().forEach(what -> line("not applied: %s", what));
+    report.notes().forEach(note -> line("note: %s", note));
+    if (report.passed()) {
+      line("%nNo promise was broken.");
+      return;
+    }
+    Map<String, Long> broken = new LinkedHashMap<>(report.violations());
+    broken.values().removeIf(count -> count == 0);
+    line("%nPROMISES WERE BROKEN: %s", broken);
+    report.detail().violations().stream()
+        .limit(MAX_VIOLATIONS)
+        .forEach(violation -> line("  %s", violation));
+  }
+
+  private static String judged(String kind, Report.Judged times) {
+    return times.judged() == 0
+        ? ""
+        : "%s %d %s %s ".formatted(kind, times.judged(), cell(times.p50()), cell(times.max()));
+  }
+
+  private static String cells(Report.Judged times) {
+    return cells(new Report.Percentiles(times.p50(), times.p99(), times.max()));
+  }
+
+  private static String cells(Report.Percentiles times) {
+    return "%8s %8s %8s".formatted(cell(times.p50()), cell(times.p99()), cell(times.max()));
+  }
+
+  private static String cell(@Nullable Double ms) {
+    return ms == null ? "-" : Long.toString(Math.round(ms));
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  private void line(String format, @Nullable Object... values) {
+    text.append(String.format(Locale.ROOT, format, values)).append('\n');
+  }
+}
