@@ -3,6 +3,7 @@ package harrow.cli;
 import harrow.cli.ca.CaCommand;
 import harrow.cli.inspect.NetcheckCommand;
 import harrow.cli.inspect.StatusCommand;
+import harrow.cli.lab.LabCommand;
 import harrow.cli.talk.ChatCommand;
 import harrow.cli.talk.MqttCommand;
 import harrow.cli.talk.PubCommand;
@@ -34,6 +35,7 @@ public final class Main {
           StatusCommand.class,
           NetcheckCommand.class,
           MqttCommand.class,
+          LabCommand.class,
           // Help and completion describe the other verbs, so they come last.
           HelpCommand.class,
           CompletionCommand.class);

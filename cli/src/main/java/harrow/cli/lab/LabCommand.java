@@ -1,0 +1,10 @@
+package harrow.cli.lab;
+
+import picocli.CommandLine.Command;
+
+/** {@code harrow lab}. */
+@Command(
+    name = "lab",
+    description = "Run scenarios, and check every promise.",
+    subcommands = {RunCommand.class})
+public final class LabCommand {}

@@ -1,0 +1,117 @@
+package harrow.lab.sim;
+
+import harrow.lab.direct.Application;
+import harrow.lab.direct.Connection;
+import harrow.lab.record.Outcome;
+import harrow.lab.record.ViewNotice;
+import harrow.node.clients.Notice;
+import harrow.node.clients.Outlet;
+import harrow.node.clients.Request;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Result;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** The connection between a simulated node and its application, with a buffer each way. */
+final class ClientSocket implements Connection, Outlet {
+  /**
+   * About what JSON adds to an event, so that a stalled client's buffer fills as a real one does.
+   */
+  private static final int ENVELOPE_BYTES = 130;
+
+  private static final int MEMBER_BYTES = 30;
+
+  final ArrayDeque<Request> requests = new ArrayDeque<>();
+  private final ArrayDeque<Notice> notices = new ArrayDeque<>();
+  private final Application application;
+  private final Runnable wakeNode;
+  private long backlogBytes;
+
+  ClientSocket(Application application, Runnable wakeNode) {
+    this.application = application;
+    this.wakeNode = wakeNode;
+  }
+
+  @Override
+  public void join(String group) {
+    request(new Request.Join(group));
+  }
+
+  @Override
+  public void leave(String group) {
+    request(new Request.Leave(group));
+  }
+
+  @Override
+  public void send(String group, long ref, byte[] payload) {
+    request(new Request.Send(group, Long.toString(ref), new Payload(payload, false)));
+  }
+
+  @Override
+  public void status() {
+    request(new Request.Status());
+  }
+
+  @Override
+  public void tell(Notice notice) {
+    notices.add(notice);
+    backlogBytes += size(notice);
+  }
+
+  @Override
+  public long backlogBytes() {
+    return backlogBytes;
+  }
+
+  /** The application reads all that is buffered. */
+  void read(long nowUs) {
+    backlogBytes = 0;
+    while (!notices.isEmpty()) {
+      switch (notices.removeFirst()) {
+        case Notice.Message(Event.Message m) ->
+            application.message(nowUs, m.group(), m.view(), m.seq(), m.from(), m.payload().bytes());
+        case Notice.Outcome(String group, String ref, Result result) ->
+            application.outcome(nowUs, group, Long.parseLong(ref), outcome(result));
+        case Notice.View(Event.View v, long nextSeq) ->
+            application.view(
+                nowUs,
+                v.group(),
+                new ViewNotice(
+                    v.view(), v.me(), v.members(), v.movedWith(), v.keyId(), nextSeq, v.cause()));
+        case Notice.Rekeying(String group) -> application.rekeying(nowUs, group);
+        case Notice.Left(String group, String reason, boolean confirmed) ->
+            application.left(nowUs, group, reason, confirmed);
+        case Notice.Report report ->
+            application.status(report.status().counters(), report.status().peers().size());
+        case Notice.Rejected rejected -> application.error(nowUs, rejected.reason());
+        case Notice.Revoked _ -> {}
+      }
+    }
+  }
+
+  private void request(Request request) {
+    requests.add(request);
+    wakeNode.run();
+  }
+
+  private static Outcome outcome(Result result) {
+    return switch (result) {
+      case Result.Stable(String view, long seq) -> Outcome.stable(view, seq);
+      case Result.Partial(String view, long seq, List<String> missing) ->
+          Outcome.partial(view, seq, missing);
+      case Result.Unknown(String view) -> Outcome.unknown(view);
+      case Result.Refused(String reason) -> Outcome.refused(reason);
+    };
+  }
+
+  private static int size(Notice notice) {
+    return ENVELOPE_BYTES
+        + switch (notice) {
+          case Notice.Message(Event.Message message) -> message.payload().bytes().length * 4 / 3;
+          case Notice.View(Event.View view, long _) ->
+              MEMBER_BYTES * (view.members().size() + view.movedWith().size());
+          default -> 0;
+        };
+  }
+}

@@ -1,0 +1,79 @@
+package harrow.lab.sim;
+
+import harrow.lab.plan.Plan;
+import harrow.lab.scenario.Hazards;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/**
+ * One node's experience of its machine's {@link Hazards}. The nodes of a machine draw the same
+ * stalls. Each pays for first packets by itself, which is harsher than sharing a neighbour table.
+ */
+final class Machine {
+  private static final long FORGOTTEN_US = 30_000_000;
+
+  private record Contact(long clearedUs, long lastUs) {}
+
+  final int index;
+  private final Hazards hazards;
+  private final SplittableRandom stalls;
+  private final SplittableRandom luck;
+  private final Map<Integer, Contact> contacts = new HashMap<>();
+  private long stallStartUs;
+  private long stallEndUs;
+  private long warmUs;
+  private long busyUntilUs;
+
+  Machine(Plan plan, int node) {
+    index = plan.machineOf(node);
+    hazards = plan.scenario().hazards();
+    stalls = plan.dice().stream("stalls", index);
+    luck = plan.dice().stream("hazards", node);
+  }
+
+  void booted(long nowUs) {
+    warmUs = nowUs + hazards.coldUs();
+  }
+
+  /** The earliest time, from now on, at which the node gets the processor. */
+  long freeUs(long nowUs) {
+    while (hazards.stallEveryUs() > 0 && stallEndUs <= nowUs) {
+      stallStartUs =
+          stallEndUs
+              + 1
+              + (long) (-StrictMath.log(1 - stalls.nextDouble()) * hazards.stallEveryUs());
+      stallEndUs = stallStartUs + stalls.nextLong(hazards.stallUs() + 1);
+    }
+    return Math.max(Math.max(nowUs, busyUntilUs), stallStartUs <= nowUs ? stallEndUs : 0);
+  }
+
+  void worked(long nowUs) {
+    if (nowUs < warmUs) {
+      busyUntilUs = nowUs + luck.nextLong(hazards.coldStepUs() + 1);
+    }
+  }
+
+  /** When a packet for another machine can leave. */
+  long clearedUs(long nowUs, int other) {
+    return hazards.firstPacketUs() == 0 || other == index
+        ? nowUs
+        : contact(nowUs, other, hazards.firstPacketUs());
+  }
+
+  void heardFrom(long nowUs, int other) {
+    if (hazards.firstPacketUs() > 0) {
+      contact(nowUs, other, 0);
+    }
+  }
+
+  private long contact(long nowUs, int other, long worstUs) {
+    Contact known = contacts.get(other);
+    long clearedUs =
+        known != null && nowUs - known.lastUs() < FORGOTTEN_US
+            ? known.clearedUs()
+            : nowUs + luck.nextLong(worstUs + 1);
+    contacts.put(other, new Contact(clearedUs, nowUs));
+    return clearedUs;
+  }
+}

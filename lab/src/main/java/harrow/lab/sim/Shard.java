@@ -1,0 +1,87 @@
+package harrow.lab.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * Some nodes and their agenda. No packet reaches another shard sooner than the lookahead, so within
+ * a window of that length shards run on different threads without seeing each other.
+ */
+final class Shard {
+  /** Something due at a time. Ties go to what was added first, which makes the order total. */
+  abstract static class Task implements Comparable<Task> {
+    long atUs;
+    private long order;
+
+    abstract void run();
+
+    @Override
+    public int compareTo(Task other) {
+      return atUs != other.atUs ? Long.compare(atUs, other.atUs) : Long.compare(order, other.order);
+    }
+  }
+
+  private record Export(Shard to, Task task) {}
+
+  private final PriorityQueue<Task> agenda = new PriorityQueue<>();
+  private final List<Export> exports = new ArrayList<>();
+  private final List<Task> imports = new ArrayList<>();
+  private long added;
+  private long nowUs;
+
+  long nowUs() {
+    return nowUs;
+  }
+
+  void at(long atUs, Runnable action) {
+    add(
+        atUs,
+        new Task() {
+          @Override
+          void run() {
+            action.run();
+          }
+        });
+  }
+
+  void add(long atUs, Task task) {
+    if (atUs < nowUs) {
+      throw new IllegalStateException("a task for the past: the lookahead is too long");
+    }
+    task.atUs = atUs;
+    task.order = added++;
+    agenda.add(task);
+  }
+
+  /** Adds a task to any shard, from this one's thread. */
+  void send(Shard to, long atUs, Task task) {
+    if (to == this) {
+      add(atUs, task);
+    } else {
+      task.atUs = atUs;
+      exports.add(new Export(to, task));
+    }
+  }
+
+  /** Between windows only, and for the shards in a fixed order. */
+  void handOver() {
+    exports.forEach(export -> export.to().imports.add(export.task()));
+    exports.clear();
+  }
+
+  boolean hasWorkBefore(long endUs) {
+    return !imports.isEmpty() || (!agenda.isEmpty() && agenda.element().atUs < endUs);
+  }
+
+  void runUntil(long endUs) {
+    imports.forEach(task -> add(task.atUs, task));
+    imports.clear();
+    while (hasWorkBefore(endUs)) {
+      Task task = agenda.remove();
+      nowUs = task.atUs;
+      task.run();
+    }
+    nowUs = endUs;
+  }
+}

@@ -1,0 +1,215 @@
+package harrow.lab.sim;
+
+import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
+import harrow.lab.direct.Application;
+import harrow.lab.direct.Director;
+import harrow.lab.plan.Plan;
+import harrow.lab.scenario.Disk;
+import harrow.node.clients.Switchboard;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Effects;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Memory;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One simulated node over all its lives: its disk, its place on the network, and when it runs. */
+final class SimNode {
+  /** How long a process takes to wake, so that inputs which come together are one batch. */
+  private static final long WAKE_US = 50;
+
+  /** What all nodes share. */
+  record World(Plan plan, Rig rig, Wires wires, Director director, Runnable onFailure) {}
+
+  final int index;
+  final Shard shard;
+  final Machine machine;
+  final SplittableRandom luck;
+  final SendMeter meter = new SendMeter();
+
+  private final World world;
+  private final Identity identity;
+  private final Address address;
+  private Memory disk = Memory.EMPTY;
+  private Memory diskAtZero = Memory.EMPTY;
+  private @Nullable Life life;
+  private int lives;
+
+  /** The times of this node's wake-ups in the shard's agenda, earliest first. */
+  private final ArrayDeque<Long> alarmsUs = new ArrayDeque<>();
+
+  /** When the next cycle is wanted. An alarm that rings before that only sets another. */
+  private long dueUs = Long.MAX_VALUE;
+
+  SimNode(World world, int index, Identity identity, Shard shard) {
+    this.world = world;
+    this.index = index;
+    this.identity = identity;
+    this.shard = shard;
+    this.address = Addresses.of(index);
+    this.machine = new Machine(world.plan(), index);
+    this.luck = world.plan().dice().stream("packets", index);
+  }
+
+  void begin() {
+    diskAtZero = disk;
+    meter.begin();
+  }
+
+  void start(Disk state) {
+    disk =
+        switch (state) {
+          case KEPT -> disk;
+          case STALE -> diskAtZero;
+          case EMPTY -> Memory.EMPTY;
+        };
+    Plan.Node node = world.plan().nodes().get(index);
+    Rig.Boot boot =
+        new Rig.Boot(
+            node,
+            lives++,
+            identity,
+            address,
+            node.seeds().stream().map(Addresses::of).toList(),
+            disk,
+            shard.nowUs());
+    Entropy entropy =
+        Entropy.seeded(
+            world.plan().dice().stream("entropy of " + node.name(), boot.life()).nextLong());
+    ClientSocket socket = new ClientSocket(application(), this::wake);
+    try {
+      life =
+          new Life(
+              new Switchboard(events -> world.rig().start(boot, entropy, new Outside(events))),
+              socket);
+    } catch (RuntimeException | AssertionError failure) {
+      fail(failure);
+      return;
+    }
+    machine.booted(shard.nowUs());
+    application().attached(shard.nowUs(), socket);
+    wake();
+  }
+
+  void kill() {
+    life = null;
+  }
+
+  void pause(boolean paused) {
+    if (life != null) {
+      life.paused = paused;
+      wake();
+    }
+  }
+
+  void stall(boolean stalled) {
+    if (life != null) {
+      life.stalled = stalled;
+      read(life);
+      wake();
+    }
+  }
+
+  void receive(SimNode from, byte[] bytes) {
+    machine.heardFrom(shard.nowUs(), from.machine.index);
+    if (life != null) {
+      life.receive(from.address, bytes);
+      wake();
+    }
+  }
+
+  private void wake() {
+    runBy(shard.nowUs() + WAKE_US);
+  }
+
+  private void runBy(long atUs) {
+    dueUs = Math.min(dueUs, atUs);
+    if (dueUs != Long.MAX_VALUE && (alarmsUs.isEmpty() || dueUs < alarmsUs.getFirst())) {
+      alarmsUs.addFirst(dueUs);
+      shard.at(dueUs, this::ring);
+    }
+  }
+
+  private void ring() {
+    alarmsUs.removeFirst();
+    long nowUs = shard.nowUs();
+    long nextUs = dueUs;
+    if (dueUs <= nowUs) {
+      dueUs = Long.MAX_VALUE;
+      nextUs = life == null || life.paused ? Long.MAX_VALUE : cycle(life, nowUs);
+    }
+    runBy(nextUs);
+  }
+
+  private long cycle(Life running, long nowUs) {
+    long freeUs = machine.freeUs(nowUs);
+    if (freeUs > nowUs) {
+      return freeUs;
+    }
+    long nextUs;
+    try {
+      nextUs = running.cycle(nowUs);
+    } catch (RuntimeException | AssertionError | StackOverflowError failure) {
+      fail(failure);
+      return Long.MAX_VALUE;
+    }
+    machine.worked(nowUs);
+    read(running);
+    return Math.max(nextUs, nowUs + WAKE_US);
+  }
+
+  private void read(Life running) {
+    if (!running.stalled) {
+      running.socket.read(shard.nowUs());
+    }
+  }
+
+  private void fail(Throwable failure) {
+    StringWriter trace = new StringWriter();
+    failure.printStackTrace(new PrintWriter(trace));
+    life = null;
+    // What lies below the simulator's own frames differs from thread to thread.
+    application()
+        .failed(
+            shard.nowUs(),
+            trace
+                .toString()
+                .replaceAll(
+                    "(?m)^\\s+at harrow\\.lab\\.sim\\.SimNode\\.ring.*\\R(^\\s+at .*\\R)*", "")
+                .strip());
+    world.onFailure().run();
+  }
+
+  private Application application() {
+    return world.director().application(index);
+  }
+
+  private final class Outside implements Effects {
+    private final Consumer<Event> events;
+
+    Outside(Consumer<Event> events) {
+      this.events = events;
+    }
+
+    @Override
+    public void transmit(Address to, byte[] datagram, int length) {
+      meter.count(shard.nowUs(), length);
+      world.wires().carry(SimNode.this, to, datagram, length);
+    }
+
+    @Override
+    public void emit(Event event) {
+      events.accept(event);
+    }
+
+    @Override
+    public void remember(Memory memory) {
+      disk = memory;
+    }
+  }
+}

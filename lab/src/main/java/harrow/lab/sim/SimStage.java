@@ -1,0 +1,119 @@
+package harrow.lab.sim;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.Entropy;
+import harrow.lab.direct.Arrival;
+import harrow.lab.direct.Director;
+import harrow.lab.direct.Stage;
+import harrow.lab.network.Network;
+import harrow.lab.plan.Plan;
+import harrow.lab.report.Measurements;
+import harrow.lab.scenario.Disk;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The simulated nodes and their network. The director acts on them only between windows. */
+final class SimStage implements Stage {
+  final Director director;
+  final List<Shard> shards;
+  final long lookaheadUs;
+
+  private final List<SimNode> nodes = new ArrayList<>();
+  private final Wires wires;
+  private volatile boolean failed;
+
+  SimStage(Plan plan, Rig rig) {
+    Sharding sharding = Sharding.of(plan);
+    lookaheadUs = sharding.lookaheadUs();
+    shards = Stream.generate(Shard::new).limit(sharding.shards()).toList();
+    wires = new Wires(plan, nodes);
+    director = new Director(plan, this, _ -> true);
+    SimNode.World world = new SimNode.World(plan, rig, wires, director, () -> failed = true);
+    Entropy entropy = Entropy.seeded(plan.dice().stream("authority", 0).nextLong());
+    CertificateAuthority authority = CertificateAuthority.create(entropy);
+    for (Plan.Node node : plan.nodes()) {
+      Shard shard = shards.get(sharding.shardOfNode()[node.index()]);
+      nodes.add(
+          new SimNode(
+              world, node.index(), authority.issue(node.name(), List.of("*"), entropy), shard));
+    }
+  }
+
+  /** Whether a node has thrown. */
+  boolean failed() {
+    return failed;
+  }
+
+  void offer(Arrival arrival) {
+    nodes
+        .get(arrival.node())
+        .shard
+        .at(
+            arrival.dueUs(),
+            () -> director.application(arrival.node()).offer(arrival.dueUs(), arrival));
+  }
+
+  Measurements measured() {
+    return new Measurements(
+        "sim",
+        List.of(),
+        List.of(),
+        nodes.stream().map(node -> node.meter.measured()).toList(),
+        wires.measured());
+  }
+
+  @Override
+  public void start(int node, Disk disk) {
+    nodes.get(node).start(disk);
+  }
+
+  @Override
+  public void begin() {
+    nodes.forEach(SimNode::begin);
+    wires.begin(nowUs());
+  }
+
+  @Override
+  public void kill(int node) {
+    nodes.get(node).kill();
+  }
+
+  @Override
+  public void pause(int node, boolean paused) {
+    nodes.get(node).pause(paused);
+  }
+
+  @Override
+  public void stall(int node, boolean stalled) {
+    nodes.get(node).stall(stalled);
+  }
+
+  @Override
+  public void clock(int node, long offsetUs) {
+    // Nothing that the simulator runs is ever told the wall clock, so its jump changes no input.
+  }
+
+  @Override
+  public void network(Network network) {
+    wires.replace(network);
+  }
+
+  @Override
+  public int busiest(List<Integer> candidates) {
+    return Collections.max(
+        candidates,
+        Comparator.comparingLong(node -> nodes.get(node).meter.bytesInLastSecond(nowUs())));
+  }
+
+  @Override
+  public long statusDelayUs() {
+    return 0;
+  }
+
+  private long nowUs() {
+    return shards.getFirst().nowUs();
+  }
+}

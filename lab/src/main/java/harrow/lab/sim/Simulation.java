@@ -1,0 +1,107 @@
+package harrow.lab.sim;
+
+import harrow.lab.check.Checker;
+import harrow.lab.check.Verdict;
+import harrow.lab.direct.Director;
+import harrow.lab.plan.Plan;
+import harrow.lab.record.Recording;
+import harrow.lab.report.Measurements;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+
+/**
+ * Runs a plan on simulated time, window by window. A seed gives the same history on any number of
+ * threads. The run stops early if a node throws.
+ */
+public final class Simulation {
+  private static final long FORMING_CHECK_US = 100_000;
+
+  /** A finished run, not yet judged. */
+  public record Run(Recording recording, Measurements measurements) {
+    public Verdict judge() {
+      return Verdict.of(recording, new Checker(recording).judgeAll(), measurements);
+    }
+  }
+
+  /** Told after each window how far the run has come. */
+  @FunctionalInterface
+  public interface Progress {
+    void reached(boolean forming, long elapsedUs);
+  }
+
+  private final SimStage stage;
+  private final Director director;
+  private final ForkJoinPool pool;
+  private final Progress progress;
+  private long nowUs;
+
+  private Simulation(Plan plan, Rig rig, ForkJoinPool pool, Progress progress) {
+    this.stage = new SimStage(plan, rig);
+    this.director = stage.director;
+    this.pool = pool;
+    this.progress = progress;
+  }
+
+  /** On the calling thread alone. */
+  public static Run run(Plan plan, Rig rig) {
+    return run(plan, rig, 1, (_, _) -> {});
+  }
+
+  public static Run run(Plan plan, Rig rig, int threads, Progress progress) {
+    try (ForkJoinPool pool = new ForkJoinPool(threads)) {
+      Simulation simulation = new Simulation(plan, rig, pool, progress);
+      return threads == 1 ? simulation.run() : pool.submit(() -> simulation.run()).join();
+    }
+  }
+
+  private Run run() {
+    if (form()) {
+      play();
+    }
+    return new Run(director.finish(nowUs), stage.measured());
+  }
+
+  private boolean form() {
+    director.start();
+    while (nowUs < Director.FORMING_US && !stage.failed()) {
+      for (long checkUs = nowUs + FORMING_CHECK_US; nowUs < checkUs; ) {
+        window(Math.min(checkUs, nowUs + stage.lookaheadUs));
+      }
+      progress.reached(true, nowUs);
+      if (director.unformed().isEmpty()) {
+        return !stage.failed();
+      }
+    }
+    return false;
+  }
+
+  private void play() {
+    long zeroUs = nowUs;
+    director.begin(zeroUs);
+    while (!director.over(nowUs) && !stage.failed()) {
+      director.advance(nowUs);
+      long endUs = Math.min(nowUs + stage.lookaheadUs, director.nextStepUs());
+      director.arrivals(endUs, stage::offer);
+      window(endUs);
+      progress.reached(false, nowUs - zeroUs);
+    }
+  }
+
+  private void window(long endUs) {
+    if (pool.getParallelism() > 1) {
+      List<ForkJoinTask<?>> busy = new ArrayList<>();
+      for (Shard shard : stage.shards) {
+        if (shard.hasWorkBefore(endUs)) {
+          busy.add(ForkJoinTask.adapt(() -> shard.runUntil(endUs)));
+        }
+      }
+      ForkJoinTask.invokeAll(busy);
+    }
+    // After the threads, this only moves the idle shards' clocks.
+    stage.shards.forEach(shard -> shard.runUntil(endUs));
+    stage.shards.forEach(Shard::handOver);
+    nowUs = endUs;
+  }
+}
