@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "lab",
     description = "Run scenarios, and check every promise.",
-    subcommands = {RunCommand.class})
+    subcommands = {RunCommand.class, HuntCommand.class})
 public final class LabCommand {}
