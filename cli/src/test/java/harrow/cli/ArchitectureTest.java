@@ -1,0 +1,92 @@
+package harrow.cli;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** The shape that the design depends on. It is here because only this module sees all others. */
+class ArchitectureTest {
+  private static final JavaClasses HARROW =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("harrow");
+
+  /** What the simulator drives. A seed repeats its history only if these are pure. */
+  private static final String[] SIMULATED = {"harrow.protocol..", "harrow.node.clients.."};
+
+  @Test
+  void dependenciesPointOneWay() {
+    var layers = layeredArchitecture().consideringOnlyDependenciesInLayers();
+    for (String module : "crypto protocol node client bridge lab cli".split(" ")) {
+      layers = layers.layer(module).definedBy("harrow." + module + "..");
+    }
+    layers = layers.whereLayer("crypto").mayNotAccessAnyLayer();
+    layers = layers.whereLayer("protocol").mayOnlyAccessLayers("crypto");
+    layers = layers.whereLayer("node").mayOnlyAccessLayers("protocol", "crypto");
+    layers = layers.whereLayer("client").mayNotAccessAnyLayer();
+    layers = layers.whereLayer("bridge").mayOnlyAccessLayers("client");
+    layers = layers.whereLayer("lab").mayOnlyBeAccessedByLayers("cli");
+    layers.whereLayer("cli").mayNotBeAccessedByAnyLayer().check(HARROW);
+  }
+
+  @Test
+  void theProtocolHasNoSocketsFilesOrThreads() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(SIMULATED)
+        .should()
+        .accessTargetWhere(
+            matching(
+                "java\\.(net|nio\\.channels|nio\\.file|util\\.concurrent)\\..*",
+                "java\\.io\\.(File|RandomAccessFile).*",
+                "java\\.lang\\.(Thread|Runtime|ProcessBuilder)[.$].*",
+                "java\\.util\\.Timer.*",
+                ".*\\.parallel(Stream)?\\(\\)"))
+        .check(HARROW);
+  }
+
+  @Test
+  void theProtocolHasNoClocksOrAmbientRandomness() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(SIMULATED)
+        .should()
+        .accessTargetWhere(
+            matching(
+                "java\\.lang\\.System\\.(?!arraycopy).*",
+                "java\\.time\\.(?!Duration).*",
+                "java\\.lang\\.(Strict)?Math\\.random.*",
+                "java\\.util\\.(Date|UUID)\\..*",
+                "java\\.util\\.(Splittable)?Random\\.<init>\\(\\)",
+                "java\\.util\\.Collections\\.shuffle\\(java.util.List\\)",
+                "java\\.security\\.SecureRandom\\..*",
+                "harrow\\.crypto\\.Entropy\\.system.*"))
+        .check(HARROW);
+  }
+
+  @Test
+  void theCheckerSharesNoCodeWithWhatItChecks() {
+    noClasses()
+        .that()
+        .resideInAPackage("harrow.lab.check..")
+        .should()
+        .transitivelyDependOnClassesThat(
+            resideInAPackage("harrow..").and(resideOutsideOfPackage("harrow.lab..")))
+        .check(HARROW);
+  }
+
+  private static DescribedPredicate<JavaAccess<?>> matching(String... members) {
+    Pattern pattern = Pattern.compile(String.join("|", members));
+    return DescribedPredicate.describe(
+        "it is " + pattern, access -> pattern.matcher(access.getTarget().getFullName()).matches());
+  }
+}
