@@ -36,8 +36,10 @@ public final class Node {
         Selector selector = Selector.open();
         UdpPort udp = UdpPort.bind(settings.listen(), selector)) {
       Switchboard switchboard =
-          new Switchboard(events ->
-              engine(settings, state.load(), new World(udp, state, log, events), clock.nowUs()));
+          new Switchboard(
+              events ->
+                  engine(settings, state.load(), new World(udp, state, log, events), clock.nowUs()),
+              state::flush);
       for (String group : settings.groups()) {
         switchboard.stayIn(clock.nowUs(), group);
       }

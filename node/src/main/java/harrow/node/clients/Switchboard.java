@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -22,6 +23,7 @@ public final class Switchboard {
   private final List<Session> sessions = new ArrayList<>();
   private final Sends sends = new Sends();
   private final Protocol protocol;
+  private final BooleanSupplier saved;
   private long lastSessionId;
   private boolean stopping;
 
@@ -34,6 +36,16 @@ public final class Switchboard {
    * @param start makes the protocol, given where its events must go
    */
   public Switchboard(Function<Consumer<Event>, Protocol> start) {
+    this(start, () -> true);
+  }
+
+  /**
+   * The same, for a node whose disk can be slow or fail.
+   *
+   * @param saved waits until what the protocol asked to remember is on disk, and says whether it is
+   */
+  public Switchboard(Function<Consumer<Event>, Protocol> start, BooleanSupplier saved) {
+    this.saved = saved;
     protocol = start.apply(this::hear);
   }
 
@@ -135,7 +147,9 @@ public final class Switchboard {
   private void revoke(long nowUs, Session session, byte[] statement) {
     try {
       protocol.revoke(nowUs, statement);
-      session.tell(new Notice.Revoked());
+      String unsaved = "it is in force and spreading, but this node's disk could not save it";
+      session.tell(
+          saved.getAsBoolean() ? new Notice.Revoked() : new Notice.Rejected(unsaved, null, null));
     } catch (IllegalArgumentException refusal) {
       session.tell(new Notice.Rejected(String.valueOf(refusal.getMessage()), null, null));
     }
