@@ -22,6 +22,11 @@ public record Address(long high, long low, int port) {
     return high == 0 && (low >>> 32) == 0xffffL;
   }
 
+  /** Whether it stands for every interface rather than for one. */
+  public boolean isWildcard() {
+    return high == 0 && (low == 0 || low == V4_PREFIX);
+  }
+
   /** The 4 or 16 bytes of the IP address, in network order. */
   public byte[] ip() {
     return isV4()

@@ -1,0 +1,148 @@
+package harrow.protocol.link;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.TICK_US;
+
+import java.util.Arrays;
+
+/**
+ * Says when to probe a link, when to doubt it and when to give it up (L7 to L9).
+ *
+ * <p>Only an echo of our own clock counts as an answer, so a one-way link is down. Deadlines run
+ * from the third question without one: two may be lost by chance, just before a fade begins.
+ */
+final class Detector {
+  /** The longest cut or pause that must change nothing. */
+  private static final long FADE_US = 500 * MS;
+
+  /** Time for several probes after a fade, and for the peer's delayed acknowledgement before it. */
+  private static final long MARGIN_US = 90 * MS;
+
+  private static final long DOUBT_US = 150 * MS;
+  private static final long UNWATCHED_PATIENCE_US = 1500 * MS;
+  private static final long HARD_PROBE_US = 2 * TICK_US;
+  private static final long BUSY_PROBE_US = 64 * MS;
+  private static final long SOFT_PROBE_US = 280 * MS;
+  private static final long NEAR_US = 15 * MS;
+  private static final long NEAR_HEARTBEAT_US = 300 * MS;
+  private static final long BUSY_GAP_US = 120 * MS;
+  private static final long QUIET_GAP_US = 500 * MS;
+  private static final int BY_CHANCE = 2;
+  private static final int MAX_QUESTIONS = 512;
+
+  private final RoundTrip roundTrip;
+  private long[] askedUs = new long[4];
+  private int unanswered;
+  private long lastAskedUs = LONG_AGO;
+  private long answeredUs = LONG_AGO;
+  private boolean peerLeads;
+  private long lastSegmentUs = LONG_AGO;
+  private long segmentGapUs = QUIET_GAP_US;
+
+  Detector(RoundTrip roundTrip) {
+    this.roundTrip = roundTrip;
+  }
+
+  /** We sent something that the peer must answer. A burst counts once: it shares one fate. */
+  void asked(long nowUs) {
+    if ((unanswered == 0 || nowUs - askedUs[unanswered - 1] >= TICK_US)
+        && unanswered < MAX_QUESTIONS) {
+      if (unanswered == askedUs.length) {
+        askedUs = Arrays.copyOf(askedUs, 2 * unanswered);
+      }
+      askedUs[unanswered++] = nowUs;
+    }
+    lastAskedUs = nowUs;
+  }
+
+  /** The peer has heard what we sent at that time, and said so in a probe of its own or not. */
+  void answered(long nowUs, long sentUs, boolean inProbe) {
+    int settled = 0;
+    while (settled < unanswered && askedUs[settled] <= sentUs) {
+      settled++;
+    }
+    unanswered -= settled;
+    System.arraycopy(askedUs, settled, askedUs, 0, unanswered);
+    answeredUs = nowUs;
+    peerLeads = inProbe && settled == 0;
+  }
+
+  void segmentArrived(long nowUs) {
+    if (nowUs - lastSegmentUs >= TICK_US / 2) {
+      segmentGapUs += (Math.min(QUIET_GAP_US, nowUs - lastSegmentUs) - segmentGapUs) / 4;
+      lastSegmentUs = nowUs;
+    }
+  }
+
+  /** We were not running for this long, so the silence may be our own. */
+  void excuse(long pausedUs, long nowUs) {
+    for (int i = 0; i < unanswered; i++) {
+      askedUs[i] = Math.min(nowUs, askedUs[i] + pausedUs);
+    }
+  }
+
+  void forget() {
+    unanswered = 0;
+  }
+
+  long probeAtUs(long nowUs, boolean watched) {
+    if (!watched) {
+      return lastAskedUs + Math.min(SOFT_PROBE_US, replyUs());
+    }
+    boolean busy = segmentGapUs < BUSY_GAP_US && nowUs - lastSegmentUs < QUIET_GAP_US;
+    if (unanswered == 0) {
+      return busy
+          ? Math.max(lastAskedUs, answeredUs - roundTrip.smoothedUs()) + BUSY_PROBE_US
+          : answeredUs + heartbeatUs();
+    }
+    long overdueUs = Math.max(askedUs[0] + replyUs(), lastAskedUs + hardProbeUs(nowUs));
+    return Math.min(overdueUs, lastAskedUs + (busy ? BUSY_PROBE_US : SOFT_PROBE_US));
+  }
+
+  /** Probes are dense where they decide something: the first few, and those after a fade. */
+  private long hardProbeUs(long nowUs) {
+    boolean deciding =
+        unanswered <= BY_CHANCE
+            || nowUs + roundTrip.smoothedUs() > verdictAtUs(true) - 2 * MARGIN_US;
+    return deciding ? HARD_PROBE_US : BUSY_PROBE_US;
+  }
+
+  /** The longer the way, the less of the deadline can be spent on not noticing. */
+  private long heartbeatUs() {
+    long floorUs = roundTrip.floorUs();
+    long periodUs =
+        floorUs < NEAR_US
+            ? NEAR_HEARTBEAT_US
+            : Math.clamp(1500 * MS - 2 * floorUs, 250 * MS, 1200 * MS);
+    // One end's probe and its answer serve both ends, if the other end waits a little longer.
+    return peerLeads && floorUs < SOFT_PROBE_US ? periodUs + replyUs() + TICK_US : periodUs;
+  }
+
+  private long replyUs() {
+    return roundTrip.longUs() + Link.ACK_DELAY_US + 2 * TICK_US;
+  }
+
+  long doubtAtUs() {
+    return silentSinceUs() + DOUBT_US;
+  }
+
+  long verdictAtUs(boolean watched) {
+    // A fade can swallow a packet at either end of its way, hence the half round trip.
+    return silentSinceUs()
+        + (watched ? roundTrip.smoothedUs() / 2 + FADE_US + MARGIN_US : UNWATCHED_PATIENCE_US);
+  }
+
+  private long silentSinceUs() {
+    return unanswered > BY_CHANCE ? askedUs[BY_CHANCE] + roundTrip.longUs() : NEVER;
+  }
+
+  boolean isWaiting() {
+    return unanswered > 0;
+  }
+
+  long answeredUs() {
+    return answeredUs;
+  }
+}

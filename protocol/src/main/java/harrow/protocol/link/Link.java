@@ -1,0 +1,393 @@
+package harrow.protocol.link;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.crypto.Credential;
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Status;
+import harrow.protocol.session.Session;
+import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Contact;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way to one other node, shared by all groups. Frames arrive once and in order until the link
+ * is reset, which drops all that is under way and is reported at both ends (L1).
+ */
+public final class Link {
+  /** Every frame starts with the length of the rest. */
+  public static final int LENGTH_BYTES = 3;
+
+  public static final int MAX_FRAME_BYTES = 1 << 20;
+  static final long ACK_DELAY_US = 24 * MS;
+
+  /** Overflow resets the link. The groups' own windows keep honest traffic well below it. */
+  private static final long MAX_QUEUED_BYTES = 48 << 20;
+
+  private static final long KNOCK_GAP_US = 90 * MS;
+  private static final long LIVELY_US = 2 * SECOND;
+  private static final long ECHO_LIFE_US = 60 * SECOND;
+
+  private final Links links;
+  private final Agenda agenda;
+  private final Line line;
+  private final RoundTrip roundTrip = new RoundTrip();
+  private final Window window = new Window(roundTrip);
+  private final Detector detector = new Detector(roundTrip);
+  private Outbound outbound = new Outbound(roundTrip, window);
+  private Inbound inbound = new Inbound();
+  private Contact contact;
+  private @Nullable Credential credential;
+  private long boot;
+  private long epoch;
+
+  private int peerStamp = Header.NONE;
+  private long peerStampUs = LONG_AGO;
+  private long echoedSentUs = LONG_AGO;
+  private long acknowledgeAtUs = NEVER;
+  private long knockedUs = LONG_AGO;
+  private boolean knocking;
+  private boolean probeNow;
+  private boolean watchWanted;
+  private boolean watched;
+  private boolean down;
+  boolean active;
+
+  Link(Links links, Contact contact) {
+    this.links = links;
+    this.contact = contact;
+    agenda = links.station.agenda;
+    line = new Line(links.sessions);
+  }
+
+  /** Queues a frame, whose array may be shared and is never changed. */
+  public void send(byte[] frame, Urgency urgency) {
+    if (outbound.isUnused()) {
+      outbound.add(links.listener.preamble(this), Urgency.ROUTINE);
+    }
+    outbound.add(frame, urgency);
+    links.activate(this);
+    if (urgency == Urgency.URGENT) {
+      agenda.urgent();
+    } else {
+      agenda.soon();
+    }
+  }
+
+  /** Keeps the link under close watch until the next poll, which must ask again. */
+  public void watch() {
+    watchWanted = true;
+    links.activate(this);
+  }
+
+  /** Sends one probe, or one dial. The listener hears if it is answered. */
+  public void knock() {
+    if (agenda.nowUs() - knockedUs >= KNOCK_GAP_US && links.mayKnock(line.current() == null)) {
+      knockedUs = agenda.nowUs();
+      knocking = true;
+      check();
+    }
+  }
+
+  /** Probes now rather than at the next heartbeat. */
+  public void check() {
+    probeNow = true;
+    links.activate(this);
+    agenda.soon();
+  }
+
+  public boolean isDoubted() {
+    return detector.doubtAtUs() <= agenda.nowUs();
+  }
+
+  public boolean answeredSince(long timeUs) {
+    return !down && detector.answeredUs() >= timeUs;
+  }
+
+  public boolean isLively() {
+    return answeredSince(agenda.nowUs() - LIVELY_US) && !isDoubted();
+  }
+
+  /** Whether a stream has begun in either direction since the last reset. */
+  public boolean isInUse() {
+    return !outbound.isUnused() || !inbound.isUnused();
+  }
+
+  public boolean isDown() {
+    return down;
+  }
+
+  /** Whether a queue is building somewhere on the way. */
+  public boolean isQueueing() {
+    return window.isQueueing();
+  }
+
+  public long roundTripUs() {
+    return roundTrip.smoothedUs();
+  }
+
+  public Contact contact() {
+    return contact;
+  }
+
+  public String name() {
+    return contact.name();
+  }
+
+  /** Whether the peer has proved a credential that grants the group. */
+  public boolean mayJoin(String group) {
+    return credential != null && credential.grants(group);
+  }
+
+  public @Nullable Credential credential() {
+    return credential;
+  }
+
+  void hint(Contact hinted) {
+    if (!answeredSince(agenda.nowUs() - 2 * LIVELY_US)) {
+      contact = hinted;
+    }
+  }
+
+  void established(Session session, Contact proved, long peerBoot, long roundTripUs) {
+    if (credential != null && peerBoot != boot) {
+      line.close();
+      peerStamp = Header.NONE;
+      reset(0);
+    }
+    boot = peerBoot;
+    contact = proved;
+    credential = session.credential();
+    line.heard(agenda.nowUs(), session);
+    if (roundTripUs > 0) {
+      roundTrip.sample(agenda.nowUs(), roundTripUs);
+    }
+    knocking = true;
+    if (session.initiator()) {
+      check();
+      answered(agenda.nowUs(), false);
+    }
+  }
+
+  void receive(Session session, byte[] packet, int offset, int length) {
+    long nowUs = agenda.nowUs();
+    Reader in = new Reader(packet, offset, length);
+    Header header = Header.read(in);
+    line.heard(nowUs, session);
+    if (header.epoch() > epoch) {
+      reset(header.epoch());
+    }
+    long seenSentUs = takeStamps(nowUs, header);
+    if (header.probe()) {
+      acknowledgeBy(nowUs);
+    }
+    if (header.epoch() < epoch) {
+      acknowledgeBy(nowUs + ACK_DELAY_US);
+      return;
+    }
+    outbound.acknowledge(nowUs, header, seenSentUs);
+    if (outbound.isReady()) {
+      agenda.soon();
+    }
+    if (header.segment() != Header.NONE) {
+      detector.segmentArrived(nowUs);
+      inbound.add(header.segment(), packet, in.position(), in.remaining());
+      acknowledgeBy(inbound.hasGap() ? nowUs : nowUs + ACK_DELAY_US);
+      for (Reader frame = inbound.nextFrame(); frame != null; frame = inbound.nextFrame()) {
+        links.listener.onFrame(this, frame);
+      }
+    }
+  }
+
+  /** Returns when we sent the newest packet that the peer had seen. */
+  private long takeStamps(long nowUs, Header header) {
+    if (!hasStampToEcho(nowUs) || Header.isAfter(header.stamp(), peerStamp)) {
+      peerStamp = header.stamp();
+      peerStampUs = nowUs;
+    }
+    if (header.echo() == Header.NONE) {
+      return LONG_AGO;
+    }
+    long sentUs = Header.timeOf(header.echo(), nowUs);
+    if (sentUs > echoedSentUs) {
+      echoedSentUs = sentUs;
+      long heldUs = (long) header.held() * Header.STAMP_UNIT_US;
+      roundTrip.sample(nowUs, nowUs - sentUs - heldUs);
+      answered(sentUs, header.probe());
+    }
+    return sentUs;
+  }
+
+  private void answered(long sentUs, boolean inProbe) {
+    if (isDoubted()) {
+      agenda.soon();
+    }
+    detector.answered(agenda.nowUs(), sentUs, inProbe);
+    if (knocking || down) {
+      knocking = false;
+      down = false;
+      agenda.soon();
+      links.listener.onAnswer(this);
+    }
+  }
+
+  private boolean hasStampToEcho(long nowUs) {
+    return peerStamp != Header.NONE && nowUs - peerStampUs < ECHO_LIFE_US;
+  }
+
+  private void acknowledgeBy(long timeUs) {
+    acknowledgeAtUs = Math.min(acknowledgeAtUs, timeUs);
+    links.activate(this);
+    agenda.wakeAt(acknowledgeAtUs);
+  }
+
+  /** Gives the link up if its time has come. It runs before the groups are polled. */
+  void judge() {
+    if (agenda.due(detector.verdictAtUs(watched)) || outbound.queuedBytes() > MAX_QUEUED_BYTES) {
+      if (watched) {
+        links.station.counters.count(Counter.LINKS_DOWN);
+      }
+      down = true;
+      abandon();
+    }
+  }
+
+  void abandon() {
+    reset(isInUse() ? epoch + 1 : epoch);
+  }
+
+  private void reset(long newEpoch) {
+    boolean used = isInUse();
+    epoch = newEpoch;
+    outbound = new Outbound(roundTrip, window);
+    inbound = new Inbound();
+    detector.forget();
+    if (used) {
+      agenda.urgent();
+      links.listener.onReset(this);
+    }
+  }
+
+  /** Sends what is due, and returns whether the link needs further polls. */
+  boolean flush() {
+    long nowUs = agenda.nowUs();
+    if (watchWanted && !watched) {
+      detector.forget();
+    }
+    watched = watchWanted;
+    watchWanted = false;
+    Session session = line.current();
+    boolean wanted = watched || !outbound.isIdle();
+    boolean probe = probeNow || (wanted && detector.probeAtUs(nowUs, watched) <= nowUs);
+    probeNow = false;
+    if (probe) {
+      line.dialIfInDoubt(nowUs, contact, roundTrip.smoothedUs());
+    }
+    boolean sent = session != null && sendSegments(session, probe);
+    if (session != null && !sent && (probe || acknowledgeAtUs <= nowUs)) {
+      transmit(session, probe, null);
+    }
+    if (!wanted) {
+      detector.forget();
+    } else if (probe || sent) {
+      detector.asked(nowUs);
+    }
+    if (session == null) {
+      acknowledgeAtUs = NEVER;
+    }
+    agenda.wakeAt(acknowledgeAtUs);
+    if (wanted) {
+      agenda.wakeAt(Math.min(detector.probeAtUs(nowUs, watched), detector.verdictAtUs(watched)));
+      agenda.due(detector.doubtAtUs());
+    }
+    return wanted || acknowledgeAtUs != NEVER;
+  }
+
+  private boolean sendSegments(Session session, boolean probe) {
+    long sentBytes = 0;
+    while (sentBytes < window.burstBytes()) {
+      Outbound.Segment segment = outbound.next(agenda.nowUs(), links.scratch);
+      if (segment == null) {
+        break;
+      }
+      transmit(session, probe, segment);
+      sentBytes += segment.bytes.length;
+    }
+    if (outbound.isReady()) {
+      agenda.soon();
+    }
+    return sentBytes > 0;
+  }
+
+  private void transmit(Session session, boolean probe, Outbound.@Nullable Segment segment) {
+    long nowUs = agenda.nowUs();
+    boolean echo = hasStampToEcho(nowUs);
+    Writer out = links.scratch.clear();
+    new Header(
+            probe,
+            epoch,
+            Header.stampAt(nowUs),
+            echo ? peerStamp : Header.NONE,
+            echo ? (int) ((nowUs - peerStampUs) / Header.STAMP_UNIT_US) : 0,
+            inbound.expected(),
+            inbound.heldBeyond(),
+            segment == null ? Header.NONE : segment.number)
+        .write(out);
+    if (segment != null) {
+      out.raw(segment.bytes);
+      if (segment.sentBefore) {
+        links.station.counters.count(Counter.RETRANSMISSIONS);
+      }
+      if (segment.urgency != Urgency.ROUTINE) {
+        links.station.counters.count(Counter.REKEY_PACKETS);
+      }
+    }
+    session.send(out.array(), out.size());
+    acknowledgeAtUs = NEVER;
+  }
+
+  void excuse(long pausedUs) {
+    detector.excuse(pausedUs, agenda.nowUs());
+  }
+
+  void hangUp() {
+    line.close();
+  }
+
+  long usedUs() {
+    return Math.max(line.heardUs(), knockedUs);
+  }
+
+  Status.Peer status() {
+    Status.Reach reach;
+    if (isLively()) {
+      reach = Status.Reach.UP;
+    } else if (down || (knocking && agenda.nowUs() - knockedUs > SECOND)) {
+      reach =
+          agenda.nowUs() - line.heardUs() < LIVELY_US
+              ? Status.Reach.ONE_WAY
+              : Status.Reach.NO_ANSWER;
+    } else {
+      reach = knocking || detector.isWaiting() ? Status.Reach.PROBING : Status.Reach.IDLE;
+    }
+    List<String> grants = credential == null ? List.of() : credential.grants();
+    return new Status.Peer(
+        name(),
+        contact.site(),
+        contact.address(),
+        reach,
+        credential == null ? 0 : roundTripUs(),
+        grants);
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+}

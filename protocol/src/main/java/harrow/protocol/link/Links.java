@@ -1,0 +1,274 @@
+package harrow.protocol.link;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.crypto.Credential;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Protocol;
+import harrow.protocol.api.Status;
+import harrow.protocol.session.Session;
+import harrow.protocol.session.Sessions;
+import harrow.protocol.station.Contact;
+import harrow.protocol.station.Station;
+import harrow.protocol.wire.MalformedException;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** All of a node's links, by the name of the peer. */
+public final class Links {
+  /** The layers above. */
+  public interface Listener {
+    void onFrame(Link link, Reader frame);
+
+    /** Frames may have been lost both ways, and the peer has forgotten or will forget us too. */
+    void onReset(Link link);
+
+    /** A link that was new, down or knocked on has answered. */
+    void onAnswer(Link link);
+
+    /** The frame that goes before all others in a stream. */
+    byte[] preamble(Link link);
+  }
+
+  /** Searches may begin this many handshakes at once, and then one each {@link #DIAL_GAP_US}. */
+  private static final int DIAL_BURST = 96;
+
+  private static final long DIAL_GAP_US = 8 * MS;
+  private static final long IDLE_SESSION_US = 600 * SECOND;
+  private static final long IDLE_HINT_US = 60 * SECOND;
+  private static final long SWEEP_US = SECOND;
+  private static final int MAX_STRANGERS = 64;
+
+  final Station station;
+  final Sessions sessions;
+  final Listener listener;
+  final Writer scratch = new Writer(Protocol.MAX_DATAGRAM_BYTES);
+
+  /** A proved peer is never forgotten, lest its epoch be: the authority bounds their number. */
+  private final Map<String, Link> byName = new LinkedHashMap<>();
+
+  private final Map<Address, Link> byAddress = new HashMap<>();
+  private final List<Link> active = new ArrayList<>();
+
+  /** Addresses that were dialled or refused and have proved no name. Overflow drops the oldest. */
+  private final LinkedHashMap<Address, Status.Reach> strangers = new LinkedHashMap<>();
+
+  private long dialsSpentUntilUs = LONG_AGO;
+  private long sweptUs = LONG_AGO;
+
+  public Links(Station station, Listener listener) {
+    this.station = station;
+    this.listener = listener;
+    byte[] greeting =
+        new Writer(32).id(station.entropy.nextLong()).text(station.contact().site()).toBytes();
+    sessions =
+        new Sessions(station.identity, greeting, station.entropy, station.counters, new Host());
+  }
+
+  /** The link to a node, which may not have been tried yet. */
+  public Link to(Contact contact) {
+    Link link = byName.get(contact.name());
+    if (link == null) {
+      link = new Link(this, contact);
+      byName.put(contact.name(), link);
+    } else {
+      link.hint(contact);
+    }
+    return link;
+  }
+
+  /** The link to whoever last proved to be at an address. */
+  public @Nullable Link at(Address address) {
+    return byAddress.get(address);
+  }
+
+  /** Tries an address once. The listener hears of the link if it answers. */
+  public void knock(Address address) {
+    Link link = at(address);
+    if (link != null && link.contact().address().equals(address)) {
+      link.knock();
+    } else if (!address.equals(station.contact().address())) {
+      noteStranger(address, strangers.getOrDefault(address, Status.Reach.NO_ANSWER));
+      sessions.dial(station.nowUs(), address);
+    }
+  }
+
+  public Collection<Link> all() {
+    return byName.values();
+  }
+
+  public void receive(Address from, byte[] datagram, int length) {
+    station.counters.count(Counter.PACKETS_RECEIVED);
+    sessions.receive(station.nowUs(), from, datagram, length);
+  }
+
+  /** Gives up the links whose time has come. */
+  public void judge() {
+    // The listener may wake further links, so the list can grow under us.
+    for (int i = 0; i < active.size(); i++) {
+      active.get(i).judge();
+    }
+    if (station.agenda.due(sweptUs + SWEEP_US)) {
+      sweep();
+    }
+  }
+
+  public void flush() {
+    station.agenda.flushing();
+    int kept = 0;
+    for (int i = 0; i < active.size(); i++) {
+      Link link = active.get(i);
+      link.active = link.flush();
+      if (link.active) {
+        active.set(kept++, link);
+      }
+    }
+    while (active.size() > kept) {
+      active.removeLast();
+    }
+  }
+
+  /** L9: this node did not run for a while, and must not hold that against its peers. */
+  public void excuse(long pausedUs) {
+    for (Link link : active) {
+      link.excuse(pausedUs);
+    }
+  }
+
+  /** Hangs up on every peer whose credential has been revoked. */
+  public void expelRevoked() {
+    for (Link link : List.copyOf(all())) {
+      if (isRevoked(link.credential())) {
+        link.hangUp();
+        link.abandon();
+      }
+    }
+  }
+
+  public List<Status.Peer> status() {
+    List<Status.Peer> peers = new ArrayList<>();
+    for (Link link : all()) {
+      Status.Peer peer = link.status();
+      if (isRevoked(link.credential())) {
+        peer =
+            new Status.Peer(
+                peer.name(), peer.site(), peer.address(), Status.Reach.REVOKED, 0, peer.grants());
+      }
+      peers.add(peer);
+    }
+    strangers.forEach(
+        (address, reach) -> peers.add(new Status.Peer("", "", address, reach, 0, List.of())));
+    return peers;
+  }
+
+  void activate(Link link) {
+    if (!link.active) {
+      link.active = true;
+      active.add(link);
+    }
+  }
+
+  boolean mayKnock(boolean needsHandshake) {
+    if (needsHandshake) {
+      long spentUs = Math.max(dialsSpentUntilUs, station.nowUs() - DIAL_BURST * DIAL_GAP_US);
+      if (spentUs >= station.nowUs()) {
+        return false;
+      }
+      dialsSpentUntilUs = spentUs + DIAL_GAP_US;
+    }
+    return true;
+  }
+
+  private void sweep() {
+    long nowUs = station.nowUs();
+    sweptUs = nowUs;
+    station.agenda.wakeAt(nowUs + SWEEP_US);
+    sessions.expire(nowUs);
+    all()
+        .removeIf(link ->
+            link.credential() == null && !link.active && nowUs - link.usedUs() > IDLE_HINT_US);
+    for (Link link : all()) {
+      if (nowUs - link.usedUs() > IDLE_SESSION_US) {
+        link.hangUp();
+      }
+    }
+  }
+
+  private boolean isRevoked(@Nullable Credential credential) {
+    return credential != null
+        && station.revocations.covers(credential.name(), credential.generation());
+  }
+
+  private void noteStranger(Address address, Status.Reach reach) {
+    strangers.put(address, reach);
+    if (strangers.size() > MAX_STRANGERS) {
+      strangers.pollFirstEntry();
+    }
+  }
+
+  private final class Host implements Sessions.Host {
+    @Override
+    public void transmit(Address to, byte[] datagram, int length) {
+      station.counters.count(Counter.PACKETS_SENT);
+      station.counters.add(Counter.BYTES_SENT, length);
+      station.effects.transmit(to, datagram, length);
+    }
+
+    @Override
+    public void established(long nowUs, Session session, long roundTripUs) {
+      String name = session.credential().name();
+      Reader greeting = new Reader(session.greeting());
+      long boot;
+      Contact contact;
+      try {
+        boot = greeting.id();
+        contact = new Contact(name, greeting.text(), session.address());
+        MalformedException.require(
+            !name.equals(station.identity.name()) && !isRevoked(session.credential()),
+            "not a peer");
+      } catch (MalformedException e) {
+        station.counters.count(Counter.HANDSHAKES_REFUSED);
+        sessions.close(session);
+        return;
+      }
+      Link link = to(contact);
+      session.attachment(link);
+      strangers.remove(session.address());
+      byAddress.values().remove(link);
+      byAddress.put(session.address(), link);
+      link.established(session, contact, boot, roundTripUs);
+    }
+
+    @Override
+    public void received(long nowUs, Session session, byte[] plain, int offset, int length) {
+      if (session.attachment() instanceof Link link) {
+        try {
+          link.receive(session, plain, offset, length);
+        } catch (MalformedException e) {
+          station.counters.count(Counter.FRAMES_REJECTED);
+          link.abandon();
+        }
+      }
+    }
+
+    @Override
+    public void refused(Address address, Status.Reach why) {
+      noteStranger(address, why);
+    }
+
+    @Override
+    public boolean revoked(Credential credential) {
+      return isRevoked(credential);
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package harrow.protocol.link;
+
+import static harrow.protocol.station.Agenda.MS;
+
+import harrow.protocol.session.Session;
+import harrow.protocol.wire.Writer;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** The sending half of a link's stream: cuts frames into segments, and repairs their loss (L3). */
+final class Outbound {
+  static final int MAX_IN_FLIGHT = 256;
+  static final int MAX_SEGMENT_BYTES = Session.MAX_PLAINTEXT_BYTES - Header.MAX_BYTES;
+
+  /** A piece of the stream that has been sent and not yet acknowledged. */
+  static final class Segment {
+    final long number;
+    final byte[] bytes;
+    final Urgency urgency;
+    boolean sentBefore;
+    private long sentUs;
+    private boolean held;
+    private boolean lost;
+    private boolean encore;
+
+    private Segment(long number, byte[] bytes, Urgency urgency) {
+      this.number = number;
+      this.bytes = bytes;
+      this.urgency = urgency;
+    }
+  }
+
+  private record Queued(byte[] frame, Urgency urgency) {}
+
+  private static final long NEAR_US = 20 * MS;
+  private static final long FAR_US = 250 * MS;
+  private static final long MAX_REORDERING_US = 25 * MS;
+  private static final int SMALL_BYTES = 600;
+
+  private final RoundTrip roundTrip;
+  private final Window window;
+  private final ArrayDeque<Queued> queue = new ArrayDeque<>(4);
+  private final ArrayDeque<Segment> inFlight = new ArrayDeque<>(4);
+  private int takenOfFirst;
+  private long queuedBytes;
+  private long nextNumber;
+  private int inFlightBytes;
+  private int toRepeat;
+
+  Outbound(RoundTrip roundTrip, Window window) {
+    this.roundTrip = roundTrip;
+    this.window = window;
+  }
+
+  void add(byte[] frame, Urgency urgency) {
+    queue.add(new Queued(frame, urgency));
+    queuedBytes += frame.length;
+  }
+
+  /** The segment to send now, if any: repairs first, then what the window allows. */
+  @Nullable Segment next(long nowUs, Writer scratch) {
+    if (toRepeat > 0) {
+      for (Segment segment : inFlight) {
+        if (segment.lost ? hasRoom() : segment.encore && nowUs > segment.sentUs) {
+          cancelRepeat(segment);
+          segment.sentBefore = true;
+          segment.sentUs = nowUs;
+          return segment;
+        }
+      }
+    }
+    if (queue.isEmpty() || !hasRoom() || inFlight.size() >= MAX_IN_FLIGHT) {
+      return null;
+    }
+    Segment segment = cut(scratch.clear());
+    segment.sentUs = nowUs;
+    if (deservesEncore(segment)) {
+      segment.encore = true;
+      toRepeat++;
+    }
+    inFlight.add(segment);
+    inFlightBytes += segment.bytes.length;
+    return segment;
+  }
+
+  private Segment cut(Writer bytes) {
+    Urgency urgency = Urgency.ROUTINE;
+    while (!queue.isEmpty() && bytes.size() < MAX_SEGMENT_BYTES) {
+      Queued first = queue.element();
+      int length = Math.min(first.frame.length - takenOfFirst, MAX_SEGMENT_BYTES - bytes.size());
+      bytes.raw(first.frame, takenOfFirst, length);
+      urgency = first.urgency.compareTo(urgency) > 0 ? first.urgency : urgency;
+      takenOfFirst += length;
+      if (takenOfFirst == first.frame.length) {
+        queue.remove();
+        takenOfFirst = 0;
+      }
+    }
+    queuedBytes -= bytes.size();
+    return new Segment(nextNumber++, bytes.toBytes(), urgency);
+  }
+
+  /** L5: a second copy costs less than the round trip that it saves now and then. */
+  private boolean deservesEncore(Segment segment) {
+    long floorUs = roundTrip.floorUs();
+    return segment.urgency == Urgency.URGENT
+        && !window.isQueueing()
+        && floorUs > (segment.bytes.length < SMALL_BYTES ? NEAR_US : FAR_US);
+  }
+
+  /**
+   * Takes the peer's word on what it holds. It had by then seen a packet sent at the time given.
+   */
+  void acknowledge(long nowUs, Header header, long seenSentUs) {
+    long lostBeforeUs = seenSentUs - Math.min(MAX_REORDERING_US, 2 * roundTrip.variationUs() + MS);
+    while (!inFlight.isEmpty() && inFlight.element().number < header.expected()) {
+      arrived(nowUs, inFlight.remove());
+    }
+    for (Segment segment : inFlight) {
+      long bit = segment.number - header.expected();
+      if (bit / 8 < header.beyond().length
+          && (header.beyond()[(int) bit / 8] >> (bit % 8) & 1) != 0) {
+        arrived(nowUs, segment);
+      } else if (!segment.held && !segment.lost && segment.sentUs < lostBeforeUs) {
+        cancelRepeat(segment);
+        window.lost(nowUs, inFlightBytes);
+        segment.lost = true;
+        inFlightBytes -= segment.bytes.length;
+        toRepeat++;
+      }
+    }
+  }
+
+  private void arrived(long nowUs, Segment segment) {
+    if (!segment.held) {
+      cancelRepeat(segment);
+      segment.held = true;
+      window.acknowledged(nowUs, segment.bytes.length, inFlightBytes);
+      inFlightBytes -= segment.bytes.length;
+    }
+  }
+
+  private void cancelRepeat(Segment segment) {
+    if (segment.lost) {
+      inFlightBytes += segment.bytes.length;
+    }
+    if (segment.lost || segment.encore) {
+      toRepeat--;
+    }
+    segment.lost = false;
+    segment.encore = false;
+  }
+
+  private boolean hasRoom() {
+    return inFlightBytes < window.bytes();
+  }
+
+  /** Whether the next tick would find something to send. */
+  boolean isReady() {
+    return hasRoom() && (toRepeat > 0 || (!queue.isEmpty() && inFlight.size() < MAX_IN_FLIGHT));
+  }
+
+  boolean isIdle() {
+    return queue.isEmpty() && inFlight.isEmpty();
+  }
+
+  boolean isUnused() {
+    return nextNumber == 0 && queue.isEmpty();
+  }
+
+  long queuedBytes() {
+    return queuedBytes;
+  }
+}

@@ -1,0 +1,69 @@
+package harrow.protocol.link;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.TICK_US;
+
+/**
+ * How much a link may have in flight (L4). Radios lose packets without being full, so the signal is
+ * a growing queue; loss counts only beside one, or when it is too heavy to be noise.
+ */
+final class Window {
+  private static final int SEGMENT = Outbound.MAX_SEGMENT_BYTES;
+  private static final int MIN_BYTES = 2 * SEGMENT;
+  private static final int MAX_BYTES = Outbound.MAX_IN_FLIGHT * SEGMENT;
+  private static final int MIN_BURST_BYTES = 10 * SEGMENT;
+  private static final long QUEUE_FORMING_US = 60 * MS;
+  private static final long QUEUE_STANDING_US = 120 * MS;
+  private static final double HEAVY_LOSS = 0.2;
+  private static final double LOSS_MEMORY = 1 / 64.0;
+
+  private final RoundTrip roundTrip;
+  private int bytes = 16 * SEGMENT;
+  private int doublesUpToBytes = MAX_BYTES;
+  private double loss;
+  private long shrunkUs = LONG_AGO;
+
+  Window(RoundTrip roundTrip) {
+    this.roundTrip = roundTrip;
+  }
+
+  void acknowledged(long nowUs, int segmentBytes, int inFlightBytes) {
+    loss -= loss * LOSS_MEMORY;
+    if (roundTrip.queueingUs() > QUEUE_STANDING_US) {
+      shrink(nowUs, inFlightBytes);
+    } else if (!isQueueing() && 2 * inFlightBytes > bytes) {
+      int growth = bytes < doublesUpToBytes ? segmentBytes : 2 * SEGMENT * segmentBytes / bytes;
+      bytes = Math.min(MAX_BYTES, bytes + growth);
+    }
+  }
+
+  void lost(long nowUs, int inFlightBytes) {
+    loss += (1 - loss) * LOSS_MEMORY;
+    if (isQueueing() || loss > HEAVY_LOSS) {
+      shrink(nowUs, inFlightBytes);
+    }
+  }
+
+  private void shrink(long nowUs, int inFlightBytes) {
+    // A link that is not using its window did not cause the queue, and would gain nothing.
+    if (nowUs - shrunkUs > roundTrip.smoothedUs() && 4 * inFlightBytes > bytes) {
+      shrunkUs = nowUs;
+      doublesUpToBytes = bytes * 7 / 10;
+      bytes = Math.max(MIN_BYTES, doublesUpToBytes);
+    }
+  }
+
+  boolean isQueueing() {
+    return roundTrip.queueingUs() > QUEUE_FORMING_US;
+  }
+
+  int bytes() {
+    return bytes;
+  }
+
+  /** The most to send in one tick: twice an even share of the window. */
+  long burstBytes() {
+    return Math.max(MIN_BURST_BYTES, 2 * bytes * TICK_US / Math.max(TICK_US, roundTrip.floorUs()));
+  }
+}

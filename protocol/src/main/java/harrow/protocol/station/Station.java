@@ -1,0 +1,47 @@
+package harrow.protocol.station;
+
+import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Counters;
+import harrow.protocol.api.Effects;
+
+/** What all parts of one node share: who it is, what time it is, and its ways to the world. */
+public final class Station {
+  public final Identity identity;
+  public final Entropy entropy;
+  public final Effects effects;
+  public final Agenda agenda;
+  public final Counters counters = new Counters();
+  public final Revocations revocations;
+  private Contact contact;
+
+  public Station(Identity identity, Contact contact, Entropy entropy, Effects effects, long nowUs) {
+    this.identity = identity;
+    this.contact = contact;
+    this.entropy = entropy;
+    this.effects = effects;
+    agenda = new Agenda(nowUs);
+    revocations = new Revocations(identity.authority());
+  }
+
+  public Contact contact() {
+    return contact;
+  }
+
+  /** A node that listens on every interface takes its address from the first peer to name it. */
+  public void seenAt(Address address) {
+    if (contact.address().isWildcard()) {
+      contact = new Contact(contact.name(), contact.site(), address);
+    }
+  }
+
+  public long nowUs() {
+    return agenda.nowUs();
+  }
+
+  /** A number below the bound, for choices that need not be secret. */
+  public int pick(int bound) {
+    return Math.floorMod(entropy.nextLong(), bound);
+  }
+}

@@ -1,0 +1,129 @@
+package harrow.protocol.wire;
+
+import static harrow.protocol.wire.MalformedException.require;
+
+import harrow.protocol.api.Address;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+
+/** Takes hostile bytes apart. Every method throws {@link MalformedException} and nothing else. */
+public final class Reader {
+  /** Leaves room to add a few numbers without overflow. */
+  private static final int MAX_NUMBER_BITS = 56;
+
+  private static final int MAX_TEXT_BYTES = 64;
+
+  private final byte[] bytes;
+  private final int end;
+  private int position;
+
+  public Reader(byte[] bytes, int offset, int length) {
+    this.bytes = bytes;
+    position = offset;
+    end = offset + length;
+  }
+
+  public Reader(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public int u8() {
+    require(position < end, "cut short");
+    return bytes[position++] & 0xff;
+  }
+
+  public boolean flag() {
+    return u8() != 0;
+  }
+
+  public long fixed(int width) {
+    long value = 0;
+    for (int i = 0; i < width; i++) {
+      value = value << 8 | u8();
+    }
+    return value;
+  }
+
+  public long id() {
+    return fixed(Long.BYTES);
+  }
+
+  public long number() {
+    long value = 0;
+    for (int shift = 0; shift < MAX_NUMBER_BITS; shift += 7) {
+      int next = u8();
+      value |= (next & 0x7fL) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new MalformedException("number too long");
+  }
+
+  public int upTo(int max) {
+    long value = number();
+    require(value <= max, "number too large");
+    return (int) value;
+  }
+
+  public byte[] raw(int length) {
+    require(length <= remaining(), "cut short");
+    position += length;
+    return Arrays.copyOfRange(bytes, position - length, position);
+  }
+
+  public byte[] blob() {
+    return raw(upTo(remaining()));
+  }
+
+  public String text() {
+    int length = upTo(MAX_TEXT_BYTES);
+    require(length <= remaining(), "cut short");
+    position += length;
+    String text = new String(bytes, position - length, length, StandardCharsets.UTF_8);
+    require(text.indexOf(0xfffd) < 0, "not UTF-8");
+    return text;
+  }
+
+  public Address address() {
+    byte[] ip = blob();
+    require(ip.length == 4 || ip.length == 16, "not an address");
+    return Address.of(ip, (int) fixed(2));
+  }
+
+  public BitSet bits(int maxBits) {
+    BitSet set = new BitSet();
+    int runEnd = 0;
+    for (int run = upTo(maxBits); run > 0; run = upTo(maxBits)) {
+      runEnd += upTo(maxBits) + run;
+      require(runEnd <= maxBits, "set too large");
+      set.set(runEnd - run, runEnd);
+    }
+    return set;
+  }
+
+  public <T> List<T> list(int max, Function<Reader, T> read) {
+    int count = upTo(Math.min(max, remaining()));
+    List<T> items = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      items.add(read.apply(this));
+    }
+    return items;
+  }
+
+  public <T> T oneOf(T[] values) {
+    return values[upTo(values.length - 1)];
+  }
+
+  public int position() {
+    return position;
+  }
+
+  public int remaining() {
+    return end - position;
+  }
+}
