@@ -1,0 +1,359 @@
+package harrow.protocol;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
+import harrow.crypto.Names;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Effects;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Memory;
+import harrow.protocol.api.Protocol;
+import harrow.protocol.api.Result;
+import harrow.protocol.api.Send;
+import harrow.protocol.api.Status;
+import harrow.protocol.directory.Directory;
+import harrow.protocol.frame.Codec;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.NodeFrame;
+import harrow.protocol.frame.StreamFrame;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.link.Urgency;
+import harrow.protocol.membership.Group;
+import harrow.protocol.station.Contact;
+import harrow.protocol.station.Revocations;
+import harrow.protocol.station.Station;
+import harrow.protocol.wire.MalformedException;
+import harrow.protocol.wire.Reader;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A node's protocol: its links, its directory and its groups, and the traffic between them. */
+public final class Engine implements Protocol {
+  /**
+   * What a node is told.
+   *
+   * @param site empty if it has none
+   * @param signedGroups patterns of the groups in which every message must be signed by its sender
+   */
+  public record Settings(
+      Identity identity,
+      Address listen,
+      String site,
+      List<Address> seeds,
+      List<String> signedGroups) {}
+
+  /** Overflow is refused. */
+  private static final int MAX_GROUPS = 1024;
+
+  private static final int PEERS_REMEMBERED = 12;
+  private static final int PEERS_GREETED = 6;
+  private static final long REMEMBER_GAP_US = 10 * SECOND;
+  private static final long PAUSE_US = 25 * MS;
+  private static final long PROBE_US = 4 * SECOND;
+  private static final long PROBE_GAP_US = 250 * MS;
+
+  private final Settings settings;
+  private final Station station;
+  private final Links links;
+  private final Directory directory;
+  private final List<Group> groups = new ArrayList<>();
+  private final Map<Address, Long> probeUntilUs = new LinkedHashMap<>();
+  private final boolean knowsPeers;
+  private Memory memory;
+  private long rememberedUs;
+  private long probedUs = LONG_AGO;
+
+  public Engine(Settings settings, Memory memory, Entropy entropy, Effects effects, long nowUs) {
+    this.settings = settings;
+    this.memory = memory;
+    Contact contact = new Contact(settings.identity.name(), settings.site, settings.listen);
+    station = new Station(settings.identity, contact, entropy, effects, nowUs);
+    memory.revocations().forEach(station.revocations::offer);
+    station.revocations.saved();
+    links = new Links(station, new Dispatch());
+    Set<Address> peers = new LinkedHashSet<>(settings.seeds);
+    peers.addAll(memory.peers().subList(0, Math.min(PEERS_REMEMBERED, memory.peers().size())));
+    peers.remove(settings.listen);
+    knowsPeers = !peers.isEmpty();
+    directory = new Directory(station, links, List.copyOf(peers), this::introduce);
+    rememberedUs = nowUs - REMEMBER_GAP_US / 2;
+  }
+
+  @Override
+  public void receive(long nowUs, Address from, byte[] datagram, int length) {
+    moveTo(nowUs);
+    links.receive(from, datagram, length);
+  }
+
+  @Override
+  public void join(long nowUs, String name) {
+    moveTo(nowUs);
+    if (!settings.identity.credential().grants(Names.checkGroup(name))) {
+      throw new IllegalArgumentException(
+          "this node was not granted the group "
+              + name
+              + "; its credential grants "
+              + settings.identity.credential().grants());
+    }
+    if (find(name) != null || groups.size() >= MAX_GROUPS) {
+      throw new IllegalArgumentException(
+          "this node is in " + (find(name) != null ? name + " already" : "too many groups"));
+    }
+    boolean signed = settings.signedGroups.stream().anyMatch(glob -> Names.matches(glob, name));
+    List<Link> peers =
+        links.all().stream()
+            .filter(link -> link.isLively() && link.mayJoin(name))
+            .limit(PEERS_GREETED)
+            .toList();
+    Group group = new Group(station, links, name, signed, knowsPeers || !links.all().isEmpty());
+    groups.add(group);
+    peers.forEach(group::greet);
+    station.agenda.soon();
+  }
+
+  @Override
+  public void leave(long nowUs, String name, String reason) {
+    moveTo(nowUs);
+    Group group = find(name);
+    if (group != null) {
+      group.leave(reason);
+      station.agenda.urgent();
+    }
+  }
+
+  @Override
+  public void send(long nowUs, String name, Send send) {
+    moveTo(nowUs);
+    Group group = find(name);
+    if (group == null) {
+      station.effects.emit(
+          new Event.Outcome(name, send.token(), new Result.Refused("join the group first")));
+    } else {
+      group.send(send);
+      station.agenda.soon();
+    }
+  }
+
+  @Override
+  public void throttle(long nowUs, String name, boolean on) {
+    moveTo(nowUs);
+    Group group = find(name);
+    if (group != null) {
+      group.throttle(on);
+      station.agenda.soon();
+    }
+  }
+
+  @Override
+  public void revoke(long nowUs, byte[] statement) {
+    moveTo(nowUs);
+    Revocations.Verdict verdict = station.revocations.offer(statement);
+    if (verdict == Revocations.Verdict.FORGED) {
+      throw new IllegalArgumentException(
+          "that is not a revocation signed by this node's authority");
+    }
+    if (verdict == Revocations.Verdict.NEW) {
+      enforceRevocations();
+    }
+  }
+
+  @Override
+  public void probe(long nowUs, Address address) {
+    moveTo(nowUs);
+    probeUntilUs.put(address, nowUs + PROBE_US);
+    station.agenda.soon();
+  }
+
+  @Override
+  public long advance(long nowUs) {
+    moveTo(nowUs);
+    if (station.agenda.beginPoll()) {
+      links.judge();
+      directory.poll();
+      for (int i = 0; i < groups.size(); i++) {
+        Group group = groups.get(i);
+        boolean lives = group.poll();
+        directory.stand(group.name(), lives && group.isRoot());
+        if (!lives) {
+          groups.remove(i--);
+        }
+      }
+      pollProbes();
+      if (nowUs - rememberedUs >= REMEMBER_GAP_US) {
+        remember();
+      }
+      links.flush();
+    }
+    return station.agenda.wakeUs();
+  }
+
+  @Override
+  public Status status(long nowUs) {
+    moveTo(nowUs);
+    return new Status(
+        groups.stream().map(Group::status).toList(),
+        links.status(),
+        station.revocations.names(),
+        station.counters.snapshot());
+  }
+
+  private void moveTo(long nowUs) {
+    long lateUs = station.agenda.moveTo(nowUs);
+    if (lateUs > PAUSE_US) {
+      links.excuse(lateUs);
+    }
+  }
+
+  private @Nullable Group find(String name) {
+    for (Group group : groups) {
+      if (group.name().equals(name)) {
+        return group;
+      }
+    }
+    return null;
+  }
+
+  private void introduce(String name, Contact rival) {
+    Group group = find(name);
+    if (group != null) {
+      group.greet(links.to(rival));
+    }
+  }
+
+  private void pollProbes() {
+    if (!probeUntilUs.isEmpty() && station.agenda.due(probedUs + PROBE_GAP_US)) {
+      probedUs = station.nowUs();
+      probeUntilUs.values().removeIf(untilUs -> untilUs < probedUs);
+      probeUntilUs.keySet().forEach(links::knock);
+      station.agenda.wakeAt(probedUs + PROBE_GAP_US);
+    }
+  }
+
+  /** Keeps the peers that are up, and behind them the old ones, which may be back by next time. */
+  private void remember() {
+    rememberedUs = station.nowUs();
+    Set<Address> peers = new LinkedHashSet<>();
+    links.all().stream()
+        .filter(Link::isLively)
+        .forEach(link -> peers.add(link.contact().address()));
+    peers.addAll(memory.peers());
+    settings.seeds.forEach(peers::remove);
+    Memory latest =
+        new Memory(
+            peers.stream().limit(PEERS_REMEMBERED).toList(), station.revocations.statements());
+    if (!memory.peers().containsAll(latest.peers()) || !station.revocations.isSaved()) {
+      memory = latest;
+      station.revocations.saved();
+      station.effects.remember(latest);
+    }
+  }
+
+  /** R1, R2: tells every peer, hangs up on the revoked, and ends the views that list them. */
+  private void enforceRevocations() {
+    remember();
+    links.expelRevoked();
+    groups.forEach(Group::onRevocation);
+    for (Link link : links.all()) {
+      if (link.isInUse()) {
+        link.send(preambleFor(link), Urgency.URGENT);
+      }
+    }
+    station.agenda.urgent();
+  }
+
+  private byte[] preambleFor(Link link) {
+    return Codec.encode(
+        new NodeFrame.Preamble(link.contact().address(), station.revocations.statements()));
+  }
+
+  private final class Dispatch implements Links.Listener {
+    @Override
+    public void onFrame(Link link, Reader bytes) {
+      station.agenda.soon();
+      try {
+        Frame frame = Codec.decode(bytes);
+        if (frame instanceof StreamFrame stream) {
+          onStreamFrame(link, stream);
+        } else if (frame instanceof Frame.ForGroup named) {
+          onGroupFrame(link, named);
+        } else if (frame instanceof NodeFrame node) {
+          onNodeFrame(link, node);
+        }
+      } catch (MalformedException e) {
+        station.counters.count(Counter.FRAMES_REJECTED);
+      }
+    }
+
+    private void onStreamFrame(Link link, StreamFrame frame) {
+      for (Group group : groups) {
+        if (group.receive(link, frame)) {
+          return;
+        }
+      }
+    }
+
+    private void onGroupFrame(Link link, Frame.ForGroup frame) {
+      MalformedException.require(link.mayJoin(frame.group()), "not granted");
+      Group group = find(frame.group());
+      if (group == null) {
+        Group.turnAway(link, frame);
+        return;
+      }
+      if (frame.urgency() == Urgency.URGENT) {
+        station.agenda.urgent();
+      }
+      group.receive(link, frame);
+    }
+
+    private void onNodeFrame(Link link, NodeFrame frame) {
+      switch (frame) {
+        case NodeFrame.Preamble preamble -> onPreamble(preamble);
+        case NodeFrame.Beacon beacon -> directory.onBeacon(link, beacon);
+        case NodeFrame.Claim claim -> directory.onClaim(link, claim);
+        case NodeFrame.Referral referral -> directory.onReferral(referral);
+      }
+    }
+
+    private void onPreamble(NodeFrame.Preamble preamble) {
+      station.seenAt(preamble.seenAt());
+      Revocations.Verdict verdict = Revocations.Verdict.KNOWN;
+      for (int i = 0;
+          i < preamble.revocations().size() && verdict != Revocations.Verdict.FORGED;
+          i++) {
+        verdict = station.revocations.offer(preamble.revocations().get(i));
+      }
+      if (!station.revocations.isSaved()) {
+        enforceRevocations();
+      }
+      MalformedException.require(verdict != Revocations.Verdict.FORGED, "a forged revocation");
+    }
+
+    @Override
+    public void onReset(Link link) {
+      directory.onReset(link);
+      groups.forEach(group -> group.onReset(link));
+    }
+
+    @Override
+    public void onAnswer(Link link) {
+      directory.onAnswer(link);
+      groups.forEach(group -> group.onAnswer(link));
+    }
+
+    @Override
+    public byte[] preamble(Link link) {
+      return preambleFor(link);
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package harrow.protocol.directory;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.frame.NodeFrame.Beacon;
+import harrow.protocol.link.Link;
+import harrow.protocol.station.Station;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A spanning tree of all nodes that can reach each other, over the few peers that each was given
+ * (D2). Its root is whoever drew the lowest number at start-up, and proves that it lives by a
+ * pulse. A node takes a parent only for a better root or a newer pulse, so there are no loops.
+ */
+final class Backbone {
+  private static final long PULSE_US = 1500 * MS;
+  private static final long STALE_US = 2800 * MS;
+  private static final long DEAD_US = 4500 * MS;
+  private static final long ANNOUNCE_GAP_US = 200 * MS;
+  private static final long GOSSIP_US = 3 * SECOND;
+  private static final int DEAD_ROOTS_REMEMBERED = 32;
+
+  private final Station station;
+  private final Neighbours neighbours;
+  private final long me;
+  private final Set<Link> children = new LinkedHashSet<>();
+  private final LinkedHashMap<Long, Long> lastPulseOfDead = new LinkedHashMap<>();
+  private @Nullable Link parent;
+  private long root;
+  private long pulse;
+  private long myPulse;
+  private long pulsedUs;
+  private boolean mustAnnounce;
+  private boolean solicited;
+  private boolean moved;
+  private long announcedUs = LONG_AGO;
+  private long gossipUs = LONG_AGO;
+
+  Backbone(Station station, Neighbours neighbours) {
+    this.station = station;
+    this.neighbours = neighbours;
+    me = station.entropy.nextLong();
+    root = me;
+    pulsedUs = station.nowUs();
+  }
+
+  void onBeacon(Link from, Beacon beacon) {
+    neighbours.heardFrom(from);
+    if (beacon.toParent()) {
+      children.add(from);
+    } else {
+      children.remove(from);
+    }
+    boolean newer = beacon.root() == root && beacon.pulse() > pulse && root != me;
+    if (newer && from == parent) {
+      takePulse(beacon.pulse());
+    } else if (beacon.root() < root
+        ? beacon.pulse() > lastPulseOfDead.getOrDefault(beacon.root(), -1L)
+        : newer && isStale()) {
+      adopt(from, beacon);
+    } else if (beacon.root() > root
+        || (beacon.root() == root && beacon.pulse() < pulse && !beacon.toParent())) {
+      tell(from);
+    }
+  }
+
+  private void adopt(Link from, Beacon beacon) {
+    Link former = parent;
+    parent = from;
+    moved = true;
+    mustAnnounce |= beacon.root() != root;
+    root = beacon.root();
+    children.remove(from);
+    takePulse(beacon.pulse());
+    tell(from);
+    if (former != null && former != from && !former.isDown()) {
+      tell(former);
+    }
+  }
+
+  private void takePulse(long newPulse) {
+    pulse = newPulse;
+    pulsedUs = station.nowUs();
+    solicited = false;
+    children.forEach(this::tell);
+  }
+
+  private boolean isStale() {
+    return station.nowUs() - pulsedUs >= STALE_US;
+  }
+
+  void onReset(Link link) {
+    children.remove(link);
+    if (link == parent) {
+      // Anyone with a newer pulse will do, the same peer included.
+      parent = null;
+      pulsedUs = Math.min(pulsedUs, station.nowUs() - STALE_US);
+    }
+  }
+
+  void onAnswer(Link link) {
+    if (neighbours.contains(link)) {
+      tell(link);
+    }
+  }
+
+  /** Returns whether the way to the root has changed since the last poll. */
+  boolean poll() {
+    if (root == me) {
+      if (station.agenda.due(pulsedUs + PULSE_US)) {
+        takePulse(++myPulse);
+      }
+    } else if (station.agenda.due(pulsedUs + DEAD_US)) {
+      buryRoot();
+    } else if (!solicited && station.agenda.due(pulsedUs + STALE_US)) {
+      solicited = true;
+      mustAnnounce = true;
+    }
+    if (mustAnnounce && station.agenda.due(announcedUs + ANNOUNCE_GAP_US)) {
+      mustAnnounce = false;
+      announcedUs = station.nowUs();
+      neighbours.forEach(this::tell);
+    }
+    if (station.agenda.due(gossipUs + (root == me ? GOSSIP_US / 6 : GOSSIP_US))) {
+      gossipUs = station.nowUs();
+      neighbours.tryNext(this::tell);
+    }
+    boolean changed = moved;
+    moved = false;
+    return changed;
+  }
+
+  private void buryRoot() {
+    lastPulseOfDead.put(root, pulse);
+    if (lastPulseOfDead.size() > DEAD_ROOTS_REMEMBERED) {
+      lastPulseOfDead.pollFirstEntry();
+    }
+    root = me;
+    parent = null;
+    moved = true;
+    mustAnnounce = true;
+    takePulse(++myPulse);
+  }
+
+  private void tell(Link link) {
+    new Beacon(root, pulse, link == parent).sendTo(link);
+  }
+
+  @Nullable Link parent() {
+    return parent;
+  }
+}

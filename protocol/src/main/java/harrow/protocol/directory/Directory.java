@@ -1,0 +1,154 @@
+package harrow.protocol.directory;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Address;
+import harrow.protocol.frame.NodeFrame.Beacon;
+import harrow.protocol.frame.NodeFrame.Claim;
+import harrow.protocol.frame.NodeFrame.Referral;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.roster.Rank;
+import harrow.protocol.station.Contact;
+import harrow.protocol.station.Station;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Introduces the trees of a group to each other (D3, D4). Each root sends a claim up the backbone,
+ * and a node that sees two claims to one group refers the later to the earlier. It gives hints
+ * only: whoever is found must still prove its grant.
+ */
+public final class Directory {
+  /** Overflow forgets the group claimed longest ago. */
+  private static final int MAX_GROUPS = 8192;
+
+  private static final long FIRST_CLAIM_GAP_US = 500 * MS;
+  private static final long CLAIM_GAP_US = 20 * SECOND;
+  private static final long CLAIM_LIFE_US = 45 * SECOND;
+
+  /** A claim, and the child that it came from, or null for our own. */
+  private record Heard(Contact claimant, long rank, @Nullable Link from, long atUs) {}
+
+  private static final class Schedule {
+    long nextUs;
+    long gapUs = FIRST_CLAIM_GAP_US;
+
+    Schedule(long nextUs) {
+      this.nextUs = nextUs;
+    }
+  }
+
+  private final Station station;
+  private final Neighbours neighbours;
+  private final Backbone backbone;
+  private final BiConsumer<String, Contact> introduce;
+  private final LinkedHashMap<String, List<Heard>> claims = new LinkedHashMap<>();
+  private final Map<String, Schedule> mine = new HashMap<>();
+
+  /** The last argument is told of a node that may head another tree of one of our groups. */
+  public Directory(
+      Station station, Links links, List<Address> peers, BiConsumer<String, Contact> introduce) {
+    this.station = station;
+    this.introduce = introduce;
+    neighbours = new Neighbours(station, links, peers);
+    backbone = new Backbone(station, neighbours);
+  }
+
+  /** Says, at each poll, whether this node heads a tree of the group. */
+  public void stand(String group, boolean root) {
+    if (!root) {
+      mine.remove(group);
+      return;
+    }
+    Schedule schedule = mine.get(group);
+    if (schedule == null) {
+      schedule = new Schedule(station.nowUs());
+      mine.put(group, schedule);
+    }
+    if (station.agenda.due(schedule.nextUs) && !station.contact().address().isWildcard()) {
+      onClaim(null, new Claim(group, station.contact(), schedule.gapUs > FIRST_CLAIM_GAP_US));
+      schedule.nextUs = station.nowUs() + schedule.gapUs;
+      schedule.gapUs = Math.min(CLAIM_GAP_US, 2 * schedule.gapUs);
+      station.agenda.wakeAt(schedule.nextUs);
+    }
+  }
+
+  public void onClaim(@Nullable Link from, Claim claim) {
+    List<Heard> heard = claims.getOrDefault(claim.group(), new ArrayList<>());
+    claims.putLast(claim.group(), heard);
+    if (claims.size() > MAX_GROUPS) {
+      claims.pollFirstEntry();
+    }
+    String name = claim.claimant().name();
+    heard.removeIf(other -> other.claimant.name().equals(name) || isExpired(other));
+    List<Contact> rivals = heard.stream().map(Heard::claimant).toList();
+    if (heard.size() == Referral.MAX_RIVALS) {
+      // The best is kept however old, since it is the likeliest to be a root still.
+      boolean oldestIsBest = heard.stream().allMatch(other -> other.rank >= heard.getFirst().rank);
+      heard.remove(oldestIsBest ? 1 : 0);
+    }
+    heard.add(
+        new Heard(
+            claim.claimant(), Rank.of(claim.group(), claim.claimant()), from, station.nowUs()));
+    Link parent = backbone.parent();
+    // A first claim stops at the first rival, which spreads the load of a cold start.
+    if (parent != null && parent != from && (claim.insist() || rivals.isEmpty())) {
+      claim.sendTo(parent);
+    } else if (!rivals.isEmpty()) {
+      onReferral(new Referral(claim.group(), name, rivals));
+    }
+  }
+
+  public void onReferral(Referral referral) {
+    if (referral.claimant().equals(station.contact().name())) {
+      for (Contact rival : referral.rivals()) {
+        if (!rival.name().equals(referral.claimant())) {
+          introduce.accept(referral.group(), rival);
+        }
+      }
+      return;
+    }
+    List<Heard> heard = claims.getOrDefault(referral.group(), List.of());
+    for (int i = 0; i < heard.size(); i++) {
+      Heard claim = heard.get(i);
+      if (claim.from != null && claim.claimant.name().equals(referral.claimant())) {
+        referral.sendTo(claim.from);
+        // One referral for each claim, so that none can circle while the backbone changes.
+        heard.set(i, new Heard(claim.claimant, claim.rank, null, claim.atUs));
+      }
+    }
+  }
+
+  public void onBeacon(Link from, Beacon beacon) {
+    backbone.onBeacon(from, beacon);
+  }
+
+  public void onReset(Link link) {
+    backbone.onReset(link);
+  }
+
+  public void onAnswer(Link link) {
+    backbone.onAnswer(link);
+  }
+
+  public void poll() {
+    neighbours.poll();
+    if (backbone.poll()) {
+      for (Schedule schedule : mine.values()) {
+        schedule.nextUs = Math.min(schedule.nextUs, station.nowUs());
+        schedule.gapUs = Math.min(schedule.gapUs, 2 * FIRST_CLAIM_GAP_US);
+      }
+    }
+  }
+
+  private boolean isExpired(Heard heard) {
+    return station.nowUs() - heard.atUs > CLAIM_LIFE_US;
+  }
+}

@@ -1,0 +1,99 @@
+package harrow.protocol.directory;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Address;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.station.Station;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The few, lasting peers of the directory: those given, those remembered, those who call (D1). */
+final class Neighbours {
+  /** Overflow forgets the caller heard from longest ago. */
+  private static final int MAX_CALLERS = 16;
+
+  private static final long FIRST_RETRY_US = 250 * MS;
+  private static final long LAST_RETRY_US = 4 * SECOND;
+
+  private final Station station;
+  private final Links links;
+  private final List<Address> addresses;
+  private final LinkedHashSet<Link> callers = new LinkedHashSet<>();
+  private long dialUs;
+  private long retryUs = FIRST_RETRY_US;
+  private int turn;
+
+  Neighbours(Station station, Links links, List<Address> addresses) {
+    this.station = station;
+    this.links = links;
+    this.addresses = addresses;
+    dialUs = station.nowUs();
+  }
+
+  /** Dials every address a few times at start-up. After that each waits for its turn. */
+  void poll() {
+    if (station.agenda.due(dialUs)) {
+      for (Address address : addresses) {
+        if (links.at(address) == null) {
+          links.knock(address);
+        }
+      }
+      dialUs = retryUs > LAST_RETRY_US ? NEVER : station.nowUs() + retryUs;
+      retryUs *= 2;
+      station.agenda.wakeAt(dialUs);
+    }
+  }
+
+  void heardFrom(Link link) {
+    if (!addresses.contains(link.contact().address())) {
+      callers.addLast(link);
+      if (callers.size() > MAX_CALLERS) {
+        callers.removeFirst();
+      }
+    }
+  }
+
+  boolean contains(Link link) {
+    return callers.contains(link) || addresses.contains(link.contact().address());
+  }
+
+  /** Visits those that are not known to be down. */
+  void forEach(Consumer<Link> visit) {
+    List<Link> all = new ArrayList<>(callers);
+    for (Address address : addresses) {
+      Link link = links.at(address);
+      if (link != null) {
+        all.add(link);
+      }
+    }
+    for (Link link : all) {
+      if (!link.isDown()) {
+        visit.accept(link);
+      }
+    }
+  }
+
+  /** Visits or knocks on the next address in turn; after the last, visits any peer that is up. */
+  void tryNext(Consumer<Link> visit) {
+    turn = (turn + 1) % (addresses.size() + 1);
+    if (turn == addresses.size()) {
+      List<Link> lively = links.all().stream().filter(Link::isLively).toList();
+      if (!lively.isEmpty()) {
+        visit.accept(lively.get(station.pick(lively.size())));
+      }
+      return;
+    }
+    Link link = links.at(addresses.get(turn));
+    if (link != null && link.isLively()) {
+      visit.accept(link);
+    } else {
+      links.knock(addresses.get(turn));
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package harrow.protocol.frame;
+
+import harrow.protocol.api.Payload;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.wire.MalformedException;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.List;
+
+/**
+ * One sealed message. Its sender's place in the view and its number among that sender's messages,
+ * from 1, are also its nonce.
+ */
+public record Entry(int sender, long counter, byte[] sealed) {
+  /** Room for a tag, a signature and a credential. */
+  private static final int MAX_SEALED_BYTES = Payload.MAX_BYTES + 2048;
+
+  /** Roughly what an entry costs in memory beyond its bytes. */
+  private static final int OVERHEAD_BYTES = 48;
+
+  /** What it counts for against windows and bounds. */
+  public int weight() {
+    return sealed.length + OVERHEAD_BYTES;
+  }
+
+  void write(Writer out) {
+    out.number(sender).number(counter).blob(sealed);
+  }
+
+  static List<Entry> readAll(Reader in) {
+    return in.list(Integer.MAX_VALUE, Entry::read);
+  }
+
+  private static Entry read(Reader in) {
+    Entry entry = new Entry(in.upTo(Roster.MAX_MEMBERS), in.number(), in.blob());
+    MalformedException.require(entry.sealed.length <= MAX_SEALED_BYTES, "message too long");
+    return entry;
+  }
+}

@@ -1,0 +1,22 @@
+package harrow.protocol.frame;
+
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Urgency;
+import harrow.protocol.wire.Writer;
+
+/** What one node says to another over a link. {@link Codec} lists every kind. */
+public sealed interface Frame permits Frame.ForGroup, StreamFrame, NodeFrame {
+  /** A frame that names a group, and is heard only from a peer that was granted it. */
+  sealed interface ForGroup extends Frame permits TreeFrame, RollCallFrame, LeaveFrame {
+    String group();
+  }
+
+  /** Writes the fields, bar the group's name. */
+  void write(Writer out);
+
+  Urgency urgency();
+
+  default void sendTo(Link link) {
+    link.send(Codec.encode(this), urgency());
+  }
+}

@@ -1,0 +1,172 @@
+package harrow.protocol.frame;
+
+import harrow.crypto.Hash;
+import harrow.protocol.keytree.Step;
+import harrow.protocol.link.Urgency;
+import harrow.protocol.roster.Delta;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.BitSet;
+import java.util.List;
+
+/** Frames of one attempt at a new view (V1 to V9). */
+public sealed interface RollCallFrame extends Frame.ForGroup {
+  int MAX_BASES = 2;
+
+  long attempt();
+
+  @Override
+  default Urgency urgency() {
+    return Urgency.URGENT;
+  }
+
+  /** Why a view is being changed. It is for logs alone. */
+  enum Cause {
+    JOIN,
+    MERGE,
+    LEAVE,
+    LOSS,
+    RETRY
+  }
+
+  /** Down the tree. The bases name the rosters that the sender holds. */
+  record Call(String group, long attempt, Cause cause, int depth, List<Long> bases)
+      implements RollCallFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(attempt)
+          .number(Codec.codeOf(cause))
+          .number(depth)
+          .list(bases, (base, w) -> w.id(base));
+    }
+
+    static Call read(String group, Reader in) {
+      return new Call(
+          group,
+          in.id(),
+          in.oneOf(Cause.values()),
+          in.upTo(TreeFrame.Place.MAX_DEPTH),
+          in.list(MAX_BASES, Reader::id));
+    }
+  }
+
+  /** Do not wait for me. */
+  record Decline(String group, long attempt) implements RollCallFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(attempt);
+    }
+  }
+
+  /**
+   * What some members have delivered of the view that they come from; view 0 stands for none.
+   *
+   * @param floor the least that any of them has delivered
+   * @param cut the most
+   * @param departed members of that view known to have left politely
+   */
+  record Holding(long view, long floor, long cut, BitSet departed) {
+    public Holding with(Holding other) {
+      BitSet all = (BitSet) departed.clone();
+      all.or(other.departed);
+      return new Holding(view, Math.min(floor, other.floor), Math.max(cut, other.cut), all);
+    }
+
+    void write(Writer out) {
+      out.id(view).number(floor).number(cut).bits(departed);
+    }
+
+    static Holding read(Reader in) {
+      return new Holding(in.id(), in.number(), in.number(), in.bits(Roster.MAX_MEMBERS));
+    }
+  }
+
+  /** The members of a subtree that come from one view. */
+  record Party(Holding holding, Delta members) {
+    void write(Writer out) {
+      holding.write(out);
+      members.write(out);
+    }
+  }
+
+  /** Up the tree: a subtree's blinded key, and who is in it. */
+  record Answer(String group, long attempt, byte[] blinded, List<Party> parties, List<Long> bases)
+      implements RollCallFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(attempt).raw(blinded).list(parties, Party::write).list(bases, (base, w) -> w.id(base));
+    }
+
+    static Answer read(String group, Reader in) {
+      return new Answer(
+          group,
+          in.id(),
+          in.raw(Step.KEY_BYTES),
+          in.list(Roster.MAX_MEMBERS, r -> new Party(Holding.read(r), Delta.read(group, r))),
+          in.list(MAX_BASES, Reader::id));
+    }
+  }
+
+  /** The members of the new view, by their places in it, that come from one old view. */
+  record Origin(Holding holding, BitSet movers) {
+    public void write(Writer out) {
+      holding.write(out);
+      out.bits(movers);
+    }
+
+    static Origin read(Reader in) {
+      return new Origin(Holding.read(in), in.bits(Roster.MAX_MEMBERS));
+    }
+  }
+
+  /** Down the tree: the new view, and the steps from the receiver's secret up to its key. */
+  record Install(
+      String group,
+      long attempt,
+      Delta members,
+      int sequencer,
+      List<Origin> origins,
+      byte[] commitment,
+      List<Step> steps)
+      implements RollCallFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(attempt);
+      members.write(out);
+      out.number(sequencer).list(origins, Origin::write).raw(commitment).list(steps, Step::write);
+    }
+
+    static Install read(String group, Reader in) {
+      return new Install(
+          group,
+          in.id(),
+          Delta.read(group, in),
+          in.upTo(Roster.MAX_MEMBERS),
+          in.list(Roster.MAX_MEMBERS, Origin::read),
+          in.raw(Hash.BYTES),
+          in.list(TreeFrame.Place.MAX_DEPTH, Step::read));
+    }
+  }
+
+  /** Along the attempt's tree: I need that old view's messages, from its floor to its cut. */
+  record Fetch(String group, long attempt, long view) implements RollCallFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(attempt).id(view);
+    }
+  }
+
+  /** Some of the messages that were asked for, still sealed. */
+  record Tail(String group, long attempt, long view, long first, List<Entry> entries)
+      implements RollCallFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(attempt).id(view).number(first).list(entries, Entry::write);
+    }
+
+    static Tail read(String group, Reader in) {
+      return new Tail(group, in.id(), in.id(), in.number(), Entry.readAll(in));
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package harrow.protocol.frame;
+
+import static harrow.protocol.wire.MalformedException.require;
+
+import harrow.protocol.link.Urgency;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Contact;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** Frames that build and mend a group's tree (T1 to T9). */
+public sealed interface TreeFrame extends Frame.ForGroup {
+  @Override
+  default void write(Writer out) {}
+
+  @Override
+  default Urgency urgency() {
+    return Urgency.CONTROL;
+  }
+
+  /**
+   * Where a member hangs.
+   *
+   * @param path the ranks from the root down to the member itself
+   * @param sure no link on that path is in doubt
+   */
+  record Place(List<Long> path, boolean sure) {
+    public static final int MAX_DEPTH = 64;
+
+    public long root() {
+      return path.getFirst();
+    }
+
+    public Place below(long rank, boolean linkIsSure) {
+      List<Long> longer = new ArrayList<>(path);
+      longer.add(rank);
+      return new Place(longer, sure && linkIsSure);
+    }
+
+    /** Whether a member can hang from here without closing a loop or outranking the root. */
+    public boolean canCarry(long rank) {
+      return root() < rank && !path.contains(rank) && path.size() < MAX_DEPTH;
+    }
+
+    void write(Writer out) {
+      out.list(path, (rank, w) -> w.id(rank)).flag(sure);
+    }
+
+    static Place read(Reader in) {
+      List<Long> path = in.list(MAX_DEPTH, Reader::id);
+      require(!path.isEmpty(), "an empty path");
+      return new Place(path, in.flag());
+    }
+  }
+
+  /** To a member that may be in another tree. With {@code follow}: your child has moved here. */
+  record Hello(String group, Place place, boolean follow) implements TreeFrame {
+    @Override
+    public void write(Writer out) {
+      place.write(out);
+      out.flag(follow);
+    }
+
+    static Hello read(String group, Reader in) {
+      return new Hello(group, Place.read(in), in.flag());
+    }
+  }
+
+  /** I am not in that group. */
+  record Absent(String group) implements TreeFrame {}
+
+  /** Up the tree: this member has a better root than ours. */
+  record Sighted(String group, Contact contact) implements TreeFrame {
+    @Override
+    public void write(Writer out) {
+      contact.write(out);
+    }
+  }
+
+  /** Take me as a child. */
+  record Attach(String group) implements TreeFrame {
+    @Override
+    public Urgency urgency() {
+      return Urgency.URGENT;
+    }
+  }
+
+  /** I am no longer your child. */
+  record Detach(String group) implements TreeFrame {}
+
+  /** Check your parent: we may have lost the same node. */
+  record Nudge(String group) implements TreeFrame {}
+
+  /**
+   * From parent to child, on attaching and whenever the way to the root changes.
+   *
+   * @param view the parent's view, or 0 while it is changing
+   * @param held how many of that view's messages it holds
+   */
+  record Lead(String group, Place place, long view, long held) implements TreeFrame {
+    @Override
+    public void write(Writer out) {
+      place.write(out);
+      out.id(view).number(held);
+    }
+
+    static Lead read(String group, Reader in) {
+      return new Lead(group, Place.read(in), in.id(), in.number());
+    }
+  }
+
+  /** How much a subtree needs a new view; the later, the more. */
+  enum Need {
+    NONE,
+    /** It holds members of more than one view. They can go on talking meanwhile. */
+    MERGE,
+    /** Someone in it is holding sends, and no roll call is under way there. */
+    FROZEN
+  }
+
+  /**
+   * From child to parent, whenever anything but the counts of messages changes.
+   *
+   * @param covered the members of the view for whom this and later acknowledgements speak (O4)
+   * @param acknowledged how many messages all of those have delivered
+   * @param departed the members known to have left politely
+   * @param size how many members the subtree has, of any view
+   */
+  record Report(
+      String group,
+      long view,
+      long held,
+      long acknowledged,
+      BitSet covered,
+      BitSet departed,
+      int size,
+      Need need)
+      implements TreeFrame {
+    public boolean saysTheSameAs(Report other) {
+      return view == other.view
+          && size == other.size
+          && need == other.need
+          && covered.equals(other.covered)
+          && departed.equals(other.departed);
+    }
+
+    @Override
+    public void write(Writer out) {
+      out.id(view)
+          .number(held)
+          .number(acknowledged)
+          .bits(covered)
+          .bits(departed)
+          .number(size)
+          .number(Codec.codeOf(need));
+    }
+
+    static Report read(String group, Reader in) {
+      int max = Roster.MAX_MEMBERS;
+      return new Report(
+          group,
+          in.id(),
+          in.number(),
+          in.number(),
+          in.bits(max),
+          in.bits(max),
+          in.upTo(max),
+          in.oneOf(Need.values()));
+    }
+  }
+
+  /** Up the tree: the link to these members has been given up. */
+  record Alarm(String group, long view, BitSet lost) implements TreeFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(view).bits(lost);
+    }
+
+    @Override
+    public Urgency urgency() {
+      return Urgency.URGENT;
+    }
+
+    static Alarm read(String group, Reader in) {
+      return new Alarm(group, in.id(), in.bits(Roster.MAX_MEMBERS));
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package harrow.protocol.keytree;
+
+import harrow.crypto.Aead;
+import harrow.crypto.Secret;
+import java.util.HexFormat;
+import java.util.Optional;
+
+/** What is kept of a view's key: the cipher for its messages, and two one-way names for it (K5). */
+public final class ViewKey {
+  private static final byte[] NOTHING = {};
+  private static final int KEY_ID_BYTES = 16;
+
+  private final byte[] commitment;
+  private final String keyId;
+  private final Aead cipher;
+  private long sealed;
+
+  ViewKey(Secret key) {
+    commitment = key.fingerprint("harrow commitment");
+    keyId = HexFormat.of().formatHex(key.fingerprint("harrow key id"), 0, KEY_ID_BYTES);
+    Secret messages = key.derive("harrow messages");
+    cipher = new Aead(messages);
+    messages.erase();
+    key.erase();
+  }
+
+  public byte[] commitment() {
+    return commitment.clone();
+  }
+
+  public String keyId() {
+    return keyId;
+  }
+
+  /** The counter that the next {@link #seal} will use. Callers cannot choose it. */
+  public long nextCounter() {
+    return sealed + 1;
+  }
+
+  public byte[] seal(int myPlace, byte[] plain) {
+    byte[] out = new byte[plain.length + Aead.TAG_BYTES];
+    cipher.seal(myPlace, ++sealed, NOTHING, 0, 0, plain, 0, plain.length, out, 0);
+    return out;
+  }
+
+  public Optional<byte[]> open(int sender, long counter, byte[] in) {
+    if (in.length < Aead.TAG_BYTES) {
+      return Optional.empty();
+    }
+    byte[] plain = new byte[in.length - Aead.TAG_BYTES];
+    boolean authentic = cipher.open(sender, counter, NOTHING, 0, 0, in, 0, in.length, plain, 0);
+    return authentic ? Optional.of(plain) : Optional.empty();
+  }
+
+  public void erase() {
+    cipher.erase();
+  }
+}

@@ -1,0 +1,137 @@
+package harrow.protocol.membership;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.frame.RollCallFrame.Cause;
+import harrow.protocol.frame.TreeFrame.Need;
+import harrow.protocol.frame.TreeFrame.Report;
+import harrow.protocol.ordering.View;
+import harrow.protocol.overlay.Muster;
+import harrow.protocol.overlay.Tree;
+import harrow.protocol.station.Agenda;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a root calls the roll (V1). Only speed rests on it: a call is safe at any time. */
+final class Coordinator {
+  /** How long a joiner looks for its group before it makes a view of one. */
+  private static final long ALONE_US = 2500 * MS;
+
+  /** How long a member may be out of the tree without a verdict on it, as when it moves. */
+  private static final long GRACE_US = SECOND;
+
+  private static final long ALARM_LIFE_US = 3 * SECOND;
+  private static final long GATHER_US = 350 * MS;
+  private static final long MAX_GATHER_US = 1200 * MS;
+  private static final long FROZEN_GATHER_US = 30 * MS;
+
+  /** Attempts that fail at once must not follow each other at once. */
+  private static final long RETRY_GAP_US = 100 * MS;
+
+  private final Agenda agenda;
+  private final Tree tree;
+  private final Muster muster;
+  private final long aloneUs;
+  private final BitSet lost = new BitSet();
+  private long alarmUs = LONG_AGO;
+  private long calledUs = LONG_AGO;
+  private long shortSinceUs = NEVER;
+  private long neededSinceUs = NEVER;
+  private long grewUs;
+  private int size;
+
+  Coordinator(Agenda agenda, Tree tree, Muster muster, boolean knowsPeers) {
+    this.agenda = agenda;
+    this.tree = tree;
+    this.muster = muster;
+    aloneUs = agenda.nowUs() + (knowsPeers ? ALONE_US : 0);
+  }
+
+  /** A link to these members of the current view has been given up. */
+  void alarm(BitSet members) {
+    if (agenda.nowUs() - alarmUs > ALARM_LIFE_US) {
+      lost.clear();
+    }
+    lost.or(members);
+    alarmUs = agenda.nowUs();
+  }
+
+  void viewInstalled() {
+    lost.clear();
+    calledUs = LONG_AGO;
+    standDown();
+  }
+
+  /** This member is not the root just now, or a roll call is under way. */
+  void standDown() {
+    shortSinceUs = NEVER;
+    neededSinceUs = NEVER;
+    size = 0;
+  }
+
+  /** Why to call the roll now, if at all. The expected are missing members that may yet return. */
+  @Nullable Cause poll(@Nullable View view, Report summary, int expected) {
+    if (summary.size() > size) {
+      grewUs = agenda.nowUs();
+    }
+    size = summary.size();
+    neededSinceUs = summary.need() == Need.NONE ? NEVER : Math.min(neededSinceUs, agenda.nowUs());
+    Cause cause = view == null ? firstView(summary) : nextView(view, summary, expected);
+    if (cause == null || !agenda.due(calledUs + RETRY_GAP_US)) {
+      return null;
+    }
+    calledUs = agenda.nowUs();
+    return cause;
+  }
+
+  private @Nullable Cause firstView(Report summary) {
+    boolean due = size == 1 ? agenda.due(aloneUs) : hasGathered(summary.need() == Need.FROZEN);
+    return due ? Cause.JOIN : null;
+  }
+
+  private @Nullable Cause nextView(View view, Report summary, int expected) {
+    int staying = view.roster().size() - summary.departed().cardinality();
+    if (summary.covered().cardinality() < view.roster().size()) {
+      BitSet unheard = view.roster().everyone();
+      unheard.andNot(summary.covered());
+      unheard.andNot(summary.departed());
+      if (!unheard.isEmpty()) {
+        shortSinceUs = Math.min(shortSinceUs, agenda.nowUs());
+        if (isLost(view, unheard)) {
+          return Cause.LOSS;
+        }
+        if (size < staying) {
+          return null;
+        }
+      }
+    } else {
+      shortSinceUs = NEVER;
+    }
+    if (!summary.departed().isEmpty()) {
+      return Cause.LEAVE;
+    }
+    return switch (summary.need()) {
+      case NONE -> null;
+      case MERGE -> hasGathered(size >= staying + expected) ? Cause.MERGE : null;
+      case FROZEN -> hasGathered(true) ? Cause.RETRY : null;
+    };
+  }
+
+  private boolean isLost(View view, BitSet unheard) {
+    if (unheard.intersects(lost) && agenda.nowUs() - alarmUs <= ALARM_LIFE_US) {
+      return !muster.awaits(
+          link -> view.lists(link) && unheard.get(view.roster().indexOf(link.name())));
+    }
+    return agenda.due(shortSinceUs + GRACE_US + 3 * tree.roundTripUs());
+  }
+
+  /** Fragments go on talking while they gather, so waiting for more of them costs little. */
+  private boolean hasGathered(boolean hurry) {
+    long roundTripUs = tree.roundTripUs();
+    long quietUs = hurry ? FROZEN_GATHER_US : GATHER_US + roundTripUs;
+    return agenda.due(Math.min(grewUs + quietUs, neededSinceUs + MAX_GATHER_US + roundTripUs));
+  }
+}

@@ -1,0 +1,180 @@
+package harrow.protocol.membership;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Send;
+import harrow.protocol.api.Status;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.LeaveFrame;
+import harrow.protocol.frame.RollCallFrame;
+import harrow.protocol.frame.StreamFrame;
+import harrow.protocol.frame.TreeFrame;
+import harrow.protocol.frame.TreeFrame.Absent;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.ordering.Outbox;
+import harrow.protocol.ordering.View;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Station;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One membership of one group, from its join to the end of its leave. */
+public final class Group {
+  /** A leaver waits this long for the outcomes of its sends. */
+  private static final long DRAIN_US = 1500 * MS;
+
+  private static final long LEAVE_US = 5 * SECOND;
+
+  private final Station station;
+  private final Links links;
+  private final String name;
+  private final Views views;
+  private final Outbox outbox;
+  private final Seat seat;
+  private long leaveUs = NEVER;
+  private String leaveReason = "";
+  private @Nullable Departure departure;
+
+  /** A node that knows no peers need not look for the group before it makes a view of one. */
+  public Group(
+      Station station, Links links, String name, boolean wantsSignatures, boolean knowsPeers) {
+    this.station = station;
+    this.links = links;
+    this.name = name;
+    views = new Views(station, name);
+    outbox = new Outbox(station, name);
+    seat = new Seat(station, links, name, views, wantsSignatures, knowsPeers);
+  }
+
+  /** What a node that is not a member says to one that takes it for one. */
+  public static void turnAway(Link from, Frame.ForGroup frame) {
+    if (frame instanceof TreeFrame.Hello
+        || frame instanceof TreeFrame.Attach
+        || frame instanceof TreeFrame.Lead
+        || frame instanceof RollCallFrame.Call
+        || frame instanceof LeaveFrame.Gone) {
+      new Absent(frame.group()).sendTo(from);
+    }
+  }
+
+  public void receive(Link from, Frame.ForGroup frame) {
+    if (departure != null) {
+      departure.receive(from, frame);
+    } else {
+      seat.receive(from, frame);
+    }
+  }
+
+  /** Returns whether the frame was for a view of this group. */
+  public boolean receive(Link from, StreamFrame frame) {
+    return departure == null && seat.receive(from, frame);
+  }
+
+  public void onReset(Link link) {
+    if (departure == null) {
+      seat.onReset(link);
+    }
+  }
+
+  public void onAnswer(Link link) {
+    if (departure == null) {
+      seat.onAnswer(link);
+    }
+  }
+
+  /** That node may be a member, and in another tree. */
+  public void greet(Link link) {
+    if (departure == null) {
+      seat.greet(link);
+    }
+  }
+
+  public void onRevocation() {
+    if (departure == null) {
+      seat.onRevocation();
+    }
+  }
+
+  public void send(Send send) {
+    if (leaveUs != NEVER) {
+      outbox.refuse(send, "this node is leaving the group");
+    } else {
+      outbox.offer(send, views.open());
+    }
+  }
+
+  public void throttle(boolean on) {
+    views.throttle(on);
+  }
+
+  public void leave(String reason) {
+    if (leaveUs == NEVER) {
+      leaveUs = station.nowUs();
+      leaveReason = reason;
+      views.throttle(false);
+    }
+  }
+
+  /** Returns false once the membership is over. */
+  public boolean poll() {
+    if (departure == null) {
+      seat.steer();
+      outbox.poll(views.open());
+      seat.relay();
+      if (leaveUs == NEVER || !isDrained()) {
+        return true;
+      }
+      outbox.refuseAll("this node left the group first");
+      List<Link> neighbours = seat.vacate();
+      views.close();
+      View last = views.current();
+      if (last == null) {
+        neighbours.forEach(new Absent(name)::sendTo);
+        return end(true);
+      }
+      departure = new Departure(station.agenda, links, name, last, neighbours);
+    }
+    boolean confirmed = departure.poll();
+    return !(confirmed || station.agenda.due(leaveUs + LEAVE_US)) || end(confirmed);
+  }
+
+  private boolean isDrained() {
+    boolean busy = seat.isRekeying() || views.hasPendingSends();
+    return !busy || station.agenda.due(leaveUs + DRAIN_US);
+  }
+
+  private boolean end(boolean confirmed) {
+    station.effects.emit(new Event.Left(name, leaveReason, confirmed));
+    return false;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** Whether this member heads a tree, and so should be known to the directory. */
+  public boolean isRoot() {
+    return departure == null && seat.isRoot();
+  }
+
+  public Status.Group status() {
+    View view = views.current();
+    String phase =
+        leaveUs != NEVER
+            ? "leaving"
+            : view == null ? "joining" : views.open() == null ? "rekeying" : "open";
+    return new Status.Group(
+        name,
+        phase,
+        view == null ? "" : view.label(),
+        view == null ? "" : view.keyId(),
+        view == null ? List.of() : Roster.labels(view.roster().members()),
+        seat.missing(),
+        outbox.size(),
+        seat.waitingFor());
+  }
+}

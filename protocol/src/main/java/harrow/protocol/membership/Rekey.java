@@ -1,0 +1,249 @@
+package harrow.protocol.membership;
+
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Counter;
+import harrow.protocol.frame.RollCallFrame;
+import harrow.protocol.frame.RollCallFrame.Answer;
+import harrow.protocol.frame.RollCallFrame.Call;
+import harrow.protocol.frame.RollCallFrame.Cause;
+import harrow.protocol.frame.RollCallFrame.Decline;
+import harrow.protocol.frame.RollCallFrame.Fetch;
+import harrow.protocol.frame.RollCallFrame.Install;
+import harrow.protocol.frame.RollCallFrame.Origin;
+import harrow.protocol.frame.RollCallFrame.Tail;
+import harrow.protocol.frame.TreeFrame.Place;
+import harrow.protocol.link.Link;
+import harrow.protocol.ordering.Log;
+import harrow.protocol.ordering.View;
+import harrow.protocol.overlay.Tree;
+import harrow.protocol.roster.Member;
+import harrow.protocol.station.Station;
+import harrow.protocol.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a member through view changes. It is in at most one attempt, and a newer call ends the
+ * older for good, so all that it ever installs is the attempt that it answered last (V2).
+ */
+final class Rekey {
+  private static final long FETCH_PATIENCE_US = 2 * SECOND;
+
+  /** A view whose key we hold, waiting for the last messages of the old one. */
+  private record Next(View view, Origin origin, Cause cause, long untilUs) {}
+
+  private final Station station;
+  private final String group;
+  private final Tree tree;
+  private final Views views;
+  private final Supplier<Member> me;
+  private final Consumer<Views.Succession> installed;
+  private @Nullable RollCall rollCall;
+  private @Nullable Next next;
+  private @Nullable Flush flush;
+  private long lastAttempt;
+
+  Rekey(
+      Station station,
+      String group,
+      Tree tree,
+      Views views,
+      Supplier<Member> me,
+      Consumer<Views.Succession> installed) {
+    this.station = station;
+    this.group = group;
+    this.tree = tree;
+    this.views = views;
+    this.me = me;
+    this.installed = installed;
+  }
+
+  /** At the root. */
+  void call(Cause cause) {
+    begin(new Call(group, station.entropy.nextLong(), cause, 0, List.of()), null);
+  }
+
+  void receive(Link from, RollCallFrame frame) {
+    RollCall current = rollCall != null && rollCall.attempt() == frame.attempt() ? rollCall : null;
+    Flush flushing = flush != null && flush.attempt() == frame.attempt() ? flush : null;
+    switch (frame) {
+      case Call call -> onCall(from, call);
+      case Decline _ when current != null -> current.excuse(from);
+      case Answer answer when current != null -> onAnswer(current, from, answer);
+      case Install install when current != null && current.caller() == from ->
+          conclude(current, () -> current.accept(install, me.get()));
+      case Fetch fetch when flushing != null -> flushing.onFetch(from, fetch);
+      case Tail tail when flushing != null -> flushing.onTail(from, tail);
+      case Decline _, Answer _, Install _, Fetch _, Tail _ -> {}
+    }
+    // At once, because the new view's frames may be next in the same packet.
+    advance();
+  }
+
+  private void onCall(Link from, Call call) {
+    boolean fresh = call.attempt() != lastAttempt && call.depth() < Place.MAX_DEPTH;
+    Link parent = tree.parentLink();
+    if (fresh && tree.isBackup(from) && parent != null && parent.isDoubted()) {
+      // The backup has had its verdict, so we need not wait for ours.
+      tree.promote();
+    }
+    if (fresh && tree.isParent(from)) {
+      begin(call, from);
+    } else {
+      new Decline(group, call.attempt()).sendTo(from);
+    }
+  }
+
+  private void onAnswer(RollCall current, Link from, Answer answer) {
+    current.onAnswer(from, answer);
+    Tree.Child child = tree.child(from);
+    if (child != null) {
+      child.answered = answer.attempt();
+    }
+  }
+
+  private void begin(Call call, @Nullable Link caller) {
+    abandon();
+    flush = null;
+    views.end();
+    View view = views.current();
+    if (view != null) {
+      view.resume();
+    }
+    List<Link> children = new ArrayList<>();
+    for (Tree.Child child : tree.children()) {
+      children.add(child.link);
+    }
+    lastAttempt = call.attempt();
+    rollCall = new RollCall(station, call, caller, views.bases(), children);
+  }
+
+  void childAdded(Link child) {
+    if (rollCall != null) {
+      rollCall.include(child);
+    }
+  }
+
+  void childLost(Link child) {
+    if (rollCall != null) {
+      rollCall.excuse(child);
+    }
+  }
+
+  /** Takes whatever step the attempt is ready for. */
+  void advance() {
+    RollCall current = rollCall;
+    if (current != null) {
+      Link caller = current.caller();
+      if (caller != tree.parentLink() || current.hasExpired()) {
+        abandon();
+      } else if (current.isReadyToAnswer()) {
+        drain();
+        if (caller != null) {
+          current.answer(caller, me.get(), views.pause());
+        } else {
+          conclude(current, () -> current.decide(me.get(), views.pause()));
+        }
+      }
+    }
+    if (next != null && flush != null) {
+      Next ready = next;
+      if (flush.reach(views.id())) {
+        next = null;
+        installed.accept(views.install(ready.view, ready.origin, ready.cause));
+      } else if (station.agenda.due(ready.untilUs)) {
+        abandon();
+      }
+    }
+  }
+
+  /** Links keep order, so what is sent on now arrives before our answer or install does. */
+  private void drain() {
+    View view = views.current();
+    if (view != null) {
+      view.poll(tree.parentLink());
+    }
+  }
+
+  private void conclude(RollCall current, Supplier<RollCall.Decision> decide) {
+    drain();
+    RollCall.Decision decision = null;
+    try {
+      decision = decide.get();
+      prepare(current, decision);
+    } catch (MalformedException e) {
+      station.counters.count(Counter.FRAMES_REJECTED);
+      if (decision != null) {
+        decision.key().erase();
+      }
+    }
+    current.erase();
+    rollCall = null;
+  }
+
+  private void prepare(RollCall current, RollCall.Decision decision) {
+    Terms terms = decision.terms();
+    Origin origin = views.originIn(terms, me.get());
+    View view =
+        new View(
+            station,
+            group,
+            terms.roster(),
+            terms.roster().indexOf(me.get()),
+            terms.sequencer(),
+            decision.key());
+    for (RollCall.Branch branch : current.branches()) {
+      Tree.Child child = tree.child(branch.link());
+      if (child != null && child.answered == current.attempt()) {
+        child.report = null;
+        view.followers().expect(branch.link());
+      }
+    }
+    View old = views.current();
+    flush =
+        new Flush(
+            group, current, terms.origins(), views.id(), old == null ? new Log(0) : old.log());
+    next =
+        new Next(
+            view,
+            origin,
+            current.cause(),
+            station.nowUs() + FETCH_PATIENCE_US + 2 * tree.roundTripUs());
+  }
+
+  /** Throws the attempt away, secrets and all. The old view stays ended. */
+  void abandon() {
+    if (rollCall != null) {
+      rollCall.erase();
+      rollCall = null;
+    }
+    if (next != null) {
+      next.view.erase();
+      next = null;
+    }
+  }
+
+  /** Every member has installed the view, so nobody will fetch from the old ones. */
+  void settled() {
+    if (next == null) {
+      flush = null;
+    }
+  }
+
+  boolean isUnderWay() {
+    return rollCall != null || next != null;
+  }
+
+  /** The view that is decided and not yet installed here. */
+  @Nullable View coming() {
+    return next == null ? null : next.view;
+  }
+
+  List<String> waitingFor() {
+    return rollCall == null ? List.of() : rollCall.waitingFor();
+  }
+}

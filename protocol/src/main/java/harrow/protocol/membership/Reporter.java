@@ -1,0 +1,67 @@
+package harrow.protocol.membership;
+
+import harrow.protocol.frame.StreamFrame.Ack;
+import harrow.protocol.frame.TreeFrame.Need;
+import harrow.protocol.frame.TreeFrame.Report;
+import harrow.protocol.ordering.View;
+import harrow.protocol.overlay.Tree;
+import harrow.protocol.roster.Roster;
+import java.util.BitSet;
+
+/** Sums up a member's subtree for its parents: whom it covers, what they hold, what they need. */
+final class Reporter {
+  private static final BitSet NOBODY = new BitSet();
+
+  private final String group;
+  private final Tree tree;
+  private final Views views;
+
+  Reporter(String group, Tree tree, Views views) {
+    this.group = group;
+    this.tree = tree;
+    this.views = views;
+  }
+
+  Report summary() {
+    View view = views.current();
+    Need need = view != null && views.open() == null ? Need.FROZEN : Need.NONE;
+    int size = 1;
+    for (Tree.Child child : tree.children()) {
+      Report report = child.report;
+      size += report == null ? 1 : report.size();
+      if (report != null) {
+        need =
+            greater(
+                need,
+                report.view() == views.id() ? report.need() : greater(report.need(), Need.MERGE));
+      }
+    }
+    size = Math.min(size, Roster.MAX_MEMBERS);
+    return view == null
+        ? new Report(group, 0, 0, 0, NOBODY, NOBODY, size, greater(need, Need.MERGE))
+        : new Report(
+            group,
+            view.id(),
+            view.log().end(),
+            view.acknowledged(),
+            view.followers().covered(),
+            views.departed(),
+            size,
+            need);
+  }
+
+  /** Tells a parent what has changed. An acknowledgement never runs ahead of its report (O4). */
+  static void tell(Tree.Uplink uplink, Report summary) {
+    if (uplink.reported == null || !uplink.reported.saysTheSameAs(summary)) {
+      uplink.reported = summary;
+      summary.sendTo(uplink.link);
+    } else if (summary.acknowledged() > uplink.acknowledged) {
+      new Ack(summary.view(), summary.acknowledged()).sendTo(uplink.link);
+    }
+    uplink.acknowledged = summary.acknowledged();
+  }
+
+  private static Need greater(Need one, Need other) {
+    return one.compareTo(other) >= 0 ? one : other;
+  }
+}

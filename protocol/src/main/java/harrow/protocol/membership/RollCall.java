@@ -1,0 +1,267 @@
+package harrow.protocol.membership;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.wire.MalformedException.require;
+
+import harrow.protocol.frame.RollCallFrame.Answer;
+import harrow.protocol.frame.RollCallFrame.Call;
+import harrow.protocol.frame.RollCallFrame.Cause;
+import harrow.protocol.frame.RollCallFrame.Holding;
+import harrow.protocol.frame.RollCallFrame.Install;
+import harrow.protocol.frame.RollCallFrame.Party;
+import harrow.protocol.keytree.Fold;
+import harrow.protocol.keytree.Step;
+import harrow.protocol.keytree.ViewKey;
+import harrow.protocol.link.Link;
+import harrow.protocol.roster.Delta;
+import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Station;
+import harrow.protocol.wire.MalformedException;
+import harrow.protocol.wire.Writer;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One member's part in one attempt at a view: call down, answer up, install down (V1 to V6). */
+final class RollCall {
+  /** A child whose link stays up has this long to answer, less for each level, at the root. */
+  private static final long PATIENCE_US = 6 * SECOND;
+
+  private static final long PATIENCE_PER_LEVEL_US = 400 * MS;
+  private static final long MIN_PATIENCE_US = SECOND;
+
+  /** Children that attach later than this wait for the next attempt, so churn cannot stall one. */
+  private static final long OPEN_US = SECOND;
+
+  /** A child that has answered, and so is in the key. */
+  record Branch(Link link, int slot, List<Holding> holdings, List<Roster> bases) {}
+
+  /** A view that has passed every check. */
+  record Decision(Terms terms, ViewKey key) {}
+
+  private final Station station;
+  private final Call call;
+  private final @Nullable Link caller;
+  private final List<Roster> bases;
+  private final Fold fold;
+  private final Tally tally = new Tally();
+  private final Set<Link> awaited = new LinkedHashSet<>();
+  private final List<Branch> branches = new ArrayList<>();
+  private final long startUs;
+  private boolean answered;
+
+  /** The caller is null at the root. The bases are the rosters that this member holds. */
+  RollCall(
+      Station station, Call call, @Nullable Link caller, List<Roster> bases, List<Link> children) {
+    this.station = station;
+    this.call = call;
+    this.caller = caller;
+    this.bases = bases;
+    startUs = station.nowUs();
+    for (Link child : children) {
+      include(child);
+    }
+    byte[] context = new Writer(32).text(call.group()).id(call.attempt()).toBytes();
+    fold = new Fold(context, station.entropy, station.counters);
+  }
+
+  void include(Link child) {
+    if (!answered
+        && station.nowUs() - startUs < OPEN_US
+        && !hasBranch(child)
+        && awaited.add(child)) {
+      new Call(call.group(), call.attempt(), call.cause(), call.depth() + 1, idsOf(bases))
+          .sendTo(child);
+    }
+  }
+
+  /** Stops waiting for a child. One that has answered stays in: it can compute the key (V4). */
+  void excuse(Link child) {
+    awaited.remove(child);
+  }
+
+  void onAnswer(Link child, Answer answer) {
+    if (!awaited.remove(child)) {
+      return;
+    }
+    List<List<Member>> members = new ArrayList<>();
+    List<Holding> holdings = new ArrayList<>();
+    boolean listsItself = false;
+    int count = 0;
+    for (Party party : answer.parties()) {
+      members.add(party.members().applyTo(bases));
+      holdings.add(party.holding());
+      for (Member member : members.getLast()) {
+        listsItself |= member.name().equals(child.name());
+        require(tally.size() + ++count < Roster.MAX_MEMBERS, "too many members");
+      }
+    }
+    require(listsItself, "a child must be listed under the name that it proved");
+    OptionalInt slot = fold.add(answer.blinded());
+    require(slot.isPresent(), "a key of low order");
+    for (int i = 0; i < holdings.size(); i++) {
+      tally.add(holdings.get(i), members.get(i));
+    }
+    branches.add(new Branch(child, slot.getAsInt(), holdings, shared(answer.bases())));
+  }
+
+  boolean isReadyToAnswer() {
+    long patienceUs = Math.max(MIN_PATIENCE_US, PATIENCE_US - call.depth() * PATIENCE_PER_LEVEL_US);
+    return !answered && (awaited.isEmpty() || station.agenda.due(startUs + patienceUs));
+  }
+
+  boolean hasExpired() {
+    return station.agenda.due(startUs + PATIENCE_US + 2 * SECOND);
+  }
+
+  void answer(Link parent, Member me, Holding mine) {
+    close(me, mine);
+    new Answer(
+            call.group(),
+            call.attempt(),
+            fold.blinded(),
+            tally.parties(shared(call.bases())),
+            idsOf(bases))
+        .sendTo(parent);
+  }
+
+  /** At the root: the view is whoever has answered. Throws if they cannot make one. */
+  Decision decide(Member me, Holding mine) {
+    close(me, mine);
+    Terms terms = tally.terms(me);
+    check(terms, me);
+    ViewKey key = fold.key(List.of(), terms.encode()).orElseThrow();
+    relay(terms, key.commitment(), List.of());
+    return new Decision(terms, key);
+  }
+
+  /** Checks an install, and recomputes its key from our own leaf. Throws if either fails. */
+  Decision accept(Install install, Member me) {
+    require(answered, "an install before our answer");
+    Terms terms =
+        new Terms(
+            Roster.of(install.members().applyTo(bases)), install.sequencer(), install.origins());
+    check(terms, me);
+    require(!install.steps().isEmpty(), "no steps");
+    ViewKey key =
+        fold.key(install.steps(), terms.encode())
+            .orElseThrow(() -> new MalformedException("a false step"));
+    if (!MessageDigest.isEqual(key.commitment(), install.commitment())) {
+      key.erase();
+      throw new MalformedException("our leaf leads to another key");
+    }
+    relay(terms, install.commitment(), install.steps());
+    return new Decision(terms, key);
+  }
+
+  /** V6: everyone with whom we made an exchange must be listed, and nobody revoked may be. */
+  private void check(Terms terms, Member me) {
+    Roster roster = terms.roster();
+    require(roster.indexOf(me) >= 0 && terms.sequencer() < roster.size(), "we are not listed");
+    require(
+        caller == null
+            || (roster.indexOf(caller.name()) >= 0 && terms.sequencer() != roster.indexOf(me)),
+        "our parent is not listed");
+    for (Branch branch : branches) {
+      require(roster.indexOf(branch.link.name()) >= 0, "a child is not listed");
+    }
+    require(!listsRevoked(station, roster), "a revoked device is listed");
+  }
+
+  static boolean listsRevoked(Station station, Roster roster) {
+    return !station.revocations.isEmpty()
+        && roster.members().stream()
+            .anyMatch(member -> station.revocations.covers(member.name(), member.generation()));
+  }
+
+  private void relay(Terms terms, byte[] commitment, List<Step> mine) {
+    Map<List<Roster>, Delta> deltas = new HashMap<>();
+    for (Branch branch : branches) {
+      Delta delta =
+          deltas.computeIfAbsent(
+              branch.bases, shared -> Delta.between(shared, terms.roster().members()));
+      List<Step> steps = new ArrayList<>(mine);
+      steps.addFirst(fold.stepFor(branch.slot));
+      new Install(
+              call.group(),
+              call.attempt(),
+              delta,
+              terms.sequencer(),
+              terms.origins(),
+              commitment,
+              steps)
+          .sendTo(branch.link);
+    }
+  }
+
+  private void close(Member me, Holding mine) {
+    answered = true;
+    awaited.clear();
+    tally.add(mine, List.of(me));
+  }
+
+  private boolean hasBranch(Link child) {
+    for (Branch branch : branches) {
+      if (branch.link == child) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<Roster> shared(List<Long> ids) {
+    List<Roster> shared = new ArrayList<>();
+    for (Roster base : bases) {
+      if (ids.contains(base.id())) {
+        shared.add(base);
+      }
+    }
+    return shared;
+  }
+
+  private static List<Long> idsOf(List<Roster> rosters) {
+    List<Long> ids = new ArrayList<>();
+    for (Roster roster : rosters) {
+      ids.add(roster.id());
+    }
+    return ids;
+  }
+
+  void erase() {
+    fold.erase();
+  }
+
+  long attempt() {
+    return call.attempt();
+  }
+
+  Cause cause() {
+    return call.cause();
+  }
+
+  @Nullable Link caller() {
+    return caller;
+  }
+
+  boolean hasAnswered() {
+    return answered;
+  }
+
+  List<Branch> branches() {
+    return branches;
+  }
+
+  List<String> waitingFor() {
+    return answered && caller != null
+        ? List.of(caller.name())
+        : awaited.stream().map(Link::name).toList();
+  }
+}

@@ -1,0 +1,372 @@
+package harrow.protocol.membership;
+
+import harrow.protocol.api.Counter;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.LeaveFrame;
+import harrow.protocol.frame.RollCallFrame;
+import harrow.protocol.frame.RollCallFrame.Cause;
+import harrow.protocol.frame.StreamFrame;
+import harrow.protocol.frame.TreeFrame;
+import harrow.protocol.frame.TreeFrame.Alarm;
+import harrow.protocol.frame.TreeFrame.Lead;
+import harrow.protocol.frame.TreeFrame.Report;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.ordering.View;
+import harrow.protocol.overlay.Merge;
+import harrow.protocol.overlay.Muster;
+import harrow.protocol.overlay.Repair;
+import harrow.protocol.overlay.Scout;
+import harrow.protocol.overlay.Tree;
+import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Rank;
+import harrow.protocol.roster.Shape;
+import harrow.protocol.station.Station;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A member's seat in its group: where the tree, the views and the roll calls are tied together. */
+final class Seat {
+  /** How many members below a doubted child are woken. The best of them will gather the rest. */
+  private static final int GRANDCHILDREN_SUMMONED = 2;
+
+  private final Station station;
+  private final String group;
+  private final Views views;
+  private final long incarnation;
+  private final boolean wantsSignatures;
+  private final Tree tree;
+  private final Repair repair;
+  private final Merge merge;
+  private final Scout scout;
+  private final Muster muster;
+  private final Rekey rekey;
+  private final Reporter reporter;
+  private final Coordinator coordinator;
+  private final Farewells farewells;
+  private @Nullable Shape shape;
+
+  Seat(
+      Station station,
+      Links links,
+      String group,
+      Views views,
+      boolean wantsSignatures,
+      boolean knowsPeers) {
+    this.station = station;
+    this.group = group;
+    this.views = views;
+    this.wantsSignatures = wantsSignatures;
+    incarnation = station.entropy.nextLong();
+    tree = new Tree(station, group, Rank.of(group, station.contact()));
+    repair = new Repair(station, links, tree);
+    merge = new Merge(station, links, group, tree);
+    scout = new Scout(station, links, tree, merge);
+    muster = new Muster(station, links, group);
+    rekey = new Rekey(station, group, tree, views, this::me, this::onInstalled);
+    reporter = new Reporter(group, tree, views);
+    coordinator = new Coordinator(station.agenda, tree, muster, knowsPeers);
+    farewells = new Farewells(views);
+  }
+
+  private Member me() {
+    return new Member(
+        group,
+        station.contact(),
+        incarnation,
+        station.identity.credential().generation(),
+        wantsSignatures);
+  }
+
+  void receive(Link from, Frame.ForGroup frame) {
+    switch (frame) {
+      case TreeFrame treeFrame -> receive(from, treeFrame);
+      case RollCallFrame rollCallFrame -> rekey.receive(from, rollCallFrame);
+      case LeaveFrame.Gone gone -> {
+        cut(from);
+        farewells.onGone(from, gone);
+      }
+      case LeaveFrame.Released _ -> {}
+    }
+  }
+
+  private void receive(Link from, TreeFrame frame) {
+    switch (frame) {
+      case TreeFrame.Hello hello -> merge.onHello(from, hello);
+      case TreeFrame.Sighted sighted -> merge.onSighted(sighted);
+      case TreeFrame.Absent _ -> {
+        cut(from);
+        scout.onAbsent(from);
+      }
+      case TreeFrame.Attach _ -> {
+        dropChild(from);
+        tree.addChild(from);
+        rekey.childAdded(from);
+      }
+      case TreeFrame.Detach _ -> dropChild(from);
+      case TreeFrame.Nudge _ -> {
+        Link parent = tree.parentLink();
+        if (parent != null) {
+          parent.check();
+        }
+      }
+      case Lead lead -> onLead(from, lead);
+      case Report report -> onReport(from, report);
+      case Alarm alarm -> {
+        if (viewFor(from, alarm.view()) != null) {
+          raise(alarm);
+        }
+      }
+    }
+  }
+
+  boolean receive(Link from, StreamFrame frame) {
+    View view = viewFor(from, frame.view());
+    if (view != null) {
+      view.receive(from, frame, tree.uplink(from) != null);
+    }
+    return view != null;
+  }
+
+  /** The view of that id, if we have it and it lists the peer. Nobody else is heard on it. */
+  private @Nullable View viewFor(Link peer, long id) {
+    View view = views.id() == id ? views.current() : rekey.coming();
+    if (view == null || view.id() != id) {
+      return null;
+    }
+    if (!view.lists(peer)) {
+      station.counters.count(Counter.FRAMES_REJECTED);
+      return null;
+    }
+    return view;
+  }
+
+  private void onLead(Link from, Lead lead) {
+    Tree.Uplink uplink = tree.uplink(from);
+    if (uplink == null) {
+      return;
+    }
+    if (!tree.led(uplink, lead)) {
+      repair.ruleOut(from);
+      tree.removeUplink(from);
+      merge.greet(from);
+      return;
+    }
+    View view = viewFor(from, lead.view());
+    if (view != null && !lead.place().sure()) {
+      view.offer(from, lead.held());
+    }
+  }
+
+  private void onReport(Link from, Report report) {
+    Tree.Child child = tree.child(from);
+    if (child == null) {
+      return;
+    }
+    child.report = report;
+    child.answered = 0;
+    View view = viewFor(from, report.view());
+    if (view == null) {
+      unfollow(from);
+      return;
+    }
+    view.followers().update(from, report);
+    if (view == views.current()) {
+      views.noteDeparted(report.departed());
+    }
+  }
+
+  /** The link has failed, which is a verdict on whoever hung by it. */
+  void onReset(Link link) {
+    View view = newest();
+    if (view != null && view.lists(link) && (tree.isParent(link) || tree.child(link) != null)) {
+      BitSet lost = view.followers().coveredBy(link);
+      lost.set(view.roster().indexOf(link.name()));
+      boolean parent = tree.isParent(link);
+      cut(link);
+      if (parent) {
+        // Our own ancestors are as lost as it is, should we become the root.
+        coordinator.alarm(view.roster().everyone());
+      }
+      raise(new Alarm(group, view.id(), lost));
+    } else {
+      cut(link);
+    }
+  }
+
+  private void raise(Alarm alarm) {
+    coordinator.alarm(alarm.lost());
+    Tree.Uplink parent = tree.parent();
+    if (parent != null) {
+      if (!rekey.isUnderWay()) {
+        Reporter.tell(parent, reporter.summary());
+      }
+      alarm.sendTo(parent.link);
+    }
+  }
+
+  private void cut(Link link) {
+    dropChild(link);
+    if (tree.uplink(link) != null) {
+      repair.ruleOut(link);
+      tree.removeUplink(link);
+    }
+  }
+
+  private void dropChild(Link link) {
+    if (tree.removeChild(link)) {
+      unfollow(link);
+      rekey.childLost(link);
+    }
+  }
+
+  private void unfollow(Link link) {
+    for (View view : new View[] {views.current(), rekey.coming()}) {
+      if (view != null) {
+        view.followers().remove(link);
+      }
+    }
+  }
+
+  private @Nullable View newest() {
+    return rekey.coming() != null ? rekey.coming() : views.current();
+  }
+
+  void onAnswer(Link link) {
+    if (views.current() == null && tree.isRoot() && link.mayJoin(group)) {
+      merge.greet(link);
+    }
+    scout.onAnswer(link);
+  }
+
+  void greet(Link link) {
+    merge.greet(link);
+  }
+
+  /** R2: a revoked member has departed from the moment that we learn of it. */
+  void onRevocation() {
+    View view = views.current();
+    View coming = rekey.coming();
+    if (coming != null && RollCall.listsRevoked(station, coming.roster())) {
+      rekey.abandon();
+    }
+    if (view != null && RollCall.listsRevoked(station, view.roster())) {
+      views.end();
+    }
+  }
+
+  private void onInstalled(Views.Succession succession) {
+    View view = succession.next();
+    List<Member> lost = List.of();
+    if (succession.old() != null) {
+      BitSet silent = succession.old().roster().everyone();
+      silent.andNot(succession.stopped());
+      lost = succession.old().roster().select(silent);
+    }
+    shape = new Shape(view.roster(), view.me());
+    repair.reshape(shape);
+    scout.update(view.roster(), view.roster().get(view.me()), lost);
+    muster.dismiss();
+    coordinator.viewInstalled();
+    farewells.onInstalled(succession);
+  }
+
+  /** The first half of a poll: mends the tree and changes the view. */
+  void steer() {
+    View open = views.open();
+    repair.poll(open == null ? 0 : open.id());
+    rekey.advance();
+    if (!rekey.isUnderWay()) {
+      merge.poll();
+    }
+    scout.poll();
+    summonOrphans();
+    if (tree.isRoot() && !rekey.isUnderWay()) {
+      Cause cause = coordinator.poll(views.current(), reporter.summary(), scout.expected());
+      if (cause != null) {
+        rekey.call(cause);
+        rekey.advance();
+      }
+    } else {
+      coordinator.standDown();
+    }
+  }
+
+  private void summonOrphans() {
+    View view = views.current();
+    if (view == null || shape == null) {
+      return;
+    }
+    if (repair.findsNobody()) {
+      for (Member heir : shape.heirs()) {
+        if (!view.followers().covered().get(view.roster().indexOf(heir))) {
+          muster.summon(heir);
+        }
+      }
+    }
+    for (Tree.Child child : tree.children()) {
+      if (child.link.isDoubted()) {
+        List<Member> below = view.roster().select(view.followers().coveredBy(child.link));
+        below.removeIf(member -> member.name().equals(child.link.name()));
+        below.subList(0, Math.min(GRANDCHILDREN_SUMMONED, below.size())).forEach(muster::summon);
+      }
+    }
+    muster.poll();
+  }
+
+  /** The second half of a poll: passes on messages, acknowledgements and news of the tree. */
+  void relay() {
+    View view = views.current();
+    View open = views.open();
+    boolean rerouted = tree.poll(open == null ? 0 : open.id(), open == null ? 0 : open.log().end());
+    if (view != null) {
+      if (rerouted) {
+        view.resubmit();
+      }
+      view.poll(tree.parentLink());
+      views.poll();
+      if (view.isSettled()) {
+        rekey.settled();
+      }
+    }
+    View coming = rekey.coming();
+    if (coming != null) {
+      coming.poll(tree.parentLink());
+    }
+    Tree.Uplink parent = tree.parent();
+    Tree.Uplink backup = tree.backup();
+    if (parent != null && !rekey.isUnderWay()) {
+      Report summary = reporter.summary();
+      Reporter.tell(parent, summary);
+      if (backup != null) {
+        Reporter.tell(backup, summary);
+      }
+    } else if (parent != null) {
+      // The parent forgets our report when it installs, so the next must be sent whatever it says.
+      parent.reported = null;
+    }
+  }
+
+  /** Gives up the seat, and returns those who must be told. */
+  List<Link> vacate() {
+    rekey.abandon();
+    return tree.neighbours();
+  }
+
+  boolean isRoot() {
+    return tree.isRoot();
+  }
+
+  boolean isRekeying() {
+    return rekey.isUnderWay();
+  }
+
+  List<String> missing() {
+    return scout.missingNames();
+  }
+
+  List<String> waitingFor() {
+    return rekey.waitingFor();
+  }
+}

@@ -1,0 +1,60 @@
+package harrow.protocol.membership;
+
+import harrow.protocol.frame.RollCallFrame.Holding;
+import harrow.protocol.frame.RollCallFrame.Origin;
+import harrow.protocol.frame.RollCallFrame.Party;
+import harrow.protocol.roster.Delta;
+import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Roster;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Who has answered in a subtree, by the view that they come from. */
+final class Tally {
+  private static final class Count {
+    Holding holding;
+    final List<Member> members = new ArrayList<>();
+
+    Count(Holding holding) {
+      this.holding = holding;
+    }
+  }
+
+  private final Map<Long, Count> byView = new LinkedHashMap<>();
+  private int size;
+
+  void add(Holding holding, List<Member> members) {
+    Count count = byView.computeIfAbsent(holding.view(), view -> new Count(holding));
+    count.holding = count.holding.with(holding);
+    count.members.addAll(members);
+    size += members.size();
+  }
+
+  int size() {
+    return size;
+  }
+
+  List<Party> parties(List<Roster> bases) {
+    List<Party> parties = new ArrayList<>();
+    for (Count count : byView.values()) {
+      parties.add(new Party(count.holding, Delta.between(bases, count.members)));
+    }
+    return parties;
+  }
+
+  /** Fails if a node has answered twice, as one can that moves or restarts during the call. */
+  Terms terms(Member root) {
+    List<Member> all = new ArrayList<>(size);
+    for (Count count : byView.values()) {
+      all.addAll(count.members);
+    }
+    Roster roster = Roster.of(all);
+    List<Origin> origins = new ArrayList<>();
+    for (Count count : byView.values()) {
+      origins.add(new Origin(count.holding, roster.placesOf(count.members)));
+    }
+    return new Terms(roster, roster.indexOf(root), origins);
+  }
+}

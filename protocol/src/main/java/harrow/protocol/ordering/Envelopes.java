@@ -1,0 +1,108 @@
+package harrow.protocol.ordering;
+
+import harrow.crypto.Credential;
+import harrow.crypto.Identity;
+import harrow.protocol.api.Payload;
+import harrow.protocol.frame.Entry;
+import harrow.protocol.keytree.ViewKey;
+import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.wire.MalformedException;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Seals and opens one view's messages. If any member asks for it, each also bears its sender's
+ * signature, and a sender's first bears its credential (O7).
+ */
+final class Envelopes {
+  private static final String LABEL = "harrow message";
+
+  private final Identity identity;
+  private final ViewKey key;
+  private final Roster roster;
+  private final int me;
+  private final boolean signed;
+  private final long[] lastOpened;
+  private final Map<Integer, Credential> credentials = new HashMap<>();
+
+  Envelopes(Identity identity, ViewKey key, Roster roster, int me) {
+    this.identity = identity;
+    this.key = key;
+    this.roster = roster;
+    this.me = me;
+    boolean anyWants = false;
+    for (Member member : roster.members()) {
+      anyWants |= member.wantsSignatures();
+    }
+    signed = anyWants;
+    lastOpened = new long[roster.size()];
+  }
+
+  Entry seal(Payload payload) {
+    long counter = key.nextCounter();
+    Writer plain = new Writer(payload.bytes().length + 1).flag(payload.text());
+    if (signed) {
+      if (counter == 1) {
+        plain.blob(identity.credential().encode());
+      }
+      plain.blob(identity.sign(LABEL, statement(me, counter, payload)));
+    }
+    return new Entry(me, counter, key.seal(me, plain.raw(payload.bytes()).toBytes()));
+  }
+
+  /** Empty for a forgery or a repeat. Given one order, every member comes to the same verdict. */
+  Optional<Payload> open(Entry entry) {
+    int sender = entry.sender();
+    if (sender >= roster.size() || entry.counter() <= lastOpened[sender]) {
+      return Optional.empty();
+    }
+    Optional<byte[]> plain = key.open(sender, entry.counter(), entry.sealed());
+    if (plain.isEmpty()) {
+      return Optional.empty();
+    }
+    try {
+      Payload payload = read(entry, new Reader(plain.get()));
+      lastOpened[sender] = entry.counter();
+      return Optional.of(payload);
+    } catch (MalformedException e) {
+      return Optional.empty();
+    }
+  }
+
+  private Payload read(Entry entry, Reader in) {
+    boolean text = in.flag();
+    if (signed && entry.counter() == 1) {
+      identity
+          .authority()
+          .check(in.blob())
+          .filter(credential -> credential.name().equals(roster.get(entry.sender()).name()))
+          .ifPresent(credential -> credentials.put(entry.sender(), credential));
+    }
+    byte[] signature = signed ? in.blob() : null;
+    MalformedException.require(in.remaining() <= Payload.MAX_BYTES, "payload too long");
+    Payload payload = new Payload(in.raw(in.remaining()), text);
+    if (signature != null) {
+      Credential credential = credentials.get(entry.sender());
+      MalformedException.require(
+          credential != null
+              && credential.verify(
+                  LABEL, statement(entry.sender(), entry.counter(), payload), signature),
+          "not signed by its sender");
+    }
+    return payload;
+  }
+
+  private byte[] statement(int sender, long counter, Payload payload) {
+    return new Writer(64 + payload.bytes().length)
+        .raw(key.commitment())
+        .number(sender)
+        .number(counter)
+        .flag(payload.text())
+        .raw(payload.bytes())
+        .toBytes();
+  }
+}

@@ -1,0 +1,77 @@
+package harrow.protocol.ordering;
+
+import harrow.protocol.frame.Entry;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A gap-free stretch of a view's order, still sealed. Positions count from 1. */
+public final class Log {
+  /** Overflow is dropped. Only senders that ignore their windows can cause it. */
+  private static final long MAX_WEIGHT = 32 << 20;
+
+  /** Keeps a frame of entries well below the link's limit. */
+  private static final int BATCH_WEIGHT = 128 << 10;
+
+  private final ArrayList<Entry> entries = new ArrayList<>();
+  private long dropped;
+  private long weight;
+
+  /** A log whose first entry will follow that position. */
+  public Log(long after) {
+    dropped = after;
+  }
+
+  public long end() {
+    return dropped + entries.size();
+  }
+
+  /** The position before the first that is held. */
+  public long start() {
+    return dropped;
+  }
+
+  Entry get(long position) {
+    return entries.get((int) (position - dropped - 1));
+  }
+
+  boolean append(Entry entry) {
+    if (weight > MAX_WEIGHT) {
+      return false;
+    }
+    weight += entry.weight();
+    return entries.add(entry);
+  }
+
+  /** Takes those of a run of entries that carry on from the end. */
+  public void extend(long first, List<Entry> run) {
+    for (long i = end() + 1 - first; i >= 0 && i < run.size(); i++) {
+      if (!append(run.get((int) i))) {
+        return;
+      }
+    }
+  }
+
+  /** As many of the entries after one position, and up to another, as fit in a frame. */
+  public List<Entry> batch(long after, long upTo) {
+    return batchOf(entries.subList((int) (after - dropped), (int) (upTo - dropped)));
+  }
+
+  static List<Entry> batchOf(List<Entry> entries) {
+    int count = 0;
+    for (int batched = 0; count < entries.size() && batched < BATCH_WEIGHT; count++) {
+      batched += entries.get(count).weight();
+    }
+    return entries.subList(0, count);
+  }
+
+  void dropUpTo(long position) {
+    if (position > dropped) {
+      int count = (int) (position - dropped);
+      for (int i = 0; i < count; i++) {
+        weight -= entries.get(i).weight();
+      }
+      entries.subList(0, count).clear();
+      dropped = position;
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package harrow.protocol.ordering;
+
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Result;
+import harrow.protocol.frame.Entry;
+import harrow.protocol.station.Station;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** This member's messages in one view that have gone out and have no outcome yet (O6). */
+public final class Pending {
+  /** All senders' windows add up to about this, which bounds every member's log. */
+  private static final int GROUP_WINDOW = 4 << 20;
+
+  private static final int MIN_WINDOW = 32 << 10;
+  private static final int MAX_WINDOW = 256 << 10;
+  private static final long STUCK_US = 3 * SECOND;
+
+  private record Unordered(long token, Entry entry) {}
+
+  private record Ordered(long token, int weight, long position, long seq) {}
+
+  private final Station station;
+  private final String group;
+  private final String view;
+  private final int window;
+  private final ArrayDeque<Unordered> unordered = new ArrayDeque<>(2);
+  private final ArrayDeque<Ordered> ordered = new ArrayDeque<>(2);
+  private int weight;
+  private long progressUs;
+
+  Pending(Station station, String group, String view, int members) {
+    this.station = station;
+    this.group = group;
+    this.view = view;
+    window = Math.clamp(GROUP_WINDOW / members, MIN_WINDOW, MAX_WINDOW);
+  }
+
+  boolean hasRoom() {
+    return weight < window;
+  }
+
+  void add(long token, Entry entry) {
+    if (unordered.isEmpty()) {
+      progressUs = station.nowUs();
+    }
+    unordered.add(new Unordered(token, entry));
+    weight += entry.weight();
+  }
+
+  void ordered(long counter, long position, long seq) {
+    Unordered first = unordered.peek();
+    if (first != null && first.entry.counter() == counter) {
+      unordered.remove();
+      ordered.add(new Ordered(first.token, first.entry.weight(), position, seq));
+      progressUs = station.nowUs();
+    }
+  }
+
+  List<Entry> unordered() {
+    List<Entry> entries = new ArrayList<>(unordered.size());
+    for (Unordered message : unordered) {
+      entries.add(message.entry);
+    }
+    return entries;
+  }
+
+  /** True once each time that nothing of ours has come back for too long. */
+  boolean isStuck() {
+    if (unordered.isEmpty() || !station.agenda.due(progressUs + STUCK_US)) {
+      return false;
+    }
+    progressUs = station.nowUs();
+    return true;
+  }
+
+  void confirmUpTo(long position) {
+    settleUpTo(position, List.of());
+  }
+
+  /** Every member but the missing has acknowledged up to that position. */
+  public void settleUpTo(long position, List<String> missing) {
+    while (!ordered.isEmpty() && ordered.element().position <= position) {
+      Ordered message = ordered.remove();
+      weight -= message.weight;
+      end(
+          message.token,
+          missing.isEmpty()
+              ? new Result.Stable(view, message.seq)
+              : new Result.Partial(view, message.seq, missing));
+    }
+  }
+
+  /** The view is over here, and what has not come back never will. */
+  public void abandonUnordered() {
+    while (!unordered.isEmpty()) {
+      end(unordered.remove().token, new Result.Unknown(view));
+    }
+  }
+
+  public boolean isEmpty() {
+    return unordered.isEmpty() && ordered.isEmpty();
+  }
+
+  private void end(long token, Result result) {
+    station.effects.emit(new Event.Outcome(group, token, result));
+  }
+}

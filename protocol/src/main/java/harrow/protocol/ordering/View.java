@@ -1,0 +1,231 @@
+package harrow.protocol.ordering;
+
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Payload;
+import harrow.protocol.frame.Entry;
+import harrow.protocol.frame.StreamFrame;
+import harrow.protocol.keytree.ViewKey;
+import harrow.protocol.link.Link;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Station;
+import harrow.protocol.wire.Reader;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One view's order at one member: numbers, relays, delivers and acknowledges (O1 to O6). */
+public final class View {
+  private final Station station;
+  private final String group;
+  private final long id;
+  private final String label;
+  private final Roster roster;
+  private final int me;
+  private final boolean sequencer;
+  private final ViewKey key;
+  private final Envelopes envelopes;
+  private final Log log = new Log(0);
+  private final Followers followers;
+  private final Pending pending;
+  private final List<Entry> upward = new ArrayList<>();
+
+  /** At the sequencer, the counter of each member's last numbered message; null once it stops. */
+  private long @Nullable [] numbered;
+
+  private boolean delivering;
+  private boolean throttled;
+  private long delivered;
+  private long acknowledgedByMe;
+  private long seq;
+  private long stable = -1;
+
+  /** It relays from the start, but delivers nothing before {@link #resume}. */
+  public View(Station station, String group, Roster roster, int me, int sequencer, ViewKey key) {
+    this.station = station;
+    this.group = group;
+    this.roster = roster;
+    this.me = me;
+    this.sequencer = sequencer == me;
+    this.key = key;
+    id = new Reader(key.commitment()).id();
+    label = HexFormat.of().formatHex(key.commitment(), 0, 2 * Long.BYTES);
+    envelopes = new Envelopes(station.identity, key, roster, me);
+    followers = new Followers(id, me, roster.size());
+    pending = new Pending(station, group, label, roster.size());
+    numbered = this.sequencer ? new long[roster.size()] : null;
+  }
+
+  /** Takes a frame from a member of this view. Only a parent is believed on stability. */
+  public void receive(Link from, StreamFrame frame, boolean fromParent) {
+    if (frame instanceof StreamFrame.Ordered ordered) {
+      if (!sequencer) {
+        log.extend(ordered.first(), ordered.entries());
+        deliver();
+      }
+      if (fromParent) {
+        stable = Math.max(stable, Math.min(ordered.stable(), acknowledgedByMe));
+      }
+    } else if (frame instanceof StreamFrame.Ack ack) {
+      followers.acknowledge(from, ack.acknowledged());
+    } else if (frame instanceof StreamFrame.Submit submit) {
+      for (Entry entry : submit.entries()) {
+        submit(entry);
+      }
+    }
+  }
+
+  void send(long token, Payload payload) {
+    Entry entry = envelopes.seal(payload);
+    station.counters.count(Counter.MESSAGES_SENT);
+    pending.add(token, entry);
+    submit(entry);
+  }
+
+  /** O2: the way to the sequencer has changed, so what was on it may be lost. */
+  public void resubmit() {
+    if (!sequencer) {
+      upward.addAll(pending.unordered());
+      station.agenda.soon();
+    }
+  }
+
+  private void submit(Entry entry) {
+    if (!sequencer) {
+      upward.add(entry);
+    } else if (numbered != null
+        && entry.sender() < numbered.length
+        && entry.counter() == numbered[entry.sender()] + 1
+        && log.append(entry)) {
+      numbered[entry.sender()]++;
+    }
+  }
+
+  /** Sends what has gathered since the last poll, up to the parent and down to the children. */
+  public void poll(@Nullable Link parent) {
+    if (!sequencer && pending.isStuck()) {
+      resubmit();
+    }
+    for (int sent = 0; parent != null && sent < upward.size(); ) {
+      List<Entry> batch = Log.batchOf(upward.subList(sent, upward.size()));
+      new StreamFrame.Submit(id, batch).sendTo(parent);
+      sent += batch.size();
+    }
+    upward.clear();
+    deliver();
+    if (delivering && followers.covered().cardinality() == roster.size()) {
+      stable = Math.max(stable, acknowledged());
+    }
+    followers.feed(log, stable);
+    pending.confirmUpTo(stable);
+    log.dropUpTo(stable);
+  }
+
+  /** Hands a parent that has lost its own what we hold beyond it, which spares a fetch later. */
+  public void offer(Link parent, long heldByParent) {
+    long after = Math.max(heldByParent, log.start());
+    if (after < log.end()) {
+      new StreamFrame.Ordered(id, after + 1, -1, log.batch(after, log.end())).sendTo(parent);
+    }
+  }
+
+  public void resume() {
+    delivering = true;
+    deliver();
+  }
+
+  /** V3: from its answer on, a member delivers no more, and the sequencer never numbers again. */
+  public void pause() {
+    deliver();
+    delivering = false;
+    numbered = null;
+  }
+
+  private void deliver() {
+    if (delivering) {
+      deliverUpTo(log.end());
+    }
+  }
+
+  public void deliverUpTo(long position) {
+    while (delivered < position) {
+      Entry entry = log.get(++delivered);
+      Optional<Payload> payload = envelopes.open(entry);
+      if (payload.isEmpty()) {
+        station.counters.count(Counter.FRAMES_REJECTED);
+        continue;
+      }
+      station.counters.count(Counter.MESSAGES_DELIVERED);
+      station.effects.emit(
+          new Event.Message(
+              group, label, ++seq, roster.get(entry.sender()).toString(), payload.get()));
+      if (entry.sender() == me) {
+        pending.ordered(entry.counter(), delivered, seq);
+      }
+    }
+    if (!throttled) {
+      acknowledgedByMe = delivered;
+    }
+  }
+
+  public void throttle(boolean on) {
+    throttled = on;
+  }
+
+  /** Erases the key. The sealed log stays, for those who have yet to reach the cut. */
+  public void erase() {
+    delivering = false;
+    key.erase();
+  }
+
+  public long acknowledged() {
+    return followers.acknowledged(acknowledgedByMe);
+  }
+
+  /** Whether every member is known to have installed this view. */
+  public boolean isSettled() {
+    return stable >= 0;
+  }
+
+  public long delivered() {
+    return delivered;
+  }
+
+  public long id() {
+    return id;
+  }
+
+  public String label() {
+    return label;
+  }
+
+  public String keyId() {
+    return key.keyId();
+  }
+
+  public Roster roster() {
+    return roster;
+  }
+
+  public int me() {
+    return me;
+  }
+
+  public boolean lists(Link link) {
+    return roster.indexOf(link.name()) >= 0;
+  }
+
+  public Log log() {
+    return log;
+  }
+
+  public Followers followers() {
+    return followers;
+  }
+
+  public Pending pending() {
+    return pending;
+  }
+}

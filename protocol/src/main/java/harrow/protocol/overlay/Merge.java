@@ -1,0 +1,102 @@
+package harrow.protocol.overlay;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.frame.TreeFrame.Hello;
+import harrow.protocol.frame.TreeFrame.Place;
+import harrow.protocol.frame.TreeFrame.Sighted;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.station.Station;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins two trees of one group that have met: the one with the worse root hangs itself from the
+ * other (T8). Its root does that if it can, so that its view goes on undisturbed. If only some
+ * other member can reach across, the tree is turned over to hang from that member.
+ */
+public final class Merge {
+  private static final long SIGHTING_GAP_US = 300 * MS;
+  private static final long ROOTS_TURN_US = 1500 * MS;
+  private static final long OFFER_LIFE_US = SECOND;
+
+  private record Offer(Link link, Place place, boolean follow, long atUs) {}
+
+  private final Station station;
+  private final Links links;
+  private final String group;
+  private final Tree tree;
+  private @Nullable Offer offer;
+  private @Nullable Link askedAgain;
+  private long askedAgainUs = LONG_AGO;
+  private long sightedUs = LONG_AGO;
+
+  public Merge(Station station, Links links, String group, Tree tree) {
+    this.station = station;
+    this.links = links;
+    this.group = group;
+    this.tree = tree;
+  }
+
+  public void greet(Link link) {
+    new Hello(group, tree.place(), false).sendTo(link);
+  }
+
+  public void onHello(Link link, Hello hello) {
+    Place theirs = hello.place();
+    if (theirs.root() > tree.place().root()) {
+      greet(link);
+    } else if (isBetter(theirs) && theirs.sure()) {
+      boolean follow =
+          hello.follow()
+              || (link == askedAgain
+                  && station.nowUs() - askedAgainUs < ROOTS_TURN_US + link.roundTripUs());
+      if (offer == null || follow || theirs.root() < offer.place.root()) {
+        offer = new Offer(link, theirs, follow, station.nowUs());
+      }
+      onSighted(new Sighted(group, link.contact()));
+    }
+  }
+
+  public void onSighted(Sighted sighted) {
+    Link parent = tree.parentLink();
+    if (station.nowUs() - sightedUs >= SIGHTING_GAP_US && (parent != null || offer == null)) {
+      sightedUs = station.nowUs();
+      if (parent != null) {
+        sighted.sendTo(parent);
+      } else {
+        greet(links.to(sighted.contact()));
+      }
+    }
+  }
+
+  /** Not called during a roll call, which would be lost by a move. */
+  public void poll() {
+    if (offer == null) {
+      return;
+    }
+    Link parent = tree.parentLink();
+    if (!isBetter(offer.place) || offer.link == parent) {
+      offer = null;
+    } else if ((parent == null || offer.follow) && station.nowUs() - offer.atUs < OFFER_LIFE_US) {
+      tree.attach(offer.link, offer.place);
+      tree.promote();
+      if (parent != null) {
+        new Hello(group, tree.place(), true).sendTo(parent);
+      }
+      offer = null;
+    } else if (parent == null
+        || station.agenda.due(offer.atUs + ROOTS_TURN_US + 3 * offer.link.roundTripUs())) {
+      askedAgain = offer.link;
+      askedAgainUs = station.nowUs();
+      greet(offer.link);
+      offer = null;
+    }
+  }
+
+  private boolean isBetter(Place theirs) {
+    return theirs.root() < tree.place().root() && theirs.canCarry(tree.rank());
+  }
+}

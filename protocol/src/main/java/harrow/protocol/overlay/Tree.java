@@ -1,0 +1,251 @@
+package harrow.protocol.overlay;
+
+import harrow.protocol.frame.TreeFrame.Attach;
+import harrow.protocol.frame.TreeFrame.Detach;
+import harrow.protocol.frame.TreeFrame.Lead;
+import harrow.protocol.frame.TreeFrame.Place;
+import harrow.protocol.frame.TreeFrame.Report;
+import harrow.protocol.link.Link;
+import harrow.protocol.station.Station;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's edges in its group's tree. They outlive views, and change without one. A member may
+ * hang from a backup beside its parent, so that a move breaks nothing (T3).
+ */
+public final class Tree {
+  /** An edge to a parent or a backup. */
+  public static final class Uplink {
+    public final Link link;
+    final long sinceUs;
+    Place place;
+    @Nullable Lead lead;
+    public @Nullable Report reported;
+    public long acknowledged;
+
+    private Uplink(Link link, Place place, long sinceUs) {
+      this.link = link;
+      this.place = place;
+      this.sinceUs = sinceUs;
+    }
+  }
+
+  /** An edge to a child. */
+  public static final class Child {
+    public final Link link;
+    public @Nullable Report report;
+
+    /** The attempt that it has answered over this edge, unless it has reported since. */
+    public long answered;
+
+    private boolean led;
+
+    private Child(Link link) {
+      this.link = link;
+    }
+  }
+
+  private final Station station;
+  private final String group;
+  private final long rank;
+  private final List<Child> children = new ArrayList<>();
+  private @Nullable Uplink parent;
+  private @Nullable Uplink backup;
+  private Place place;
+  private boolean searching;
+  private boolean rerouted;
+
+  public Tree(Station station, String group, long rank) {
+    this.station = station;
+    this.group = group;
+    this.rank = rank;
+    place = new Place(List.of(rank), true);
+  }
+
+  /** Hangs from a backup, in place of any other. Until it says more, its place is as given. */
+  void attach(Link link, Place assumed) {
+    dropBackup();
+    backup = new Uplink(link, assumed, station.nowUs());
+    new Attach(group).sendTo(link);
+  }
+
+  /** Makes the backup the parent. */
+  public void promote() {
+    if (parent != null) {
+      new Detach(group).sendTo(parent.link);
+    }
+    succeed();
+  }
+
+  void dropBackup() {
+    if (backup != null) {
+      new Detach(group).sendTo(backup.link);
+      backup = null;
+    }
+  }
+
+  private void succeed() {
+    parent = backup;
+    backup = null;
+    rerouted = true;
+    searching = parent == null;
+    replace();
+  }
+
+  /** Takes a parent's word on its place. Returns false if we cannot hang from there (T4). */
+  public boolean led(Uplink uplink, Lead lead) {
+    if (!lead.place().canCarry(rank)) {
+      new Detach(group).sendTo(uplink.link);
+      return false;
+    }
+    uplink.lead = lead;
+    uplink.place = lead.place();
+    if (uplink == parent) {
+      rerouted = true;
+      replace();
+    }
+    return true;
+  }
+
+  public void addChild(Link link) {
+    removeChild(link);
+    children.add(new Child(link));
+  }
+
+  public boolean removeChild(Link link) {
+    return children.remove(child(link));
+  }
+
+  /** Forgets a parent or backup that is gone. A backup takes its parent's place. */
+  public void removeUplink(Link link) {
+    if (isBackup(link)) {
+      backup = null;
+    } else if (isParent(link)) {
+      succeed();
+    }
+  }
+
+  void endSearch() {
+    searching = false;
+  }
+
+  /**
+   * Watches the edges and tells the children what has changed.
+   *
+   * @return whether the way to the root has changed since the last poll
+   */
+  public boolean poll(long view, long held) {
+    if (parent != null) {
+      parent.link.watch();
+    }
+    if (backup != null) {
+      backup.link.watch();
+    }
+    if (place.sure() != isSure()) {
+      replace();
+    }
+    for (Child child : children) {
+      child.link.watch();
+      if (!child.led) {
+        child.led = true;
+        new Lead(group, place, view, held).sendTo(child.link);
+      }
+    }
+    boolean changed = rerouted;
+    rerouted = false;
+    return changed;
+  }
+
+  private boolean isSure() {
+    return parent == null ? !searching : parent.place.sure() && !parent.link.isDoubted();
+  }
+
+  private void replace() {
+    place =
+        parent == null ? new Place(List.of(rank), isSure()) : parent.place.below(rank, isSure());
+    for (Child child : children) {
+      child.led = false;
+    }
+    station.agenda.soon();
+  }
+
+  public Place place() {
+    return place;
+  }
+
+  long rank() {
+    return rank;
+  }
+
+  /** Whether this member heads its tree, and has stopped looking for the parent that it lost. */
+  public boolean isRoot() {
+    return parent == null && !searching;
+  }
+
+  boolean isSearching() {
+    return searching;
+  }
+
+  public @Nullable Uplink parent() {
+    return parent;
+  }
+
+  public @Nullable Uplink backup() {
+    return backup;
+  }
+
+  public @Nullable Link parentLink() {
+    return parent == null ? null : parent.link;
+  }
+
+  public boolean isParent(Link link) {
+    return parent != null && parent.link == link;
+  }
+
+  public boolean isBackup(Link link) {
+    return backup != null && backup.link == link;
+  }
+
+  public @Nullable Uplink uplink(Link link) {
+    return isParent(link) ? parent : isBackup(link) ? backup : null;
+  }
+
+  public List<Child> children() {
+    return children;
+  }
+
+  public @Nullable Child child(Link link) {
+    for (Child child : children) {
+      if (child.link == link) {
+        return child;
+      }
+    }
+    return null;
+  }
+
+  /** The links of all edges. */
+  public List<Link> neighbours() {
+    List<Link> links = new ArrayList<>();
+    if (parent != null) {
+      links.add(parent.link);
+    }
+    if (backup != null) {
+      links.add(backup.link);
+    }
+    for (Child child : children) {
+      links.add(child.link);
+    }
+    return links;
+  }
+
+  /** The round trip to reckon with: that of the slowest edge. */
+  public long roundTripUs() {
+    long slowestUs = parent == null ? 0 : parent.link.roundTripUs();
+    for (Child child : children) {
+      slowestUs = Math.max(slowestUs, child.link.roundTripUs());
+    }
+    return slowestUs;
+  }
+}

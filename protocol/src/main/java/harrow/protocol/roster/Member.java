@@ -1,0 +1,85 @@
+package harrow.protocol.roster;
+
+import harrow.protocol.station.Contact;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/** One incarnation of a node in one group. Members sort by rank. */
+public final class Member implements Comparable<Member> {
+  private final Contact contact;
+  private final long incarnation;
+  private final int generation;
+  private final boolean wantsSignatures;
+  private final long rank;
+  private final String label;
+  private final byte[] encoded;
+
+  /** The generation is that of the node's credential, by which it can be revoked. */
+  public Member(
+      String group, Contact contact, long incarnation, int generation, boolean wantsSignatures) {
+    this.contact = contact;
+    this.incarnation = incarnation;
+    this.generation = generation;
+    this.wantsSignatures = wantsSignatures;
+    rank = Rank.of(group, contact);
+    label = contact.name() + "/" + HexFormat.of().toHexDigits(incarnation);
+    Writer out = new Writer(48);
+    contact.write(out);
+    encoded = out.id(incarnation).number(generation).flag(wantsSignatures).toBytes();
+  }
+
+  public static Member read(String group, Reader in) {
+    return new Member(group, Contact.read(in), in.id(), in.upTo(Integer.MAX_VALUE), in.flag());
+  }
+
+  public void write(Writer out) {
+    out.raw(encoded);
+  }
+
+  public Contact contact() {
+    return contact;
+  }
+
+  public String name() {
+    return contact.name();
+  }
+
+  public long incarnation() {
+    return incarnation;
+  }
+
+  public int generation() {
+    return generation;
+  }
+
+  public boolean wantsSignatures() {
+    return wantsSignatures;
+  }
+
+  public long rank() {
+    return rank;
+  }
+
+  @Override
+  public int compareTo(Member other) {
+    return rank != other.rank ? Long.compare(rank, other.rank) : name().compareTo(other.name());
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Member member && Arrays.equals(encoded, member.encoded);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(incarnation);
+  }
+
+  /** NAME/INCARNATION, as clients see it. */
+  @Override
+  public String toString() {
+    return label;
+  }
+}

@@ -1,0 +1,49 @@
+package harrow.protocol.roster;
+
+import harrow.protocol.station.Contact;
+
+/**
+ * The order in which a group's members stand for the head of its tree; lower is better (T1).
+ *
+ * <p>Sites are shuffled for each group, which spreads the roots over the uplinks. Within a site the
+ * order is the same for all groups, so that they share links and therefore packets.
+ */
+public final class Rank {
+  private static final int NODE_BITS = 39;
+
+  private Rank() {}
+
+  public static long of(String group, Contact contact) {
+    long site = mix(mix(0, group), contact.site()) >>> (NODE_BITS + 1);
+    return site << NODE_BITS | mix(0, contact.name()) >>> (Long.SIZE - NODE_BITS);
+  }
+
+  static boolean sameSite(long rank, long other) {
+    return rank >>> NODE_BITS == other >>> NODE_BITS;
+  }
+
+  /** How much one member likes another as a parent. It does not change as others come and go. */
+  static long affinity(long rank, long other) {
+    return scramble(scramble(rank << (Long.SIZE - NODE_BITS)) + (other << (Long.SIZE - NODE_BITS)));
+  }
+
+  /** The same between sites, where it differs from group to group. */
+  static long siteAffinity(long rank, long other) {
+    return scramble(scramble(rank >>> NODE_BITS) + (other >>> NODE_BITS));
+  }
+
+  private static long mix(long seed, String text) {
+    long hash = seed;
+    for (int i = 0; i < text.length(); i++) {
+      hash = (hash ^ text.charAt(i)) * 0x100000001b3L;
+    }
+    return scramble(hash);
+  }
+
+  /** SplitMix64's finaliser. Ranks only need to be spread; no secret rests on them. */
+  private static long scramble(long value) {
+    long z = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+    z = (z ^ (z >>> 27)) * 0x94d049bb133111ebL;
+    return z ^ (z >>> 31);
+  }
+}

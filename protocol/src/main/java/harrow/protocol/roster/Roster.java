@@ -1,0 +1,111 @@
+package harrow.protocol.roster;
+
+import static harrow.protocol.wire.MalformedException.require;
+
+import harrow.crypto.Hash;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Members in order of rank, no name twice. A member's place in it is its index on the wire. */
+public final class Roster {
+  public static final int MAX_MEMBERS = 4096;
+  public static final Roster EMPTY = new Roster(List.of());
+
+  private final List<Member> members;
+  private final Map<String, Integer> byName;
+  private byte @Nullable [] digest;
+
+  private Roster(List<Member> sorted) {
+    require(sorted.size() <= MAX_MEMBERS, "too many members");
+    members = sorted;
+    byName = HashMap.newHashMap(sorted.size());
+    for (int i = 0; i < sorted.size(); i++) {
+      require(byName.put(sorted.get(i).name(), i) == null, "a name is listed twice");
+    }
+  }
+
+  /** Throws {@link harrow.protocol.wire.MalformedException} if they cannot make a roster. */
+  public static Roster of(Collection<Member> members) {
+    List<Member> sorted = new ArrayList<>(members);
+    Collections.sort(sorted);
+    return new Roster(sorted);
+  }
+
+  public int size() {
+    return members.size();
+  }
+
+  public Member get(int index) {
+    return members.get(index);
+  }
+
+  public List<Member> members() {
+    return Collections.unmodifiableList(members);
+  }
+
+  /** The place of whichever incarnation has that name, or -1. */
+  public int indexOf(String name) {
+    return byName.getOrDefault(name, -1);
+  }
+
+  /** The place of this very incarnation, or -1. */
+  public int indexOf(Member member) {
+    int index = indexOf(member.name());
+    return index >= 0 && get(index).incarnation() == member.incarnation() ? index : -1;
+  }
+
+  public BitSet everyone() {
+    BitSet all = new BitSet(size());
+    all.set(0, size());
+    return all;
+  }
+
+  public List<Member> select(BitSet places) {
+    List<Member> chosen = new ArrayList<>(places.cardinality());
+    for (int i = places.nextSetBit(0); i >= 0 && i < size(); i = places.nextSetBit(i + 1)) {
+      chosen.add(get(i));
+    }
+    return chosen;
+  }
+
+  /** The places here of those of the members who are listed. */
+  public BitSet placesOf(Collection<Member> others) {
+    BitSet places = new BitSet(size());
+    for (Member other : others) {
+      int index = indexOf(other);
+      if (index >= 0) {
+        places.set(index);
+      }
+    }
+    return places;
+  }
+
+  public static List<String> labels(List<Member> members) {
+    List<String> labels = new ArrayList<>(members.size());
+    for (Member member : members) {
+      labels.add(member.toString());
+    }
+    return Collections.unmodifiableList(labels);
+  }
+
+  public byte[] digest() {
+    if (digest == null) {
+      Writer out = new Writer(48 * size()).list(members, Member::write);
+      digest = Hash.of("harrow roster", out.toBytes());
+    }
+    return digest;
+  }
+
+  /** Names it as the base of a {@link Delta}. The key is bound to the whole digest, not to this. */
+  public long id() {
+    return new Reader(digest()).id();
+  }
+}
