@@ -1,5 +1,6 @@
 package harrow.node;
 
+import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.node.clients.Switchboard;
 import harrow.node.metrics.MetricsServer;
@@ -8,6 +9,7 @@ import harrow.node.socket.ClientSocket;
 import harrow.node.socket.Self;
 import harrow.node.state.StateDirectory;
 import harrow.node.udp.UdpPort;
+import harrow.protocol.Engine;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
@@ -61,7 +63,14 @@ public final class Node {
   }
 
   private static Protocol engine(Settings settings, Memory memory, Effects effects, long nowUs) {
-    throw new IllegalArgumentException("this build has no protocol engine");
+    Engine.Settings own =
+        new Engine.Settings(
+            settings.identity(),
+            settings.listen(),
+            settings.site(),
+            settings.peers(),
+            settings.signedGroups());
+    return new Engine(own, memory, Entropy.system(), effects, nowUs);
   }
 
   private static void serve(Loop loop) throws IOException {
