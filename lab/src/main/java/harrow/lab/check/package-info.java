@@ -1,0 +1,2 @@
+/** Judges the records against every promise. It shares no code with the protocol. */
+package harrow.lab.check;

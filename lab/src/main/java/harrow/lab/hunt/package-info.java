@@ -1,0 +1,2 @@
+/** Random scenarios, and the shrinking of those that fail. */
+package harrow.lab.hunt;

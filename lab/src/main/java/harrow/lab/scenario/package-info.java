@@ -1,0 +1,2 @@
+/** Scenario files: their model, and a parser whose errors name the key. */
+package harrow.lab.scenario;

@@ -1,0 +1,2 @@
+/** The real protocol and cryptography on simulated time. */
+package harrow.lab.sim;

@@ -1,0 +1,78 @@
+package harrow.lab.direct;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.lab.plan.Plan;
+import harrow.lab.scenario.ScenarioParser;
+import harrow.lab.schedule.Schedule;
+import harrow.lab.schedule.Situation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+class TrafficTest {
+  private static final Plan PLAN =
+      Plan.of(
+          ScenarioParser.parse(
+              """
+              name = "traffic"
+              seed = 1
+              duration_s = 20
+              site = [{name = "a", nodes = 4}]
+              group = [{name = "g", count = 2, size = 4, from = "*"}]
+              traffic = [{groups = "*", per_s = 600, bytes = [64, 512], group_skew = 1, sender_skew = 1, from_s = 5, until_s = 15}]
+              event = [{at_s = 0, do = "crash", nodes = "a.0"}]
+              """),
+          2);
+
+  private static List<Arrival> arrivals(Situation situation, IntPredicate local) {
+    Traffic.Senders senders =
+        new Traffic.Senders() {
+          @Override
+          public boolean isLocal(int node) {
+            return local.test(node);
+          }
+
+          @Override
+          public boolean isReady(int node, int group) {
+            return true;
+          }
+        };
+    List<Arrival> arrivals = new ArrayList<>();
+    new Traffic(PLAN, 0, senders).drain(Long.MAX_VALUE, situation, arrivals::add);
+    return arrivals;
+  }
+
+  private static Situation afterCrash() {
+    return new Schedule(PLAN, 0, List::getFirst).take().orElseThrow().after();
+  }
+
+  @Test
+  void theRateTheWindowAndTheSkewAreAsAsked() {
+    List<Arrival> all = arrivals(Situation.initial(PLAN), _ -> true);
+    assertThat(all)
+        .hasSizeBetween(11_600, 12_400)
+        .allMatch(each -> each.dueUs() >= 5_000_000 && each.dueUs() < 15_000_000);
+    Map<Integer, Long> byGroup =
+        all.stream().collect(Collectors.groupingBy(Arrival::group, Collectors.counting()));
+    assertThat(Collections.max(byGroup.values())).isBetween(7_700L, 8_300L);
+  }
+
+  @Test
+  void theMessagesOfANodeThatIsDownGoToOthers() {
+    assertThat(arrivals(afterCrash(), _ -> true))
+        .hasSameSizeAs(arrivals(Situation.initial(PLAN), _ -> true))
+        .noneMatch(each -> each.node() == 0);
+  }
+
+  @Test
+  void aDirectorOfSomeNodesSendsExactlyTheirShare() {
+    assertThat(arrivals(afterCrash(), node -> node < 2))
+        .isEqualTo(
+            arrivals(afterCrash(), _ -> true).stream().filter(each -> each.node() < 2).toList());
+  }
+}
