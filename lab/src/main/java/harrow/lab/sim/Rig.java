@@ -3,6 +3,7 @@ package harrow.lab.sim;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.lab.plan.Plan;
+import harrow.protocol.Engine;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.Memory;
@@ -35,20 +36,9 @@ public interface Rig {
   Protocol start(Boot boot, Entropy entropy, Effects effects);
 
   private static Protocol engine(Boot boot, Entropy entropy, Effects effects) {
-    try {
-      Class<?> settings = Class.forName("harrow.protocol.Engine$Settings");
-      Object values =
-          settings
-              .getConstructor(Identity.class, Address.class, String.class, List.class, List.class)
-              .newInstance(
-                  boot.identity(), boot.listen(), boot.node().label(), boot.seeds(), List.of());
-      return (Protocol)
-          settings
-              .getDeclaringClass()
-              .getConstructor(settings, Memory.class, Entropy.class, Effects.class, long.class)
-              .newInstance(values, boot.memory(), entropy, effects, boot.nowUs());
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("the engine could not be started", e);
-    }
+    Engine.Settings settings =
+        new Engine.Settings(
+            boot.identity(), boot.listen(), boot.node().label(), boot.seeds(), List.of());
+    return new Engine(settings, boot.memory(), entropy, effects, boot.nowUs());
   }
 }
