@@ -1,5 +1,6 @@
 package harrow.cli;
 
+import harrow.lab.linux.MachineException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -34,6 +35,7 @@ final class OneLineErrors implements IParameterExceptionHandler, IExecutionExcep
       throws Exception {
     if (problem instanceof RuntimeException
         && !(problem instanceof IllegalArgumentException)
+        && !(problem instanceof MachineException)
         && !(problem instanceof UncheckedIOException)) {
       throw problem;
     }

@@ -1,7 +1,10 @@
 package harrow.cli.lab;
 
+import harrow.cli.Main;
 import harrow.lab.check.Checker;
 import harrow.lab.check.Verdict;
+import harrow.lab.linux.Sandbox;
+import harrow.lab.netns.NetnsRun;
 import harrow.lab.picture.Picture;
 import harrow.lab.plan.Plan;
 import harrow.lab.record.Recording;
@@ -18,8 +21,11 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code harrow lab run}. */
 @Command(
@@ -31,7 +37,9 @@ import picocli.CommandLine.Parameters;
     footer = "%nExample:%n  harrow lab run scenarios/first-split.toml --on sim --out /tmp/first")
 final class RunCommand implements Callable<Integer> {
   enum Way {
-    SIM
+    SIM,
+    NETNS,
+    HOSTS
   }
 
   @Parameters(paramLabel = "FILE", description = "The scenario.")
@@ -41,7 +49,11 @@ final class RunCommand implements Callable<Integer> {
       names = "--on",
       required = true,
       paramLabel = "WAY",
-      description = "sim: on simulated time.")
+      description = {
+        "sim: on simulated time.",
+        "netns: real processes, in a network namespace of this machine.",
+        "hosts: real processes on many machines, each given this same command."
+      })
   private Way way = Way.SIM;
 
   @Option(
@@ -68,21 +80,36 @@ final class RunCommand implements Callable<Integer> {
 
   @Option(
       names = "--diary",
-      description = "For sim: write each group's faults and views to DIR/groups/.")
+      description = "For sim and netns: write each group's faults and views to DIR/groups/.")
   private boolean diary;
 
+  @Mixin private RealOptions real = new RealOptions();
+
+  @Spec private CommandSpec spec = CommandSpec.create();
+
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (!(load >= 0 && Double.isFinite(load)) || threads < 1) {
       throw new IllegalArgumentException("--load must be 0 or more, and --threads 1 or more");
     }
     Scenario scenario = ScenarioParser.read(file);
     Plan plan = Plan.of(seed == null ? scenario : scenario.withSeed(seed), load);
     Files.createDirectories(out);
-    Verdict verdict =
-        switch (way) {
-          case SIM -> simulate(plan);
-        };
+    return switch (way) {
+      case SIM -> publish(simulate(plan));
+      case NETNS ->
+          Sandbox.isInside()
+              ? publish(runInNamespace(plan))
+              : Sandbox.run(Main.class, spec.root().commandLine().getParseResult().originalArgs());
+      case HOSTS ->
+          real.hostsRun(plan, System.err::println)
+                  .run(real.nodeCommand(), out.resolve("nodes"), this::publish)
+              ? 0
+              : 1;
+    };
+  }
+
+  private int publish(Verdict verdict) throws IOException {
     ReportFile.write(verdict.report(), out.resolve("report.json"));
     Picture.write(verdict.report(), verdict.timeline(), out.resolve("report.html"));
     System.out.print(ReportTable.of(verdict.report(), detail));
@@ -91,6 +118,15 @@ final class RunCommand implements Callable<Integer> {
 
   private Verdict simulate(Plan plan) throws IOException {
     Simulation.Run run = Simulation.run(plan, Rig.ENGINE, threads, new ProgressLines(plan));
+    if (diary) {
+      writeDiaries(run.recording());
+    }
+    return run.judge();
+  }
+
+  private Verdict runInNamespace(Plan plan) throws IOException {
+    NetnsRun.Run run =
+        NetnsRun.run(plan, real.nodeCommand(), out.resolve("nodes"), System.err::println);
     if (diary) {
       writeDiaries(run.recording());
     }

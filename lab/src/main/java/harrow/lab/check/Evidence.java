@@ -10,6 +10,7 @@ import harrow.lab.record.Violations;
 import harrow.lab.schedule.History;
 import harrow.lab.schedule.Step;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,6 +32,9 @@ final class Evidence {
   final long endUs;
   final Map<Integer, SeatRecord> seats = new TreeMap<>();
 
+  /** The nodes of lost machines. Nothing is known of what they sent or got. */
+  final BitSet unrecorded;
+
   /** In the order of their first installation. */
   final Map<String, View> views = new LinkedHashMap<>();
 
@@ -47,6 +51,8 @@ final class Evidence {
     this.zeroUs = run.zeroUs();
     this.endUs = run.endUs();
     this.violations = violations;
+    this.unrecorded = run.chronicle().lost();
+    unrecorded.stream().forEach(node -> seats.put(node, SeatRecord.lost(node, group)));
     records.forEach(seat -> seats.put(seat.node(), seat));
     List<Holding> holdings = new ArrayList<>();
     for (SeatRecord seat : seats.values()) {

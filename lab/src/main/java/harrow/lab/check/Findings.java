@@ -53,6 +53,10 @@ public final class Findings {
     peers.add(node.peers());
   }
 
+  public void add(Violations more) {
+    violations.addAll(more);
+  }
+
   public void add(Findings other) {
     violations.addAll(other.violations);
     other.fates.forEach((fate, count) -> fates.merge(fate, count, Long::sum));

@@ -55,6 +55,9 @@ final class Provenance {
   }
 
   private void checkRun(View view, Holding witness, Run run) {
+    if (run.node() >= 0 && evidence.unrecorded.get(run.node())) {
+      return;
+    }
     SeatRecord seat = evidence.seats.get(run.node());
     if (seat == null
         || run.first() < 0

@@ -9,6 +9,7 @@ import harrow.lab.record.SeatRecord.Fate;
 import harrow.lab.record.Spread;
 import harrow.lab.record.Stamp;
 import harrow.lab.record.Violations;
+import harrow.lab.report.Machines;
 import harrow.lab.report.Measurements;
 import harrow.lab.report.Report;
 import harrow.lab.report.Timeline;
@@ -22,14 +23,22 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The findings of a whole run, with what its stage measured, as a report and a timeline. */
 public record Verdict(Report report, Timeline timeline) {
   public static Verdict of(Recording run, Findings findings, Measurements measured) {
-    return new Verdict(report(run, findings, measured), timeline(run, findings, measured));
+    return of(run, findings, measured, null);
   }
 
-  private static Report report(Recording run, Findings found, Measurements measured) {
+  public static Verdict of(
+      Recording run, Findings findings, Measurements measured, @Nullable Machines machines) {
+    return new Verdict(
+        report(run, findings, measured, machines), timeline(run, findings, measured));
+  }
+
+  private static Report report(
+      Recording run, Findings found, Measurements measured, @Nullable Machines machines) {
     Plan plan = run.plan();
     Spread splits = new Spread();
     Spread heals = new Spread();
@@ -61,7 +70,8 @@ public record Verdict(Report report, Timeline timeline) {
         measured.node(seconds(run)),
         measured.uplink(seconds(run)),
         notes(found, measured),
-        detail(run, found, measured));
+        detail(run, found, measured),
+        machines);
   }
 
   private static Report.Detail detail(Recording run, Findings found, Measurements measured) {

@@ -75,6 +75,10 @@ public final class Director {
     return Objects.requireNonNull(applications.get(node), "not a node of this director");
   }
 
+  public Chronicle chronicle() {
+    return chronicle;
+  }
+
   public void start() {
     applications.keySet().forEach(node -> stage.start(node, Disk.EMPTY));
   }

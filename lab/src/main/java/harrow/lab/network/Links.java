@@ -39,6 +39,16 @@ public final class Links {
     }
   }
 
+  private Links(Conditions[][] conditions) {
+    this.conditions = conditions;
+    uplinkKbitS = new OptionalDouble[conditions.length];
+    Arrays.fill(uplinkKbitS, OptionalDouble.empty());
+  }
+
+  public Links withoutUplinks() {
+    return new Links(conditions);
+  }
+
   /** Between two sites, or within one if they are the same. */
   public Conditions between(int site, int otherSite) {
     return conditions[site][otherSite];

@@ -17,4 +17,9 @@ public record Recording(
     long zeroUs,
     long endUs,
     Map<Integer, List<SeatRecord>> seats,
-    List<NodeRecord> nodes) {}
+    List<NodeRecord> nodes) {
+  /** Directors stop a few milliseconds apart, but must judge by one end. */
+  public Recording endingAt(long commonEndUs) {
+    return new Recording(plan, chronicle, zeroUs, commonEndUs, seats, nodes);
+  }
+}

@@ -20,6 +20,12 @@ public record SeatRecord(
     Violations violations) {
   public static final long NEVER = Long.MAX_VALUE;
 
+  /** For a node whose record went with its machine: it may have been a member, and it crashed. */
+  public static SeatRecord lost(int node, int group) {
+    Membership unseen = new Membership("", 0, NEVER, NEVER, Ending.CRASHED, List.of());
+    return new SeatRecord(node, group, List.of(unseen), List.of(), List.of(), Violations.none());
+  }
+
   public enum Ending {
     /** It lasted until the run ended. */
     OPEN,

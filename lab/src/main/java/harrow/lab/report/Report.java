@@ -1,5 +1,6 @@
 package harrow.lab.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,8 @@ public record Report(
     Node node,
     Uplink uplink,
     List<String> notes,
-    Detail detail) {
+    Detail detail,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Machines machines) {
 
   public boolean passed() {
     return violations.getOrDefault("total", 0L) == 0;

@@ -19,6 +19,9 @@ public final class ReportTable {
   public static String of(Report report, boolean detail) {
     ReportTable table = new ReportTable();
     table.figures(report);
+    if (report.machines() != null) {
+      table.machines(report.machines());
+    }
     if (detail) {
       table.events(report.detail().events());
       table.line("%ncounters: %s", report.detail().counters());
@@ -81,6 +84,26 @@ public final class ReportTable {
           report.uplink().kbitSMean(),
           report.uplink().kbitSPeak(),
           report.uplink().droppedPercent());
+    }
+  }
+
+  private void machines(Machines machines) {
+    line(
+        "machines  %d (%d lost), %.0f%% busy (max %.0f%%), lab %.3f cores, clocks within %.0f ms, formed in %.1f s",
+        machines.count(),
+        machines.lost().size(),
+        machines.busyPercent().mean(),
+        machines.busyPercent().max(),
+        machines.labCores().mean(),
+        machines.clockDifferenceMs(),
+        machines.formedS());
+    paths("rtt in a site", machines.withinSites());
+    paths("rtt between", machines.betweenSites());
+  }
+
+  private void paths(String kind, Machines.Paths paths) {
+    if (paths.lossPercent() != null) {
+      line("%-16s %s   %.2f%% lost each way", kind, cells(paths.rttMs()), paths.lossPercent());
     }
   }
 

@@ -22,7 +22,7 @@ public record Occurrence(Scenario.Event event, long startUs, long endUs, String 
   private static final long BRIEF_US = 500_000;
 
   /** All of a scenario's, in order of their starts. */
-  static List<Occurrence> of(Plan plan) {
+  public static List<Occurrence> of(Plan plan) {
     List<Occurrence> all = new ArrayList<>();
     Map<String, Integer> twins = new HashMap<>();
     for (Scenario.Event event : plan.scenario().events()) {

@@ -1,0 +1,2 @@
+/** Runs a scenario across many machines, which share measurements and the checking. */
+package harrow.lab.hosts;

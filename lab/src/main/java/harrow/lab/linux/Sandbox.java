@@ -1,0 +1,83 @@
+package harrow.lab.linux;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Runs this program again, in network, process and mount namespaces of its own. When its first
+ * process ends, however that happens, the kernel kills the rest and removes every device, rule and
+ * scratch file, so there is no clean-up to get wrong.
+ */
+public final class Sandbox {
+  private static final String INSIDE = "harrow.sandboxed";
+  private static final String SCRATCH = "/dev/shm";
+
+  /** Pauses of the lab would show up as delays of the network, so its collector must not pause. */
+  private static final List<String> JVM_OPTIONS =
+      List.of(
+          "-XX:+UseZGC",
+          "-XX:MaxRAMPercentage=40",
+          "-XX:SoftMaxHeapSize=4g",
+          "-XX:-UsePerfData",
+          "--enable-native-access=ALL-UNNAMED");
+
+  private Sandbox() {}
+
+  public static boolean isInside() {
+    return Boolean.getBoolean(INSIDE);
+  }
+
+  /** Runs the main class inside, on this terminal, and gives its exit code. */
+  public static int run(Class<?> main, List<String> arguments)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>();
+    command.addAll(List.of(Programs.path("setpriv"), "--pdeathsig", "KILL"));
+    command.addAll(unshare());
+    command.addAll(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+    command.addAll(JVM_OPTIONS);
+    command.add("-D" + INSIDE + "=true");
+    command.add("-Dharrow.launcher=" + System.getProperty("harrow.launcher", ""));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
+    command.addAll(arguments);
+    return new ProcessBuilder(command).inheritIO().start().waitFor();
+  }
+
+  /** Brings up the loopback device, and gives an empty directory in memory that only we see. */
+  public static Path furnish() {
+    if (!isInside()) {
+      throw new IllegalStateException("refusing to change the host's own network");
+    }
+    Programs.run("", "ip", "link", "set", "lo", "up");
+    Programs.run("", "mount", "-n", "-t", "tmpfs", "tmpfs", SCRATCH);
+    return Path.of(SCRATCH);
+  }
+
+  /** Root asks for a user namespace too where, as in a container, it may not make the others. */
+  private static List<String> unshare() throws IOException, InterruptedException {
+    boolean root = Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0);
+    List<String> command = new ArrayList<>(List.of(Programs.path("unshare")));
+    command.addAll(List.of("--net", "--pid", "--mount-proc", "--kill-child"));
+    if (root && works(command)) {
+      return command;
+    }
+    command.addAll(List.of("--user", "--map-root-user"));
+    if (works(command)) {
+      return command;
+    }
+    throw new MachineException(
+        "cannot make a network namespace: run as root, or allow unprivileged user namespaces");
+  }
+
+  private static boolean works(List<String> unshare) throws IOException, InterruptedException {
+    List<String> trial = new ArrayList<>(unshare);
+    trial.add("true");
+    return new ProcessBuilder(trial)
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start()
+            .waitFor()
+        == 0;
+  }
+}

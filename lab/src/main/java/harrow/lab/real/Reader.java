@@ -1,0 +1,71 @@
+package harrow.lab.real;
+
+import harrow.lab.linux.Threads;
+import java.io.IOException;
+import java.nio.channels.Selector;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SingleWriterRecorder;
+
+/**
+ * One thread that reads the client connections of some nodes. It makes at most one round in a tick,
+ * since being woken for each delivery would cost more than checking it.
+ */
+final class Reader implements AutoCloseable {
+  private static final long DIAL_EVERY_MS = 20;
+
+  private final Selector selector = Selector.open();
+  private final Queue<Attachment> dialling = new ConcurrentLinkedQueue<>();
+  private final SingleWriterRecorder roundsUs = new SingleWriterRecorder(2);
+  private final long tickUs;
+  private volatile boolean running = true;
+
+  Reader(int number, long tickUs) throws IOException {
+    this.tickUs = tickUs;
+    Threads.start("reader-" + number, this::run);
+  }
+
+  /** Connects as soon as the node listens. */
+  void add(Attachment attachment) {
+    dialling.add(attachment);
+    selector.wakeup();
+  }
+
+  /** How long the rounds took since the last call: the longest that an event lay unread. */
+  Histogram takeRoundsUs() {
+    return roundsUs.getIntervalHistogram();
+  }
+
+  @Override
+  public void close() {
+    running = false;
+    selector.wakeup();
+  }
+
+  private void run() throws IOException {
+    try (selector) {
+      long dialUs = 0;
+      while (running) {
+        selector.select(dialling.isEmpty() ? 0 : DIAL_EVERY_MS);
+        long startUs = RunClock.nowUs();
+        selector.selectedKeys().forEach(key -> ((Attachment) key.attachment()).serve());
+        selector.selectedKeys().clear();
+        if (startUs >= dialUs) {
+          dialUs = startUs + DIAL_EVERY_MS * 1000;
+          dial();
+        }
+        RunClock.sleepUntil(startUs + tickUs);
+        roundsUs.recordValue(RunClock.nowUs() - startUs);
+      }
+    }
+  }
+
+  private void dial() throws IOException {
+    for (var each = dialling.iterator(); each.hasNext(); ) {
+      if (each.next().dial(selector)) {
+        each.remove();
+      }
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package harrow.lab.real;
+
+import harrow.lab.delay.DelayLine;
+import harrow.lab.network.Links;
+import java.util.Optional;
+
+/** Whatever gives the links their delay, loss and uplink queues. */
+public interface Shaping extends AutoCloseable {
+  /** Leaves the links as they are. */
+  Shaping NONE = _ -> {};
+
+  void follow(Links links);
+
+  /** Empty where the machines' own network supplies the conditions. */
+  default Optional<DelayLine> line() {
+    return Optional.empty();
+  }
+
+  @Override
+  default void close() {
+    line().ifPresent(DelayLine::close);
+  }
+}
