@@ -1,6 +1,7 @@
 package harrow.cli;
 
 import harrow.cli.ca.CaCommand;
+import harrow.cli.demo.DemoCommand;
 import harrow.cli.inspect.NetcheckCommand;
 import harrow.cli.inspect.StatusCommand;
 import harrow.cli.lab.LabCommand;
@@ -28,6 +29,7 @@ public final class Main {
   private static final List<Class<?>> VERBS =
       List.of(
           CaCommand.class,
+          DemoCommand.class,
           NodeCommand.class,
           ChatCommand.class,
           PubCommand.class,

@@ -1,0 +1,28 @@
+package harrow.cli.demo;
+
+import harrow.cli.Main;
+import harrow.lab.linux.Sandbox;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+
+/** {@code harrow demo}. */
+@Command(
+    name = "demo",
+    description = {
+      "Watch a dozen real nodes talk, split and merge.",
+      "It runs in a network namespace of its own, and leaves nothing behind."
+    })
+public final class DemoCommand implements Callable<Integer> {
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!Sandbox.isInside()) {
+      return Sandbox.run(Main.class, List.of("demo"));
+    }
+    try (Camp camp = new Camp(Sandbox.furnish())) {
+      new Story(camp, System.out).tell();
+    }
+    return 0;
+  }
+}
