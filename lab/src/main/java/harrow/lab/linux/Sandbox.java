@@ -19,7 +19,7 @@ public final class Sandbox {
   private static final List<String> JVM_OPTIONS =
       List.of(
           "-XX:+UseZGC",
-          "-XX:MaxRAMPercentage=40",
+          "-Xmx16g",
           "-XX:SoftMaxHeapSize=4g",
           "-XX:-UsePerfData",
           "--enable-native-access=ALL-UNNAMED");
