@@ -30,6 +30,8 @@ final class Testbed implements Stage, AutoCloseable {
     network = Network.initial(setting.plan());
     shaping.follow(network.links());
     firewall = new Firewall(setting.endpoints(), setting.local());
+    // A rehearsal, so that the first real cut is not late for loading classes.
+    firewall.apply((_, _) -> false);
     firewall.apply(network::reaches);
     fleet = new Fleet(setting);
     director = new Director(setting.plan(), this, new HashSet<>(setting.local())::contains);
