@@ -10,16 +10,12 @@ import harrow.node.socket.Self;
 import harrow.node.state.StateDirectory;
 import harrow.node.udp.UdpPort;
 import harrow.protocol.Engine;
-import harrow.protocol.api.Address;
-import harrow.protocol.api.Effects;
-import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
 import harrow.protocol.api.Protocol;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Selector;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** Puts a node together, runs it until the process is told to end, and takes it apart. */
 public final class Node {
@@ -40,7 +36,10 @@ public final class Node {
       Switchboard switchboard =
           new Switchboard(
               events ->
-                  engine(settings, state.load(), new World(udp, state, log, events), clock.nowUs()),
+                  engine(
+                      settings,
+                      new World(udp, state, settings.peers(), events.andThen(log::record)),
+                      clock.nowUs()),
               state::flush);
       for (String group : settings.groups()) {
         switchboard.stayIn(clock.nowUs(), group);
@@ -62,7 +61,11 @@ public final class Node {
     }
   }
 
-  private static Protocol engine(Settings settings, Memory memory, Effects effects, long nowUs) {
+  private static Protocol engine(Settings settings, World world, long nowUs) {
+    Memory memory = world.state().load();
+    if (!memory.peers().containsAll(settings.peers())) {
+      world.remember(memory);
+    }
     Engine.Settings own =
         new Engine.Settings(
             settings.identity(),
@@ -70,7 +73,7 @@ public final class Node {
             settings.site(),
             settings.peers(),
             settings.signedGroups());
-    return new Engine(own, memory, Entropy.system(), effects, nowUs);
+    return new Engine(own, memory, Entropy.system(), world, nowUs);
   }
 
   private static void serve(Loop loop) throws IOException {
@@ -107,36 +110,5 @@ public final class Node {
         settings.listen(),
         identity.authority().fingerprint(),
         identity.credential().grants());
-  }
-
-  /** Where the protocol's effects go. */
-  private static final class World implements Effects {
-    private final UdpPort udp;
-    private final StateDirectory state;
-    private final Log log;
-    private final Consumer<Event> events;
-
-    World(UdpPort udp, StateDirectory state, Log log, Consumer<Event> events) {
-      this.udp = udp;
-      this.state = state;
-      this.log = log;
-      this.events = events;
-    }
-
-    @Override
-    public void transmit(Address to, byte[] datagram, int length) {
-      udp.send(to, datagram, length);
-    }
-
-    @Override
-    public void emit(Event event) {
-      log.record(event);
-      events.accept(event);
-    }
-
-    @Override
-    public void remember(Memory memory) {
-      state.save(memory);
-    }
   }
 }

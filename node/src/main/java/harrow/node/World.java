@@ -1,0 +1,33 @@
+package harrow.node;
+
+import harrow.node.state.StateDirectory;
+import harrow.node.udp.UdpPort;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Effects;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Memory;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Where the protocol's effects go. */
+record World(UdpPort udp, StateDirectory state, List<Address> seeds, Consumer<Event> events)
+    implements Effects {
+  @Override
+  public void transmit(Address to, byte[] datagram, int length) {
+    udp.send(to, datagram, length);
+  }
+
+  @Override
+  public void emit(Event event) {
+    events.accept(event);
+  }
+
+  /** Keeps the peers that a person named as well, since the next start may not name them. */
+  @Override
+  public void remember(Memory memory) {
+    List<Address> peers =
+        Stream.concat(memory.peers().stream(), seeds.stream()).distinct().toList();
+    state.save(new Memory(peers, memory.revocations()));
+  }
+}
