@@ -1,0 +1,103 @@
+package harrow.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import harrow.cli.node.Machine.Device;
+import harrow.cli.node.Machine.Ended;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.Random;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** How the real process starts, fails to start, and stops. */
+@Timeout(120)
+class LifecycleIT {
+  @AutoClose private Machine machine;
+
+  @BeforeEach
+  void setUp(@TempDir Path directory) {
+    machine = new Machine(directory);
+  }
+
+  @Test
+  void whatIsInUseOrWrongEndsTheStartWithOneLine() throws Exception {
+    Device ana = machine.device("ana").start();
+    refused(machine.device("a").with("listen", ana.listen), "in use");
+    refused(machine.device("b").with("socket", ana.socket), "in use");
+    refused(machine.device("c").with("state", ana.state), "in use");
+    refused(machine.device("d").with("socket", ana.home.resolve("credential")), "not a socket");
+    refused(machine.device("e").with("credentials", ana.state), "authority");
+    refused(machine.device("f").with("peer", "10.0.0.1:99999"), "not an address");
+    refused(machine.device("g").with("group", "medics"), "not granted");
+    refused(machine.device("h").with("config", ana.home.resolve("absent")), "no such file");
+    refused(machine.device("i").with("colour", "red"), "--colour");
+    ana.connect().join().awaitMembers(1);
+  }
+
+  @Test
+  void aCrashAndACorruptDiskCostOnlyTheMembership() throws Exception {
+    Device ana = machine.device("ana").start();
+    JsonNode before = ana.connect().join().awaitMembers(1);
+    ana.kill();
+    byte[] junk = new byte[100_000];
+    new Random(1).nextBytes(junk);
+    Files.write(ana.state.resolve("memory"), junk);
+    assertThat(ana.socket).exists();
+
+    JsonNode after = ana.start().connect().join().awaitMembers(1);
+    assertThat(ana.log()).contains("damaged");
+    for (String field : new String[] {"me", "view", "key_id"}) {
+      assertThat(after.get(field)).isNotEqualTo(before.get(field));
+    }
+  }
+
+  @Test
+  void aRevocationThatWasConfirmedSurvivesACrash() throws Exception {
+    machine.device("thief");
+    Device ana = machine.device("ana").start();
+    String statement = Base64.getEncoder().encodeToString(machine.ca().revoke("thief").encode());
+    ana.connect().say("{'op':'revoke','data':'" + statement + "'}").await("revoked");
+    ana.kill();
+    JsonNode status = ana.start().connect().say("{'op':'status'}").await("status");
+    assertThat(status.get("revoked").toString()).contains("thief");
+  }
+
+  @Test
+  void sigtermLeavesPolitelyAndPeersAreRemembered() throws Exception {
+    Device bo = machine.device("bo");
+    Path config = Files.writeString(bo.home.resolve("harrow.toml"), "groups = ['ops']");
+    bo.with("config", config).start();
+    Device ana = machine.device("ana").with("peer", bo.listen).start();
+    Line client = ana.connect().join();
+    JsonNode view = client.awaitMembers(2);
+
+    ana.process.destroy();
+    assertThat(client.await("left").get("confirmed").asBoolean()).isTrue();
+    assertThat(ana.process.waitFor()).isZero();
+    assertThat(ana.socket).doesNotExist();
+    assertThat(ana.log()).containsOnlyOnce("view=" + view.get("view").asText() + " members=2");
+    assertThat(ana.state.resolve("memory")).content().contains(bo.listen);
+
+    ana.flags.remove("peer");
+    ana.start().connect().join().awaitMembers(2);
+  }
+
+  @Test
+  void checkingTheSettingsStartsNothing() throws Exception {
+    Device ana = machine.device("ana").with("check", true);
+    assertThat(machine.run("", ana.command()).status()).isZero();
+    assertThat(ana.state).doesNotExist();
+  }
+
+  private void refused(Device device, String reason) throws Exception {
+    Ended ended = machine.run("", device.command());
+    assertThat(ended.status()).isNotZero();
+    assertThat(ended.output()).hasLineCount(1).contains(reason);
+  }
+}

@@ -1,0 +1,40 @@
+package harrow.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.cli.node.Machine.Device;
+import harrow.cli.node.Machine.Ended;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class PackageIT {
+  @Test
+  void aNodeFromTheTarballTalksToOneFromTheDeb(@TempDir Path directory) throws Exception {
+    try (Machine machine = new Machine(directory)) {
+      Ended made = machine.run("", machine.launcher, "package", directory.toString());
+      assertThat(made.status()).as(made.output()).isZero();
+      var files = made.output().lines().toList().reversed();
+      Path tar = Files.createDirectory(directory.resolve("any place"));
+      Path deb = directory.resolve("deb");
+      machine.run("", "tar", "-xf", files.get(1), "-C", tar.toString(), "--strip-components=1");
+      machine.run("", "dpkg", "-x", files.get(0), deb.toString());
+
+      machine.launcher = tar.resolve("bin/harrow").toString();
+      Device ana = machine.device("ana").with("metrics", "127.0.0.1:19740").start();
+      machine.launcher = deb.resolve("usr/bin/harrow").toString();
+      Device bo = machine.device("bo").with("peer", ana.listen);
+      bo.with("config", deb.resolve("etc/harrow/harrow.toml")).start();
+
+      Line sender = ana.connect().join();
+      Line receiver = bo.connect().join();
+      sender.awaitMembers(2);
+      sender.send("hello");
+      assertThat(receiver.await("message").get("text").asText()).isEqualTo("hello");
+      assertThat(ana.log() + bo.log()).doesNotContain("warning", "error");
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package harrow.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import harrow.cli.node.Machine.Device;
+import harrow.cli.node.Machine.Ended;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What programs see of a real process. */
+@Timeout(120)
+class SocketIT {
+  @AutoClose private Machine machine;
+
+  @BeforeEach
+  void setUp(@TempDir Path directory) {
+    machine = new Machine(directory);
+  }
+
+  @Test
+  void aPipeIntoSocatJoinsSendsAndHearsTheOutcome() throws Exception {
+    Device ana = machine.device("ana").start();
+    String requests =
+        """
+        {"op":"join","group":"ops"}
+        {"op":"send","group":"ops","ref":"1","text":"grüße"}
+        """;
+    Ended socat = machine.run(requests, "socat", "-t60", "-", "UNIX-CONNECT:" + ana.socket);
+    assertThat(socat.output()).containsSubsequence("hello", "view", "grüße", "stable");
+  }
+
+  @Test
+  void badInputCostsNeitherTheConnectionNorTheGroup() throws Exception {
+    Line client = machine.device("ana").start().connect().join();
+    JsonNode view = client.awaitMembers(1);
+    for (String bad :
+        new String[] {"\0\1", "[".repeat(9999), "x".repeat(3 << 20), "{'op':'join','group':'x'}"}) {
+      assertThat(client.say(bad).next().get("event").asText()).isEqualTo("error");
+    }
+    for (int size : new int[] {65_537, 3 << 20}) {
+      assertThat(client.send("x".repeat(size)).next().get("result").asText()).isEqualTo("refused");
+    }
+    JsonNode largest = client.send("\\u0001".repeat(65_536)).await("message");
+    assertThat(largest.get("text").asText()).isEqualTo("\1".repeat(65_536));
+    assertThat(largest.get("view")).isEqualTo(view.get("view"));
+  }
+
+  @Test
+  void aClientThatStopsReadingGetsNoGapAndThenSlow() throws Exception {
+    Device ana = machine.device("ana").start();
+    Line slow = ana.connect().join();
+    Line sender = machine.device("bo").with("peer", ana.listen).start().connect().join();
+    sender.awaitMembers(2);
+    long stable = 0;
+    for (boolean together = true; together; ) {
+      JsonNode event = sender.send("x".repeat(60_000)).next();
+      for (; !event.has("result"); event = sender.next()) {
+        together &= event.path("members").size() != 1;
+      }
+      if (together && event.get("result").asText().equals("stable")) {
+        stable = event.get("seq").asLong();
+      }
+    }
+
+    slow.awaitMembers(2);
+    long seq = 0;
+    JsonNode event = slow.next();
+    for (; !event.get("event").asText().equals("left"); event = slow.next()) {
+      if (event.has("seq")) {
+        assertThat(event.get("seq").asLong()).isEqualTo(++seq);
+      }
+    }
+    assertThat(event.get("reason").asText()).isEqualTo("slow");
+    assertThat(seq).isPositive().isGreaterThanOrEqualTo(stable);
+    slow.join().awaitMembers(2);
+  }
+
+  @Test
+  void theMetricsPassPromtool() throws Exception {
+    String address;
+    try (ServerSocket probe = new ServerSocket(0)) {
+      address = "127.0.0.1:" + probe.getLocalPort();
+    }
+    Device ana = machine.device("ana").with("metrics", address).start();
+    try (Line client = ana.connect().join()) {
+      client.send("x").await("outcome");
+      try (var page = URI.create("http://" + address + "/metrics").toURL().openStream()) {
+        String text = new String(page.readAllBytes());
+        assertThat(text)
+            .contains("harrow_group_members{group=\"ops\"} 1", "harrow_messages_sent_total 1");
+        assertThat(machine.run(text, "promtool", "check", "metrics")).isEqualTo(new Ended(0, ""));
+      }
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package harrow.node.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.Entropy;
+import harrow.protocol.Engine;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Effects;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Memory;
+import harrow.protocol.api.Payload;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Two whole nodes, a millisecond apart, on a clock that the test turns. */
+final class Pair {
+  static final String GROUP = "ops";
+
+  private final Entropy entropy = Entropy.seeded(1);
+  private final CertificateAuthority ca = CertificateAuthority.create(entropy);
+  private final List<Runnable> inFlight = new ArrayList<>();
+  long nowUs;
+  final Switchboard ana = start("ana", 1, 2);
+  final Switchboard bo = start("bo", 2, 1);
+
+  /** A client that keeps all that it is told. */
+  final class Client implements Outlet {
+    final List<Notice> heard = new ArrayList<>();
+    final Switchboard node;
+    final Session session;
+    long backlogBytes;
+
+    Client(Switchboard node) {
+      this.node = node;
+      session = node.connect(this);
+    }
+
+    @Override
+    public void tell(Notice notice) {
+      heard.add(notice);
+    }
+
+    @Override
+    public long backlogBytes() {
+      return backlogBytes;
+    }
+
+    Client ask(Request request) {
+      node.handle(nowUs, session, request);
+      return this;
+    }
+
+    Client join() {
+      return ask(new Request.Join(GROUP));
+    }
+
+    Client leave() {
+      return ask(new Request.Leave(GROUP));
+    }
+
+    Client send(String ref) {
+      return ask(new Request.Send(GROUP, ref, new Payload(new byte[1], false)));
+    }
+
+    <T extends Notice> List<T> all(Class<T> kind) {
+      return heard.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+
+    <T extends Notice> T await(Class<T> kind) {
+      runUntil(() -> !all(kind).isEmpty());
+      return all(kind).getLast();
+    }
+
+    Event.View awaitMembers(int count) {
+      runUntil(() -> await(Notice.View.class).view().members().size() == count);
+      return await(Notice.View.class).view();
+    }
+  }
+
+  Client join(Switchboard node) {
+    return new Client(node).join();
+  }
+
+  void runUntil(BooleanSupplier done) {
+    for (long endUs = nowUs + 10_000_000; !done.getAsBoolean(); nowUs += 1000) {
+      assertThat(nowUs).as("the simulated time").isLessThan(endUs);
+      List<Runnable> arrivals = List.copyOf(inFlight);
+      inFlight.clear();
+      arrivals.forEach(Runnable::run);
+      ana.advance(nowUs);
+      bo.advance(nowUs);
+    }
+  }
+
+  void runFor(long durationUs) {
+    long endUs = nowUs + durationUs;
+    runUntil(() -> nowUs >= endUs);
+  }
+
+  private Switchboard start(String name, int host, int peer) {
+    var identity = ca.issue(name, List.of(GROUP), entropy);
+    var settings =
+        new Engine.Settings(identity, address(host), "", List.of(address(peer)), List.of());
+    return new Switchboard(
+        events -> new Engine(settings, Memory.EMPTY, entropy, wire(host, events), nowUs));
+  }
+
+  private Effects wire(int host, Consumer<Event> events) {
+    return new Effects() {
+      @Override
+      public void transmit(Address to, byte[] datagram, int length) {
+        byte[] copy = Arrays.copyOf(datagram, length);
+        inFlight.add(() ->
+            (to.equals(address(1)) ? ana : bo)
+                .protocol()
+                .receive(nowUs, address(host), copy, length));
+      }
+
+      @Override
+      public void emit(Event event) {
+        events.accept(event);
+      }
+
+      @Override
+      public void remember(Memory memory) {}
+    };
+  }
+
+  private static Address address(int host) {
+    return Address.v4(0x0a000000 + host, 7400);
+  }
+}

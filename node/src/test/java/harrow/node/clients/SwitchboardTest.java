@@ -1,0 +1,114 @@
+package harrow.node.clients;
+
+import static harrow.node.clients.Pair.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.node.clients.Pair.Client;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Result;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SwitchboardTest {
+  private final Pair pair = new Pair();
+  private final Client ana = pair.join(pair.ana);
+  private final Client bo = pair.join(pair.bo);
+  private Event.View first;
+
+  @BeforeEach
+  void form() {
+    bo.awaitMembers(2);
+    first = ana.awaitMembers(2);
+  }
+
+  @Test
+  void aLatecomerSharesTheMembershipFromTheNextMessage() {
+    bo.send("1");
+    ana.await(Notice.Message.class);
+    Client late = pair.join(pair.ana);
+    bo.send("2");
+    assertThat(late.await(Notice.Message.class).message().seq()).isEqualTo(2);
+    assertThat(late.heard.getFirst()).isEqualTo(new Notice.View(first, 2));
+  }
+
+  @Test
+  void oneOfSeveralLeavesUnconfirmedAndStillHearsItsOutcomes() {
+    Client other = pair.join(pair.ana).send("r").leave();
+    assertThat(other.await(Notice.Left.class).confirmed()).isFalse();
+    assertThat(other.await(Notice.Outcome.class).result()).isInstanceOf(Result.Stable.class);
+    assertThat(ana.all(Notice.Outcome.class)).isEmpty();
+    assertThat(ana.await(Notice.View.class).view()).isEqualTo(first);
+  }
+
+  @Test
+  void aJoinDuringALeaveBeginsANewMembershipAndHoldsItsSends() {
+    ana.heard.clear();
+    ana.leave().join().ask(new Request.Send(GROUP, "r", new Payload(new byte[1], false), 9000, 2));
+    assertThat(ana.await(Notice.Left.class).confirmed()).isTrue();
+    assertThat(ana.await(Notice.Outcome.class).result()).isInstanceOf(Result.Stable.class);
+    assertThat(bo.await(Notice.Message.class).message().from())
+        .isEqualTo(ana.awaitMembers(2).me())
+        .isNotEqualTo(first.me());
+  }
+
+  @Test
+  void aSendThatMayNotBeHeldIsRefusedDuringALeave() {
+    ana.leave().join().ask(new Request.Send(GROUP, "r", new Payload(new byte[1], false), 0, 0));
+    assertThat(ana.await(Notice.Outcome.class).result()).isInstanceOf(Result.Refused.class);
+  }
+
+  @Test
+  void disconnectingLeavesUnlessTheNodeStaysInTheGroup() {
+    pair.bo.stayIn(pair.nowUs, GROUP);
+    pair.bo.disconnect(pair.nowUs, bo.session);
+    pair.runFor(6_000_000);
+    assertThat(ana.await(Notice.View.class).view()).isEqualTo(first);
+    pair.ana.disconnect(pair.nowUs, ana.session);
+    pair.join(pair.bo).awaitMembers(1);
+  }
+
+  @Test
+  void requestsOutOfPlaceAreAnswered() {
+    Client stranger = pair.new Client(pair.ana).send("r").leave().ask(new Request.Join("secret"));
+    stranger.ask(new Request.Revoke(new byte[9])).join().join();
+    assertThat(stranger.await(Notice.Outcome.class).result()).isInstanceOf(Result.Refused.class);
+    assertThat(stranger.all(Notice.Rejected.class))
+        .extracting(Notice.Rejected::group)
+        .containsExactly(GROUP, "secret", null, GROUP);
+  }
+
+  @Test
+  void aFullBufferHoldsTheGroupUpForLessThanTwoSeconds() {
+    Client slow = pair.join(pair.ana);
+    slow.backlogBytes = Pace.FULL_BYTES;
+    bo.send("r");
+    pair.runFor(1_000_000);
+    assertThat(bo.all(Notice.Outcome.class)).isEmpty();
+    pair.runFor(1_000_000);
+    assertThat(bo.all(Notice.Outcome.class))
+        .extracting(Notice.Outcome::result)
+        .containsExactly(new Result.Stable(first.view(), 1));
+    assertThat(slow.heard.getLast()).isEqualTo(new Notice.Left(GROUP, "slow", false));
+  }
+
+  @Test
+  void atTheLimitAClientHearsLeftInPlaceOfTheMessage() {
+    ana.heard.clear();
+    bo.send("r");
+    pair.runUntil(() -> !bo.session.awaitsOutcomes());
+    ana.backlogBytes = Pace.LIMIT_BYTES;
+    bo.send("r2");
+    assertThat(ana.await(Notice.Left.class).reason()).isEqualTo("slow");
+    bo.awaitMembers(1);
+    assertThat(ana.all(Notice.Message.class)).hasSize(1);
+  }
+
+  @Test
+  void stoppingLeavesPolitelyAndJoinsNoMore() {
+    pair.ana.stop(pair.nowUs);
+    assertThat(pair.join(pair.ana).all(Notice.Rejected.class)).hasSize(1);
+    pair.runUntil(pair.ana::hasStopped);
+    assertThat(ana.heard.getLast()).isEqualTo(new Notice.Left(GROUP, "shutdown", true));
+  }
+}
