@@ -81,6 +81,10 @@ public final class Repair {
       search(parent);
       return;
     }
+    if (parent != null && parent.lead == null) {
+      // The search is not over until the new parent has taken us.
+      return;
+    }
     if (candidates != null) {
       candidates = null;
       ruledOut.clear();
