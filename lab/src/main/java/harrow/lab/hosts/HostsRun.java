@@ -110,7 +110,8 @@ public final class HostsRun {
   }
 
   private Performance.Result perform(NodeCommand command, Path logs) throws IOException {
-    Path scratch = Files.createTempDirectory("harrow-lab");
+    Path temporary = Path.of(System.getenv().getOrDefault("TMPDIR", "/tmp"));
+    Path scratch = Files.createTempDirectory(temporary, "harrow-lab");
     List<Integer> local = hosts.nodesOf(self).boxed().toList();
     Setting setting =
         new Setting(hosts.plan(), hosts.endpoints(), local, command, scratch, logs, TICK_US);

@@ -1,0 +1,41 @@
+package harrow.cli.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The many-machines way of running, with network namespaces as the machines. */
+class HostsIT {
+  private static final int LEAD_S = 20;
+
+  @Test
+  void aLostHostCountsAsCrashedNodesAndTheRestIsStillChecked(@TempDir Path out) throws Exception {
+    try (Harrow labs =
+        Harrow.start(
+            out,
+            Map.of("LOSE", "3:" + (LEAD_S + 14)),
+            Harrow.LAUNCHER.resolveSibling("lab/scripts/hosts-on-one-machine"),
+            Harrow.LAUNCHER,
+            4,
+            out,
+            Harrow.scenario("four-hosts"),
+            "--lead",
+            LEAD_S)) {
+      labs.awaitExit(0);
+    }
+    JsonNode report = Harrow.report(out.resolve("0"));
+    assertThat(report.at("/not_applied")).isEmpty();
+    assertThat(report.at("/messages/missed").asLong()).isZero();
+    assertThat(report.at("/deliveries").asLong()).isGreaterThan(2000);
+    assertThat(Harrow.events(report)).hasSize(5).endsWith("lose the machine of valley.2");
+    assertThat(report.at("/detail/events/0/split_ms/judged").asInt()).isEqualTo(2);
+    assertThat(report.at("/detail/events/4").toString()).contains("\"judged\":1");
+    assertThat(report.at("/machines/lost")).hasToString("[3]");
+    assertThat(report.at("/machines/between_sites/rtt_ms/p50").asDouble()).isGreaterThan(59);
+    assertThat(report.at("/machines/within_sites/probes").asLong()).isPositive();
+  }
+}
