@@ -18,7 +18,15 @@ class NetnsIT {
 
   private Harrow run(String... options) throws IOException {
     Stream<Object> words =
-        Stream.of(Harrow.LAUNCHER, "lab", "run", Harrow.scenario("every-fault"), "--on", "netns", "--out", out);
+        Stream.of(
+            Harrow.LAUNCHER,
+            "lab",
+            "run",
+            Harrow.scenario("every-fault"),
+            "--on",
+            "netns",
+            "--out",
+            out);
     return Harrow.start(out, Map.of(), Stream.concat(words, Stream.of(options)).toArray());
   }
 

@@ -55,7 +55,9 @@ public final class Checker {
   private static void checkFormed(Evidence evidence) {
     int[] members = evidence.group.members().stream().mapToInt(node -> node).toArray();
     Side all = new Side(evidence, members, evidence.zeroUs + 1);
-    if (evidence.zeroUs == evidence.endUs && all.agreedBy(evidence.zeroUs).isEmpty()) {
+    if (evidence.zeroUs == evidence.endUs
+        && all.hasWitnesses()
+        && all.agreedBy(evidence.zeroUs).isEmpty()) {
       evidence.breach(
           Promise.DEADLINES, evidence.zeroUs, "never formed: " + all.describe(evidence.zeroUs));
     }

@@ -64,6 +64,9 @@ final class Deadlines {
     BitSet stillHealing = new BitSet();
     for (int[] nodes : epoch.sides()) {
       Side side = new Side(evidence, nodes, untilUs);
+      if (!side.hasWitnesses()) {
+        continue;
+      }
       boolean unfinished =
           grew(before, nodes) || before.disturbed() || Arrays.stream(nodes).anyMatch(healing::get);
       boolean heal = grows || unfinished;

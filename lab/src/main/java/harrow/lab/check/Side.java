@@ -17,12 +17,17 @@ import java.util.OptionalLong;
 final class Side {
   private final Evidence evidence;
   private final int[] nodes;
+
+  /** Views must list all the nodes, but only these have records to show. */
+  private final int[] witnesses;
+
   private final long untilUs;
   private final Map<String, Boolean> exact = new HashMap<>();
 
   Side(Evidence evidence, int[] nodes, long untilUs) {
     this.evidence = evidence;
     this.nodes = nodes;
+    this.witnesses = Arrays.stream(nodes).filter(node -> !evidence.unrecorded.get(node)).toArray();
     this.untilUs = untilUs;
   }
 
@@ -31,9 +36,9 @@ final class Side {
    * and no member went on to a wrong view before it.
    */
   OptionalLong agreedBy(long horizonUs) {
-    Map<String, Long> common = exactTail(nodes[0], horizonUs);
-    for (int i = 1; i < nodes.length && !common.isEmpty(); i++) {
-      Map<String, Long> tail = exactTail(nodes[i], horizonUs);
+    Map<String, Long> common = exactTail(witnesses[0], horizonUs);
+    for (int i = 1; i < witnesses.length && !common.isEmpty(); i++) {
+      Map<String, Long> tail = exactTail(witnesses[i], horizonUs);
       common.keySet().retainAll(tail.keySet());
       common.replaceAll(
           (view, installedUs) -> Math.max(installedUs, tail.getOrDefault(view, installedUs)));
@@ -53,7 +58,7 @@ final class Side {
   /** Who was in which view at this time. */
   String describe(long timeUs) {
     Map<String, List<String>> byView = new LinkedHashMap<>();
-    for (int node : nodes) {
+    for (int node : witnesses) {
       List<Tenure> tenures = installed(node, timeUs);
       String view = tenures.isEmpty() ? "no view" : describe(tenures.getLast(), timeUs);
       byView.computeIfAbsent(view, _ -> new ArrayList<>()).add(evidence.name(node));
@@ -64,6 +69,10 @@ final class Side {
             .map(entry -> "[" + Rosters.some(entry.getValue()) + "] in " + entry.getKey())
             .toList();
     return Rosters.some(parts);
+  }
+
+  boolean hasWitnesses() {
+    return witnesses.length > 0;
   }
 
   int size() {

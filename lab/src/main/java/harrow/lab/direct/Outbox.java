@@ -10,12 +10,14 @@ import harrow.lab.record.Spread;
 import harrow.lab.record.Stamp;
 import harrow.lab.schedule.Epoch;
 import harrow.lab.schedule.History;
+import harrow.lab.schedule.Step;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -25,7 +27,7 @@ final class Outbox {
   private record Message(long dueUs, int bytes) {}
 
   /** Confirmed in a view that left out these nodes, so its wait runs on. */
-  private record Shrunk(Message message, Fate fate, List<Integer> absent) {}
+  private record Shrunk(Message message, Fate fate, long confirmedUs, List<Integer> absent) {}
 
   private final int node;
   private final History history;
@@ -88,7 +90,7 @@ final class Outbox {
     if (recent.size() > RECENT_VIEWS) {
       recent.remove(recent.keySet().iterator().next());
     }
-    release(nowUs, roster::listsNode);
+    release(_ -> nowUs, roster::listsNode);
   }
 
   void tick(long nowUs) {
@@ -97,7 +99,11 @@ final class Outbox {
       refused.clear();
       again.forEach(message -> send(nowUs, message));
       // Nobody can share a view with a node that has since gone.
-      release(nowUs, other -> !history.latest().together(node, other));
+      // A lost machine was gone seconds before the lab knew, so the view was right all along.
+      boolean loss = history.latest().step().filter(Step::isLoss).isPresent();
+      release(
+          each -> loss ? each.confirmedUs() : nowUs,
+          other -> !history.latest().together(node, other));
     }
   }
 
@@ -140,7 +146,7 @@ final class Outbox {
     if (absent.isEmpty()) {
       done.add(new SeatRecord.Offered(message.dueUs(), fate, nowUs - message.dueUs()));
     } else {
-      shrunk.add(new Shrunk(message, fate, absent));
+      shrunk.add(new Shrunk(message, fate, nowUs, absent));
     }
   }
 
@@ -163,13 +169,15 @@ final class Outbox {
     return absent;
   }
 
-  private void release(long nowUs, Predicate<Integer> found) {
+  private void release(ToLongFunction<Shrunk> endUs, Predicate<Integer> found) {
     for (Shrunk each : shrunk) {
       each.absent().removeIf(found);
       if (each.absent().isEmpty()) {
         done.add(
             new SeatRecord.Offered(
-                each.message().dueUs(), each.fate(), nowUs - each.message().dueUs()));
+                each.message().dueUs(),
+                each.fate(),
+                endUs.applyAsLong(each) - each.message().dueUs()));
       }
     }
     shrunk.removeIf(each -> each.absent().isEmpty());

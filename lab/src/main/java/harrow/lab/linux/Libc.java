@@ -11,8 +11,10 @@ import java.lang.invoke.MethodHandle;
 
 /** The few system calls that Java lacks. Each returns a negative number on failure, as in C. */
 final class Libc {
-  // A downcall costs tens of milliseconds to link, so a run that only signals links only that.
-  private static final class Signals {
+  // A downcall costs tens of milliseconds to link, so each kind is linked on first use.
+  private static final class Processes {
+    static final MethodHandle SETPRIORITY =
+        link("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
     static final MethodHandle KILL =
         link("kill", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
   }
@@ -55,9 +57,18 @@ final class Libc {
 
   static int kill(int pid, int signal) {
     try {
-      return (int) Signals.KILL.invokeExact(pid, signal);
+      return (int) Processes.KILL.invokeExact(pid, signal);
     } catch (Throwable e) {
       throw new LinkageError("kill", e);
+    }
+  }
+
+  /** Of one thread, or of the caller if its id is 0. */
+  static int setpriority(int thread, int niceness) {
+    try {
+      return (int) Processes.SETPRIORITY.invokeExact(0, thread, niceness);
+    } catch (Throwable e) {
+      throw new LinkageError("setpriority", e);
     }
   }
 

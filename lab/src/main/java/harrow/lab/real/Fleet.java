@@ -2,6 +2,7 @@ package harrow.lab.real;
 
 import harrow.lab.direct.Application;
 import harrow.lab.linux.Proc;
+import harrow.lab.linux.Threads;
 import harrow.lab.plan.Plan;
 import harrow.lab.scenario.Action;
 import harrow.lab.scenario.Disk;
@@ -35,6 +36,8 @@ final class Fleet implements AutoCloseable {
 
   Fleet(Setting setting) throws IOException {
     this.setting = setting;
+    Threads.takePrecedence();
+    spawner.execute(Threads::yieldPrecedence);
     Files.createDirectories(setting.logs());
     for (int i = 0; i < Math.ceilDiv(setting.local().size(), NODES_PER_READER); i++) {
       readers.add(new Reader(i, setting.tickUs()));

@@ -21,7 +21,11 @@ final class Meter {
       Map<Integer, Firewall.Sent> sent,
       Proc.Cores cores,
       long labCpuUs,
-      long socketDrops) {}
+      long socketDrops) {
+    long otherCpuUs() {
+      return cores.busyUs() - labCpuUs - usage.values().stream().mapToLong(Proc.Usage::cpuUs).sum();
+    }
+  }
 
   private final Fleet fleet;
   private final Firewall firewall;
@@ -91,6 +95,7 @@ final class Meter {
         busiestSecondPercent,
         saturatedSeconds,
         cores(last().labCpuUs() - first.labCpuUs()),
+        Math.max(0, cores(last().otherCpuUs() - first.otherCpuUs())),
         Strain.Lag.of(latenessUs),
         Strain.Lag.of(fleet.takeReadRoundsUs()),
         Strain.Lag.of(line.map(DelayLine::latenessUs).orElseGet(() -> new Histogram(2))),

@@ -129,7 +129,7 @@ public final class Performance implements AutoCloseable {
     stepsShown = steps.size();
     if (second % PROGRESS_EVERY_S == 0) {
       progress.accept(
-          "%s of %s, machine %.0f%% busy"
+          "%s, traffic until %s; machine %.0f%% busy"
               .formatted(
                   seconds(second * SECOND_US),
                   seconds(setting.plan().scenario().durationUs()),

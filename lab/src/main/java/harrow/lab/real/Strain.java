@@ -9,6 +9,7 @@ import org.HdrHistogram.Histogram;
  * How hard a machine, and the lab on it, worked from time 0 until the traffic stopped.
  *
  * @param saturatedSeconds those in which the cores were over {@link #SATURATED_PERCENT} busy
+ * @param otherCores used by neither the lab nor the nodes
  * @param directing how late sends and events were
  * @param reading how long an event could lie unread
  * @param delaying how much later than due the delay line let packets go
@@ -21,6 +22,7 @@ public record Strain(
     double busiestSecondPercent,
     int saturatedSeconds,
     double labCores,
+    double otherCores,
     Lag directing,
     Lag reading,
     Lag delaying,
@@ -71,11 +73,12 @@ public record Strain(
     notes.add(
         String.format(
             Locale.ROOT,
-            "machine %.0f%% busy (%.0f%% at most), lab %.2f cores; the lab's lag, p99/max ms:"
+            "machine %.0f%% busy (%.0f%% at most), lab %.2f cores, others %.2f; the lab's lag, p99/max ms:"
                 + " sending %s, reading %s, delay line %s; cuts in force within %.0f ms",
             busyPercent,
             busiestSecondPercent,
             labCores,
+            otherCores,
             directing,
             reading,
             delaying,

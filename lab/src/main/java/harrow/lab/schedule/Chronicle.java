@@ -45,7 +45,7 @@ public final class Chronicle {
       Map<Long, BitSet> earlier = pending.headMap(step.atUs());
       earlier.forEach((atUs, nodes) -> revised.lose(zeroUs, atUs, nodes));
       earlier.clear();
-      if (!Loss.is(step)) {
+      if (!step.isLoss()) {
         revised.add(step);
       }
     }

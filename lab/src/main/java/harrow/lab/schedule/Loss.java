@@ -13,7 +13,7 @@ import java.util.OptionalLong;
 
 /** The crash that no scenario asked for: that of the nodes of a machine that was lost. */
 final class Loss {
-  private static final String KEY = "lost";
+  static final String KEY = "lost";
 
   private Loss() {}
 
@@ -33,10 +33,6 @@ final class Loss {
         "lose the machine of " + names.getFirst(),
         Disk.KEPT,
         before);
-  }
-
-  static boolean is(Step step) {
-    return step.occurrence().draw().equals(KEY);
   }
 
   /** The same step in its new place, with the lost nodes down whatever the schedule thinks. */

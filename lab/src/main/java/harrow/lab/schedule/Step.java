@@ -17,6 +17,11 @@ public record Step(
     String what,
     Disk disk,
     Situation after) {
+  /** Whether a machine was lost, which no scenario asks for. */
+  public boolean isLoss() {
+    return occurrence.draw().equals(Loss.KEY);
+  }
+
   public String describe() {
     return undoing ? "undo " + what : what;
   }
