@@ -2,11 +2,13 @@ package harrow.lab.delay;
 
 import harrow.lab.linux.Proc;
 import harrow.lab.linux.Programs;
+import harrow.lab.linux.RunClock;
 import harrow.lab.linux.Threads;
 import harrow.lab.linux.Tun;
 import harrow.lab.network.Conditions;
 import harrow.lab.network.Links;
 import harrow.lab.network.Network;
+import harrow.lab.network.UplinkQueue;
 import harrow.lab.plan.Plan;
 import harrow.lab.report.Measurements;
 import java.util.ArrayList;
@@ -26,7 +28,7 @@ public final class DelayLine implements AutoCloseable {
   private final Plan plan;
   private final List<Wire.Gate> gates = new ArrayList<>();
   private final List<Lane> lanes = new ArrayList<>();
-  private volatile Links links;
+  private volatile Network network;
 
   /**
    * Makes the devices and starts the lanes.
@@ -37,18 +39,18 @@ public final class DelayLine implements AutoCloseable {
    */
   public DelayLine(
       Plan plan,
-      Map<Integer, Integer> siteOfIp,
+      Map<Integer, Plan.Node> nodeOfIp,
       int[] streams,
       long tickUs,
       Function<Tun, Consumer<byte[]>> exit) {
     this.plan = plan;
-    links = Network.initial(plan).links();
-    plan.sites().forEach(_ -> gates.add(new Wire.Gate(new Uplink(), new Uplink())));
+    network = Network.initial(plan);
+    plan.sites().forEach(_ -> gates.add(new Wire.Gate(new UplinkQueue(), new UplinkQueue())));
     StringBuilder setUp = new StringBuilder();
     for (int i = 0; i < streams.length; i++) {
       Tun tun = new Tun(DEVICE + i);
       Wire wire = new Wire(gates, plan.dice().stream("lane", streams[i]));
-      Lane lane = new Lane(tun, wire, siteOfIp, tickUs, () -> links, exit.apply(tun));
+      Lane lane = new Lane(tun, wire, nodeOfIp, tickUs, () -> network, exit.apply(tun));
       lanes.add(lane);
       Threads.start("lane-" + i, lane::run);
       setUp.append("link set %s txqueuelen %d up%n".formatted(DEVICE + i, DEVICE_QUEUE));
@@ -69,15 +71,15 @@ public final class DelayLine implements AutoCloseable {
     return DEVICE + site % lanes.size();
   }
 
-  public void setLinks(Links links) {
-    this.links = links;
+  public void follow(Network next) {
+    network = next;
   }
 
   public void beginMeasuring() {
-    long nowUs = Lane.nowUs();
+    long nowUs = RunClock.nowUs();
     for (Wire.Gate gate : gates) {
-      gate.out().beginMeasuring(nowUs);
-      gate.in().beginMeasuring(nowUs);
+      gate.out().begin(nowUs);
+      gate.in().begin(nowUs);
     }
     lanes.forEach(Lane::takeLatenessUs);
   }
@@ -86,11 +88,8 @@ public final class DelayLine implements AutoCloseable {
     List<Measurements.Uplink> capped = new ArrayList<>();
     for (Plan.Site site : plan.sites()) {
       Wire.Gate gate = gates.get(site.index());
-      for (Uplink uplink : List.of(gate.out(), gate.in())) {
-        if (uplink.wasCapped()) {
-          capped.add(uplink.measure(site.name(), Lane.nowUs()));
-        }
-      }
+      gate.out().measured(site.name()).ifPresent(capped::add);
+      gate.in().measured(site.name()).ifPresent(capped::add);
     }
     return capped;
   }

@@ -1,7 +1,9 @@
 package harrow.lab.delay;
 
+import harrow.lab.linux.RunClock;
 import harrow.lab.linux.Tun;
-import harrow.lab.network.Links;
+import harrow.lab.network.Network;
+import harrow.lab.plan.Plan;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
@@ -20,9 +22,9 @@ final class Lane implements Runnable {
 
   private final Tun tun;
   private final Wire wire;
-  private final Map<Integer, Integer> siteOfIp;
+  private final Map<Integer, Plan.Node> nodeOfIp;
   private final long tickUs;
-  private final Supplier<Links> links;
+  private final Supplier<Network> network;
   private final Consumer<byte[]> exit;
   private final Histogram latenessUs = new Histogram(2);
   private volatile boolean running = true;
@@ -30,20 +32,16 @@ final class Lane implements Runnable {
   Lane(
       Tun tun,
       Wire wire,
-      Map<Integer, Integer> siteOfIp,
+      Map<Integer, Plan.Node> nodeOfIp,
       long tickUs,
-      Supplier<Links> links,
+      Supplier<Network> network,
       Consumer<byte[]> exit) {
     this.tun = tun;
     this.wire = wire;
-    this.siteOfIp = siteOfIp;
+    this.nodeOfIp = nodeOfIp;
     this.tickUs = tickUs;
-    this.links = links;
+    this.network = network;
     this.exit = exit;
-  }
-
-  static long nowUs() {
-    return System.nanoTime() / 1000;
   }
 
   @Override
@@ -53,7 +51,7 @@ final class Lane implements Runnable {
         int read = take();
         release();
         if (read == 0) {
-          tun.awaitPacket(Math.clamp(wire.nextDueUs() - nowUs(), tickUs, IDLE_US));
+          tun.awaitPacket(Math.clamp(wire.nextDueUs() - RunClock.nowUs(), tickUs, IDLE_US));
         } else if (read < MAX_READS_PER_TICK) {
           LockSupport.parkNanos(tickUs * 1000);
         }
@@ -73,7 +71,7 @@ final class Lane implements Runnable {
   }
 
   private int take() {
-    long nowUs = nowUs();
+    long nowUs = RunClock.nowUs();
     for (int read = 0; read < MAX_READS_PER_TICK; read++) {
       byte[] packet = tun.read();
       if (packet == null) {
@@ -82,10 +80,12 @@ final class Lane implements Runnable {
       ByteBuffer header = ByteBuffer.wrap(packet);
       // The kernel also offers IPv6 router solicitations to every new device.
       if (packet[0] >> 4 == 4) {
-        Integer from = siteOfIp.get(header.getInt(12));
-        Integer to = siteOfIp.get(header.getInt(16));
-        if (from != null && to != null) {
-          wire.send(nowUs, packet, from, to, links.get());
+        Plan.Node from = nodeOfIp.get(header.getInt(12));
+        Plan.Node to = nodeOfIp.get(header.getInt(16));
+        Network now = network.get();
+        // nftables would drop a cut packet on arrival, but only after it had loaded two uplinks.
+        if (from != null && to != null && now.reaches(from.index(), to.index())) {
+          wire.send(nowUs, packet, from.site(), to.site(), now.links());
         }
       }
     }
@@ -94,10 +94,10 @@ final class Lane implements Runnable {
 
   private synchronized void release() {
     wire.release(
-        nowUs(),
-        links.get(),
+        RunClock.nowUs(),
+        network.get().links(),
         (packet, dueUs) -> {
-          latenessUs.recordValue(nowUs() - dueUs);
+          latenessUs.recordValue(RunClock.nowUs() - dueUs);
           exit.accept(packet);
         });
   }

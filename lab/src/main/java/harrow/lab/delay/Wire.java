@@ -2,6 +2,7 @@ package harrow.lab.delay;
 
 import harrow.lab.network.Conditions;
 import harrow.lab.network.Links;
+import harrow.lab.network.UplinkQueue;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalDouble;
@@ -16,13 +17,13 @@ import java.util.function.ObjLongConsumer;
  */
 final class Wire {
   /** The queues of one site, for what leaves it and for what enters. */
-  record Gate(Uplink out, Uplink in) {}
+  record Gate(UplinkQueue out, UplinkQueue in) {}
 
   /** A packet, and the site whose uplink it has yet to enter, if any. */
   private record Flight(long dueUs, long number, byte[] packet, int entering) {}
 
   private static final int ARRIVED = -1;
-  private static final long REORDER_HOLD_US = 10_000;
+  private static final long STRAGGLE_US = 50_000;
 
   // Unbounded in form only: no packet stays longer than two full queues and a link's delay.
   private final PriorityQueue<Flight> flights =
@@ -50,7 +51,7 @@ final class Wire {
     int entering = crosses && links.uplinkKbitS(toSite).isPresent() ? toSite : ARRIVED;
     for (int copies = happens(link.duplicatePercent()) ? 2 : 1; copies > 0; copies--) {
       long oneWayUs = (long) (500 * (link.rttMs() + link.jitterMs() * random.nextDouble()));
-      long heldUs = happens(link.reorderPercent()) ? REORDER_HOLD_US : 0;
+      long heldUs = happens(link.reorderPercent()) ? random.nextLong(STRAGGLE_US) : 0;
       flights.add(new Flight(leftUs.getAsLong() + oneWayUs + heldUs, numbered++, packet, entering));
     }
   }
@@ -75,9 +76,10 @@ final class Wire {
     return first == null ? Long.MAX_VALUE : first.dueUs();
   }
 
-  private static OptionalLong through(Uplink uplink, OptionalDouble cap, long atUs, byte[] packet) {
+  private static OptionalLong through(
+      UplinkQueue uplink, OptionalDouble cap, long atUs, byte[] packet) {
     return cap.isPresent()
-        ? uplink.pass(atUs, packet.length, cap.getAsDouble())
+        ? uplink.admit(atUs, packet.length, cap.getAsDouble())
         : OptionalLong.of(atUs);
   }
 

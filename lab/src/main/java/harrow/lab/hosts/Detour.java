@@ -4,8 +4,11 @@ import harrow.lab.delay.DelayLine;
 import harrow.lab.linux.Programs;
 import harrow.lab.linux.RawSocket;
 import harrow.lab.network.Links;
+import harrow.lab.network.Network;
+import harrow.lab.plan.Plan;
 import harrow.lab.real.Shaping;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -23,23 +26,24 @@ final class Detour implements Shaping {
     this.hosts = hosts;
     this.self = self;
     diverted = new boolean[hosts.count()];
-    Map<Integer, Integer> siteOfIp = new HashMap<>();
+    Map<Integer, Plan.Node> nodeOfIp = new HashMap<>();
     for (int machine = 0; machine < hosts.count(); machine++) {
-      siteOfIp.put(hosts.ip(machine), hosts.siteOf(machine));
+      nodeOfIp.put(hosts.ip(machine), hosts.plan().nodes().get(hosts.firstNode(machine)));
     }
     RawSocket exit = new RawSocket();
     line =
         new DelayLine(
-            hosts.plan(), siteOfIp, new int[] {self}, HostsRun.TICK_US / 2, _ -> exit::send);
+            hosts.plan(), nodeOfIp, new int[] {self}, HostsRun.TICK_US / 2, _ -> exit::send);
     ip(
         "%srule add pref 10 iif lo ipproto udp sport %d-%d table %d%n"
             .formatted(removal(), hosts.port(), hosts.lastPort(), hosts.port()));
   }
 
   @Override
-  public void follow(Links all) {
-    Links links = all.withoutUplinks();
-    line.setLinks(links);
+  public void follow(Network network) {
+    Links links = network.links().withoutUplinks();
+    // The line knows a machine only by its first node, so it must leave cuts to nftables.
+    line.follow(new Network(links, List.of()));
     StringBuilder changes = new StringBuilder();
     for (int to = 0; to < hosts.count(); to++) {
       boolean divert = to != self && DelayLine.affects(links, hosts.siteOf(self), hosts.siteOf(to));

@@ -2,6 +2,7 @@ package harrow.lab.hosts;
 
 import harrow.lab.linux.MachineException;
 import harrow.lab.linux.Threads;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -21,8 +22,8 @@ final class Door {
     this.hub = hub;
   }
 
-  /** Listens for as long as the process lasts. */
-  static void open(Hosts hosts, int self, Judge judge, Optional<Hub> hub) throws IOException {
+  /** Listens until the result is closed. */
+  static Closeable open(Hosts hosts, int self, Judge judge, Optional<Hub> hub) throws IOException {
     ServerSocket server = new ServerSocket();
     try {
       server.bind(hosts.lab(self), BACKLOG);
@@ -33,11 +34,18 @@ final class Door {
     Threads.start(
         "door",
         () -> {
-          while (!server.isClosed()) {
-            Socket socket = server.accept();
-            Thread.startVirtualThread(Threads.guarded(() -> door.serve(socket)));
+          try {
+            while (true) {
+              Socket socket = server.accept();
+              Thread.startVirtualThread(Threads.guarded(() -> door.serve(socket)));
+            }
+          } catch (IOException e) {
+            if (!server.isClosed()) {
+              throw e;
+            }
           }
         });
+    return server;
   }
 
   private void serve(Socket socket) {

@@ -1,7 +1,7 @@
 package harrow.lab.hosts;
 
 import harrow.lab.check.Findings;
-import harrow.lab.real.RunClock;
+import harrow.lab.linux.RunClock;
 import harrow.lab.record.Recording;
 import java.util.List;
 import java.util.Map;

@@ -87,7 +87,7 @@ public record Hosts(Plan plan, List<InetAddress> addresses, int port) {
     return "machine " + machine + " (" + addresses.get(machine).getHostAddress() + ")";
   }
 
-  private int firstNode(int machine) {
+  int firstNode(int machine) {
     return Math.ceilDiv(machine * plan.nodes().size(), count());
   }
 }

@@ -4,18 +4,19 @@ import harrow.lab.check.Findings;
 import harrow.lab.check.Verdict;
 import harrow.lab.direct.Director;
 import harrow.lab.linux.MachineException;
+import harrow.lab.linux.RunClock;
 import harrow.lab.linux.Threads;
 import harrow.lab.plan.Plan;
 import harrow.lab.real.Busiest;
 import harrow.lab.real.NodeCommand;
 import harrow.lab.real.NodeFiles;
 import harrow.lab.real.Performance;
-import harrow.lab.real.RunClock;
 import harrow.lab.real.Setting;
 import harrow.lab.real.Shaping;
 import harrow.lab.record.Promise;
 import harrow.lab.record.Recording;
 import harrow.lab.record.Violations;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,6 +52,7 @@ public final class HostsRun {
   private final Busiest busiest;
   private final Judge judge;
   private final Optional<Hub> hub;
+  private final Closeable door;
   private final Spoke spoke;
   private final Violations unformed = Violations.none();
   private long formedUs;
@@ -73,7 +75,7 @@ public final class HostsRun {
     busiest = new Busiest(hosts.plan());
     judge = new Judge(hosts, self);
     hub = self == 0 ? Optional.of(new Hub(hosts, run, zeroUs, progress)) : Optional.empty();
-    Door.open(hosts, self, judge, hub);
+    door = Door.open(hosts, self, judge, hub);
     spoke = new Spoke(hosts, self, run, zeroUs, busiest);
   }
 
@@ -106,6 +108,7 @@ public final class HostsRun {
     if (gathering.isPresent()) {
       gathering.get().join();
     }
+    door.close();
     return note instanceof Note.Over(boolean passed) && passed;
   }
 

@@ -1,8 +1,8 @@
 package harrow.lab.hosts;
 
+import harrow.lab.linux.RunClock;
 import harrow.lab.linux.Threads;
 import harrow.lab.real.Busiest;
-import harrow.lab.real.RunClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;

@@ -2,8 +2,8 @@ package harrow.lab.hosts;
 
 import harrow.lab.check.Checker;
 import harrow.lab.check.Findings;
+import harrow.lab.linux.RunClock;
 import harrow.lab.linux.Threads;
-import harrow.lab.real.RunClock;
 import harrow.lab.record.SeatRecord;
 import java.io.IOException;
 import java.util.ArrayList;

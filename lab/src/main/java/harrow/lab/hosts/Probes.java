@@ -1,7 +1,7 @@
 package harrow.lab.hosts;
 
+import harrow.lab.linux.RunClock;
 import harrow.lab.linux.Threads;
-import harrow.lab.real.RunClock;
 import harrow.lab.record.Spread;
 import java.io.IOException;
 import java.net.DatagramPacket;

@@ -1,9 +1,9 @@
 package harrow.lab.hosts;
 
 import harrow.lab.linux.MachineException;
+import harrow.lab.linux.RunClock;
 import harrow.lab.linux.Threads;
 import harrow.lab.real.Busiest;
-import harrow.lab.real.RunClock;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

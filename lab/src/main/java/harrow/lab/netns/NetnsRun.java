@@ -4,13 +4,13 @@ import harrow.lab.check.Checker;
 import harrow.lab.check.Verdict;
 import harrow.lab.delay.DelayLine;
 import harrow.lab.direct.Director;
+import harrow.lab.linux.RunClock;
 import harrow.lab.linux.Sandbox;
 import harrow.lab.plan.Plan;
 import harrow.lab.real.Busiest;
 import harrow.lab.real.Endpoint;
 import harrow.lab.real.NodeCommand;
 import harrow.lab.real.Performance;
-import harrow.lab.real.RunClock;
 import harrow.lab.real.Setting;
 import harrow.lab.record.Recording;
 import harrow.lab.report.Measurements;
@@ -74,10 +74,10 @@ public final class NetnsRun {
 
   private static DelayLine delayLine(Setting setting) {
     Plan plan = setting.plan();
-    Map<Integer, Integer> siteOfIp = new HashMap<>();
-    plan.nodes().forEach(n -> siteOfIp.put(setting.endpoints().get(n.index()).ip(), n.site()));
+    Map<Integer, Plan.Node> nodeOfIp = new HashMap<>();
+    plan.nodes().forEach(n -> nodeOfIp.put(setting.endpoints().get(n.index()).ip(), n));
     int lanes = Math.min(plan.sites().size(), Math.ceilDiv(plan.nodes().size(), NODES_PER_LANE));
     return new DelayLine(
-        plan, siteOfIp, IntStream.range(0, lanes).toArray(), LANE_TICK_US, tun -> tun::write);
+        plan, nodeOfIp, IntStream.range(0, lanes).toArray(), LANE_TICK_US, tun -> tun::write);
   }
 }

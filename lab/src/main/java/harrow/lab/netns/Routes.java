@@ -3,7 +3,7 @@ package harrow.lab.netns;
 import harrow.lab.delay.DelayLine;
 import harrow.lab.linux.MachineException;
 import harrow.lab.linux.Programs;
-import harrow.lab.network.Links;
+import harrow.lab.network.Network;
 import harrow.lab.real.Shaping;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,12 +41,12 @@ final class Routes implements Shaping {
   }
 
   @Override
-  public void follow(Links links) {
-    line.setLinks(links);
+  public void follow(Network network) {
+    line.follow(network);
     StringBuilder changes = new StringBuilder();
     for (int from = 0; from < diverted.length; from++) {
       for (int to = 0; to < diverted.length; to++) {
-        boolean divert = DelayLine.affects(links, from, to);
+        boolean divert = DelayLine.affects(network.links(), from, to);
         if (divert != diverted[from][to]) {
           diverted[from][to] = divert;
           changes.append(

@@ -1,6 +1,7 @@
 package harrow.lab.real;
 
 import harrow.lab.linux.MachineException;
+import harrow.lab.linux.RunClock;
 import harrow.lab.linux.Threads;
 import harrow.lab.plan.Plan;
 import harrow.lab.scenario.Action;

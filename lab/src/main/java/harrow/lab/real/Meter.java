@@ -2,6 +2,7 @@ package harrow.lab.real;
 
 import harrow.lab.delay.DelayLine;
 import harrow.lab.linux.Proc;
+import harrow.lab.linux.RunClock;
 import harrow.lab.report.Measurements;
 import java.util.Map;
 import java.util.Objects;

@@ -2,6 +2,7 @@ package harrow.lab.real;
 
 import harrow.lab.direct.Application;
 import harrow.lab.linux.Proc;
+import harrow.lab.linux.RunClock;
 import harrow.lab.linux.Signal;
 import harrow.lab.linux.Threads;
 import harrow.lab.scenario.Disk;

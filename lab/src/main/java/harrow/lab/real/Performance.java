@@ -2,6 +2,7 @@ package harrow.lab.real;
 
 import harrow.lab.delay.DelayLine;
 import harrow.lab.direct.Director;
+import harrow.lab.linux.RunClock;
 import harrow.lab.record.Recording;
 import harrow.lab.report.Measurements;
 import harrow.lab.schedule.Step;

@@ -1,5 +1,6 @@
 package harrow.lab.real;
 
+import harrow.lab.linux.RunClock;
 import harrow.lab.linux.Threads;
 import java.io.IOException;
 import java.nio.channels.Selector;

@@ -1,7 +1,7 @@
 package harrow.lab.real;
 
 import harrow.lab.delay.DelayLine;
-import harrow.lab.network.Links;
+import harrow.lab.network.Network;
 import java.util.Optional;
 
 /** Whatever gives the links their delay, loss and uplink queues. */
@@ -9,7 +9,7 @@ public interface Shaping extends AutoCloseable {
   /** Leaves the links as they are. */
   Shaping NONE = _ -> {};
 
-  void follow(Links links);
+  void follow(Network network);
 
   /** Empty where the machines' own network supplies the conditions. */
   default Optional<DelayLine> line() {

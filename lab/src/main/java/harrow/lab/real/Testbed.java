@@ -2,6 +2,7 @@ package harrow.lab.real;
 
 import harrow.lab.direct.Director;
 import harrow.lab.direct.Stage;
+import harrow.lab.linux.RunClock;
 import harrow.lab.network.Network;
 import harrow.lab.scenario.Disk;
 import java.io.IOException;
@@ -28,7 +29,7 @@ final class Testbed implements Stage, AutoCloseable {
     this.shaping = shaping;
     this.busiest = busiest;
     network = Network.initial(setting.plan());
-    shaping.follow(network.links());
+    shaping.follow(network);
     firewall = new Firewall(setting.endpoints(), setting.local());
     // A rehearsal, so that the first real cut is not late for loading classes.
     firewall.apply((_, _) -> false);
@@ -74,7 +75,7 @@ final class Testbed implements Stage, AutoCloseable {
       firewall.apply(next::reaches);
       meter().cutInForce(RunClock.nowUs() - director.chronicle().steps().getLast().atUs());
     }
-    shaping.follow(next.links());
+    shaping.follow(next);
     network = next;
   }
 

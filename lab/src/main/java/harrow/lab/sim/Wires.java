@@ -3,6 +3,7 @@ package harrow.lab.sim;
 import harrow.lab.network.Conditions;
 import harrow.lab.network.Links;
 import harrow.lab.network.Network;
+import harrow.lab.network.UplinkQueue;
 import harrow.lab.plan.Plan;
 import harrow.lab.report.Measurements;
 import harrow.protocol.api.Address;

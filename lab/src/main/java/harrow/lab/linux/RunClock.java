@@ -1,4 +1,4 @@
-package harrow.lab.real;
+package harrow.lab.linux;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -1,13 +1,12 @@
-package harrow.lab.sim;
+package harrow.lab.network;
 
-import harrow.lab.network.Links;
 import harrow.lab.report.Measurements;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.OptionalLong;
 
-/** One direction of one site's uplink. */
-final class UplinkQueue {
+/** One direction of one site's uplink: a tail-drop queue, which threads may share. */
+public final class UplinkQueue {
   private double freeUs;
   private long zeroUs = Long.MAX_VALUE;
   private long[] bytesEachSecond = new long[0];
@@ -15,12 +14,12 @@ final class UplinkQueue {
   private long dropped;
   private double lastKbitS;
 
-  void begin(long nowUs) {
+  public synchronized void begin(long nowUs) {
     zeroUs = nowUs;
   }
 
   /** When the packet has passed, or empty if the queue was full. */
-  OptionalLong admit(long nowUs, int bytes, double kbitS) {
+  public synchronized OptionalLong admit(long nowUs, int bytes, double kbitS) {
     boolean full = freeUs - nowUs > Links.UPLINK_QUEUE_US;
     if (!full) {
       freeUs = Math.max(freeUs, (double) nowUs) + bytes * 8_000.0 / kbitS;
@@ -39,7 +38,7 @@ final class UplinkQueue {
   }
 
   /** Empty if it carried nothing under a cap. */
-  Optional<Measurements.Uplink> measured(String site) {
+  public synchronized Optional<Measurements.Uplink> measured(String site) {
     return packets == 0
         ? Optional.empty()
         : Optional.of(new Measurements.Uplink(site, lastKbitS, bytesEachSecond, packets, dropped));
