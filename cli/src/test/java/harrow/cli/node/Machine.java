@@ -8,6 +8,7 @@ import harrow.crypto.CredentialFiles;
 import harrow.crypto.Entropy;
 import java.io.IOException;
 import java.net.DatagramSocket;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -88,6 +89,12 @@ final class Machine implements AutoCloseable {
 
   Device device(String name) throws IOException {
     return new Device(name);
+  }
+
+  static String freeTcpAddress() throws IOException {
+    try (ServerSocket probe = new ServerSocket(0)) {
+      return "127.0.0.1:" + probe.getLocalPort();
+    }
   }
 
   CertificateAuthority ca() {

@@ -24,7 +24,7 @@ class PackageIT {
       machine.run("", "dpkg", "-x", files.get(0), deb.toString());
 
       machine.launcher = tar.resolve("bin/harrow").toString();
-      Device ana = machine.device("ana").with("metrics", "127.0.0.1:19740").start();
+      Device ana = machine.device("ana").with("metrics", Machine.freeTcpAddress()).start();
       machine.launcher = deb.resolve("usr/bin/harrow").toString();
       Device bo = machine.device("bo").with("peer", ana.listen);
       bo.with("config", deb.resolve("etc/harrow/harrow.toml")).start();

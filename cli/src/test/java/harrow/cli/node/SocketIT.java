@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import harrow.cli.node.Machine.Device;
 import harrow.cli.node.Machine.Ended;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
@@ -84,10 +83,7 @@ class SocketIT {
 
   @Test
   void theMetricsPassPromtool() throws Exception {
-    String address;
-    try (ServerSocket probe = new ServerSocket(0)) {
-      address = "127.0.0.1:" + probe.getLocalPort();
-    }
+    String address = Machine.freeTcpAddress();
     Device ana = machine.device("ana").with("metrics", address).start();
     try (Line client = ana.connect().join()) {
       client.send("x").await("outcome");
