@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Draws one group's {@link River}: a band for each view, as thick as it has members. */
 final class GroupStrip {
@@ -18,7 +19,7 @@ final class GroupStrip {
   // Successive keys get hues as far apart as any sequence can keep them.
   private static final double GOLDEN_ANGLE = 137.508;
   private static final int KEY_DIGITS = 6;
-  private static final double LABEL_WIDTH = 84;
+  private static final double LETTER = 6.2;
   private static final double LABEL_HEIGHT = 10;
 
   /** A stretch over which a view's band is level. */
@@ -63,6 +64,7 @@ final class GroupStrip {
         for (Flow flow : arriving) {
           bend(stacks.get(i - 1), stack, flow, level);
         }
+        widen(stack, place, arriving, level);
         endRun(place.view());
         running.put(
             place.view(), new Run(arriving.isEmpty() ? stack.x() : level, until, top, thickness));
@@ -91,6 +93,16 @@ final class GroupStrip {
         .add("v{}c{} 0 {} {} {} {}z", thick, -half, -half, -drop, -2 * half, -drop);
   }
 
+  /** Members that come from no earlier view are a wedge under those that do. */
+  private void widen(Stack stack, Place place, List<Flow> arriving, double right) {
+    int old = arriving.stream().mapToInt(Flow::size).sum();
+    if (old > 0 && old < place.size()) {
+      double joined = (place.size() - old) * perMember;
+      double seam = top(stack, place) + old * perMember;
+      outline(place.view()).add("M{} {}H{}v{}z", stack.x(), seam, right, joined);
+    }
+  }
+
   private void endRun(View view) {
     Run run = running.remove(view);
     if (run != null && run.to() > run.from()) {
@@ -109,21 +121,32 @@ final class GroupStrip {
     Map<String, Integer> keys = new HashMap<>();
     outlines.forEach((view, outline) -> {
       keys.putIfAbsent(view.keyId(), keys.size());
-      double hue = (240 + keys.getOrDefault(view.keyId(), 0) * GOLDEN_ANGLE) % 360;
+      double hue =
+          (Math.floorMod(group.name().hashCode() * 47, 360)
+                  + keys.getOrDefault(view.keyId(), 0) * GOLDEN_ANGLE)
+              % 360;
       out.add("<path fill=\"oklch(.8 .11 {})\" d=\"{}\">", Math.round(hue), outline);
       out.add("<title>key {}: {} members", key(view), view.size());
       out.add(", {} to {} s</title></path>", view.startS(), view.endS());
     });
     longest.forEach((view, run) -> {
-      if (run.to() - run.from() >= LABEL_WIDTH && run.height() >= LABEL_HEIGHT) {
+      String label = label(view, run.to() - run.from());
+      if (!label.isEmpty() && run.height() >= LABEL_HEIGHT) {
         double baseline = run.top() + run.height() / 2 + 3.5;
         out.add("<text class=\"key\" x=\"{}\" y=\"{}\">", run.from() + 5, baseline);
-        out.add("{} \u00b7 {}</text>", key(view), view.size());
+        out.add("{}</text>", label);
       }
     });
     out.add("<text class=\"name\" y=\"{}\">{}</text>", height / 2 - 2, group.name());
     out.add("<text y=\"{}\">{} members</text>", height / 2 + 11, group.size());
     return out;
+  }
+
+  private static String label(View view, double room) {
+    return Stream.of(key(view) + " \u00b7 " + view.size(), Integer.toString(view.size()))
+        .filter(label -> (label.length() + 1) * LETTER <= room)
+        .findFirst()
+        .orElse("");
   }
 
   private static String key(View view) {

@@ -19,7 +19,7 @@ record SecondStrips(Axis axis, List<Second> seconds) {
     double least = values(Second::waitP50Ms).min().orElse(1);
     double most = values(Second::waitP99Ms).max().orElse(1000);
     double low = Math.floor(Math.log10(Math.max(least * 0.9, 0.1)));
-    double high = Math.max(low + 1, Math.log10(Math.max(most, 0.1)));
+    double high = Math.max(low + 1, Math.ceil(Math.log10(Math.max(most, 0.1))));
     DoubleUnaryOperator y =
         ms ->
             WAIT_FLOOR
