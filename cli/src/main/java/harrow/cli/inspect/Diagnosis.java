@@ -1,10 +1,8 @@
 package harrow.cli.inspect;
 
 import harrow.client.Status;
-import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
  * Whether this node can talk with a peer, and if not, what to do.
@@ -33,10 +31,7 @@ record Diagnosis(String name, String address, String verdict, double rttMs, Stri
           about(
               peer,
               "no_answer",
-              "check that its node runs at that address and that UDP passes both ways; on it, try"
-                  + " `harrow netcheck "
-                  + self.listen()
-                  + "`");
+              "check that its node runs at that address and that UDP passes both ways; then run netcheck there too");
     };
   }
 
@@ -67,9 +62,7 @@ record Diagnosis(String name, String address, String verdict, double rttMs, Stri
   }
 
   private static String regex(String glob) {
-    return Arrays.stream(glob.split("\\*", -1))
-        .map(Pattern::quote)
-        .collect(Collectors.joining(".*"));
+    return Pattern.quote(glob).replace("*", "\\E.*\\Q").replace("?", "\\E.\\Q");
   }
 
   private static Diagnosis about(Status.Peer peer, String verdict, String explanation) {

@@ -10,7 +10,9 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -34,10 +36,13 @@ import picocli.CommandLine.Parameters;
     })
 public final class NetcheckCommand implements Callable<Integer> {
   private static final Duration POLL = Duration.ofMillis(200);
-  private static final int MOST_POLLS = 40;
+  // The node says "one way" for 2 s after it hears a peer that does not hear it, and such a peer
+  // may try only every 4 s. So the first 2 s may be old news, and any moment of the next 4 counts.
+  private static final int STALE_POLLS = 10;
+  private static final int MOST_POLLS = 30;
   private static final int MOST_PEERS = 32;
   private static final int DEFAULT_PORT = 7400;
-  private static final Set<String> UNSETTLED = Set.of("probing", "idle");
+  private static final Set<String> SETTLED = Set.of("up", "other_authority", "revoked");
 
   @Parameters(
       paramLabel = "PEER",
@@ -57,9 +62,7 @@ public final class NetcheckCommand implements Callable<Integer> {
     try (Client client = node.connect(_ -> {})) {
       List<String> addresses = addresses(NodeOption.await(client.status()));
       addresses.forEach(client::probe);
-      Status status = settle(client, addresses);
-      List<Diagnosis> found =
-          addresses.stream().map(at -> Diagnosis.of(status, peerAt(status, at), groups)).toList();
+      List<Diagnosis> found = diagnose(client, addresses);
       found.forEach(this::print);
       return found.stream().allMatch(Diagnosis::ok) ? 0 : 1;
     }
@@ -106,16 +109,29 @@ public final class NetcheckCommand implements Callable<Integer> {
     }
   }
 
-  private static Status settle(Client client, List<String> addresses)
+  private List<Diagnosis> diagnose(Client client, List<String> addresses)
       throws IOException, InterruptedException {
+    Map<String, Status.Peer> heardOneWay = new HashMap<>();
     for (int poll = 1; ; poll++) {
       Thread.sleep(POLL);
       Status status = NodeOption.await(client.status());
-      if (poll == MOST_POLLS
-          || addresses.stream().noneMatch(at -> UNSETTLED.contains(peerAt(status, at).reach()))) {
-        return status;
+      List<Status.Peer> peers = addresses.stream().map(at -> peerAt(status, at)).toList();
+      for (Status.Peer peer : peers) {
+        if (poll > STALE_POLLS && peer.reach().equals("one_way")) {
+          heardOneWay.put(peer.address(), peer);
+        }
+      }
+      if (poll == MOST_POLLS || peers.stream().allMatch(NetcheckCommand::settled)) {
+        return peers.stream()
+            .map(peer -> settled(peer) ? peer : heardOneWay.getOrDefault(peer.address(), peer))
+            .map(peer -> Diagnosis.of(status, peer, groups))
+            .toList();
       }
     }
+  }
+
+  private static boolean settled(Status.Peer peer) {
+    return SETTLED.contains(peer.reach());
   }
 
   private static Status.Peer peerAt(Status status, String address) {

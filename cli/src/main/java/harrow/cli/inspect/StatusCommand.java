@@ -25,7 +25,10 @@ import picocli.CommandLine.Option;
     })
 public final class StatusCommand implements Callable<Integer> {
   private static final Duration REFRESH = Duration.ofMillis(500);
-  private static final String CLEAR = "\033[H\033[2J";
+  private static final String CLEAR = "\033[2J";
+  private static final String HOME = "\033[H";
+  private static final String ERASE_LINE = "\033[K";
+  private static final String ERASE_BELOW = "\033[J";
 
   @Option(names = "--watch", description = "Keep it up to date until Ctrl-C.")
   private boolean watch;
@@ -61,11 +64,20 @@ public final class StatusCommand implements Callable<Integer> {
     while (!System.out.checkError()) {
       String page = client.status().thenApply(this::render).exceptionally(_ -> gone).join();
       if (!page.equals(shown)) {
-        String before = json ? "" : Ink.onTerminal() ? CLEAR : shown.isEmpty() ? "" : "\n";
-        System.out.println(before + page);
+        show(page, shown.isEmpty());
         shown = page;
       }
       Thread.sleep(REFRESH);
+    }
+  }
+
+  private void show(String page, boolean first) {
+    if (Ink.onTerminal() && !json) {
+      // Writing over the last page neither flickers nor fills the scrollback.
+      String lines = (page + "\n").replace("\n", ERASE_LINE + "\n");
+      System.out.print((first ? CLEAR : "") + HOME + lines + ERASE_BELOW);
+    } else {
+      System.out.println(first || json ? page : "\n" + page);
     }
   }
 

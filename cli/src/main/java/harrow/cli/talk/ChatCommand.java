@@ -1,6 +1,5 @@
 package harrow.cli.talk;
 
-import harrow.cli.front.Ink;
 import harrow.cli.front.NodeOption;
 import harrow.cli.front.Words;
 import harrow.client.Client;
@@ -36,7 +35,7 @@ public final class ChatCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Client aside = node.connect(_ -> {});
-        ChatScreen screen = openScreen()) {
+        ChatScreen screen = ChatScreen.open()) {
       ChatRoom room = new ChatRoom(group, screen, Narrator.asking(aside));
       try (Client client = node.connect(room::on)) {
         NodeOption.await(client.join(group));
@@ -44,13 +43,6 @@ public final class ChatCommand implements Callable<Integer> {
       }
     }
     return 0;
-  }
-
-  private static ChatScreen openScreen() throws IOException {
-    if (!Ink.onTerminal()) {
-      throw new IOException("this needs a terminal; in a pipe, use `harrow pub` or `harrow sub`");
-    }
-    return new ChatScreen();
   }
 
   private void converse(Client client, ChatScreen screen, ChatRoom room) {

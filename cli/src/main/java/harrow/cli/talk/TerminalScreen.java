@@ -11,14 +11,14 @@ import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
 
 /** A transcript that scrolls, above a few live lines and the line being typed. */
-final class ChatScreen implements AutoCloseable {
+final class TerminalScreen implements ChatScreen {
   private static final String PROMPT = "> ";
 
   private final Terminal terminal;
   private final LineReaderImpl editor;
   private volatile String prompt = PROMPT;
 
-  ChatScreen() throws IOException {
+  TerminalScreen() throws IOException {
     terminal = TerminalBuilder.builder().system(true).graphemeCluster(false).build();
     editor = new LineReaderImpl(terminal, "harrow");
     editor.setOpt(LineReader.Option.ERASE_LINE_ON_FINISH);
@@ -34,8 +34,8 @@ final class ChatScreen implements AutoCloseable {
             });
   }
 
-  /** Returns the next line typed, or nothing after Ctrl-D or Ctrl-C. */
-  Optional<String> read() {
+  @Override
+  public Optional<String> read() {
     try {
       return Optional.of(editor.readLine(prompt));
     } catch (EndOfFileException | UserInterruptException leaving) {
@@ -43,11 +43,13 @@ final class ChatScreen implements AutoCloseable {
     }
   }
 
-  void print(String line) {
+  @Override
+  public void print(String line) {
     editor.printAbove(line);
   }
 
-  void showLive(List<String> lines) {
+  @Override
+  public void showLive(List<String> lines) {
     // JLine expands % in a prompt.
     prompt = (String.join("\n", lines) + "\n").replace("%", "%%") + PROMPT;
     try {

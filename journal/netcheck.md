@@ -1,0 +1,9 @@
+# netcheck watches for six seconds
+
+Its first version asked the node to probe, and reported the verdict that stood after 4 s. Against a
+real node whose input was dropped by nftables, the test of a one-way link got `no_answer`. A node says
+`one_way` only for 2 s after it hears the peer, and a peer that hears nothing backs off to one try in 4 s, so
+a single sample is a coin toss. An early one can be left over from before the probe.
+
+Now only an answer ends the wait early. Otherwise netcheck ignores the first 2 s, and reports one way if the
+node said so at any moment of the next 4.
