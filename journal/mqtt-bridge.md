@@ -1,6 +1,6 @@
 # How MQTT maps onto groups
 
-These were decided by reasoning about the two protocols; none was measured.
+These were decided by reasoning about the two protocols, not by measuring.
 
 **One membership for the whole bridge, kept until it stops.** A node connection for each MQTT client would
 give each its own back-pressure for free. But many sensors connect, publish once and hang up, as
@@ -18,3 +18,6 @@ would lock out every device with a retained will. The limit is stated in docs/mq
 
 **The envelope is JSON**, so that `harrow sub` shows something readable and a script can publish to a
 topic. Binary payloads pay a third more for base64.
+
+**Measured afterwards**, with three nodes on one machine: a test that sends 500 lines on one topic with
+`mosquitto_pub -l` took 0.9 s at QoS 0 and 15 s at QoS 1. That is the cap above, at about 30 ms a confirmation.

@@ -1,0 +1,104 @@
+package harrow.cli.field;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.cli.field.Field.Laptop;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Mosquitto's own clients, against a bridge on each of three real nodes. */
+class MosquittoIT {
+  private static Field field;
+
+  @BeforeAll
+  static void startBridges(@TempDir Path dir) {
+    field = new Field(dir);
+    field.withNodes().laptops().stream()
+        .map(laptop -> laptop.start("harrow mqtt"))
+        .toList()
+        .forEach(bridge -> bridge.shows("served on 127.0.0.1:1883"));
+  }
+
+  @AfterAll
+  static void stop() {
+    field.close();
+  }
+
+  /** The retained view is the sign that the subscription stands. */
+  private static Job subscribe(Laptop laptop, String flags) {
+    return laptop.start("mosquitto_sub -q 1 -v -t '$harrow/views/ops' " + flags).shows("key_id");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mqttv311", "mqttv5"})
+  void eachSideGoesOnThroughASplitAndAllHearAfterTheHeal(String version) {
+    String filter = "-V " + version + " -t 'ops/+/level'";
+    String publish = "mosquitto_pub -V " + version + " -q 1 -t ops/river/level -m ";
+    Job near = subscribe(field.ben, filter);
+    Job far = subscribe(field.cho, filter);
+    field.ana.run("mosquitto_pub -q 1 -t ops/river/flow -m unwanted; " + publish + "before");
+
+    field.isolate(field.cho);
+    field.ana.run(publish + "near");
+    field.cho.run(publish + "far");
+    far.shows("\"members\":\\[\"cho/[^\"]+\"]");
+
+    field.heal();
+    field.laptops().forEach(laptop -> laptop.sees(3));
+    field.ana.run(publish + "after");
+
+    near.shows("level after").kill();
+    far.shows("level after").kill();
+    // QoS 1 allows a repeat.
+    assertThat(near.out().lines().filter(line -> line.startsWith("ops")).distinct())
+        .containsExactly("ops/river/level before", "ops/river/level near", "ops/river/level after");
+    assertThat(far.out().lines().filter(line -> line.startsWith("ops")).distinct())
+        .containsExactly("ops/river/level before", "ops/river/level far", "ops/river/level after");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aBurstArrivesWholeAndInOrder(int qos) {
+    Job sub = subscribe(field.ben, "-t ops/count");
+    field.ana.run("seq 200 | mosquitto_pub -l -t ops/count -q " + qos);
+    sub.shows("count 200\n").kill();
+    assertThat(sub.out().lines().skip(1).map(line -> line.replace("ops/count ", "")))
+        .containsExactlyElementsOf(field.ana.run("seq 200").out().lines().toList());
+  }
+
+  @Test
+  void propertiesRetainedMessagesAndWillsCrossTheGroup() {
+    Job sub = subscribe(field.ben, "-V 5 -t 'ops/pump/#' -F '%t %p %C %P'");
+    field.ana.run(
+        "mosquitto_pub -V 5 -q 1 -r -t ops/pump/state -m on"
+            + " -D publish content-type text/plain -D publish user-property by ana");
+    subscribe(field.cho, "-t ops/none --will-topic ops/pump/will --will-payload gone").kill();
+
+    sub.shows("ops/pump/state on text/plain by:ana").shows("ops/pump/will gone").kill();
+    assertThat(field.ben.run("mosquitto_sub -t ops/pump/+ -C 1").out()).isEqualTo("on\n");
+  }
+
+  @Test
+  void theGroupsOwnTopicIsSharedWithPubAndSub() {
+    Job mqtt = subscribe(field.ben, "-t ops");
+    Job plain = field.cho.start("harrow sub ops --count 2").shows("You are in");
+    field.ana.run("harrow pub ops one; mosquitto_pub -q 1 -t ops -m two");
+    mqtt.shows("ops one\nops two").kill();
+    assertThat(plain.succeeds().out()).isEqualTo("one\ntwo\n");
+  }
+
+  @Test
+  void refusalsAndJunkLeaveTheBridgeServing() {
+    assertThat(field.cho.start("mosquitto_pub -q 1 -t medics/x -m 1").exit()).isNotZero();
+    field.cho.start("mosquitto_pub -V 5 -q 1 -t medics/x -m 1").shows("Not authorized");
+    field.cho.start("mosquitto_sub -t '#'").shows("denied");
+    assertThat(field.cho.start("mosquitto_pub -q 2 -t ops/x -m 1").exit()).isNotZero();
+    field.cho.start("head -c 100000 /dev/urandom | socat - TCP:127.0.0.1:1883").exit();
+    field.cho.run("mosquitto_pub -q 1 -t ops/x -m 1");
+  }
+}
