@@ -118,7 +118,9 @@ public final class HostsRun {
     List<Integer> local = hosts.nodesOf(self).boxed().toList();
     Setting setting =
         new Setting(hosts.plan(), hosts.endpoints(), local, command, scratch, logs, TICK_US);
-    try (Shaping shaping = terms.supply() == Supply.LAB ? new Detour(hosts, self) : Shaping.NONE;
+    Shaping shaping = terms.supply() == Supply.LAB ? new Detour(hosts, self) : Shaping.NONE;
+    try (var _ = new Tidying(() -> NodeFiles.delete(scratch));
+        var _ = new Tidying(shaping::close);
         Performance performance = new Performance(setting, shaping, busiest, progress)) {
       RunClock.sleepUntil(0);
       formedUs = performance.form(zeroUs) ? RunClock.nowUs() : zeroUs;
@@ -139,8 +141,6 @@ public final class HostsRun {
           });
       performance.play(nowUs -> noteLosses(director, nowUs));
       return performance.finish();
-    } finally {
-      NodeFiles.delete(scratch);
     }
   }
 

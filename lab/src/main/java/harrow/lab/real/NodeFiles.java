@@ -43,7 +43,7 @@ public record NodeFiles(Path home) {
   /** Removes a directory and all that is in it. */
   public static void delete(Path directory) throws IOException {
     for (Path file : tree(directory).reversed()) {
-      Files.delete(file);
+      Files.deleteIfExists(file);
     }
   }
 
