@@ -1,0 +1,37 @@
+package harrow.lab.planted;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * One replacement in a shipped source file.
+ *
+ * @param type the class's name below {@code harrow}, which starts with its module's
+ * @param anchor must occur exactly once, however it is wrapped
+ * @param replacement may call {@link Hoard}
+ */
+public record Edit(String type, String anchor, String replacement) {
+  Path source() {
+    String module = type.substring(0, type.indexOf('.'));
+    return Path.of("..", module, "src/main/java/harrow", type.replace('.', '/') + ".java");
+  }
+
+  String applyTo(String text) {
+    String loosely =
+        Arrays.stream(anchor.split("\\s+|(?<=\\()|(?=\\.)"))
+            .map(Pattern::quote)
+            .collect(Collectors.joining("\\s*"));
+    Matcher matcher = Pattern.compile(loosely).matcher(text);
+    long count = matcher.results().count();
+    if (count != 1) {
+      throw new AssertionError(
+          "%s has `%s` %d times, not once: make this edit fit the code again"
+              .formatted(source(), anchor, count));
+    }
+    String qualified = replacement.replace("Hoard.", Hoard.class.getName() + ".");
+    return matcher.replaceFirst(Matcher.quoteReplacement(qualified));
+  }
+}

@@ -1,0 +1,118 @@
+package harrow.lab.planted;
+
+import harrow.lab.attacker.Audit.Flaw;
+import harrow.lab.record.Promise;
+import java.util.List;
+
+/** Mistakes that a protocol like this could have, each with the findings that must expose it. */
+enum Fault {
+  /** A node draws one leaf and keeps it, so a leaver reads what is said after it has returned. */
+  REUSED_LEAF(
+      List.of(Flaw.LEAF_USED_TWICE, Flaw.OUTSIDER_READS),
+      new Edit(
+          "protocol.keytree.Fold",
+          "Secret.random(entropy)",
+          "Hoard.kept(counters, () -> Secret.random(entropy)).copy()")),
+
+  /** After a leave, the new key is a hash of the last one. Every key still has an id of its own. */
+  REKEY_HASHES_THE_OLD_KEY(
+      List.of(Flaw.OUTSIDER_READS, Flaw.LEAF_USED_TWICE),
+      new Edit(
+          "protocol.membership.RollCall",
+          "new Fold(context, station.entropy, station.counters)",
+          """
+          new Fold(context, station.entropy, station.counters);
+          Hoard.keep(fold, call.cause().name().equals("LEAVE"))\
+          """),
+      new Edit(
+          "protocol.keytree.Fold",
+          "secret.derive(\"harrow view\", context, terms)",
+          """
+          Hoard.keep(counters,
+              (Hoard.kept(this, () -> false) ? Hoard.kept(counters, secret::copy) : secret)
+                  .derive("harrow view", context, terms)).copy()\
+          """)),
+
+  /** After a leave, the first child to answer stays in the key but is struck from the list. */
+  MEMBER_DROPPED_AFTER_ITS_FOLD(
+      List.of(Flaw.OUTSIDER_READS),
+      new Edit(
+          "protocol.membership.RollCall",
+          "tally.add(holdings.get(i), members.get(i));",
+          """
+          if (caller != null || !branches.isEmpty() || !call.cause().name().equals("LEAVE")) {
+            tally.add(holdings.get(i), members.get(i));
+          }
+          """),
+      new Edit(
+          "protocol.membership.RollCall", "branches) { require(", "branches) { require(true ||")),
+
+  /** Whoever did not come along to the next view is forgotten, not reported missing. */
+  STABILITY_OVER_SURVIVORS(
+      List.of(Promise.STABLE_IS_SAVED),
+      new Edit("protocol.membership.Aftermath", "roster.select(missing)", "List.of()")),
+
+  SKIPPED_FLUSH(
+      List.of(Promise.ONE_ORDER),
+      new Edit("protocol.membership.Views", "old.deliverUpTo(origin.holding().cut());", "")),
+
+  HELD_MESSAGE_UNDER_THE_OLD_KEY(
+      List.of(Promise.HELD_OR_REFUSED),
+      new Edit(
+          "protocol.membership.Group",
+          "outbox.poll(views.open())",
+          "outbox.poll(views.current())")),
+
+  /** A node saves an incarnation in its state, and takes it up again when it restarts. */
+  INCARNATION_FROM_DISK(
+      List.of(Promise.RESTART_IS_NEW),
+      new Edit(
+          "protocol.Engine",
+          "memory.revocations().forEach(station.revocations::offer);",
+          """
+          Hoard.keep(station, memory.revocations());
+          """),
+      new Edit("protocol.Engine", "station.effects.remember(latest);", ""),
+      new Edit(
+          "protocol.membership.Seat",
+          "incarnation = station.entropy.nextLong();",
+          """
+          byte[] fresh = new byte[8];
+          station.entropy.fill(fresh);
+          List<byte[]> disk = Hoard.kept(station, List::of);
+          Hoard.keep(station, List.of());
+          byte[] mine = disk.isEmpty() ? fresh : disk.getFirst();
+          station.effects.remember(new harrow.protocol.api.Memory(List.of(), List.of(mine)));
+          incarnation = java.nio.ByteBuffer.wrap(mine).getLong();
+          """)),
+
+  /** The exchanges are made, but the tree above them is built from something else. */
+  KEY_WITHOUT_LEAVES(
+      List.of(Flaw.NO_LEAF_FROM_A_MEMBER, Flaw.OUTSIDER_READS),
+      new Edit(
+          "protocol.keytree.Exchange", "secret.fingerprint(\"harrow share\")", "new byte[32]")),
+
+  /** Messages are sealed under the commitment, which only the links hide. */
+  KEY_ON_THE_WIRE(
+      List.of(Flaw.OUTSIDER_READS),
+      new Edit(
+          "protocol.keytree.ViewKey", "key.derive(\"harrow messages\")", "Secret.of(commitment)")),
+
+  /** All senders count their nonces in one lane. */
+  SHARED_NONCES(
+      List.of(Flaw.NONCE_USED_TWICE), new Edit("crypto.Aead", "putInt(0, lane)", "putInt(0, 0)"));
+
+  /** Promises that the checker must find broken, and flaws that the attacker must find. */
+  final List<Enum<?>> exposedBy;
+
+  private final List<Edit> edits;
+
+  Fault(List<Enum<?>> exposedBy, Edit... edits) {
+    this.exposedBy = exposedBy;
+    this.edits = List.of(edits);
+  }
+
+  Variant plant() {
+    return Variant.of(edits);
+  }
+}
