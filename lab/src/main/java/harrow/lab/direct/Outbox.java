@@ -44,6 +44,8 @@ final class Outbox {
 
   private static final int RECENT_VIEWS = 4;
 
+  private Epoch lastEpoch;
+
   Outbox(
       int node,
       History history,
@@ -52,6 +54,7 @@ final class Outbox {
       BiConsumer<Integer, byte[]> transmit) {
     this.node = node;
     this.history = history;
+    this.lastEpoch = history.latest();
     this.rosters = rosters;
     this.recorder = recorder;
     this.transmit = transmit;
@@ -94,16 +97,18 @@ final class Outbox {
   }
 
   void tick(long nowUs) {
-    if (!idle()) {
+    if (!refused.isEmpty()) {
       List<Message> again = List.copyOf(refused);
       refused.clear();
       again.forEach(message -> send(nowUs, message));
+    }
+    Epoch epoch = history.latest();
+    if (!epoch.equals(lastEpoch)) {
+      lastEpoch = epoch;
       // Nobody can share a view with a node that has since gone.
       // A lost machine was gone seconds before the lab knew, so the view was right all along.
-      boolean loss = history.latest().step().filter(Step::isLoss).isPresent();
-      release(
-          each -> loss ? each.confirmedUs() : nowUs,
-          other -> !history.latest().together(node, other));
+      boolean loss = epoch.step().filter(Step::isLoss).isPresent();
+      release(each -> loss ? each.confirmedUs() : nowUs, other -> !epoch.together(node, other));
     }
   }
 

@@ -4,6 +4,7 @@ import harrow.lab.plan.Demand;
 import harrow.lab.plan.Dice;
 import harrow.lab.plan.Plan;
 import harrow.lab.plan.Zipf;
+import harrow.lab.scenario.Action;
 import harrow.lab.schedule.Situation;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -73,8 +74,20 @@ final class Traffic {
             .toList();
     List<Demand> demands = Demand.of(plan);
     for (int i = 0; i < demands.size(); i++) {
-      new Source(i, demands.get(i), ranks.get(demands.get(i).entry())).advance();
+      if (mayBeLocal(plan.groups().get(demands.get(i).group()))) {
+        new Source(i, demands.get(i), ranks.get(demands.get(i).entry())).advance();
+      }
     }
+  }
+
+  /** Each source has its own random stream, so one of a thousand directors can skip most. */
+  private boolean mayBeLocal(Plan.Group group) {
+    boolean joins =
+        plan.scenario().events().stream().anyMatch(event -> event.action() instanceof Action.Join);
+    return group.members().stream().anyMatch(senders::isLocal)
+        || (joins
+            && group.pool().stream()
+                .anyMatch(site -> plan.sites().get(site).nodes().anyMatch(senders::isLocal)));
   }
 
   long nextUs() {
