@@ -1,0 +1,25 @@
+# Making the model small enough to check in the tests
+
+**The problem.** Issue 7 asks for an exhaustive check with a split and a crash at any step, inside a
+test suite that has ten minutes for everything.
+
+**First form.** Each member recorded who had called it, its branches, and whether the install had
+been relayed to it, as the code does. One attempt with two messages had 1,082,505 states. Two attempts
+with one message did not end in 100 s.
+
+**What shrank it.** The tree's shape matters only while answers are folded. So a parent may now fold
+in any answer that nobody has taken, a folded answer is cleared, and an install reaches any listed
+member once the root has decided. Each of these allows more than the protocol does, never less. One
+attempt fell to 404,273 states.
+
+**Two scopes instead of one.** Two attempts with named sides, and no acknowledgements, still had 17.6
+million states (2 GB, 45 s). Exactly a factor of four of that was the variable that says who is cut
+off, which adds no behaviour where any frame can be lost. The tests therefore run one attempt with
+acknowledgements and named sides (three messages, 1.3 million states), and two attempts without
+either (4.4 million, 7 s). Acknowledgements together with two attempts are not checked.
+
+**Outcomes without senders.** An acknowledgement means "delivered", so an outcome can be checked at
+the instant that it could be given, for every position at once, with no sender and no history in the
+state.
+
+Spin found no failure of the rules as stated.

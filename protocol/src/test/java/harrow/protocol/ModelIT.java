@@ -1,0 +1,77 @@
+package harrow.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Runs Spin on the model in spec/, whose README explains the scopes and the weakened forms. */
+class ModelIT {
+  enum Scope {
+    ONE_ATTEMPT("-DMESSAGES=3", "-DATTEMPTS=1"),
+    TWO_ATTEMPTS("-DMESSAGES=1", "-DATTEMPTS=2", "-DREPORTS=0", "-DSPLITS=0");
+
+    private final List<String> options;
+
+    Scope(String... options) {
+      this.options = List.of(options);
+    }
+  }
+
+  private record Verdict(int exit, String output) {}
+
+  @ParameterizedTest
+  @EnumSource
+  void everyStateKeepsThePromises(Scope scope) throws Exception {
+    Verdict verdict = check(scope);
+    assertThat(verdict.exit).as(verdict.output).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ONE_ATTEMPT,  STABLE_OVER_SURVIVORS, stableIsSaved",
+    "ONE_ATTEMPT,  ACK_WITHOUT_COVERAGE,  stableIsSaved",
+    "ONE_ATTEMPT,  PARTIAL_FROM_THE_CUT,  partialIsSaved",
+    "ONE_ATTEMPT,  SKIPPED_FLUSH,         movedTogether",
+    "ONE_ATTEMPT,  DELIVERY_AFTER_ANSWER, movedTogether",
+    "TWO_ATTEMPTS, ABANDONED_INSTALL,     movedTogether",
+    "ONE_ATTEMPT,  SECOND_SEQUENCER,      oneOrder",
+    "ONE_ATTEMPT,  DROPPED_MEMBER,        onlyMembers",
+    "ONE_ATTEMPT,  HASHED_OLD_KEY,        onlyMembers",
+    "TWO_ATTEMPTS, REUSED_LEAF,           freshKey"
+  })
+  void aWeakenedRuleBreaksAPromise(Scope scope, String form, String promise) throws Exception {
+    assertThat(check(scope, "-DWEAKEN=" + form).output).contains("assertion violated " + promise);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ONE_ATTEMPT,  STABLE_IN_THE_VIEW",
+    "ONE_ATTEMPT,  STABLE_AT_THE_CHANGE",
+    "ONE_ATTEMPT,  PARTIAL_AFTER_FETCH",
+    "ONE_ATTEMPT,  UNKNOWN_YET_DELIVERED",
+    "ONE_ATTEMPT,  RETURN_AFTER_CRASH",
+    "TWO_ATTEMPTS, TWO_SIDES",
+    "TWO_ATTEMPTS, MERGE"
+  })
+  void theModelReaches(Scope scope, String situation) throws Exception {
+    assertThat(check(scope, "-DSEEK=" + situation).output)
+        .contains("assertion violated notReached");
+  }
+
+  private static Verdict check(Scope scope, String... more)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of(Path.of("../spec/check").toString()));
+    command.addAll(scope.options);
+    command.addAll(List.of(more));
+    Process spin = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(spin.getInputStream().readAllBytes(), UTF_8);
+    return new Verdict(spin.waitFor(), output);
+  }
+}

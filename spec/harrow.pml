@@ -1,0 +1,38 @@
+/*
+ * The view change and stability of docs/protocol.md, for three members. See README.md.
+ *
+ * Every step is one member's reaction to one frame or one timeout. Nothing forces a step, so a
+ * frame may be late or lost, and any child may be given up though it is alive.
+ */
+
+#include "state.pml"
+#include "promises.pml"
+#include "order.pml"
+#include "rollcall.pml"
+
+proctype Member(byte me) {
+end:
+  do
+  :: number()
+  :: receive(LEFT)  :: receive(RIGHT)
+  :: report(LEFT)   :: report(RIGHT)
+
+  :: callRoll()
+  :: takeCall(1)    :: takeCall(2)
+  :: answer(NOBODY) :: answer(ONLY(LEFT)) :: answer(ONLY(RIGHT)) :: answer(OTHERS)
+  :: fetch(LEFT)    :: fetch(RIGHT)
+  :: install()
+  :: goBack()
+
+  :: split()
+  :: crash()
+  od
+}
+
+init {
+  atomic {
+    part(FIRST, SEQUENCER).listed = EVERYONE;
+    part(FIRST, SEQUENCER).leaves = EVERYONE;
+    run Member(0); run Member(1); run Member(2)
+  }
+}

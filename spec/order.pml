@@ -1,0 +1,80 @@
+/* Order and stability within a view (O1 to O4). */
+
+#define DELIVERING (my.phase != ANSWERED || WEAKEN == DELIVERY_AFTER_ANSWER)
+
+/* O3 and V3. */
+inline deliver() {
+  if
+  :: my.view == FIRST && DELIVERING -> my.delivered = my.held; checkOrder()
+  :: else
+  fi
+}
+
+/* O1. A call does not stop the sequencer; its answer does (V3). */
+inline number() {
+  d_step {
+    my.view == FIRST && !my.stopped && my.held < MESSAGES &&
+    (me == SEQUENCER || (WEAKEN == SECOND_SEQUENCER && !HEARS(SEQUENCER))) ->
+    my.usurped = my.usurped | (me != SEQUENCER) << my.held;
+    my.held++;
+    deliver()
+  }
+}
+
+inline copyNext(peer) {
+  my.usurped = my.usurped | (node[peer].usurped & 1 << my.held);
+  my.held++;
+  deliver()
+}
+
+/* The tree can change at any time, so the next message may come from any member that holds it. */
+inline receive(peer) {
+  d_step {
+    HEARS(peer) && my.view == FIRST && node[peer].view == FIRST && node[peer].held > my.held ->
+    copyNext(peer)
+  }
+}
+
+/* O4: leaves in `set` whom a member speaks for, and in `least` what all of them have delivered. */
+inline sumUp(m) {
+  set = ONLY(m);
+  least = (node[m].view == FIRST -> node[m].delivered : 0);
+  for (i : 0 .. MEMBERS - 1) {
+    if
+    :: node[i].parent == m && node[i].covered != NOBODY ->
+       set = set | node[i].covered;
+       least = MIN(least, node[i].acknowledged)
+    :: else
+    fi
+  }
+}
+
+/* O4 and O6: what the top of the tree concludes, and would pass down to the senders. */
+inline conclude(top) {
+  sumUp(top);
+  if
+  :: my.view == FIRST &&
+     (set == EVERYONE || (WEAKEN == STABLE_OVER_SURVIVORS && set == SIDE)) ->
+     reach(STABLE_IN_THE_VIEW, least == MESSAGES);
+     confirm(least, EVERYONE)
+  :: my.view != FIRST && set == current.listed ->
+     /* All have installed this view, which is the movers' acknowledgement up to the cut. */
+     reach(PARTIAL_AFTER_FETCH,
+           current.floor < current.cut && current.movers != EVERYONE);
+     confirm(current.cut, current.movers)
+  :: else
+  fi
+}
+
+/* A member hangs from any that outranks it, and moves by reporting to another. */
+inline report(peer) {
+  d_step {
+    REPORTS && peer < me && HEARS(peer) &&
+    my.view != NO_VIEW && node[peer].view == my.view ->
+    sumUp(me);
+    my.parent = peer;
+    my.covered = (WEAKEN == ACK_WITHOUT_COVERAGE -> set | my.covered : set);
+    my.acknowledged = least;
+    conclude(peer)
+  }
+}
