@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.wire.MalformedException.require;
 
+import harrow.crypto.Credential;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
@@ -100,7 +101,7 @@ final class RollCall {
       members.add(party.members().applyTo(bases));
       holdings.add(party.holding());
       for (Member member : members.getLast()) {
-        listsItself |= member.name().equals(child.name());
+        listsItself |= isProvedBy(child, member);
         require(tally.size() + ++count < Roster.MAX_MEMBERS, "too many members");
       }
     }
@@ -165,15 +166,29 @@ final class RollCall {
   /** V6: everyone with whom we made an exchange must be listed, and nobody revoked may be. */
   private void check(Terms terms, Member me) {
     Roster roster = terms.roster();
-    require(roster.indexOf(me) >= 0 && terms.sequencer() < roster.size(), "we are not listed");
+    // As we answered, so that nobody can strike out our wish for signatures.
     require(
-        caller == null
-            || (roster.indexOf(caller.name()) >= 0 && terms.sequencer() != roster.indexOf(me)),
+        roster.members().contains(me) && terms.sequencer() < roster.size(), "we are not listed");
+    require(
+        caller == null || (lists(roster, caller) && terms.sequencer() != roster.indexOf(me)),
         "our parent is not listed");
     for (Branch branch : branches) {
-      require(roster.indexOf(branch.link.name()) >= 0, "a child is not listed");
+      require(lists(roster, branch.link), "a child is not listed");
     }
     require(!listsRevoked(station, roster), "a revoked device is listed");
+  }
+
+  private static boolean lists(Roster roster, Link link) {
+    int index = roster.indexOf(link.name());
+    return index >= 0 && isProvedBy(link, roster.get(index));
+  }
+
+  /** The generation counts too, since it is what a revocation is matched against (R2). */
+  private static boolean isProvedBy(Link link, Member member) {
+    Credential proved = link.credential();
+    return proved != null
+        && proved.name().equals(member.name())
+        && proved.generation() == member.generation();
   }
 
   static boolean listsRevoked(Station station, Roster roster) {
