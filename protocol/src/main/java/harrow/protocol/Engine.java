@@ -226,7 +226,7 @@ public final class Engine implements Protocol {
 
   private void introduce(String name, Contact rival) {
     Group group = find(name);
-    if (group != null) {
+    if (group != null && links.hasRoomFor(rival)) {
       group.greet(links.to(rival));
     }
   }

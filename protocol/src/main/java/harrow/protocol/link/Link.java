@@ -156,7 +156,7 @@ public final class Link {
   }
 
   void established(Session session, Contact proved, long peerBoot, long roundTripUs) {
-    if (credential != null && peerBoot != boot) {
+    if (credential != null && (peerBoot != boot || !credential.equals(session.credential()))) {
       line.close();
       peerStamp = Header.NONE;
       reset(0);

@@ -49,6 +49,9 @@ public final class Links {
   private static final long SWEEP_US = SECOND;
   private static final int MAX_STRANGERS = 64;
 
+  /** Beyond this many links that no handshake has proved, hearsay about new names is dropped. */
+  private static final int MAX_UNPROVED = 1024;
+
   final Station station;
   final Sessions sessions;
   final Listener listener;
@@ -65,6 +68,7 @@ public final class Links {
 
   private long dialsSpentUntilUs = LONG_AGO;
   private long sweptUs = LONG_AGO;
+  private int unproved;
 
   public Links(Station station, Listener listener) {
     this.station = station;
@@ -81,10 +85,16 @@ public final class Links {
     if (link == null) {
       link = new Link(this, contact);
       byName.put(contact.name(), link);
+      unproved++;
     } else {
       link.hint(contact);
     }
     return link;
+  }
+
+  /** Whether a node that a peer speaks of may be tried. Any enrolled device can invent names. */
+  public boolean hasRoomFor(Contact contact) {
+    return unproved < MAX_UNPROVED || byName.containsKey(contact.name());
   }
 
   /** The link to whoever last proved to be at an address. */
@@ -197,7 +207,9 @@ public final class Links {
     all()
         .removeIf(link ->
             link.credential() == null && !link.active && nowUs - link.usedUs() > IDLE_HINT_US);
+    unproved = 0;
     for (Link link : all()) {
+      unproved += link.credential() == null ? 1 : 0;
       if (nowUs - link.usedUs() > IDLE_SESSION_US) {
         link.hangUp();
       }

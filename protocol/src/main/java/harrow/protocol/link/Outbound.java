@@ -36,6 +36,7 @@ final class Outbound {
   private static final long FAR_US = 250 * MS;
   private static final long MAX_REORDERING_US = 25 * MS;
   private static final int SMALL_BYTES = 600;
+  private static final int QUEUED_OVERHEAD_BYTES = 64;
 
   private final RoundTrip roundTrip;
   private final Window window;
@@ -168,7 +169,8 @@ final class Outbound {
     return nextNumber == 0 && queue.isEmpty();
   }
 
+  /** The memory that the queue holds, which for small frames is mostly overhead. */
   long queuedBytes() {
-    return queuedBytes;
+    return queuedBytes + (long) queue.size() * QUEUED_OVERHEAD_BYTES;
   }
 }
