@@ -15,6 +15,7 @@
     <module>bridge</module>
     <module>lab</module>
     <module>cli</module>
+    <module>security</module>
   </modules>
 
   <properties>

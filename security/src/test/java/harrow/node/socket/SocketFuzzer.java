@@ -1,0 +1,106 @@
+package harrow.node.socket;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
+import harrow.node.clients.Notice;
+import harrow.node.clients.Outlet;
+import harrow.node.clients.Session;
+import harrow.node.clients.Switchboard;
+import harrow.protocol.Engine;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Effects;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Memory;
+import harrow.protocol.api.Protocol;
+import harrow.security.mesh.Mesh;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.ReadableByteChannel;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A client's bytes, through a whole node and back. Every line of the answer must be an event. */
+public final class SocketFuzzer implements Outlet {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final Identity IDENTITY = new Mesh(1).enrol("ana", "ops*");
+  private static final Address LISTEN = Address.v4(1, 7400);
+
+  private final ByteArrayOutputStream answer = new ByteArrayOutputStream();
+  private final NoticeWriter writer =
+      new NoticeWriter(answer, new Self("ana", "", LISTEN, "", List.of()));
+  private final Switchboard switchboard = new Switchboard(SocketFuzzer::engine);
+  private final Session session = switchboard.connect(this);
+  private long nowUs;
+
+  private SocketFuzzer() throws IOException {}
+
+  public static void fuzzerTestOneInput(byte[] input) throws IOException {
+    new SocketFuzzer().play(input);
+  }
+
+  private void play(byte[] input) throws IOException {
+    ReadableByteChannel channel = Channels.newChannel(new ByteArrayInputStream(input));
+    Lines lines = new Lines();
+    do {
+      switchboard.advance(nowUs += SECOND);
+    } while (lines.read(channel, this::serve));
+    tell(RequestParser.tooLong(input, 0, input.length));
+    switchboard.disconnect(nowUs, session);
+    switchboard.advance(nowUs + SECOND);
+    for (String line : answer.toString(UTF_8).split("\n")) {
+      if (!JSON.readTree(line).has("event")) {
+        throw new AssertionError(line);
+      }
+    }
+  }
+
+  private void serve(byte[] line, int offset, int length, boolean whole) {
+    try {
+      switchboard.handle(nowUs, session, RequestParser.parse(line, offset, length));
+    } catch (BadRequest bad) {
+      tell(bad.answer());
+    }
+    // The length of a line decides whether the node has time to act before the next.
+    switchboard.advance(nowUs += length % 2 * 100 * MS);
+  }
+
+  @Override
+  public void tell(Notice notice) {
+    try {
+      writer.write(notice);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public long backlogBytes() {
+    return 0;
+  }
+
+  private static Protocol engine(Consumer<Event> events) {
+    Effects effects =
+        new Effects() {
+          @Override
+          public void transmit(Address to, byte[] datagram, int length) {}
+
+          @Override
+          public void emit(Event event) {
+            events.accept(event);
+          }
+
+          @Override
+          public void remember(Memory memory) {}
+        };
+    Engine.Settings settings = new Engine.Settings(IDENTITY, LISTEN, "", List.of(), List.of());
+    return new Engine(settings, Memory.EMPTY, Entropy.seeded(1), effects, 0);
+  }
+}

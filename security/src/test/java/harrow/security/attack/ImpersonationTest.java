@@ -1,0 +1,142 @@
+package harrow.security.attack;
+
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.Identity;
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Event;
+import harrow.protocol.frame.Entry;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RollCallFrame.Answer;
+import harrow.protocol.frame.StreamFrame.Ordered;
+import harrow.protocol.frame.StreamFrame.Submit;
+import harrow.protocol.ordering.View;
+import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Rank;
+import harrow.protocol.station.Contact;
+import harrow.protocol.wire.Writer;
+import harrow.security.mesh.Host;
+import harrow.security.mesh.Implant;
+import harrow.security.mesh.Mesh;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** O7: one member against another's name. */
+class ImpersonationTest {
+  private final Mesh mesh = new Mesh(7);
+  private final List<Host> members = new ArrayList<>(mesh.group("ana", "bo", "cy"));
+  private final Host root = members.get(0);
+  private final Host victim = members.get(1);
+  private final Host liar = members.get(2);
+  private final Implant hand = new Implant(liar);
+  private final List<Frame> overheard = new ArrayList<>();
+
+  @Test
+  void withoutSignaturesAMemberCanSendUnderAnothersName() {
+    submitAsVictim(1, "\1forged".getBytes(UTF_8));
+    assertThat(root.heard()).containsExactly(victim + ": forged");
+  }
+
+  @Test
+  void withThemAnUnsignedMessageIsSkipped() {
+    admitOneThatAsksForSignatures();
+    submitAsVictim(1, "\1forged".getBytes(UTF_8));
+    assertSkippedByAll(List.of());
+  }
+
+  @Test
+  void soIsOneWithTheLiarsOwnCredentialAndSignature() {
+    admitOneThatAsksForSignatures();
+    byte[] text = "forged".getBytes(UTF_8);
+    View view = hand.view(GROUP);
+    byte[] statement =
+        new Writer(64)
+            .raw(Implant.key(view).commitment())
+            .number(view.roster().indexOf(victim.name()))
+            .number(1)
+            .flag(true)
+            .raw(text)
+            .toBytes();
+    Identity signer = liar.identity();
+    submitAsVictim(
+        1,
+        new Writer(256)
+            .flag(true)
+            .blob(signer.credential().encode())
+            .blob(signer.sign("harrow message", statement))
+            .raw(text)
+            .toBytes());
+    assertSkippedByAll(List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsTheVictimsOwnMessageSealedAgain(boolean altered) {
+    admitOneThatAsksForSignatures();
+    hand.record(overheard, _ -> true);
+    victim.send(GROUP, "first");
+    victim.send(GROUP, "pay 1");
+    mesh.runFor(SECOND);
+    Entry second =
+        overheard.stream()
+            .flatMap(frame -> frame instanceof Ordered ordered ? ordered.entries().stream() : null)
+            .toList()
+            .getLast();
+    byte[] plain = Implant.open(hand.view(GROUP), second).orElseThrow();
+    plain[plain.length - 1] += (byte) (altered ? 8 : 0);
+    submitAsVictim(3, plain);
+    assertSkippedByAll(List.of(victim + ": first", victim + ": pay 1"));
+  }
+
+  @Test
+  void aParentCannotStrikeOutAWishForSignatures() {
+    Host wary = mesh.start(mesh.enrol(nameRankedAfter(root), GROUP), "", GROUP).join(GROUP);
+    Implant.Tamperer strikeOut =
+        (from, frame) -> {
+          if (from.equals(wary.name()) && frame instanceof Answer answer) {
+            Member asked = answer.parties().getFirst().members().added().getFirst();
+            Member meek = new Member(GROUP, asked.contact(), asked.incarnation(), 0, false);
+            return List.of(KeyAgreementTest.listing(answer, meek));
+          }
+          return List.of(frame);
+        };
+    members.forEach(member -> new Implant(member).tamper(strikeOut));
+    mesh.runFor(5 * SECOND);
+    assertThat(root.all(Event.View.class)).anyMatch(view -> view.members().size() == 4);
+    assertThat(wary.all(Event.View.class)).noneMatch(view -> view.members().size() > 1);
+  }
+
+  private void admitOneThatAsksForSignatures() {
+    members.add(mesh.start(mesh.enrol(nameRankedAfter(root), GROUP), "", GROUP).join(GROUP));
+    mesh.awaitView(10 * SECOND, members);
+  }
+
+  private static String nameRankedAfter(Host host) {
+    return IntStream.range(0, 100)
+        .mapToObj(i -> "wary-" + i)
+        .filter(name -> Rank.of(GROUP, new Contact(name, "", host.address())) > host.rank())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void submitAsVictim(long counter, byte[] plain) {
+    View view = hand.view(GROUP);
+    Entry entry = Implant.seal(view, view.roster().indexOf(victim.name()), counter, plain);
+    hand.say(root, new Submit(view.id(), List.of(entry)));
+    mesh.runFor(SECOND);
+  }
+
+  private void assertSkippedByAll(List<String> genuine) {
+    for (Host member : members) {
+      assertThat(member.heard()).isEqualTo(genuine);
+      assertThat(member.count(Counter.FRAMES_REJECTED)).as("it reached " + member).isPositive();
+    }
+  }
+}

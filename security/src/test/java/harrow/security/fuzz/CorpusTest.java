@@ -1,0 +1,37 @@
+package harrow.security.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.bridge.MqttFuzzer;
+import harrow.node.socket.SocketFuzzer;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replays what the fuzzers found worth keeping, and every input that once broke something. */
+class CorpusTest {
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        DatagramFuzzer.class, PacketFuzzer.class, FrameFuzzer.class, MemberFuzzer.class,
+        CredentialFuzzer.class, FileFuzzer.class, StateFuzzer.class, SocketFuzzer.class,
+        MqttFuzzer.class
+      })
+  void survivesItsCorpus(Class<?> fuzzer) throws Exception {
+    Method target = fuzzer.getMethod("fuzzerTestOneInput", byte[].class);
+    List<String> inputs = Files.readAllLines(Path.of("corpus", fuzzer.getSimpleName()));
+    assertThat(inputs).isNotEmpty();
+    for (String line : inputs) {
+      try {
+        target.invoke(null, (Object) Base64.getDecoder().decode(line.split(" ")[0]));
+      } catch (InvocationTargetException e) {
+        throw new AssertionError("on the input " + line, e.getCause());
+      }
+    }
+  }
+}

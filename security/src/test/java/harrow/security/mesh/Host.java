@@ -1,0 +1,181 @@
+package harrow.security.mesh;
+
+import static harrow.security.mesh.Mesh.GROUP;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import harrow.crypto.Identity;
+import harrow.protocol.Engine;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Effects;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Memory;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Result;
+import harrow.protocol.api.Send;
+import harrow.protocol.api.Status;
+import harrow.protocol.roster.Rank;
+import harrow.protocol.station.Contact;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** One node of a {@link Mesh}, as its applications and its disk see it. */
+public final class Host implements Effects {
+  private final Mesh mesh;
+  private final Engine.Settings settings;
+  private final List<Event> events = new ArrayList<>();
+  private final Map<String, Event.View> views = new HashMap<>();
+  private final Set<String> groups = new HashSet<>();
+  private Engine engine;
+  private Memory disk;
+  private boolean frozen;
+  private long lastToken;
+
+  Host(Mesh mesh, Engine.Settings settings) {
+    this.mesh = mesh;
+    this.settings = settings;
+    restart(Memory.EMPTY);
+  }
+
+  public Host restart(Memory from) {
+    disk = from;
+    frozen = false;
+    views.clear();
+    groups.clear();
+    engine = new Engine(settings, from, mesh.entropy, this, mesh.nowUs());
+    return this;
+  }
+
+  /** A frozen node hears and does nothing, and so keeps all its keys. */
+  public void freeze(boolean on) {
+    frozen = on;
+  }
+
+  public Host join(String group) {
+    groups.add(group);
+    engine.join(mesh.nowUs(), group);
+    return this;
+  }
+
+  public void leave(String group) {
+    engine.leave(mesh.nowUs(), group, "asked");
+  }
+
+  public boolean isIn(String group) {
+    return groups.contains(group);
+  }
+
+  public void send(String group, String text) {
+    Payload payload = new Payload(text.getBytes(UTF_8), true);
+    engine.send(mesh.nowUs(), group, new Send(++lastToken, 1, payload, 30_000, 0));
+  }
+
+  public void revoke(byte[] statement) {
+    engine.revoke(mesh.nowUs(), statement);
+  }
+
+  public <T extends Event> List<T> all(Class<T> kind) {
+    return events.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  /** Every delivery so far, as {@code name: text}. */
+  public List<String> heard() {
+    return all(Event.Message.class).stream()
+        .map(m -> m.from().split("/")[0] + ": " + new String(m.payload().bytes(), UTF_8))
+        .toList();
+  }
+
+  public List<Result> results() {
+    return all(Event.Outcome.class).stream().map(Event.Outcome::result).toList();
+  }
+
+  public void forgetEvents() {
+    events.clear();
+  }
+
+  /** The view that is open, or null. */
+  public Event.View view(String group) {
+    return views.get(group);
+  }
+
+  public Status status() {
+    return engine.status(mesh.nowUs());
+  }
+
+  public long count(Counter counter) {
+    return status().counters().get(counter.name().toLowerCase(Locale.ROOT));
+  }
+
+  public Memory disk() {
+    return disk;
+  }
+
+  public Identity identity() {
+    return settings.identity();
+  }
+
+  public String name() {
+    return identity().name();
+  }
+
+  public Address address() {
+    return settings.listen();
+  }
+
+  public Contact contact() {
+    return new Contact(name(), settings.site(), address());
+  }
+
+  public long rank() {
+    return Rank.of(GROUP, contact());
+  }
+
+  public Engine engine() {
+    return engine;
+  }
+
+  void receive(Mesh.Datagram datagram) {
+    if (!frozen) {
+      engine.receive(mesh.nowUs(), datagram.from(), datagram.bytes(), datagram.bytes().length);
+    }
+  }
+
+  long advance() {
+    return frozen ? Long.MAX_VALUE : engine.advance(mesh.nowUs());
+  }
+
+  @Override
+  public void transmit(Address to, byte[] datagram, int length) {
+    mesh.carry(new Mesh.Datagram(address(), to, Arrays.copyOf(datagram, length)));
+  }
+
+  @Override
+  public void emit(Event event) {
+    events.add(event);
+    switch (event) {
+      case Event.View view -> views.put(view.group(), view);
+      case Event.Rekeying _ -> views.remove(event.group());
+      case Event.Left _ -> {
+        views.remove(event.group());
+        groups.remove(event.group());
+      }
+      default -> {}
+    }
+  }
+
+  @Override
+  public void remember(Memory memory) {
+    disk = memory;
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+}

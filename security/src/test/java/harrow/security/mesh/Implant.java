@@ -1,0 +1,141 @@
+package harrow.security.mesh;
+
+import harrow.crypto.Aead;
+import harrow.protocol.Engine;
+import harrow.protocol.frame.Codec;
+import harrow.protocol.frame.Entry;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.keytree.ViewKey;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.link.Urgency;
+import harrow.protocol.membership.Group;
+import harrow.protocol.ordering.View;
+import harrow.protocol.wire.MalformedException;
+import harrow.protocol.wire.Reader;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * The attacker's hand inside a running engine: it reads and changes the frames that arrive, sends
+ * its own over the node's real links, and takes the node's keys. It gets in by reflection, so that
+ * the engine needs no door for it.
+ */
+public final class Implant {
+  /** Returns what the engine is to get in place of a frame. */
+  public interface Tamperer {
+    List<? extends Frame> replace(String from, Frame frame);
+  }
+
+  private final Engine engine;
+  private final Links links;
+  private final Links.Listener dispatch;
+  private Tamperer tamperer = (_, frame) -> List.of(frame);
+
+  public Implant(Host host) {
+    engine = host.engine();
+    links = Fields.get(engine, Links.class);
+    dispatch = Fields.get(links, Links.Listener.class);
+    Fields.set(
+        links,
+        Links.Listener.class,
+        Proxy.newProxyInstance(
+            Implant.class.getClassLoader(),
+            new Class<?>[] {Links.Listener.class},
+            this::intercept));
+  }
+
+  public void tamper(Tamperer replacement) {
+    tamperer = replacement;
+  }
+
+  /** Changes every arriving frame of one kind. */
+  public <T extends Frame> void rewrite(Class<T> kind, UnaryOperator<T> change) {
+    tamper((_, frame) -> List.of(kind.isInstance(frame) ? change.apply(kind.cast(frame)) : frame));
+  }
+
+  /** Keeps every arriving frame in the list, and hands it on only if the node is to hear it. */
+  public void record(List<Frame> into, Predicate<Frame> heard) {
+    tamper((_, frame) -> {
+      into.add(frame);
+      return heard.test(frame) ? List.of(frame) : List.of();
+    });
+  }
+
+  public void say(Host to, Frame frame) {
+    say(to, Codec.encode(frame));
+  }
+
+  /** Puts any bytes into the stream to that node. */
+  public void say(Host to, byte[] bytes) {
+    links.to(to.contact()).send(bytes, Urgency.ROUTINE);
+  }
+
+  /** The installed view of a group, open or ended; null if there is none. */
+  public View view(String name) {
+    for (Object group : Fields.<List<?>>named(engine, "groups")) {
+      if (((Group) group).name().equals(name)) {
+        return Fields.named(Fields.named(group, "views"), "current");
+      }
+    }
+    return null;
+  }
+
+  /** Hands the engine a frame as if a peer had sent it, however fast. */
+  public void hear(Host from, Frame frame) {
+    dispatch.onFrame(links.to(from.contact()), body(Codec.encode(frame)));
+  }
+
+  public static ViewKey key(View view) {
+    return Fields.get(view, ViewKey.class);
+  }
+
+  /** Seals anything under a view's key, as from any place in it. */
+  public static Entry seal(View view, int sender, long counter, byte[] plain) {
+    byte[] sealed = new byte[plain.length + Aead.TAG_BYTES];
+    Fields.get(key(view), Aead.class)
+        .seal(sender, counter, plain, 0, 0, plain, 0, plain.length, sealed, 0);
+    return new Entry(sender, counter, sealed);
+  }
+
+  public static Optional<byte[]> open(View view, Entry entry) {
+    return key(view).open(entry.sender(), entry.counter(), entry.sealed());
+  }
+
+  private Object intercept(Object proxy, Method method, Object[] arguments) throws Throwable {
+    if (method.getName().equals("onFrame")) {
+      Reader in = (Reader) arguments[1];
+      onFrame((Link) arguments[0], in.raw(in.remaining()));
+      return null;
+    }
+    try {
+      return method.invoke(dispatch, arguments);
+    } catch (InvocationTargetException e) {
+      throw e.getCause();
+    }
+  }
+
+  private void onFrame(Link link, byte[] bytes) {
+    Frame frame;
+    try {
+      frame = Codec.decode(new Reader(bytes));
+    } catch (MalformedException _) {
+      dispatch.onFrame(link, new Reader(bytes));
+      return;
+    }
+    // Through the codec again, so that the engine gets nothing that the wire could not carry.
+    for (Frame replacement : tamperer.replace(link.name(), frame)) {
+      dispatch.onFrame(link, body(Codec.encode(replacement)));
+    }
+  }
+
+  /** What follows a frame's length. */
+  public static Reader body(byte[] encoded) {
+    return new Reader(encoded, Link.LENGTH_BYTES, encoded.length - Link.LENGTH_BYTES);
+  }
+}

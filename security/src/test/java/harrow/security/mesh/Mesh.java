@@ -1,0 +1,161 @@
+package harrow.security.mesh;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
+import harrow.protocol.Engine;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Event;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** A few whole engines on a clock that the test turns, and a network that the attacker owns. */
+public final class Mesh {
+  public static final String GROUP = "ops";
+  private static final long DELAY_US = 5 * MS;
+
+  /** An engine that asks this often to run again at one instant will never stop asking. */
+  private static final int MAX_STEPS_AT_ONE_INSTANT = 10_000;
+
+  public record Datagram(Address from, Address to, byte[] bytes) {}
+
+  private record Flight(long dueUs, Datagram datagram) {}
+
+  public final Entropy entropy;
+  public final CertificateAuthority ca;
+  private final Map<Address, Host> hosts = new LinkedHashMap<>();
+  private final Queue<Flight> flights = new ArrayDeque<>();
+  private final Set<Address> apart = new HashSet<>();
+  private Consumer<Datagram> eavesdropper = _ -> {};
+  private long nowUs;
+
+  public Mesh(long seed) {
+    entropy = Entropy.seeded(seed);
+    ca = CertificateAuthority.create(entropy);
+  }
+
+  public Identity enrol(String name, String... grants) {
+    return ca.issue(name, List.of(grants), entropy);
+  }
+
+  /** Starts a node that is told of all those before it. */
+  public Host start(Identity identity, String site, String... signedGroups) {
+    Address address = Address.v4(0x0a000001 + hosts.size(), 7400);
+    List<Address> seeds = List.copyOf(hosts.keySet());
+    Host host =
+        new Host(this, new Engine.Settings(identity, address, site, seeds, List.of(signedGroups)));
+    hosts.put(address, host);
+    return host;
+  }
+
+  /** Members of {@link #GROUP} at one site, in one view and best first: the first is the root. */
+  public List<Host> group(String... names) {
+    List<Host> members =
+        Stream.of(names)
+            .map(name -> start(enrol(name, "ops*"), "").join(GROUP))
+            .sorted(Comparator.comparingLong(Host::rank))
+            .toList();
+    awaitView(10 * SECOND, members);
+    return members;
+  }
+
+  /** Cuts these off from the rest, in place of any earlier split. */
+  public void split(List<Host> side) {
+    apart.clear();
+    side.forEach(host -> apart.add(host.address()));
+  }
+
+  public void heal() {
+    apart.clear();
+  }
+
+  /** Sees every datagram as it is sent, whether or not it will arrive. */
+  public void eavesdrop(Consumer<Datagram> listener) {
+    eavesdropper = listener;
+  }
+
+  /** Delivers a datagram from any address at all, across any split. */
+  public void inject(Datagram datagram) {
+    flights.add(new Flight(nowUs + DELAY_US, datagram));
+  }
+
+  void carry(Datagram datagram) {
+    eavesdropper.accept(datagram);
+    if (apart.contains(datagram.from) == apart.contains(datagram.to)) {
+      inject(datagram);
+    }
+  }
+
+  public long nowUs() {
+    return nowUs;
+  }
+
+  public void runFor(long durationUs) {
+    run(durationUs, () -> false);
+  }
+
+  public void await(long withinUs, String what, BooleanSupplier done) {
+    if (!run(withinUs, done)) {
+      throw new AssertionError("not within " + withinUs / MS + " ms: " + what);
+    }
+  }
+
+  /** Until these hold one view of {@link #GROUP} that lists exactly them. */
+  public void awaitView(long withinUs, List<Host> side) {
+    await(withinUs, "one view of " + side, () -> shareView(GROUP, side));
+  }
+
+  public static boolean shareView(String group, List<Host> side) {
+    Event.View first = side.getFirst().view(group);
+    return first != null
+        && first.members().size() == side.size()
+        && side.stream()
+            .map(host -> host.view(group))
+            .allMatch(view -> view != null && view.keyId().equals(first.keyId()));
+  }
+
+  private boolean run(long durationUs, BooleanSupplier done) {
+    long endUs = nowUs + durationUs;
+    for (int stepsAtThisInstant = 0; ; ) {
+      long nextUs = step();
+      if (done.getAsBoolean()) {
+        return true;
+      } else if (nextUs > endUs) {
+        nowUs = endUs;
+        return false;
+      }
+      stepsAtThisInstant = nextUs > nowUs ? 0 : stepsAtThisInstant + 1;
+      if (stepsAtThisInstant > MAX_STEPS_AT_ONE_INSTANT) {
+        throw new AssertionError("an engine is spinning");
+      }
+      nowUs = Math.max(nowUs, nextUs);
+    }
+  }
+
+  private long step() {
+    while (!flights.isEmpty() && flights.element().dueUs <= nowUs) {
+      Datagram datagram = flights.remove().datagram;
+      Host host = hosts.get(datagram.to);
+      if (host != null) {
+        host.receive(datagram);
+      }
+    }
+    long nextUs = Long.MAX_VALUE;
+    for (Host host : hosts.values()) {
+      nextUs = Math.min(nextUs, host.advance());
+    }
+    return flights.isEmpty() ? nextUs : Math.min(nextUs, flights.element().dueUs);
+  }
+}
