@@ -16,6 +16,7 @@
     <module>lab</module>
     <module>cli</module>
     <module>security</module>
+    <module>alternatives/key-tree</module>
   </modules>
 
   <properties>
