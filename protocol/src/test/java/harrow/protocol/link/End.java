@@ -1,0 +1,123 @@
+package harrow.protocol.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Effects;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Memory;
+import harrow.protocol.api.Protocol;
+import harrow.protocol.network.Network;
+import harrow.protocol.station.Contact;
+import harrow.protocol.station.Station;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** One end of a watched link, with nothing above it. It writes down what arrives. */
+final class End implements Network.Host, Links.Listener, Effects {
+  /** Stands among the numbers of the frames heard, where the link was reset. */
+  static final int RESET = -1;
+
+  /** The number of the frame that begins every stream. */
+  static final int PREAMBLE = 0;
+
+  final Contact contact;
+  final List<Integer> heard = new ArrayList<>();
+  private final Network network;
+  private final Station station;
+  private final Links links;
+  private final Contact peer;
+
+  End(Network network, Identity identity, Contact contact, Contact peer, long seed) {
+    this.network = network;
+    this.contact = contact;
+    station = new Station(identity, contact, Entropy.seeded(seed), this, network.nowUs());
+    links = new Links(station, this);
+    this.peer = peer;
+    network.plug(contact.address(), this);
+  }
+
+  void send(int number, int bytes) {
+    moveTo(network.nowUs());
+    links.to(peer).send(frame(number, bytes), number % 5 == 0 ? Urgency.URGENT : Urgency.ROUTINE);
+  }
+
+  boolean isDown() {
+    return links.to(peer).isDown();
+  }
+
+  long count(Counter counter) {
+    return station.counters.get(counter);
+  }
+
+  @Override
+  public void receive(long nowUs, Address from, byte[] datagram) {
+    moveTo(nowUs);
+    links.receive(from, datagram, datagram.length);
+  }
+
+  @Override
+  public long advance(long nowUs) {
+    moveTo(nowUs);
+    if (station.agenda.beginPoll()) {
+      links.judge();
+      links.to(peer).watch();
+      links.flush();
+    }
+    return station.agenda.wakeUs();
+  }
+
+  @Override
+  public void onFrame(Link from, Reader frame) {
+    int number = frame.upTo(Integer.MAX_VALUE);
+    byte[] filling = frame.blob();
+    assertThat(filling).isEqualTo(filling(number, filling.length));
+    heard.add(number);
+  }
+
+  @Override
+  public void onReset(Link from) {
+    heard.add(RESET);
+  }
+
+  @Override
+  public void onAnswer(Link from) {}
+
+  @Override
+  public byte[] preamble(Link to) {
+    return frame(PREAMBLE, 0);
+  }
+
+  @Override
+  public void transmit(Address to, byte[] datagram, int length) {
+    assertThat(length).isLessThanOrEqualTo(Protocol.MAX_DATAGRAM_BYTES);
+    network.transmit(contact.address(), to, datagram, length);
+  }
+
+  @Override
+  public void emit(Event event) {}
+
+  @Override
+  public void remember(Memory memory) {}
+
+  private void moveTo(long nowUs) {
+    links.excuse(station.agenda.moveTo(nowUs));
+  }
+
+  private static byte[] frame(int number, int bytes) {
+    byte[] body = new Writer(bytes).number(number).blob(filling(number, bytes)).toBytes();
+    return new Writer(bytes).fixed(body.length, Link.LENGTH_BYTES).raw(body).toBytes();
+  }
+
+  private static byte[] filling(int number, int bytes) {
+    byte[] filling = new byte[bytes];
+    Arrays.fill(filling, (byte) number);
+    return filling;
+  }
+}

@@ -1,0 +1,116 @@
+package harrow.protocol.link;
+
+import static harrow.protocol.link.End.PREAMBLE;
+import static harrow.protocol.link.End.RESET;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Counter;
+import harrow.protocol.network.Network.Weather;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** L1: frames arrive once and in order until a reset, of which both ends are told. */
+class StreamTest {
+  private static final Weather CLEAR = new Weather(20 * MS, 0, 0, 0);
+
+  @ParameterizedTest(name = "{0} ms, jitter {1} ms, loss {2}, duplication {3}")
+  @CsvSource({
+    "1, 0, 0.1, 0",
+    "20, 30, 0, 0",
+    "20, 5, 0, 0.3",
+    "40, 20, 0.1, 0.1",
+    "320, 10, 0.03, 0"
+  })
+  void framesOfAnySizeArriveOnceAndInOrder(int delayMs, int jitterMs, double loss, double twice) {
+    Pair pair = new Pair(1, new Weather(delayMs * MS, jitterMs * MS, loss, twice));
+    Random random = new Random(1);
+    for (int number = 1; number <= 400; number++) {
+      pair.ann.send(number, number % 100 == 0 ? 70_000 : random.nextInt(2000));
+      pair.bob.send(number, random.nextInt(50));
+      pair.network.run(random.nextInt(20) * MS);
+    }
+    pair.network.run(60 * SECOND);
+
+    List<Integer> all = IntStream.rangeClosed(PREAMBLE, 400).boxed().toList();
+    assertThat(pair.bob.heard).isEqualTo(all);
+    assertThat(pair.ann.heard).isEqualTo(all);
+  }
+
+  @Test
+  void aClearLinkSendsRoutineFramesOnce() {
+    Pair pair = new Pair(1, CLEAR);
+    pair.ann.send(1, 500_000);
+    pair.network.run(10 * SECOND);
+    assertThat(pair.bob.heard).containsExactly(PREAMBLE, 1);
+    assertThat(pair.ann.count(Counter.RETRANSMISSIONS)).isZero();
+  }
+
+  @Test
+  void aLongCutDropsWhatWasUnderWayAndNeedsNoNewStart() {
+    Pair pair = new Pair(1, CLEAR);
+    pair.ann.send(1, 10);
+    pair.network.run(SECOND);
+    pair.cut();
+    pair.ann.send(2, 5000);
+    pair.network.run(10 * SECOND);
+    pair.network.heal();
+    pair.network.run(5 * SECOND);
+    pair.ann.send(3, 10);
+    pair.network.run(SECOND);
+
+    assertThat(pair.bob.heard).containsExactly(PREAMBLE, 1, RESET, PREAMBLE, 3);
+    assertThat(pair.ann.heard).containsExactly(RESET);
+  }
+
+  @Test
+  void aRestartedPeerGetsANewStream() {
+    Pair pair = new Pair(1, CLEAR);
+    pair.ann.send(1, 10);
+    pair.network.run(SECOND);
+    pair.restartBob();
+    pair.network.run(5 * SECOND);
+    pair.ann.send(2, 10);
+    pair.network.run(SECOND);
+
+    assertThat(pair.ann.heard).containsExactly(RESET);
+    assertThat(pair.bob.heard).containsExactly(PREAMBLE, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void throughAnyCutsNoFrameIsMissedWithoutAReset(long seed) {
+    Pair pair = new Pair(seed, new Weather(20 * MS, 30 * MS, 0.05, 0.05));
+    Random random = new Random(seed);
+    for (int number = 1; number <= 2000; number++) {
+      switch (random.nextInt(100)) {
+        case 0 -> pair.cut();
+        case 1 -> pair.cutFromAnn();
+        case 2, 3, 4, 5 -> pair.network.heal();
+        default -> {}
+      }
+      pair.ann.send(number, random.nextInt(2000));
+      pair.network.run(random.nextInt(80) * MS);
+    }
+
+    assertThat(pair.bob.heard).contains(RESET).hasSizeGreaterThan(500);
+    int before = RESET;
+    int highest = 0;
+    for (int number : pair.bob.heard) {
+      if (number == PREAMBLE) {
+        assertThat(before).isEqualTo(RESET);
+      } else if (number != RESET) {
+        assertThat(before).isIn(PREAMBLE, number - 1);
+        assertThat(number).isGreaterThan(highest);
+        highest = number;
+      }
+      before = number;
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package harrow.protocol.roster;
+
+import static java.util.function.Function.identity;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@ParameterizedClass(name = "{0} sites of {1}")
+@CsvSource({"1, 3", "1, 300", "10, 30", "40, 8", "300, 1", "12, 100"})
+class ShapeTest {
+  private final int sites;
+  private final Roster roster;
+  private final Map<Member, Member> parents;
+
+  ShapeTest(int sites, int perSite) {
+    this.sites = sites;
+    roster = Roster.of(Crowd.of(sites, perSite));
+    parents = idealParents(roster);
+  }
+
+  @Test
+  void everyoneButTheBestHangsFromABetter() {
+    assertThat(parents).hasSize(roster.size() - 1).doesNotContainKey(roster.get(0));
+    parents.forEach((child, parent) -> assertThat(parent).isLessThan(child));
+  }
+
+  @Test
+  void oneEdgeEntersEachSite() {
+    assertThat(parents.keySet())
+        .filteredOn(child -> !child.contact().site().equals(parents.get(child).contact().site()))
+        .hasSize(sites - 1);
+  }
+
+  @Test
+  void theTreeIsShallowAndNobodyCarriesACrowd() {
+    for (Member member : roster.members()) {
+      int depth = 0;
+      for (Member above = parents.get(member); above != null; above = parents.get(above)) {
+        depth++;
+      }
+      assertThat(depth).isLessThanOrEqualTo(6);
+    }
+    assertThat(parents.values().stream().collect(groupingBy(identity(), counting())).values())
+        .allMatch(children -> children <= 64);
+  }
+
+  @Test
+  void theLeaveOfALeafMovesFewOthers() {
+    List<Member> staying = new ArrayList<>(roster.members());
+    staying.remove(
+        staying.stream().skip(roster.size() / 2).filter(this::isLeaf).findFirst().orElseThrow());
+    Map<Member, Member> after = idealParents(Roster.of(staying));
+    assertThat(after.keySet())
+        .filteredOn(child -> !after.get(child).equals(parents.get(child)))
+        .hasSizeLessThanOrEqualTo(roster.size() / 20);
+  }
+
+  @Test
+  void anOrphanTriesOnlyBettersAndEachOnce() {
+    for (int i = 1; i < roster.size(); i++) {
+      Member orphan = roster.get(i);
+      assertThat(new Shape(roster, i).betters(Shape.WIDEST_STAR, 2, 64))
+          .hasSizeBetween(1, 64)
+          .doesNotHaveDuplicates()
+          .allMatch(better -> better.compareTo(orphan) < 0);
+    }
+  }
+
+  private boolean isLeaf(Member member) {
+    return !parents.containsValue(member);
+  }
+
+  private static Map<Member, Member> idealParents(Roster roster) {
+    Map<Member, Member> parents = new HashMap<>();
+    for (int i = 0; i < roster.size(); i++) {
+      List<Member> choices = new Shape(roster, i).parents(Shape.WIDEST_STAR);
+      if (!choices.isEmpty()) {
+        parents.put(roster.get(i), choices.getFirst());
+      }
+    }
+    return parents;
+  }
+}
