@@ -32,6 +32,7 @@ final class Machine implements AutoCloseable {
   /** One device, which is granted {@code ops*}. */
   final class Device {
     final Map<String, Object> flags = new LinkedHashMap<>();
+    final Map<String, String> environment = new LinkedHashMap<>();
     final Path home;
     final Path socket;
     final Path state;
@@ -61,11 +62,9 @@ final class Machine implements AutoCloseable {
     }
 
     Device start() throws Exception {
-      process =
-          new ProcessBuilder(command())
-              .redirectErrorStream(true)
-              .redirectOutput(home.resolve("log").toFile())
-              .start();
+      ProcessBuilder builder = new ProcessBuilder(command()).redirectErrorStream(true);
+      builder.environment().putAll(environment);
+      process = builder.redirectOutput(home.resolve("log").toFile()).start();
       processes.add(process);
       while (!log().contains(" ready ")) {
         assertThat(process.isAlive()).as(log()).isTrue();

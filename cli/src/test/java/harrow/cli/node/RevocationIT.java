@@ -1,0 +1,105 @@
+package harrow.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import harrow.cli.node.Machine.Device;
+import harrow.cli.node.Machine.Ended;
+import harrow.crypto.CredentialFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Year;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A stolen radio, from the authority's command to the other members' keys. */
+@Timeout(180)
+class RevocationIT {
+  @TempDir private Path directory;
+  @AutoClose private Machine machine;
+
+  @Test
+  void aRevokedDeviceIsShutOutWhateverTheClocksAndDisksSay() throws Exception {
+    machine = new Machine(directory);
+    Device ana = machine.device("ana").start();
+    Device past = startYearsOff(machine.device("past").with("peer", ana.listen), -20);
+    Device future = startYearsOff(machine.device("future").with("peer", ana.listen), 20);
+    Device thief = machine.device("thief").with("peer", ana.listen).start();
+    try (Line atAna = ana.connect().join();
+        Line atPast = past.connect().join();
+        Line atFuture = future.connect().join();
+        Line atThief = thief.connect().join()) {
+      List<Line> honest = List.of(atAna, atPast, atFuture);
+      for (Line line : List.of(atAna, atPast, atFuture, atThief)) {
+        line.awaitMembers(4);
+      }
+      revoke("thief", past);
+      for (Line line : honest) {
+        assertThat(line.awaitMembers(3).path("members").toString()).doesNotContain("thief");
+      }
+    }
+
+    future.kill();
+    Files.delete(future.state.resolve("memory"));
+    future.start();
+    thief.kill();
+    Files.deleteIfExists(thief.state.resolve("memory"));
+    try (Line atAna = ana.connect().join();
+        Line atFuture = future.connect().join()) {
+      atFuture.awaitMembers(2);
+      assertThat(status(atFuture).path("revoked").toString()).contains("thief");
+      try (Line atThief = thief.with("peer", future.listen).start().connect().join()) {
+        assertThat(atThief.await("view").path("members")).hasSize(1);
+        while (!status(atThief).path("peers").toString().contains("revoked")) {
+          Thread.sleep(100);
+        }
+      }
+      assertThat(status(atAna).at("/groups/0/members").toString()).doesNotContain("thief");
+    }
+  }
+
+  private void revoke(String name, Device messenger) throws Exception {
+    Path ca = directory.resolve("ca");
+    CredentialFiles.saveCa(ca, machine.ca());
+    Ended ended =
+        machine.run(
+            "",
+            machine.launcher,
+            "ca",
+            "revoke",
+            ca.toString(),
+            name,
+            "--out=" + directory,
+            "--socket=" + messenger.socket);
+    assertThat(ended.status()).as(ended.output()).isZero();
+  }
+
+  private Device startYearsOff(Device device, int years) throws Exception {
+    String library = machine.run("", "faketime", "-f", "+0", "printenv", "LD_PRELOAD").output();
+    device.environment.putAll(
+        Map.of(
+            "LD_PRELOAD",
+            library.strip(),
+            "FAKETIME",
+            "%+dy".formatted(years),
+            "FAKETIME_DONT_FAKE_MONOTONIC",
+            "1",
+            "FAKETIME_FORCE_MONOTONIC_FIX",
+            "0"));
+    String ready =
+        device.start().log().lines().filter(l -> l.contains(" ready ")).findFirst().orElseThrow();
+    assertThat(Integer.parseInt(ready.substring(0, 4)) - Year.now().getValue())
+        .as("how far its clock is off")
+        .isBetween(years - 1, years + 1);
+    return device;
+  }
+
+  private static JsonNode status(Line line) throws IOException {
+    return line.say("{'op':'status'}").await("status");
+  }
+}
