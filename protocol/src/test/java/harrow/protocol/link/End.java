@@ -33,6 +33,8 @@ final class End implements Network.Host, Links.Listener, Effects {
   private final Station station;
   private final Links links;
   private final Contact peer;
+  private final List<byte[]> withheld = new ArrayList<>();
+  private int stillToPass = Integer.MAX_VALUE;
 
   End(Network network, Identity identity, Contact contact, Contact peer, long seed) {
     this.network = network;
@@ -46,6 +48,17 @@ final class End implements Network.Host, Links.Listener, Effects {
   void send(int number, int bytes) {
     moveTo(network.nowUs());
     links.to(peer).send(frame(number, bytes), number % 5 == 0 ? Urgency.URGENT : Urgency.ROUTINE);
+  }
+
+  /** Lets so many more datagrams go, and keeps the rest until {@link #release}. */
+  void withholdAfter(int datagrams) {
+    stillToPass = datagrams;
+  }
+
+  void release() {
+    for (byte[] datagram : withheld) {
+      network.transmit(contact.address(), peer.address(), datagram, datagram.length);
+    }
   }
 
   boolean isDown() {
@@ -97,7 +110,11 @@ final class End implements Network.Host, Links.Listener, Effects {
   @Override
   public void transmit(Address to, byte[] datagram, int length) {
     assertThat(length).isLessThanOrEqualTo(Protocol.MAX_DATAGRAM_BYTES);
-    network.transmit(contact.address(), to, datagram, length);
+    if (stillToPass-- > 0) {
+      network.transmit(contact.address(), to, datagram, length);
+    } else {
+      withheld.add(Arrays.copyOf(datagram, length));
+    }
   }
 
   @Override

@@ -83,6 +83,27 @@ class StreamTest {
     assertThat(pair.bob.heard).containsExactly(PREAMBLE, 2);
   }
 
+  @Test
+  void aHandshakeThatOutlivesItsProcessCostsTheNextAtMostAReset() {
+    Pair pair = new Pair(1, CLEAR);
+    pair.restartBob();
+    End shortLived = pair.bob;
+    shortLived.withholdAfter(1);
+    pair.network.run(200 * MS);
+    pair.restartBob();
+    pair.network.run(5 * SECOND);
+    for (int number = 1; number <= 200; number++) {
+      if (number == 20) {
+        shortLived.release();
+      }
+      pair.ann.send(number, 10);
+      pair.network.run(100 * MS);
+    }
+
+    assertNoSilentGap(pair.bob.heard);
+    assertThat(pair.bob.heard).contains(1).endsWith(200);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void throughAnyCutsNoFrameIsMissedWithoutAReset(long seed) {
@@ -100,9 +121,13 @@ class StreamTest {
     }
 
     assertThat(pair.bob.heard).contains(RESET).hasSizeGreaterThan(500);
+    assertNoSilentGap(pair.bob.heard);
+  }
+
+  private static void assertNoSilentGap(List<Integer> heard) {
     int before = RESET;
     int highest = 0;
-    for (int number : pair.bob.heard) {
+    for (int number : heard) {
       if (number == PREAMBLE) {
         assertThat(before).isEqualTo(RESET);
       } else if (number != RESET) {
