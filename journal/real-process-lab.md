@@ -29,3 +29,15 @@ It is laid over the steps instead: at once for the applications, and at its true
 *Two things that the first run with a lost host got wrong.* The checker demanded views from the lost nodes for the time before
 they were lost, though their records had gone with them. And messages confirmed in the view without them waited 7.2 s, until
 the lab knew that they were gone; the protocol had known after 1 s.
+
+**The lab's share of one core.** `relief-40` on ten namespaces, each pinned to one core of a machine that was busy with other work:
+
+| the lab | cores, on each host |
+| --- | --- |
+| sending and reading in ticks of 4 ms, C1 compiler only | 0.145 |
+| **ticks of 10 ms**, C1 only | 0.122, of which the delay line 0.056 |
+| ticks of 10 ms, with C2 | 0.182 over these 28 s, while it was still compiling |
+
+Machine 0 of `relief-4000`, run alone, first took 0.26 cores with hardly any deliveries. The guess was that drawing all 30,000
+arrivals a second cost that; stack samples showed it was mostly rechecking, at every tick, each message whose view lacked a
+member. With that done only after a touch, and other machines' groups skipped, it took 0.046.

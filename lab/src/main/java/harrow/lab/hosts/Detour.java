@@ -17,6 +17,8 @@ import java.util.Optional;
  * a raw socket. If the lab is killed the routes vanish with its device, and leave an idle rule.
  */
 final class Detour implements Shaping {
+  private static final long TICK_US = 2000;
+
   private final Hosts hosts;
   private final int self;
   private final DelayLine line;
@@ -31,9 +33,7 @@ final class Detour implements Shaping {
       nodeOfIp.put(hosts.ip(machine), hosts.plan().nodes().get(hosts.firstNode(machine)));
     }
     RawSocket exit = new RawSocket();
-    line =
-        new DelayLine(
-            hosts.plan(), nodeOfIp, new int[] {self}, HostsRun.TICK_US / 2, _ -> exit::send);
+    line = new DelayLine(hosts.plan(), nodeOfIp, new int[] {self}, TICK_US, _ -> exit::send);
     ip(
         "%srule add pref 10 iif lo ipproto udp sport %d-%d table %d%n"
             .formatted(removal(), hosts.port(), hosts.lastPort(), hosts.port()));

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  */
 final class Gathering {
   private static final long SUMMARY_PATIENCE_US = 45_000_000;
-  private static final long JUDGEMENT_PATIENCE_US = 2 * Judge.PATIENCE_US;
+  private static final long JUDGEMENT_PATIENCE_US = 3 * Judge.PATIENCE_US;
   private static final long POLL_US = 200_000;
   private static final int ROUNDS = 4;
 

@@ -38,7 +38,7 @@ public final class HostsRun {
   }
 
   /** Coarse, because on one core every waking of the lab is taken from the nodes. */
-  static final long TICK_US = 4000;
+  private static final long TICK_US = 10_000;
 
   /** Leaves time for the counts to reach machine 0, and for their ranking to come back. */
   private static final long BUSIEST_LEAD_US = 1_500_000;

@@ -64,8 +64,7 @@ record Survey(Hosts hosts, Supply supply, Map<Integer, Summary> summaries, Set<I
     if (!lost.isEmpty()) {
       notes.add(
           "lost machines count as crashed nodes, and what their clients sent and got is not in"
-              + " the figures: "
-              + lost);
+              + " the figures; machines lists them");
     }
     return notes;
   }

@@ -32,7 +32,7 @@ public record Strain(
   static final double SATURATED_PERCENT = 90;
 
   /** Beyond this the lab's own lag would show in waits of a few hundred milliseconds. */
-  private static final double TOLERATED_LAG_MS = 20;
+  private static final double TOLERATED_LAG_MS = 25;
 
   /** The lab's own lateness. */
   public record Lag(double p99Ms, double maxMs) {
