@@ -226,7 +226,7 @@ public final class Engine implements Protocol {
 
   private void introduce(String name, Contact rival) {
     Group group = find(name);
-    if (group != null && links.hasRoomFor(rival)) {
+    if (group != null && !group.lists(rival.name()) && links.hasRoomFor(rival)) {
       group.greet(links.to(rival));
     }
   }
@@ -298,6 +298,7 @@ public final class Engine implements Protocol {
     private void onStreamFrame(Link link, StreamFrame frame) {
       for (Group group : groups) {
         if (group.receive(link, frame)) {
+          link.carriedMessages();
           return;
         }
       }

@@ -38,6 +38,7 @@ public final class Directory {
 
   private static final class Schedule {
     long nextUs;
+    int referralsDue;
     long gapUs = FIRST_CLAIM_GAP_US;
 
     Schedule(long nextUs) {
@@ -73,6 +74,7 @@ public final class Directory {
       mine.put(group, schedule);
     }
     if (station.agenda.due(schedule.nextUs) && !station.contact().address().isWildcard()) {
+      schedule.referralsDue = Math.min(schedule.referralsDue + 1, Referral.MAX_RIVALS);
       onClaim(null, new Claim(group, station.contact(), schedule.gapUs > FIRST_CLAIM_GAP_US));
       schedule.nextUs = station.nowUs() + schedule.gapUs;
       schedule.gapUs = Math.min(CLAIM_GAP_US, 2 * schedule.gapUs);
@@ -108,11 +110,7 @@ public final class Directory {
 
   public void onReferral(Referral referral) {
     if (referral.claimant().equals(station.contact().name())) {
-      for (Contact rival : referral.rivals()) {
-        if (!rival.name().equals(referral.claimant())) {
-          introduce.accept(referral.group(), rival);
-        }
-      }
+      follow(referral);
       return;
     }
     List<Heard> heard = claims.getOrDefault(referral.group(), List.of());
@@ -122,6 +120,19 @@ public final class Directory {
         referral.sendTo(claim.from);
         // One referral for each claim, so that none can circle while the backbone changes.
         heard.set(i, new Heard(claim.claimant, claim.rank, null, claim.atUs));
+      }
+    }
+  }
+
+  /** One referral is followed for each claim, so nobody can make us dial at will. */
+  private void follow(Referral referral) {
+    Schedule schedule = mine.get(referral.group());
+    if (schedule != null && schedule.referralsDue > 0) {
+      schedule.referralsDue--;
+      for (Contact rival : referral.rivals()) {
+        if (!rival.name().equals(referral.claimant())) {
+          introduce.accept(referral.group(), rival);
+        }
       }
     }
   }

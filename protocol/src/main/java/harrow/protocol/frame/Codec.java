@@ -94,7 +94,7 @@ public final class Codec {
       case 0 -> new Submit(in.id(), Entry.readAll(in));
       case 1 -> new Ordered(in.id(), in.number(), in.number() - 1, Entry.readAll(in));
       case 2 -> new Ack(in.id(), in.number());
-      case 3 -> new Preamble(in.address(), in.list(Integer.MAX_VALUE, Reader::blob));
+      case 3 -> new Preamble(in.address(), in.list(Preamble.MAX_REVOCATIONS, Reader::blob));
       case 4 -> new Beacon(in.id(), in.number(), in.flag());
       case 5 -> new Claim(in.text(), Contact.read(in), in.flag());
       case 6 -> new Referral(in.text(), in.text(), in.list(Referral.MAX_RIVALS, Contact::read));

@@ -18,6 +18,8 @@ public record Entry(int sender, long counter, byte[] sealed) {
   /** Roughly what an entry costs in memory beyond its bytes. */
   private static final int OVERHEAD_BYTES = 48;
 
+  private static final int MAX_IN_FRAME = 4096;
+
   /** What it counts for against windows and bounds. */
   public int weight() {
     return sealed.length + OVERHEAD_BYTES;
@@ -28,7 +30,7 @@ public record Entry(int sender, long counter, byte[] sealed) {
   }
 
   static List<Entry> readAll(Reader in) {
-    return in.list(Integer.MAX_VALUE, Entry::read);
+    return in.list(MAX_IN_FRAME, Entry::read);
   }
 
   private static Entry read(Reader in) {

@@ -15,6 +15,9 @@ public sealed interface NodeFrame extends Frame {
 
   /** First in every stream, and again when there is news: where I see you, and who is revoked. */
   record Preamble(Address seenAt, List<byte[]> revocations) implements NodeFrame {
+    /** About as many as fit in a frame. */
+    static final int MAX_REVOCATIONS = 8192;
+
     @Override
     public void write(Writer out) {
       out.address(seenAt).list(revocations, (statement, w) -> w.blob(statement));

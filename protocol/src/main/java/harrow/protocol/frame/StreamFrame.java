@@ -10,7 +10,7 @@ public sealed interface StreamFrame extends Frame {
 
   @Override
   default Urgency urgency() {
-    return Urgency.ROUTINE;
+    return Urgency.MESSAGES;
   }
 
   /** Up to the sequencer. */

@@ -97,18 +97,31 @@ public sealed interface TreeFrame extends Frame.ForGroup {
   /**
    * From parent to child, on attaching and whenever the way to the root changes.
    *
-   * @param view the parent's view, or 0 while it is changing
-   * @param held how many of that view's messages it holds
+   * @param view the parent's view, or 0 if it has none
+   * @param open whether that view is still open
+   * @param held how many of its messages the parent holds
+   * @param route changes whenever something on its way up may have been lost
+   * @param spanUs the longest round trip that is known in the tree
    */
-  record Lead(String group, Place place, long view, long held) implements TreeFrame {
+  record Lead(String group, Place place, long view, boolean open, long held, long route, int spanUs)
+      implements TreeFrame {
+    private static final int MAX_SPAN_US = 10_000_000;
+
     @Override
     public void write(Writer out) {
       place.write(out);
-      out.id(view).number(held);
+      out.id(view).flag(open).number(held).number(route).number(spanUs);
     }
 
     static Lead read(String group, Reader in) {
-      return new Lead(group, Place.read(in), in.id(), in.number());
+      return new Lead(
+          group,
+          Place.read(in),
+          in.id(),
+          in.flag(),
+          in.number(),
+          in.number(),
+          in.upTo(MAX_SPAN_US));
     }
   }
 

@@ -4,10 +4,13 @@ import harrow.crypto.Entropy;
 import harrow.crypto.Secret;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Counters;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,7 @@ public final class Fold {
   private final Secret leaf;
   private final byte[] blindedLeaf;
   private final List<Exchange> exchanges = new ArrayList<>();
+  private final Set<ByteBuffer> childKeys = new HashSet<>();
   private @Nullable ShareTree shares;
   private @Nullable Secret subtree;
   private byte @Nullable [] blindedSubtree;
@@ -36,6 +40,10 @@ public final class Fold {
   public OptionalInt add(byte[] childKey) {
     if (subtree != null) {
       throw new IllegalStateException("a child was folded in after the answer");
+    }
+    if (!childKeys.add(ByteBuffer.wrap(childKey))) {
+      // Two equal exchanges would seal two copaths under one key and nonce.
+      return OptionalInt.empty();
     }
     Optional<Exchange> exchange = exchange(leaf, childKey, blindedLeaf, childKey);
     exchange.ifPresent(exchanges::add);

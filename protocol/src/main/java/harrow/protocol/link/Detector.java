@@ -17,18 +17,20 @@ final class Detector {
   /** The longest cut or pause that must change nothing. */
   private static final long FADE_US = 500 * MS;
 
-  /** Time for several probes after a fade, and for the peer's delayed acknowledgement before it. */
-  private static final long MARGIN_US = 90 * MS;
+  /** Time for the peer's delayed acknowledgement before a fade, and for the ticks at both ends. */
+  private static final long SLACK_US = 42 * MS;
 
+  private static final int PROBES_AFTER_FADE = 3;
   private static final long DOUBT_US = 150 * MS;
-  private static final long UNWATCHED_PATIENCE_US = 1500 * MS;
-  private static final long HARD_PROBE_US = 2 * TICK_US;
+  private static final long UNWATCHED_PATIENCE_US = 2000 * MS;
+  private static final long FASTEST_PACE_US = 2 * TICK_US;
+  private static final long SLOWEST_PACE_US = 120 * MS;
   private static final long BUSY_PROBE_US = 64 * MS;
   private static final long SOFT_PROBE_US = 280 * MS;
   private static final long NEAR_US = 15 * MS;
   private static final long NEAR_HEARTBEAT_US = 300 * MS;
   private static final long BUSY_GAP_US = 120 * MS;
-  private static final long QUIET_GAP_US = 500 * MS;
+  private static final long QUIET_GAP_US = 600 * MS;
   private static final int BY_CHANCE = 2;
   private static final int MAX_QUESTIONS = 512;
 
@@ -38,8 +40,8 @@ final class Detector {
   private long lastAskedUs = LONG_AGO;
   private long answeredUs = LONG_AGO;
   private boolean peerLeads;
-  private long lastSegmentUs = LONG_AGO;
-  private long segmentGapUs = QUIET_GAP_US;
+  private long lastMessageUs = LONG_AGO;
+  private long messageGapUs = QUIET_GAP_US;
 
   Detector(RoundTrip roundTrip) {
     this.roundTrip = roundTrip;
@@ -69,10 +71,10 @@ final class Detector {
     peerLeads = inProbe && settled == 0;
   }
 
-  void segmentArrived(long nowUs) {
-    if (nowUs - lastSegmentUs >= TICK_US / 2) {
-      segmentGapUs += (Math.min(QUIET_GAP_US, nowUs - lastSegmentUs) - segmentGapUs) / 4;
-      lastSegmentUs = nowUs;
+  void carriedMessages(long nowUs) {
+    if (nowUs - lastMessageUs >= TICK_US / 2) {
+      messageGapUs += (Math.min(QUIET_GAP_US, nowUs - lastMessageUs) - messageGapUs) / 4;
+      lastMessageUs = nowUs;
     }
   }
 
@@ -89,9 +91,10 @@ final class Detector {
 
   long probeAtUs(long nowUs, boolean watched) {
     if (!watched) {
-      return lastAskedUs + Math.min(SOFT_PROBE_US, replyUs());
+      return lastAskedUs
+          + Math.min(2 * SOFT_PROBE_US, replyUs() << Math.min(BY_CHANCE, unanswered / 2));
     }
-    boolean busy = segmentGapUs < BUSY_GAP_US && nowUs - lastSegmentUs < QUIET_GAP_US;
+    boolean busy = messageGapUs < BUSY_GAP_US && nowUs - lastMessageUs < QUIET_GAP_US;
     if (unanswered == 0) {
       return busy
           ? Math.max(lastAskedUs, answeredUs - roundTrip.smoothedUs()) + BUSY_PROBE_US
@@ -105,8 +108,23 @@ final class Detector {
   private long hardProbeUs(long nowUs) {
     boolean deciding =
         unanswered <= BY_CHANCE
-            || nowUs + roundTrip.smoothedUs() > verdictAtUs(true) - 2 * MARGIN_US;
-    return deciding ? HARD_PROBE_US : BUSY_PROBE_US;
+            || nowUs + roundTrip.smoothedUs() > verdictAtUs(true) - 2 * marginUs();
+    return deciding ? paceUs() : Math.max(paceUs(), BUSY_PROBE_US);
+  }
+
+  /**
+   * The time between hard probes. On a long way it follows the traffic, or the probes of many idle
+   * links would fill a thin uplink and so bring about the silence that they look into.
+   */
+  long paceUs() {
+    long idleUs = (unanswered > 0 ? askedUs[0] : lastAskedUs) - lastMessageUs;
+    long gapUs = roundTrip.floorUs() < NEAR_US ? 0 : Math.max(messageGapUs, idleUs);
+    return Math.clamp(
+        Math.max(gapUs / 4, roundTrip.queueingUs() / 2), FASTEST_PACE_US, SLOWEST_PACE_US);
+  }
+
+  private long marginUs() {
+    return SLACK_US + PROBES_AFTER_FADE * paceUs();
   }
 
   /** The longer the way, the less of the deadline can be spent on not noticing. */
@@ -131,7 +149,7 @@ final class Detector {
   long verdictAtUs(boolean watched) {
     // A fade can swallow a packet at either end of its way, hence the half round trip.
     return silentSinceUs()
-        + (watched ? roundTrip.smoothedUs() / 2 + FADE_US + MARGIN_US : UNWATCHED_PATIENCE_US);
+        + (watched ? roundTrip.smoothedUs() / 2 + FADE_US + marginUs() : UNWATCHED_PATIENCE_US);
   }
 
   private long silentSinceUs() {

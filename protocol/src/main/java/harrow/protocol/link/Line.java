@@ -1,6 +1,7 @@
 package harrow.protocol.link;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.session.Session;
@@ -16,13 +17,19 @@ final class Line {
   /** After this much silence the peer may have restarted or moved, and lost the session. */
   private static final long STALE_US = 3 * SECOND;
 
-  private static final long REDIAL_US = SECOND;
+  private static final long FIRST_REDIAL_US = 200 * MS;
+  private static final int MAX_DOUBLINGS = 2;
+
+  /** More than can start while one handshake may be pending. */
+  private static final int BOOTS_REMEMBERED = 64;
 
   private final Sessions sessions;
   private final ArrayDeque<Session> open = new ArrayDeque<>(MAX_SESSIONS + 1);
+  private final ArrayDeque<Long> retired = new ArrayDeque<>(0);
   private long heardUs = LONG_AGO;
   private long dialledUs = LONG_AGO;
-  private int triesUnheard;
+  private int probesUnheard;
+  private int dialsUnheard;
 
   Line(Sessions sessions) {
     this.sessions = sessions;
@@ -38,18 +45,37 @@ final class Line {
       }
     }
     heardUs = nowUs;
-    triesUnheard = 0;
+    probesUnheard = 0;
+    dialsUnheard = 0;
   }
 
-  /** Called beside each probe: dials if the session in hand may be of no use. */
-  void dialIfInDoubt(long nowUs, Contact contact, long roundTripUs) {
+  /** Called beside each probe: dials, less and less often, if the session may be of no use. */
+  void dialIfInDoubt(long nowUs, Contact contact) {
     Session session = current();
-    boolean stale = nowUs - heardUs > STALE_US && triesUnheard++ > 0;
-    boolean useless = stale || (session != null && session.worn());
-    if (session == null || (useless && nowUs - dialledUs > REDIAL_US + roundTripUs)) {
+    boolean stale = nowUs - heardUs > STALE_US && probesUnheard++ > 0;
+    long gapUs = session == null ? FIRST_REDIAL_US : 4 * FIRST_REDIAL_US;
+    if (nowUs - dialledUs > 2 * (gapUs << MAX_DOUBLINGS)) {
+      dialsUnheard = 0;
+    }
+    if ((session == null || stale || session.worn())
+        && nowUs - dialledUs >= gapUs << Math.clamp(dialsUnheard - 2, 0, MAX_DOUBLINGS)) {
       dialledUs = nowUs;
+      dialsUnheard++;
       sessions.dial(nowUs, contact.address());
     }
+  }
+
+  /** The process of that boot id is gone, and its sessions with it. */
+  void retire(long boot) {
+    close();
+    retired.add(boot);
+    if (retired.size() > BOOTS_REMEMBERED) {
+      retired.remove();
+    }
+  }
+
+  boolean isRetired(long boot) {
+    return retired.contains(boot);
   }
 
   @Nullable Session current() {

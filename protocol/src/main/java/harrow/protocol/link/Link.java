@@ -28,9 +28,10 @@ public final class Link {
   static final long ACK_DELAY_US = 24 * MS;
 
   /** Overflow resets the link. The groups' own windows keep honest traffic well below it. */
-  private static final long MAX_QUEUED_BYTES = 48 << 20;
+  private static final long MAX_QUEUED_BYTES = 24 << 20;
 
-  private static final long KNOCK_GAP_US = 90 * MS;
+  private static final long KNOCK_GAP_US = 40 * MS;
+  private static final long MAX_KNOCK_GAP_US = 240 * MS;
   private static final long LIVELY_US = 2 * SECOND;
   private static final long ECHO_LIFE_US = 60 * SECOND;
 
@@ -57,6 +58,7 @@ public final class Link {
   private boolean watchWanted;
   private boolean watched;
   private boolean down;
+  private boolean overflowed;
   boolean active;
 
   Link(Links links, Contact contact) {
@@ -71,13 +73,36 @@ public final class Link {
     if (outbound.isUnused()) {
       outbound.add(links.listener.preamble(this), Urgency.ROUTINE);
     }
-    outbound.add(frame, urgency);
+    if (outbound.queuedBytes() > MAX_QUEUED_BYTES) {
+      overflowed = true;
+    }
+    if (!overflowed) {
+      outbound.add(frame, urgency);
+    }
+    if (urgency == Urgency.MESSAGES) {
+      carriedMessages();
+    }
     links.activate(this);
     if (urgency == Urgency.URGENT) {
       agenda.urgent();
     } else {
       agenda.soon();
     }
+  }
+
+  /** The more messages a link carries, the more probes a quick verdict on it is worth. */
+  public void carriedMessages() {
+    detector.carriedMessages(agenda.nowUs());
+  }
+
+  /** How far apart its probes are, and so how much of a hurry its users are in. */
+  public long paceUs() {
+    return detector.paceUs();
+  }
+
+  /** Whether all that was sent has arrived. */
+  public boolean isDrained() {
+    return outbound.isIdle();
   }
 
   /** Keeps the link under close watch until the next poll, which must ask again. */
@@ -88,7 +113,9 @@ public final class Link {
 
   /** Sends one probe, or one dial. The listener hears if it is answered. */
   public void knock() {
-    if (agenda.nowUs() - knockedUs >= KNOCK_GAP_US && links.mayKnock(line.current() == null)) {
+    long gapUs =
+        knocking ? Math.min(MAX_KNOCK_GAP_US, roundTrip.longUs() + KNOCK_GAP_US) : KNOCK_GAP_US;
+    if (agenda.nowUs() - knockedUs >= gapUs && links.mayKnock(line.current() == null)) {
       knockedUs = agenda.nowUs();
       knocking = true;
       check();
@@ -132,6 +159,11 @@ public final class Link {
     return roundTrip.smoothedUs();
   }
 
+  /** The round trip without queues, or 0 before it has been measured. */
+  public long floorUs() {
+    return roundTrip.isMeasured() ? roundTrip.floorUs() : 0;
+  }
+
   public Contact contact() {
     return contact;
   }
@@ -155,9 +187,14 @@ public final class Link {
     }
   }
 
+  /** A handshake can finish after its process has died, and must not undo the next one's. */
+  boolean hasOutlived(long peerBoot) {
+    return peerBoot != boot && line.isRetired(peerBoot);
+  }
+
   void established(Session session, Contact proved, long peerBoot, long roundTripUs) {
     if (credential != null && (peerBoot != boot || !credential.equals(session.credential()))) {
-      line.close();
+      line.retire(boot);
       peerStamp = Header.NONE;
       reset(0);
     }
@@ -196,7 +233,7 @@ public final class Link {
       agenda.soon();
     }
     if (header.segment() != Header.NONE) {
-      detector.segmentArrived(nowUs);
+
       inbound.add(header.segment(), packet, in.position(), in.remaining());
       acknowledgeBy(inbound.hasGap() ? nowUs : nowUs + ACK_DELAY_US);
       for (Reader frame = inbound.nextFrame(); frame != null; frame = inbound.nextFrame()) {
@@ -249,7 +286,7 @@ public final class Link {
 
   /** Gives the link up if its time has come. It runs before the groups are polled. */
   void judge() {
-    if (agenda.due(detector.verdictAtUs(watched)) || outbound.queuedBytes() > MAX_QUEUED_BYTES) {
+    if (agenda.due(detector.verdictAtUs(watched)) || overflowed) {
       if (watched) {
         links.station.counters.count(Counter.LINKS_DOWN);
       }
@@ -267,6 +304,7 @@ public final class Link {
     epoch = newEpoch;
     outbound = new Outbound(roundTrip, window);
     inbound = new Inbound();
+    overflowed = false;
     detector.forget();
     if (used) {
       agenda.urgent();
@@ -287,7 +325,7 @@ public final class Link {
     boolean probe = probeNow || (wanted && detector.probeAtUs(nowUs, watched) <= nowUs);
     probeNow = false;
     if (probe) {
-      line.dialIfInDoubt(nowUs, contact, roundTrip.smoothedUs());
+      line.dialIfInDoubt(nowUs, contact);
     }
     boolean sent = session != null && sendSegments(session, probe);
     if (session != null && !sent && (probe || acknowledgeAtUs <= nowUs)) {
@@ -344,7 +382,7 @@ public final class Link {
       if (segment.sentBefore) {
         links.station.counters.count(Counter.RETRANSMISSIONS);
       }
-      if (segment.urgency != Urgency.ROUTINE) {
+      if (segment.urgency.compareTo(Urgency.CONTROL) >= 0) {
         links.station.counters.count(Counter.REKEY_PACKETS);
       }
     }

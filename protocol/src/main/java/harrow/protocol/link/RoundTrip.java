@@ -42,6 +42,10 @@ final class RoundTrip {
     nextFloorUs = Math.min(nextFloorUs, latestUs);
   }
 
+  boolean isMeasured() {
+    return measured;
+  }
+
   long smoothedUs() {
     return smoothedUs;
   }

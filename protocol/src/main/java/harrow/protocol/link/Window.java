@@ -33,7 +33,11 @@ final class Window {
     if (roundTrip.queueingUs() > QUEUE_STANDING_US) {
       shrink(nowUs, inFlightBytes);
     } else if (!isQueueing() && 2 * inFlightBytes > bytes) {
-      int growth = bytes < doublesUpToBytes ? segmentBytes : 2 * SEGMENT * segmentBytes / bytes;
+      // Past that point it grows by a quarter in a round trip, or by two segments if that is more.
+      int growth =
+          bytes < doublesUpToBytes
+              ? segmentBytes
+              : Math.max(segmentBytes / 4, 2 * SEGMENT * segmentBytes / bytes);
       bytes = Math.min(MAX_BYTES, bytes + growth);
     }
   }

@@ -123,7 +123,8 @@ final class Coordinator {
   private boolean isLost(View view, BitSet unheard) {
     if (unheard.intersects(lost) && agenda.nowUs() - alarmUs <= ALARM_LIFE_US) {
       return !muster.awaits(
-          link -> view.lists(link) && unheard.get(view.roster().indexOf(link.name())));
+          link -> view.lists(link) && unheard.get(view.roster().indexOf(link.name())),
+          tree.roundTripUs());
     }
     return agenda.due(shortSinceUs + GRACE_US + 3 * tree.roundTripUs());
   }

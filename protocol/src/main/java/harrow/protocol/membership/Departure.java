@@ -47,7 +47,7 @@ final class Departure {
       if (released.view() == gone.view()) {
         unconfirmed.andNot(released.stopped());
       }
-    } else if (index >= 0 && (frame instanceof Gone || frame instanceof Absent)) {
+    } else if (index >= 0 && isGone(index, frame)) {
       // It is not a member either, so it sends nothing, and someone else must carry our news.
       if (unconfirmed.get(index)) {
         unconfirmed.clear(index);
@@ -77,6 +77,12 @@ final class Departure {
       asking = Math.min(2 * asking, roster.size());
     }
     return unconfirmed.isEmpty();
+  }
+
+  private boolean isGone(int index, Frame frame) {
+    return frame instanceof Gone other
+        ? other.incarnation() == roster.get(index).incarnation()
+        : frame instanceof Absent && !unasked.get(index);
   }
 
   private void ask(Link link) {

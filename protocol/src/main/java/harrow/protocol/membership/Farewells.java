@@ -4,8 +4,11 @@ import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
 import harrow.protocol.link.Link;
 import harrow.protocol.ordering.View;
+import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Roster;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Sees off members that have told this one that they are leaving (V11). */
@@ -15,8 +18,9 @@ final class Farewells {
   private final Views views;
   private final Map<Link, Gone> leavers = new LinkedHashMap<>();
 
-  /** For each recent view, who is known to have stopped sending in it. */
-  private final LinkedHashMap<Long, BitSet> stopped = new LinkedHashMap<>();
+  private record Past(Roster roster, List<Member> departed) {}
+
+  private final LinkedHashMap<Long, Past> recent = new LinkedHashMap<>();
 
   Farewells(Views views) {
     this.views = views;
@@ -29,13 +33,25 @@ final class Farewells {
 
   /** Runs before any held send goes out, since the new view may still list a leaver. */
   void onInstalled(Views.Succession succession) {
-    if (succession.old() != null) {
-      stopped.put(succession.old().id(), succession.stopped());
-      if (stopped.size() > VIEWS_REMEMBERED) {
-        stopped.pollFirstEntry();
+    View old = succession.old();
+    if (old != null) {
+      recent.put(old.id(), new Past(old.roster(), old.roster().select(succession.departed())));
+      if (recent.size() > VIEWS_REMEMBERED) {
+        recent.pollFirstEntry();
       }
     }
     review();
+  }
+
+  /** The members of a past view that have left, or have come to one that is without the leaver. */
+  private BitSet stoppedIn(long view, View current) {
+    Past past = recent.get(view);
+    if (past == null) {
+      return new BitSet();
+    }
+    BitSet stopped = past.roster.placesOf(current.roster().members());
+    recent.values().forEach(other -> stopped.or(past.roster.placesOf(other.departed)));
+    return stopped;
   }
 
   private void review() {
@@ -55,7 +71,7 @@ final class Farewells {
             return false;
           }
           if (open) {
-            new Released(gone.group(), gone.view(), stopped.getOrDefault(gone.view(), new BitSet()))
+            new Released(gone.group(), gone.view(), stoppedIn(gone.view(), view))
                 .sendTo(leaver.getKey());
           }
           return open;

@@ -1,11 +1,13 @@
 package harrow.protocol.membership;
 
+import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.RollCallFrame.Fetch;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.frame.RollCallFrame.Tail;
 import harrow.protocol.link.Link;
+import harrow.protocol.link.Urgency;
 import harrow.protocol.ordering.Log;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,15 +21,28 @@ import org.jspecify.annotations.Nullable;
  * on without being able to read them.
  */
 final class Flush {
+  /** The most that is fetched for all old views together. Overflow fails the attempt here. */
+  private static final int MAX_FETCHED_WEIGHT = 16 << 20;
+
   private static final class Source {
     final Holding holding;
-    final Log log;
+
+    /** What was held before the attempt, and what it has fetched to follow that. */
+    final Log held;
+
+    final Log fetched;
     final List<Link> waiting = new ArrayList<>();
+    final List<Link> served = new ArrayList<>();
     @Nullable Link asked;
 
-    Source(Holding holding, Log log) {
+    Source(Holding holding, Log held) {
       this.holding = holding;
-      this.log = log;
+      this.held = held;
+      fetched = new Log(held.end());
+    }
+
+    boolean isComplete() {
+      return Math.max(held.end(), fetched.end()) >= holding.cut();
     }
   }
 
@@ -36,6 +51,7 @@ final class Flush {
   private final @Nullable Link caller;
   private final List<RollCall.Branch> branches;
   private final Map<Long, Source> byView = new HashMap<>();
+  private int fetchedWeight;
 
   /** The log is that of the view which this member comes from. */
   Flush(String group, RollCall rollCall, List<Origin> origins, long myView, Log myLog) {
@@ -58,7 +74,7 @@ final class Flush {
   /** Whether that view's cut is held here. If not, it is asked for. */
   boolean reach(long view) {
     Source source = byView.get(view);
-    if (source == null || source.log.end() >= source.holding.cut()) {
+    if (source == null || source.isComplete()) {
       return source != null;
     }
     if (source.asked == null) {
@@ -74,7 +90,10 @@ final class Flush {
     Source source = byView.get(fetch.view());
     boolean neighbour =
         from == caller || branches.stream().anyMatch(branch -> branch.link() == from);
-    if (source != null && neighbour && !source.waiting.contains(from)) {
+    if (source != null
+        && neighbour
+        && !source.waiting.contains(from)
+        && !source.served.contains(from)) {
       source.waiting.add(from);
       serve(source);
     }
@@ -82,24 +101,42 @@ final class Flush {
 
   void onTail(Link from, Tail tail) {
     Source source = byView.get(tail.view());
-    if (source != null && source.asked == from) {
-      source.log.extend(tail.first(), tail.entries());
+    if (source != null && source.asked == from && fetchedWeight < MAX_FETCHED_WEIGHT) {
+      for (Entry entry : tail.entries()) {
+        fetchedWeight += entry.weight();
+      }
+      source.fetched.extend(tail.first(), tail.entries());
       serve(source);
+    }
+  }
+
+  /**
+   * Adds what was fetched to the view's own log. Not before the install is certain: it came from
+   * members of the new view, who need not have been members of the old.
+   */
+  void handOver(long view) {
+    Source source = byView.get(view);
+    while (source != null && source.held.end() < source.holding.cut()) {
+      long after = source.held.end();
+      source.held.force(source.fetched.batch(after, source.holding.cut()));
     }
   }
 
   private void serve(Source source) {
     Holding holding = source.holding;
-    if (!reach(holding.view())) {
+    if (source.waiting.isEmpty() || !reach(holding.view())) {
       return;
     }
-    for (long after = Math.max(holding.floor(), source.log.start()); after < holding.cut(); ) {
-      List<Entry> batch = source.log.batch(after, holding.cut());
+    for (long after = Math.max(holding.floor(), source.held.start()); after < holding.cut(); ) {
+      Log log = after < source.held.end() ? source.held : source.fetched;
+      List<Entry> batch = log.batch(after, Math.min(log.end(), holding.cut()));
+      byte[] frame = Codec.encode(new Tail(group, attempt, holding.view(), after + 1, batch));
       for (Link link : source.waiting) {
-        new Tail(group, attempt, holding.view(), after + 1, batch).sendTo(link);
+        link.send(frame, Urgency.URGENT);
       }
       after += batch.size();
     }
+    source.served.addAll(source.waiting);
     source.waiting.clear();
   }
 

@@ -134,7 +134,7 @@ public final class Group {
       View last = views.current();
       if (last == null) {
         neighbours.forEach(new Absent(name)::sendTo);
-        return end(true);
+        return end(!seat.mayBeListed());
       }
       departure = new Departure(station.agenda, links, name, last, neighbours);
     }
@@ -150,6 +150,12 @@ public final class Group {
   private boolean end(boolean confirmed) {
     station.effects.emit(new Event.Left(name, leaveReason, confirmed));
     return false;
+  }
+
+  /** Whether the open view lists that node. */
+  public boolean lists(String node) {
+    View view = views.open();
+    return view != null && view.roster().indexOf(node) >= 0;
   }
 
   public String name() {

@@ -99,9 +99,8 @@ final class Rekey {
   }
 
   private void onAnswer(RollCall current, Link from, Answer answer) {
-    current.onAnswer(from, answer);
     Tree.Child child = tree.child(from);
-    if (child != null) {
+    if (current.onAnswer(from, answer) && child != null) {
       child.answered = answer.attempt();
     }
   }
@@ -154,7 +153,11 @@ final class Rekey {
       Next ready = next;
       if (flush.reach(views.id())) {
         next = null;
+        flush.handOver(views.id());
         installed.accept(views.install(ready.view, ready.origin, ready.cause));
+        for (Tree.Child child : tree.children()) {
+          child.led &= child.answered == flush.attempt();
+        }
       } else if (station.agenda.due(ready.untilUs)) {
         abandon();
       }
@@ -165,7 +168,7 @@ final class Rekey {
   private void drain() {
     View view = views.current();
     if (view != null) {
-      view.poll(tree.parentLink());
+      view.poll(tree.parentIn(view.id()));
     }
   }
 
@@ -196,12 +199,20 @@ final class Rekey {
             terms.roster().indexOf(me.get()),
             terms.sequencer(),
             decision.key());
-    for (RollCall.Branch branch : current.branches()) {
-      Tree.Child child = tree.child(branch.link());
-      if (child != null && child.answered == current.attempt()) {
+    for (Tree.Child child : tree.children()) {
+      if (child.answered == current.attempt()) {
         child.report = null;
-        view.followers().expect(branch.link());
+        view.followers().expect(child.link);
+      } else if (child.report != null
+          && child.report.view() == view.id()
+          && view.lists(child.link)) {
+        // It came by another branch, installed before us, and has moved here already.
+        view.followers().update(child.link, child.report);
       }
+    }
+    Tree.Uplink parent = tree.parent();
+    if (parent != null) {
+      parent.view = view.id();
     }
     View old = views.current();
     flush =

@@ -89,9 +89,10 @@ final class RollCall {
     awaited.remove(child);
   }
 
-  void onAnswer(Link child, Answer answer) {
+  /** Returns whether the child was folded in. Throws if its answer cannot be right. */
+  boolean onAnswer(Link child, Answer answer) {
     if (!awaited.remove(child)) {
-      return;
+      return false;
     }
     List<List<Member>> members = new ArrayList<>();
     List<Holding> holdings = new ArrayList<>();
@@ -101,17 +102,18 @@ final class RollCall {
       members.add(party.members().applyTo(bases));
       holdings.add(party.holding());
       for (Member member : members.getLast()) {
-        listsItself |= isProvedBy(child, member);
+        listsItself |= isProved(member, child);
         require(tally.size() + ++count < Roster.MAX_MEMBERS, "too many members");
       }
     }
     require(listsItself, "a child must be listed under the name that it proved");
     OptionalInt slot = fold.add(answer.blinded());
-    require(slot.isPresent(), "a key of low order");
+    require(slot.isPresent(), "a key of low order, or another child's");
     for (int i = 0; i < holdings.size(); i++) {
       tally.add(holdings.get(i), members.get(i));
     }
     branches.add(new Branch(child, slot.getAsInt(), holdings, shared(answer.bases())));
+    return true;
   }
 
   boolean isReadyToAnswer() {
@@ -166,29 +168,28 @@ final class RollCall {
   /** V6: everyone with whom we made an exchange must be listed, and nobody revoked may be. */
   private void check(Terms terms, Member me) {
     Roster roster = terms.roster();
-    // As we answered, so that nobody can strike out our wish for signatures.
+    int place = roster.indexOf(me);
+    require(place >= 0 && roster.get(place).equals(me), "we are not listed as we answered");
     require(
-        roster.members().contains(me) && terms.sequencer() < roster.size(), "we are not listed");
-    require(
-        caller == null || (lists(roster, caller) && terms.sequencer() != roster.indexOf(me)),
-        "our parent is not listed");
+        terms.sequencer() < roster.size() && (terms.sequencer() == place) == (caller == null),
+        "a false sequencer");
+    require(caller == null || lists(roster, caller), "our parent is not listed");
     for (Branch branch : branches) {
       require(lists(roster, branch.link), "a child is not listed");
     }
     require(!listsRevoked(station, roster), "a revoked device is listed");
   }
 
-  private static boolean lists(Roster roster, Link link) {
-    int index = roster.indexOf(link.name());
-    return index >= 0 && isProvedBy(link, roster.get(index));
+  private static boolean lists(Roster roster, Link peer) {
+    int place = roster.indexOf(peer.name());
+    return place >= 0 && isProved(roster.get(place), peer);
   }
 
-  /** The generation counts too, since it is what a revocation is matched against (R2). */
-  private static boolean isProvedBy(Link link, Member member) {
-    Credential proved = link.credential();
-    return proved != null
-        && proved.name().equals(member.name())
-        && proved.generation() == member.generation();
+  private static boolean isProved(Member member, Link peer) {
+    Credential credential = peer.credential();
+    return credential != null
+        && member.name().equals(credential.name())
+        && member.generation() == credential.generation();
   }
 
   static boolean listsRevoked(Station station, Roster roster) {

@@ -46,6 +46,7 @@ final class Seat {
   private final Coordinator coordinator;
   private final Farewells farewells;
   private @Nullable Shape shape;
+  private @Nullable Member me;
 
   Seat(
       Station station,
@@ -70,13 +71,18 @@ final class Seat {
     farewells = new Farewells(views);
   }
 
+  /** A node that listens on every interface may learn its address after it has joined. */
   private Member me() {
-    return new Member(
-        group,
-        station.contact(),
-        incarnation,
-        station.identity.credential().generation(),
-        wantsSignatures);
+    if (me == null || (!me.contact().equals(station.contact()))) {
+      me =
+          new Member(
+              group,
+              station.contact(),
+              incarnation,
+              station.identity.credential().generation(),
+              wantsSignatures);
+    }
+    return me;
   }
 
   void receive(Link from, Frame.ForGroup frame) {
@@ -147,6 +153,7 @@ final class Seat {
     if (uplink == null) {
       return;
     }
+    boolean wasSure = uplink.isSureOrNew();
     if (!tree.led(uplink, lead)) {
       repair.ruleOut(from);
       tree.removeUplink(from);
@@ -154,7 +161,7 @@ final class Seat {
       return;
     }
     View view = viewFor(from, lead.view());
-    if (view != null && !lead.place().sure()) {
+    if (view != null && wasSure && !lead.place().sure()) {
       view.offer(from, lead.held());
     }
   }
@@ -261,7 +268,7 @@ final class Seat {
     List<Member> lost = List.of();
     if (succession.old() != null) {
       BitSet silent = succession.old().roster().everyone();
-      silent.andNot(succession.stopped());
+      silent.andNot(succession.departed());
       lost = succession.old().roster().select(silent);
     }
     shape = new Shape(view.roster(), view.me());
@@ -318,13 +325,13 @@ final class Seat {
   /** The second half of a poll: passes on messages, acknowledgements and news of the tree. */
   void relay() {
     View view = views.current();
-    View open = views.open();
-    boolean rerouted = tree.poll(open == null ? 0 : open.id(), open == null ? 0 : open.log().end());
+    boolean rerouted =
+        tree.poll(views.id(), views.open() != null, view == null ? 0 : view.log().end());
     if (view != null) {
       if (rerouted) {
         view.resubmit();
       }
-      view.poll(tree.parentLink());
+      view.poll(tree.parentIn(view.id()));
       views.poll();
       if (view.isSettled()) {
         rekey.settled();
@@ -332,7 +339,7 @@ final class Seat {
     }
     View coming = rekey.coming();
     if (coming != null) {
-      coming.poll(tree.parentLink());
+      coming.poll(tree.parentIn(coming.id()));
     }
     Tree.Uplink parent = tree.parent();
     Tree.Uplink backup = tree.backup();
@@ -356,6 +363,11 @@ final class Seat {
 
   boolean isRoot() {
     return tree.isRoot();
+  }
+
+  /** Whether some attempt may have listed this member, whether or not it was installed here. */
+  boolean mayBeListed() {
+    return me != null;
   }
 
   boolean isRekeying() {

@@ -26,9 +26,9 @@ final class Views {
   /**
    * A view was installed.
    *
-   * @param stopped the members of the old view that have moved with us or left politely
+   * @param departed the members of the old view that have left politely
    */
-  record Succession(@Nullable View old, View next, BitSet stopped) {}
+  record Succession(@Nullable View old, View next, BitSet departed) {}
 
   private final Station station;
   private final String group;
@@ -108,6 +108,12 @@ final class Views {
         || mine.holding().cut() < delivered) {
       throw new MalformedException("the cut belies our answer");
     }
+    if (current != null) {
+      List<Member> movers = terms.roster().select(mine.movers());
+      require(
+          current.roster().placesOf(movers).cardinality() == movers.size(),
+          "a mover was not in the view");
+    }
     return mine;
   }
 
@@ -116,7 +122,7 @@ final class Views {
     View old = current;
     Member me = next.roster().get(next.me());
     List<Member> movers = old == null ? List.of(me) : next.roster().select(origin.movers());
-    BitSet stopped = new BitSet();
+
     // Whoever comes with us from the current view had installed it.
     settle(movers);
     if (old != null) {
@@ -124,8 +130,6 @@ final class Views {
       old.erase();
       aftermath = new Aftermath(old);
       aftermath.settle(origin.holding().floor(), movers);
-      stopped = old.roster().placesOf(movers);
-      stopped.or(origin.holding().departed());
     }
     current = next;
     open = true;
@@ -148,7 +152,7 @@ final class Views {
             cause.name().toLowerCase(Locale.ROOT)));
     next.throttle(throttled);
     next.resume();
-    return new Succession(old, next, stopped);
+    return new Succession(old, next, origin.holding().departed());
   }
 
   void poll() {

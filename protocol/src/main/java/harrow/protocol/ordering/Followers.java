@@ -117,7 +117,7 @@ public final class Followers {
           sharedAfter = after;
           shared = Codec.encode(new Ordered(view, after + 1, stable, batch));
         }
-        follower.link.send(shared, Urgency.ROUTINE);
+        follower.link.send(shared, Urgency.MESSAGES);
         for (Entry entry : batch) {
           follower.sent++;
           if (follower.covered.get(entry.sender())) {

@@ -6,7 +6,7 @@ import java.util.List;
 
 /** A gap-free stretch of a view's order, still sealed. Positions count from 1. */
 public final class Log {
-  /** Overflow is dropped. Only senders that ignore their windows can cause it. */
+  /** Overflow is dropped. Only a sequencer that ignores {@link #hasRoom} can cause it. */
   private static final long MAX_WEIGHT = 32 << 20;
 
   /** Keeps a frame of entries well below the link's limit. */
@@ -40,6 +40,19 @@ public final class Log {
     }
     weight += entry.weight();
     return entries.add(entry);
+  }
+
+  /** Appends entries that are about to be delivered, whatever the bound. */
+  public void force(List<Entry> run) {
+    for (Entry entry : run) {
+      weight += entry.weight();
+      entries.add(entry);
+    }
+  }
+
+  /** Whether a sequencer may number more. It stops well short of what its followers can hold. */
+  boolean hasRoom() {
+    return weight < MAX_WEIGHT / 2;
   }
 
   /** Takes those of a run of entries that carry on from the end. */

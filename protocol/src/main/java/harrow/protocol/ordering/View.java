@@ -36,6 +36,8 @@ public final class View {
   private long @Nullable [] numbered;
 
   private boolean delivering;
+  private boolean paused;
+  private boolean resubmitting;
   private boolean throttled;
   private long delivered;
   private long acknowledgedByMe;
@@ -86,10 +88,7 @@ public final class View {
 
   /** O2: the way to the sequencer has changed, so what was on it may be lost. */
   public void resubmit() {
-    if (!sequencer) {
-      upward.addAll(pending.unordered());
-      station.agenda.soon();
-    }
+    resubmitting = true;
   }
 
   private void submit(Entry entry) {
@@ -98,6 +97,7 @@ public final class View {
     } else if (numbered != null
         && entry.sender() < numbered.length
         && entry.counter() == numbered[entry.sender()] + 1
+        && log.hasRoom()
         && log.append(entry)) {
       numbered[entry.sender()]++;
     }
@@ -105,10 +105,13 @@ public final class View {
 
   /** Sends what has gathered since the last poll, up to the parent and down to the children. */
   public void poll(@Nullable Link parent) {
-    if (!sequencer && pending.isStuck()) {
-      resubmit();
+    resubmitting |= pending.isStuck() && (parent == null || parent.isDrained());
+    if (resubmitting) {
+      resubmitting = false;
+      upward.removeIf(entry -> entry.sender() == me);
+      pending.unordered().forEach(this::submit);
     }
-    for (int sent = 0; parent != null && sent < upward.size(); ) {
+    for (int sent = 0; !paused && parent != null && sent < upward.size(); ) {
       List<Entry> batch = Log.batchOf(upward.subList(sent, upward.size()));
       new StreamFrame.Submit(id, batch).sendTo(parent);
       sent += batch.size();
@@ -133,6 +136,8 @@ public final class View {
 
   public void resume() {
     delivering = true;
+    resubmitting |= paused;
+    paused = false;
     deliver();
   }
 
@@ -140,6 +145,7 @@ public final class View {
   public void pause() {
     deliver();
     delivering = false;
+    paused = true;
     numbered = null;
   }
 

@@ -19,12 +19,15 @@ import java.util.function.Predicate;
  */
 public final class Muster {
   private static final long LIFE_US = 2 * SECOND;
-  private static final long PATIENCE_US = 900 * MS;
+  private static final long PATIENCE_US = 1200 * MS;
+  private static final long KNOCK_GAP_US = 250 * MS;
+  private static final int KNOCKS = 2;
 
   private static final class Summons {
     final Link link;
     final long atUs;
     long answeredUs = LONG_AGO;
+    int knocks = 1;
 
     Summons(Link link, long atUs) {
       this.link = link;
@@ -65,14 +68,22 @@ public final class Muster {
       if (summons.answeredUs == LONG_AGO && summons.link.answeredSince(summons.atUs)) {
         summons.answeredUs = station.nowUs();
         new Nudge(group).sendTo(summons.link);
+      } else if (summons.answeredUs == LONG_AGO
+          && summons.knocks < KNOCKS
+          && station.agenda.due(summons.atUs + summons.knocks * KNOCK_GAP_US)) {
+        summons.knocks++;
+        summons.link.knock();
       }
     }
   }
 
-  /** Whether someone who is alive and not yet in the tree is still worth waiting for. */
-  public boolean awaits(Predicate<Link> absent) {
+  /** Whether someone who may be alive and is not yet in the tree is still worth waiting for. */
+  public boolean awaits(Predicate<Link> absent, long roundTripUs) {
     for (Summons summons : summonses) {
-      long untilUs = summons.answeredUs + PATIENCE_US + 2 * summons.link.roundTripUs();
+      long untilUs =
+          summons.answeredUs == LONG_AGO
+              ? summons.atUs + roundTripUs * 3 / 2
+              : summons.answeredUs + PATIENCE_US + 2 * summons.link.roundTripUs();
       if (absent.test(summons.link) && !station.agenda.due(untilUs)) {
         return true;
       }

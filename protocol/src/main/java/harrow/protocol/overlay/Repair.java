@@ -29,8 +29,8 @@ public final class Repair {
   private static final int PER_SITE = 2;
   private static final long WAVE_US = 70 * MS;
 
-  /** Time for every wave to go out; an answer takes a handshake on top. */
-  private static final long SEARCH_US = 5 * WAVE_US;
+  /** Enough for every candidate to have been tried. */
+  private static final int WAVES = 5;
 
   private static final long FIRST_MOVE_RETRY_US = 500 * MS;
   private static final long MAX_MOVE_RETRY_US = 30 * SECOND;
@@ -50,6 +50,7 @@ public final class Repair {
   private final Set<String> ruledOut = new HashSet<>();
   private long troubleUs;
   private long roundTripUs;
+  private long waveUs;
   private int wave;
 
   public Repair(Station station, Links links, Tree tree) {
@@ -85,9 +86,9 @@ public final class Repair {
       // The search is not over until the new parent has taken us.
       return;
     }
+    ruledOut.clear();
     if (candidates != null) {
       candidates = null;
-      ruledOut.clear();
       tree.dropBackup();
     }
     if (parent != null) {
@@ -107,16 +108,17 @@ public final class Repair {
               ? List.of()
               : new ArrayList<>(shape.betters(width, PER_SITE, MAX_CANDIDATES));
       troubleUs = station.nowUs();
-      roundTripUs = Math.max(tree.roundTripUs(), roundTripUs / 2);
+      roundTripUs = tree.roundTripUs();
+      waveUs = Math.max(WAVE_US, parent == null ? 0 : parent.link.paceUs());
       wave = 0;
     }
     int tried =
         (int) Math.min(candidates.size(), (long) FIRST_WAVE << Math.min(wave, MAX_CANDIDATES / 2));
     Member best = firstToAnswer(candidates.subList(0, tried));
     Tree.Uplink backup = tree.backup();
-    if (best == null && station.agenda.due(troubleUs + wave * WAVE_US)) {
+    if (best == null && station.agenda.due(troubleUs + wave * waveUs)) {
       knock(candidates, (long) FIRST_WAVE << Math.min(++wave - 1, MAX_CANDIDATES / 2));
-      station.agenda.wakeAt(troubleUs + wave * WAVE_US);
+      station.agenda.wakeAt(troubleUs + wave * waveUs);
     }
     if (best != null && (backup == null || !backup.link.name().equals(best.name()))) {
       tree.attach(links.to(best.contact()), new Place(List.of(best.rank()), false));
@@ -138,7 +140,7 @@ public final class Repair {
   private long patienceUs(List<Member> members) {
     for (Member member : members) {
       if (!ruledOut.contains(member.name())) {
-        return SEARCH_US + roundTripUs;
+        return WAVES * waveUs + roundTripUs;
       }
     }
     return 0;
@@ -172,11 +174,12 @@ public final class Repair {
       Lead lead = backup.lead;
       if (lead != null
           && view != 0
+          && lead.open()
           && lead.view() == view
           && lead.place().sure()
           && lead.place().root() == tree.place().root()) {
         tree.promote();
-      } else if (lead != null || station.agenda.due(backup.sinceUs + MOVE_PATIENCE_US)) {
+      } else if (view == 0 || station.agenda.due(backup.sinceUs + MOVE_PATIENCE_US)) {
         tree.dropBackup();
       }
     } else if (view != 0 && ideal != null && !ideal.name().equals(parent.link.name())) {

@@ -1,5 +1,7 @@
 package harrow.protocol.overlay;
 
+import static harrow.protocol.station.Agenda.MS;
+
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Detach;
 import harrow.protocol.frame.TreeFrame.Lead;
@@ -22,6 +24,10 @@ public final class Tree {
     final long sinceUs;
     Place place;
     @Nullable Lead lead;
+
+    /** The view that it is known to be in, or 0. */
+    public long view;
+
     public @Nullable Report reported;
     public long acknowledged;
 
@@ -29,6 +35,10 @@ public final class Tree {
       this.link = link;
       this.place = place;
       this.sinceUs = sinceUs;
+    }
+
+    public boolean isSureOrNew() {
+      return lead == null || place.sure();
     }
   }
 
@@ -40,12 +50,15 @@ public final class Tree {
     /** The attempt that it has answered over this edge, unless it has reported since. */
     public long answered;
 
-    private boolean led;
+    /** Whether it has been told all that is new. */
+    public boolean led;
 
     private Child(Link link) {
       this.link = link;
     }
   }
+
+  private static final long SPAN_STEP_US = 20 * MS;
 
   private final Station station;
   private final String group;
@@ -56,6 +69,8 @@ public final class Tree {
   private Place place;
   private boolean searching;
   private boolean rerouted;
+  private long route;
+  private long spanUs;
 
   public Tree(Station station, String group, long rank) {
     this.station = station;
@@ -100,10 +115,14 @@ public final class Tree {
       new Detach(group).sendTo(uplink.link);
       return false;
     }
+    boolean sameRoute =
+        uplink.lead != null && uplink.lead.route() == lead.route() && uplink.view == lead.view();
     uplink.lead = lead;
     uplink.place = lead.place();
+    uplink.view = lead.view();
     if (uplink == parent) {
-      rerouted = true;
+      rerouted |= !sameRoute;
+      spanUs = lead.spanUs();
       replace();
     }
     return true;
@@ -136,25 +155,34 @@ public final class Tree {
    *
    * @return whether the way to the root has changed since the last poll
    */
-  public boolean poll(long view, long held) {
+  public boolean poll(long view, boolean open, long held) {
+    long longestUs = 0;
     if (parent != null) {
       parent.link.watch();
     }
     if (backup != null) {
       backup.link.watch();
     }
-    if (place.sure() != isSure()) {
-      replace();
-    }
     for (Child child : children) {
       child.link.watch();
-      if (!child.led) {
-        child.led = true;
-        new Lead(group, place, view, held).sendTo(child.link);
-      }
+      longestUs = Math.max(longestUs, child.link.floorUs());
+    }
+    boolean wider = longestUs > spanUs + spanUs / 2 + SPAN_STEP_US;
+    if (wider) {
+      spanUs = longestUs;
+    }
+    if (wider || rerouted || place.sure() != isSure()) {
+      replace();
     }
     boolean changed = rerouted;
+    route += changed ? 1 : 0;
     rerouted = false;
+    for (Child child : children) {
+      if (!child.led) {
+        child.led = true;
+        new Lead(group, place, view, open, held, route, (int) spanUs).sendTo(child.link);
+      }
+    }
     return changed;
   }
 
@@ -200,6 +228,11 @@ public final class Tree {
     return parent == null ? null : parent.link;
   }
 
+  /** The parent, if it is in that view, and so of use to its senders. */
+  public @Nullable Link parentIn(long view) {
+    return parent != null && parent.view == view ? parent.link : null;
+  }
+
   public boolean isParent(Link link) {
     return parent != null && parent.link == link;
   }
@@ -240,9 +273,9 @@ public final class Tree {
     return links;
   }
 
-  /** The round trip to reckon with: that of the slowest edge. */
+  /** The round trip to reckon with: that of the slowest edge known in the tree. */
   public long roundTripUs() {
-    long slowestUs = parent == null ? 0 : parent.link.roundTripUs();
+    long slowestUs = Math.max(spanUs, parent == null ? 0 : parent.link.roundTripUs());
     for (Child child : children) {
       slowestUs = Math.max(slowestUs, child.link.roundTripUs());
     }
