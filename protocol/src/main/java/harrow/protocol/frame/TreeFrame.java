@@ -102,15 +102,24 @@ public sealed interface TreeFrame extends Frame.ForGroup {
    * @param held how many of its messages the parent holds
    * @param route changes whenever something on its way up may have been lost
    * @param spanUs the longest round trip that is known in the tree
+   * @param width how many other sites a site should feed
    */
-  record Lead(String group, Place place, long view, boolean open, long held, long route, int spanUs)
+  record Lead(
+      String group,
+      Place place,
+      long view,
+      boolean open,
+      long held,
+      long route,
+      int spanUs,
+      int width)
       implements TreeFrame {
     private static final int MAX_SPAN_US = 10_000_000;
 
     @Override
     public void write(Writer out) {
       place.write(out);
-      out.id(view).flag(open).number(held).number(route).number(spanUs);
+      out.id(view).flag(open).number(held).number(route).number(spanUs).number(width);
     }
 
     static Lead read(String group, Reader in) {
@@ -121,7 +130,8 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           in.flag(),
           in.number(),
           in.number(),
-          in.upTo(MAX_SPAN_US));
+          in.upTo(MAX_SPAN_US),
+          in.upTo(Roster.MAX_MEMBERS));
     }
   }
 
@@ -141,6 +151,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
    * @param acknowledged how many messages all of those have delivered
    * @param departed the members known to have left politely
    * @param size how many members the subtree has, of any view
+   * @param width the least that any of them wants
    */
   record Report(
       String group,
@@ -150,12 +161,19 @@ public sealed interface TreeFrame extends Frame.ForGroup {
       BitSet covered,
       BitSet departed,
       int size,
-      Need need)
+      Need need,
+      int width)
       implements TreeFrame {
+    /** What can be assumed of a subtree of that size while it installs that view. */
+    public static Report awaiting(String group, long view, int size, int width) {
+      return new Report(group, view, 0, 0, new BitSet(), new BitSet(), size, Need.NONE, width);
+    }
+
     public boolean saysTheSameAs(Report other) {
       return view == other.view
           && size == other.size
           && need == other.need
+          && width == other.width
           && covered.equals(other.covered)
           && departed.equals(other.departed);
     }
@@ -168,7 +186,8 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           .bits(covered)
           .bits(departed)
           .number(size)
-          .number(Codec.codeOf(need));
+          .number(Codec.codeOf(need))
+          .number(width);
     }
 
     static Report read(String group, Reader in) {
@@ -181,7 +200,8 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           in.bits(max),
           in.bits(max),
           in.upTo(max),
-          in.oneOf(Need.values()));
+          in.oneOf(Need.values()),
+          in.upTo(max));
     }
   }
 

@@ -27,24 +27,30 @@ final class Detector {
   private static final long SLOWEST_PACE_US = 120 * MS;
   private static final long BUSY_PROBE_US = 64 * MS;
   private static final long SOFT_PROBE_US = 280 * MS;
-  private static final long NEAR_US = 15 * MS;
+
   private static final long NEAR_HEARTBEAT_US = 300 * MS;
   private static final long BUSY_GAP_US = 120 * MS;
   private static final long QUIET_GAP_US = 600 * MS;
+  private static final long ALERT_US = 1000 * MS;
+  private static final long ALERT_HEARTBEAT_US = 400 * MS;
   private static final int BY_CHANCE = 2;
   private static final int MAX_QUESTIONS = 512;
 
   private final RoundTrip roundTrip;
+  private final boolean follows;
   private long[] askedUs = new long[4];
   private int unanswered;
   private long lastAskedUs = LONG_AGO;
   private long answeredUs = LONG_AGO;
-  private boolean peerLeads;
+
+  private long alertUntilUs = LONG_AGO;
   private long lastMessageUs = LONG_AGO;
   private long messageGapUs = QUIET_GAP_US;
 
-  Detector(RoundTrip roundTrip) {
+  /** Of the two ends of an idle link, one leads with its heartbeat and the other follows. */
+  Detector(RoundTrip roundTrip, boolean follows) {
     this.roundTrip = roundTrip;
+    this.follows = follows;
   }
 
   /** We sent something that the peer must answer. A burst counts once: it shares one fate. */
@@ -59,8 +65,8 @@ final class Detector {
     lastAskedUs = nowUs;
   }
 
-  /** The peer has heard what we sent at that time, and said so in a probe of its own or not. */
-  void answered(long nowUs, long sentUs, boolean inProbe) {
+  /** The peer has heard what we sent at that time. */
+  void answered(long nowUs, long sentUs) {
     int settled = 0;
     while (settled < unanswered && askedUs[settled] <= sentUs) {
       settled++;
@@ -68,7 +74,6 @@ final class Detector {
     unanswered -= settled;
     System.arraycopy(askedUs, settled, askedUs, 0, unanswered);
     answeredUs = nowUs;
-    peerLeads = inProbe && settled == 0;
   }
 
   void carriedMessages(long nowUs) {
@@ -76,6 +81,10 @@ final class Detector {
       messageGapUs += (Math.min(QUIET_GAP_US, nowUs - lastMessageUs) - messageGapUs) / 4;
       lastMessageUs = nowUs;
     }
+  }
+
+  void alert(long nowUs) {
+    alertUntilUs = nowUs + ALERT_US;
   }
 
   /** We were not running for this long, so the silence may be our own. */
@@ -118,9 +127,14 @@ final class Detector {
    */
   long paceUs() {
     long idleUs = (unanswered > 0 ? askedUs[0] : lastAskedUs) - lastMessageUs;
-    long gapUs = roundTrip.floorUs() < NEAR_US ? 0 : Math.max(messageGapUs, idleUs);
+    long gapUs = roundTrip.isFar() ? Math.max(messageGapUs, idleUs) : 0;
+    long wantedUs = answeredUs < alertUntilUs ? Math.min(gapUs / 4, BUSY_PROBE_US) : gapUs / 4;
     return Math.clamp(
-        Math.max(gapUs / 4, roundTrip.queueingUs() / 2), FASTEST_PACE_US, SLOWEST_PACE_US);
+        Math.max(wantedUs, roundTrip.queueingUs() / 2), FASTEST_PACE_US, SLOWEST_PACE_US);
+  }
+
+  boolean carriesMessages() {
+    return messageGapUs < 4 * SLOWEST_PACE_US && lastAskedUs - lastMessageUs < 2 * QUIET_GAP_US;
   }
 
   private long marginUs() {
@@ -131,11 +145,14 @@ final class Detector {
   private long heartbeatUs() {
     long floorUs = roundTrip.floorUs();
     long periodUs =
-        floorUs < NEAR_US
+        !roundTrip.isFar()
             ? NEAR_HEARTBEAT_US
-            : Math.clamp(1500 * MS - 2 * floorUs, 250 * MS, 1200 * MS);
+            : Math.clamp(2000 * MS - 3 * floorUs, 250 * MS, 1600 * MS);
+    if (answeredUs < alertUntilUs) {
+      periodUs = Math.min(periodUs, ALERT_HEARTBEAT_US);
+    }
     // One end's probe and its answer serve both ends, if the other end waits a little longer.
-    return peerLeads && floorUs < SOFT_PROBE_US ? periodUs + replyUs() + TICK_US : periodUs;
+    return follows && floorUs < SOFT_PROBE_US ? periodUs + replyUs() + TICK_US : periodUs;
   }
 
   private long replyUs() {

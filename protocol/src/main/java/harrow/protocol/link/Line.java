@@ -18,7 +18,7 @@ final class Line {
   private static final long STALE_US = 3 * SECOND;
 
   private static final long FIRST_REDIAL_US = 200 * MS;
-  private static final int MAX_DOUBLINGS = 2;
+  private static final int MAX_DOUBLINGS = 4;
 
   /** More than can start while one handshake may be pending. */
   private static final int BOOTS_REMEMBERED = 64;
@@ -53,12 +53,13 @@ final class Line {
   void dialIfInDoubt(long nowUs, Contact contact) {
     Session session = current();
     boolean stale = nowUs - heardUs > STALE_US && probesUnheard++ > 0;
-    long gapUs = session == null ? FIRST_REDIAL_US : 4 * FIRST_REDIAL_US;
+    long gapUs = session == null ? FIRST_REDIAL_US : 8 * FIRST_REDIAL_US;
     if (nowUs - dialledUs > 2 * (gapUs << MAX_DOUBLINGS)) {
       dialsUnheard = 0;
     }
     if ((session == null || stale || session.worn())
-        && nowUs - dialledUs >= gapUs << Math.clamp(dialsUnheard - 2, 0, MAX_DOUBLINGS)) {
+        && nowUs - dialledUs
+            >= gapUs << Math.clamp(dialsUnheard - (session == null ? 2 : 0), 0, MAX_DOUBLINGS)) {
       dialledUs = nowUs;
       dialsUnheard++;
       sessions.dial(nowUs, contact.address());

@@ -28,8 +28,11 @@ public final class Link {
   static final long ACK_DELAY_US = 24 * MS;
 
   /** Overflow resets the link. The groups' own windows keep honest traffic well below it. */
-  private static final long MAX_QUEUED_BYTES = 24 << 20;
+  private static final long MAX_QUEUED_BYTES = 12 << 20;
 
+  private static final long VERY_FAR_US = 280 * MS;
+  private static final long BACKLOG_BYTES = 2 << 10;
+  private static final int PACKET_OVERHEAD_BYTES = 64;
   private static final long KNOCK_GAP_US = 40 * MS;
   private static final long MAX_KNOCK_GAP_US = 240 * MS;
   private static final long LIVELY_US = 2 * SECOND;
@@ -39,9 +42,9 @@ public final class Link {
   private final Agenda agenda;
   private final Line line;
   private final RoundTrip roundTrip = new RoundTrip();
-  private final Window window = new Window(roundTrip);
-  private final Detector detector = new Detector(roundTrip);
-  private Outbound outbound = new Outbound(roundTrip, window);
+  private final Window window;
+  private final Detector detector;
+  private Outbound outbound;
   private Inbound inbound = new Inbound();
   private Contact contact;
   private @Nullable Credential credential;
@@ -59,6 +62,7 @@ public final class Link {
   private boolean watched;
   private boolean down;
   private boolean overflowed;
+  private boolean backlogged;
   boolean active;
 
   Link(Links links, Contact contact) {
@@ -66,6 +70,10 @@ public final class Link {
     this.contact = contact;
     agenda = links.station.agenda;
     line = new Line(links.sessions);
+    window = new Window(roundTrip, links.pacer);
+    outbound = new Outbound(roundTrip, window);
+    detector =
+        new Detector(roundTrip, links.station.contact().name().compareTo(contact.name()) > 0);
   }
 
   /** Queues a frame, whose array may be shared and is never changed. */
@@ -95,9 +103,33 @@ public final class Link {
     detector.carriedMessages(agenda.nowUs());
   }
 
+  /** A view is changing over this link: for a while, it is watched more closely than when idle. */
+  public void alert() {
+    if (!links.pacer.isCrowded()) {
+      detector.alert(agenda.nowUs());
+    }
+  }
+
   /** How far apart its probes are, and so how much of a hurry its users are in. */
   public long paceUs() {
     return detector.paceUs();
+  }
+
+  /**
+   * Whether more messages should be queued now. A backlog belongs in the view's log, where it does
+   * not stand in the way of a view change, and is dropped if the child moves.
+   */
+  public boolean hasRoom() {
+    return !backlogged;
+  }
+
+  public boolean isFar() {
+    return roundTrip.isFar();
+  }
+
+  /** Whether a knock would be a small packet rather than a handshake. */
+  public boolean hasSession() {
+    return line.current() != null;
   }
 
   /** Whether all that was sent has arrived. */
@@ -148,11 +180,6 @@ public final class Link {
 
   public boolean isDown() {
     return down;
-  }
-
-  /** Whether a queue is building somewhere on the way. */
-  public boolean isQueueing() {
-    return window.isQueueing();
   }
 
   public long roundTripUs() {
@@ -208,7 +235,7 @@ public final class Link {
     knocking = true;
     if (session.initiator()) {
       check();
-      answered(agenda.nowUs(), false);
+      answered(agenda.nowUs());
     }
   }
 
@@ -256,16 +283,19 @@ public final class Link {
       echoedSentUs = sentUs;
       long heldUs = (long) header.held() * Header.STAMP_UNIT_US;
       roundTrip.sample(nowUs, nowUs - sentUs - heldUs);
-      answered(sentUs, header.probe());
+      answered(sentUs);
+      if (isFar()) {
+        links.pacer.echoed(window.isQueueing());
+      }
     }
     return sentUs;
   }
 
-  private void answered(long sentUs, boolean inProbe) {
+  private void answered(long sentUs) {
     if (isDoubted()) {
       agenda.soon();
     }
-    detector.answered(agenda.nowUs(), sentUs, inProbe);
+    detector.answered(agenda.nowUs(), sentUs);
     if (knocking || down) {
       knocking = false;
       down = false;
@@ -288,7 +318,7 @@ public final class Link {
   void judge() {
     if (agenda.due(detector.verdictAtUs(watched)) || overflowed) {
       if (watched) {
-        links.station.counters.count(Counter.LINKS_DOWN);
+        links.gaveUp(this);
       }
       down = true;
       abandon();
@@ -305,6 +335,7 @@ public final class Link {
     outbound = new Outbound(roundTrip, window);
     inbound = new Inbound();
     overflowed = false;
+    backlogged = false;
     detector.forget();
     if (used) {
       agenda.urgent();
@@ -339,6 +370,10 @@ public final class Link {
     if (session == null) {
       acknowledgeAtUs = NEVER;
     }
+    if (backlogged && outbound.queuedBytes() < BACKLOG_BYTES) {
+      agenda.soon();
+    }
+    backlogged = outbound.queuedBytes() >= BACKLOG_BYTES;
     agenda.wakeAt(acknowledgeAtUs);
     if (wanted) {
       agenda.wakeAt(Math.min(detector.probeAtUs(nowUs, watched), detector.verdictAtUs(watched)));
@@ -349,18 +384,30 @@ public final class Link {
 
   private boolean sendSegments(Session session, boolean probe) {
     long sentBytes = 0;
-    while (sentBytes < window.burstBytes()) {
-      Outbound.Segment segment = outbound.next(agenda.nowUs(), links.scratch);
+    while (sentBytes < window.burstBytes()
+        && outbound.isReady()
+        && (!isFar() || links.pacer.allows())) {
+      Outbound.Segment segment = outbound.next(agenda.nowUs(), links.scratch, mayRepeat());
       if (segment == null) {
         break;
       }
       transmit(session, probe, segment);
       sentBytes += segment.bytes.length;
+      if (isFar()) {
+        links.pacer.spend(segment.bytes.length + PACKET_OVERHEAD_BYTES);
+      }
     }
     if (outbound.isReady()) {
       agenda.soon();
     }
     return sentBytes > 0;
+  }
+
+  /** L5: where messages wait and there is room, or the way is so long that the deadlines do. */
+  private boolean mayRepeat() {
+    return roundTrip.floorUs() > VERY_FAR_US
+        ? !links.pacer.isFull()
+        : detector.carriesMessages() && !links.pacer.isCrowded();
   }
 
   private void transmit(Session session, boolean probe, Outbound.@Nullable Segment segment) {
@@ -408,7 +455,8 @@ public final class Link {
       reach = Status.Reach.UP;
     } else if (down || (knocking && agenda.nowUs() - knockedUs > SECOND)) {
       reach =
-          agenda.nowUs() - line.heardUs() < LIVELY_US
+          agenda.nowUs() - line.heardUs() < 3 * LIVELY_US
+                  && line.heardUs() > detector.answeredUs() + SECOND
               ? Status.Reach.ONE_WAY
               : Status.Reach.NO_ANSWER;
     } else {

@@ -18,6 +18,7 @@ import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,6 +48,8 @@ public final class Links {
   private static final long IDLE_SESSION_US = 600 * SECOND;
   private static final long IDLE_HINT_US = 60 * SECOND;
   private static final long SWEEP_US = SECOND;
+  private static final long SITE_MEMORY_US = 10 * SECOND;
+
   private static final int MAX_STRANGERS = 64;
 
   /** Beyond this many links that no handshake has proved, hearsay about new names is dropped. */
@@ -55,6 +58,7 @@ public final class Links {
   final Station station;
   final Sessions sessions;
   final Listener listener;
+  final Pacer pacer;
   final Writer scratch = new Writer(Protocol.MAX_DATAGRAM_BYTES);
 
   /** A proved peer is never forgotten, lest its epoch be: the authority bounds their number. */
@@ -69,10 +73,12 @@ public final class Links {
   private long dialsSpentUntilUs = LONG_AGO;
   private long sweptUs = LONG_AGO;
   private int unproved;
+  private long siteBrokeUs = LONG_AGO;
 
   public Links(Station station, Listener listener) {
     this.station = station;
     this.listener = listener;
+    pacer = new Pacer(station.agenda);
     byte[] greeting =
         new Writer(32).id(station.entropy.nextLong()).text(station.contact().site()).toBytes();
     sessions =
@@ -135,6 +141,11 @@ public final class Links {
 
   public void flush() {
     station.agenda.flushing();
+    pacer.refill();
+    if (pacer.isCrowded() && !active.isEmpty()) {
+      // Whoever goes last meets an empty budget or a full queue, so they take turns.
+      Collections.rotate(active, station.pick(active.size()));
+    }
     int kept = 0;
     for (int i = 0; i < active.size(); i++) {
       Link link = active.get(i);
@@ -179,6 +190,39 @@ public final class Links {
     strangers.forEach(
         (address, reach) -> peers.add(new Status.Peer("", "", address, reach, 0, List.of())));
     return peers;
+  }
+
+  /**
+   * Whether this node's own site seems to be in one piece. If so, a cut probably follows the sites,
+   * and one member of another site stands for all of them in a search.
+   */
+  public boolean isSiteWhole() {
+    String site = station.contact().site();
+    if (station.nowUs() - siteBrokeUs < SITE_MEMORY_US) {
+      return false;
+    }
+    boolean anyUp = false;
+    for (Link link : active) {
+      if (link.contact().site().equals(site)) {
+        if (link.isDoubted()) {
+          return false;
+        }
+        anyUp |= link.isLively();
+      }
+    }
+    return anyUp;
+  }
+
+  void gaveUp(Link link) {
+    station.counters.count(Counter.LINKS_DOWN);
+    if (link.contact().site().equals(station.contact().site())) {
+      siteBrokeUs = station.nowUs();
+    }
+  }
+
+  /** Whether this node has more to send to other sites than its uplink takes. */
+  public boolean isUplinkFull() {
+    return pacer.isFull();
   }
 
   void activate(Link link) {

@@ -59,7 +59,7 @@ final class Outbound {
   }
 
   /** The segment to send now, if any: repairs first, then what the window allows. */
-  @Nullable Segment next(long nowUs, Writer scratch) {
+  @Nullable Segment next(long nowUs, Writer scratch, boolean mayRepeat) {
     if (toRepeat > 0) {
       for (Segment segment : inFlight) {
         if (segment.lost ? hasRoom() : segment.encore && nowUs > segment.sentUs) {
@@ -75,7 +75,7 @@ final class Outbound {
     }
     Segment segment = cut(scratch.clear());
     segment.sentUs = nowUs;
-    if (deservesEncore(segment)) {
+    if (mayRepeat && deservesEncore(segment)) {
       segment.encore = true;
       toRepeat++;
     }
@@ -105,7 +105,6 @@ final class Outbound {
   private boolean deservesEncore(Segment segment) {
     long floorUs = roundTrip.floorUs();
     return segment.urgency == Urgency.URGENT
-        && !window.isQueueing()
         && floorUs > (segment.bytes.length < SMALL_BYTES ? NEAR_US : FAR_US);
   }
 

@@ -7,6 +7,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 final class RoundTrip {
   private static final long ASSUMED_US = 300 * MS;
   private static final long MAX_US = 3 * SECOND;
+  private static final long NEAR_US = 15 * MS;
   private static final long MAX_RISE_US = 150 * MS;
 
   /** The floor is forgotten after two of these, so that a slower route is not taken for a queue. */
@@ -40,6 +41,11 @@ final class RoundTrip {
     }
     floorUs = Math.min(floorUs, latestUs);
     nextFloorUs = Math.min(nextFloorUs, latestUs);
+  }
+
+  /** Whether the way is too long for a local network, and so may pass through a thin uplink. */
+  boolean isFar() {
+    return floorUs() >= NEAR_US;
   }
 
   boolean isMeasured() {

@@ -5,8 +5,9 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.TICK_US;
 
 /**
- * How much a link may have in flight (L4). Radios lose packets without being full, so the signal is
- * a growing queue; loss counts only beside one, or when it is too heavy to be noise.
+ * How much a link may have in flight (L4). Radios lose packets without being full, and a busy
+ * processor looks like a queue, so it takes loss and a queue together to shrink the window, or
+ * either one in excess.
  */
 final class Window {
   private static final int SEGMENT = Outbound.MAX_SEGMENT_BYTES;
@@ -14,25 +15,32 @@ final class Window {
   private static final int MAX_BYTES = Outbound.MAX_IN_FLIGHT * SEGMENT;
   private static final int MIN_BURST_BYTES = 10 * SEGMENT;
   private static final long QUEUE_FORMING_US = 60 * MS;
-  private static final long QUEUE_STANDING_US = 120 * MS;
+  private static final long QUEUE_STANDING_US = 600 * MS;
   private static final double HEAVY_LOSS = 0.2;
   private static final double LOSS_MEMORY = 1 / 64.0;
 
   private final RoundTrip roundTrip;
+  private final Pacer pacer;
   private int bytes = 16 * SEGMENT;
   private int doublesUpToBytes = MAX_BYTES;
   private double loss;
   private long shrunkUs = LONG_AGO;
 
-  Window(RoundTrip roundTrip) {
+  Window(RoundTrip roundTrip, Pacer pacer) {
+    this.pacer = pacer;
     this.roundTrip = roundTrip;
   }
 
   void acknowledged(long nowUs, int segmentBytes, int inFlightBytes) {
     loss -= loss * LOSS_MEMORY;
+    if (roundTrip.isFar()) {
+      pacer.arrived(segmentBytes);
+    }
     if (roundTrip.queueingUs() > QUEUE_STANDING_US) {
       shrink(nowUs, inFlightBytes);
-    } else if (!isQueueing() && 2 * inFlightBytes > bytes) {
+    } else if (2 * inFlightBytes > bytes && isQueueing()) {
+      bytes = Math.min(MAX_BYTES, bytes + SEGMENT * segmentBytes / bytes / 2);
+    } else if (2 * inFlightBytes > bytes) {
       // Past that point it grows by a quarter in a round trip, or by two segments if that is more.
       int growth =
           bytes < doublesUpToBytes
@@ -44,6 +52,9 @@ final class Window {
 
   void lost(long nowUs, int inFlightBytes) {
     loss += (1 - loss) * LOSS_MEMORY;
+    if (roundTrip.isFar()) {
+      pacer.lost();
+    }
     if (isQueueing() || loss > HEAVY_LOSS) {
       shrink(nowUs, inFlightBytes);
     }

@@ -23,6 +23,9 @@ final class Coordinator {
   /** How long a member may be out of the tree without a verdict on it, as when it moves. */
   private static final long GRACE_US = SECOND;
 
+  /** How long it may be in the tree and yet not be heard from in the view. */
+  private static final long LONGEST_SILENCE_US = 8 * SECOND;
+
   private static final long ALARM_LIFE_US = 3 * SECOND;
   private static final long GATHER_US = 350 * MS;
   private static final long MAX_GATHER_US = 1200 * MS;
@@ -39,6 +42,7 @@ final class Coordinator {
   private long alarmUs = LONG_AGO;
   private long calledUs = LONG_AGO;
   private long shortSinceUs = NEVER;
+  private long unheardSinceUs = NEVER;
   private long neededSinceUs = NEVER;
   private long grewUs;
   private int size;
@@ -67,6 +71,7 @@ final class Coordinator {
 
   /** This member is not the root just now, or a roll call is under way. */
   void standDown() {
+    unheardSinceUs = NEVER;
     shortSinceUs = NEVER;
     neededSinceUs = NEVER;
     size = 0;
@@ -99,7 +104,8 @@ final class Coordinator {
       unheard.andNot(summary.covered());
       unheard.andNot(summary.departed());
       if (!unheard.isEmpty()) {
-        shortSinceUs = Math.min(shortSinceUs, agenda.nowUs());
+        unheardSinceUs = Math.min(unheardSinceUs, agenda.nowUs());
+        shortSinceUs = size < staying ? Math.min(shortSinceUs, agenda.nowUs()) : NEVER;
         if (isLost(view, unheard)) {
           return Cause.LOSS;
         }
@@ -109,6 +115,7 @@ final class Coordinator {
       }
     } else {
       shortSinceUs = NEVER;
+      unheardSinceUs = NEVER;
     }
     if (!summary.departed().isEmpty()) {
       return Cause.LEAVE;
@@ -126,7 +133,9 @@ final class Coordinator {
           link -> view.lists(link) && unheard.get(view.roster().indexOf(link.name())),
           tree.roundTripUs());
     }
-    return agenda.due(shortSinceUs + GRACE_US + 3 * tree.roundTripUs());
+    return agenda.due(
+        Math.min(
+            shortSinceUs + GRACE_US + 2 * tree.roundTripUs(), unheardSinceUs + LONGEST_SILENCE_US));
   }
 
   /** Fragments go on talking while they gather, so waiting for more of them costs little. */

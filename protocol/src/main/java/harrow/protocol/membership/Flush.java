@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Flush {
   /** The most that is fetched for all old views together. Overflow fails the attempt here. */
-  private static final int MAX_FETCHED_WEIGHT = 16 << 20;
+  private static final int MAX_FETCHED_WEIGHT = 8 << 20;
 
   private static final class Source {
     final Holding holding;

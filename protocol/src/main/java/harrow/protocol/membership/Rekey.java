@@ -13,11 +13,13 @@ import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.frame.RollCallFrame.Tail;
 import harrow.protocol.frame.TreeFrame.Place;
+import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Link;
 import harrow.protocol.ordering.Log;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Shape;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import java.util.ArrayList;
@@ -168,7 +170,7 @@ final class Rekey {
   private void drain() {
     View view = views.current();
     if (view != null) {
-      view.poll(tree.parentIn(view.id()));
+      view.poll(tree.parentIn(view.id()), tree.roundTripUs());
     }
   }
 
@@ -201,7 +203,8 @@ final class Rekey {
             decision.key());
     for (Tree.Child child : tree.children()) {
       if (child.answered == current.attempt()) {
-        child.report = null;
+        int width = child.report == null ? Shape.WIDEST_STAR : child.report.width();
+        child.report = Report.awaiting(group, view.id(), current.sizeBelow(child.link), width);
         view.followers().expect(child.link);
       } else if (child.report != null
           && child.report.view() == view.id()

@@ -38,7 +38,8 @@ final class Reporter {
     }
     size = Math.min(size, Roster.MAX_MEMBERS);
     return view == null
-        ? new Report(group, 0, 0, 0, NOBODY, NOBODY, size, greater(need, Need.MERGE))
+        ? new Report(
+            group, 0, 0, 0, NOBODY, NOBODY, size, greater(need, Need.MERGE), tree.wantedWidth())
         : new Report(
             group,
             view.id(),
@@ -47,7 +48,8 @@ final class Reporter {
             view.followers().covered(),
             views.departed(),
             size,
-            need);
+            need,
+            tree.wantedWidth());
   }
 
   /** Tells a parent what has changed. An acknowledgement never runs ahead of its report (O4). */

@@ -43,7 +43,7 @@ final class RollCall {
   private static final long OPEN_US = SECOND;
 
   /** A child that has answered, and so is in the key. */
-  record Branch(Link link, int slot, List<Holding> holdings, List<Roster> bases) {}
+  record Branch(Link link, int slot, int size, List<Holding> holdings, List<Roster> bases) {}
 
   /** A view that has passed every check. */
   record Decision(Terms terms, ViewKey key) {}
@@ -77,7 +77,7 @@ final class RollCall {
   void include(Link child) {
     if (!answered
         && station.nowUs() - startUs < OPEN_US
-        && !hasBranch(child)
+        && sizeBelow(child) == 0
         && awaited.add(child)) {
       new Call(call.group(), call.attempt(), call.cause(), call.depth() + 1, idsOf(bases))
           .sendTo(child);
@@ -112,7 +112,7 @@ final class RollCall {
     for (int i = 0; i < holdings.size(); i++) {
       tally.add(holdings.get(i), members.get(i));
     }
-    branches.add(new Branch(child, slot.getAsInt(), holdings, shared(answer.bases())));
+    branches.add(new Branch(child, slot.getAsInt(), count, holdings, shared(answer.bases())));
     return true;
   }
 
@@ -224,13 +224,14 @@ final class RollCall {
     tally.add(mine, List.of(me));
   }
 
-  private boolean hasBranch(Link child) {
+  /** How many have answered through that child. */
+  int sizeBelow(Link child) {
     for (Branch branch : branches) {
       if (branch.link == child) {
-        return true;
+        return branch.size;
       }
     }
-    return false;
+    return 0;
   }
 
   private List<Roster> shared(List<Long> ids) {

@@ -32,6 +32,7 @@ final class Seat {
   private static final int GRANDCHILDREN_SUMMONED = 2;
 
   private final Station station;
+  private final Links links;
   private final String group;
   private final Views views;
   private final long incarnation;
@@ -56,6 +57,7 @@ final class Seat {
       boolean wantsSignatures,
       boolean knowsPeers) {
     this.station = station;
+    this.links = links;
     this.group = group;
     this.views = views;
     this.wantsSignatures = wantsSignatures;
@@ -326,12 +328,17 @@ final class Seat {
   void relay() {
     View view = views.current();
     boolean rerouted =
-        tree.poll(views.id(), views.open() != null, view == null ? 0 : view.log().end());
+        tree.poll(
+            views.id(),
+            views.open() != null,
+            view == null ? 0 : view.log().end(),
+            view == null ? 0 : view.log().carried(),
+            links.isUplinkFull());
     if (view != null) {
       if (rerouted) {
         view.resubmit();
       }
-      view.poll(tree.parentIn(view.id()));
+      view.poll(tree.parentIn(view.id()), tree.roundTripUs());
       views.poll();
       if (view.isSettled()) {
         rekey.settled();
@@ -339,7 +346,7 @@ final class Seat {
     }
     View coming = rekey.coming();
     if (coming != null) {
-      coming.poll(tree.parentIn(coming.id()));
+      coming.poll(tree.parentIn(coming.id()), tree.roundTripUs());
     }
     Tree.Uplink parent = tree.parent();
     Tree.Uplink backup = tree.backup();

@@ -128,6 +128,7 @@ final class Views {
     if (old != null) {
       old.deliverUpTo(origin.holding().cut());
       old.erase();
+      next.follow(old);
       aftermath = new Aftermath(old);
       aftermath.settle(origin.holding().floor(), movers);
     }

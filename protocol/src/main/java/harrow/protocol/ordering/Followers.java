@@ -103,14 +103,21 @@ public final class Followers {
     return least;
   }
 
-  /** Sends each child what it lacks. News of stability goes alone only where someone awaits it. */
-  void feed(Log log, long stable) {
+  /**
+   * Sends each child a batch of what it lacks, and returns whether there is more to send. News of
+   * stability goes alone only where someone awaits it.
+   */
+  boolean feed(Log log, long stable) {
+    boolean more = false;
     long sharedAfter = -1;
     byte[] shared = {};
     for (Follower follower : followers) {
       follower.sent = Math.max(follower.sent, log.start());
       boolean news = follower.toldStable < Math.min(stable, follower.awaited);
-      while (news || follower.sent < log.end()) {
+      if (news || follower.sent < log.end()) {
+        if (!follower.link.hasRoom()) {
+          continue;
+        }
         long after = Math.min(follower.sent, log.end());
         List<Entry> batch = log.batch(after, log.end());
         if (after != sharedAfter) {
@@ -125,9 +132,10 @@ public final class Followers {
           }
         }
         follower.toldStable = stable;
-        news = false;
+        more |= follower.sent < log.end();
       }
     }
+    return more;
   }
 
   private @Nullable Follower find(Link link) {

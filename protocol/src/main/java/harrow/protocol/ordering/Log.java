@@ -6,15 +6,16 @@ import java.util.List;
 
 /** A gap-free stretch of a view's order, still sealed. Positions count from 1. */
 public final class Log {
-  /** Overflow is dropped. Only a sequencer that ignores {@link #hasRoom} can cause it. */
-  private static final long MAX_WEIGHT = 32 << 20;
+  /** Overflow is dropped. Only a sequencer that ignores its own bound can cause it. */
+  private static final long MAX_WEIGHT = 8 << 20;
 
-  /** Keeps a frame of entries well below the link's limit. */
-  private static final int BATCH_WEIGHT = 128 << 10;
+  /** A frame of entries stops growing here, so that groups which share a link take turns. */
+  private static final int BATCH_WEIGHT = 32 << 10;
 
   private final ArrayList<Entry> entries = new ArrayList<>();
   private long dropped;
   private long weight;
+  private long carried;
 
   /** A log whose first entry will follow that position. */
   public Log(long after) {
@@ -30,6 +31,11 @@ public final class Log {
     return dropped;
   }
 
+  /** The weight of all that has ever been appended. */
+  public long carried() {
+    return carried;
+  }
+
   Entry get(long position) {
     return entries.get((int) (position - dropped - 1));
   }
@@ -39,6 +45,7 @@ public final class Log {
       return false;
     }
     weight += entry.weight();
+    carried += entry.weight();
     return entries.add(entry);
   }
 
@@ -50,9 +57,8 @@ public final class Log {
     }
   }
 
-  /** Whether a sequencer may number more. It stops well short of what its followers can hold. */
-  boolean hasRoom() {
-    return weight < MAX_WEIGHT / 2;
+  long weight() {
+    return weight;
   }
 
   /** Takes those of a run of entries that carry on from the end. */

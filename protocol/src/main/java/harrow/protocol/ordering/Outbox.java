@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends that have not left this node: held for a view, for members or for room (O5). */
 public final class Outbox {
   /** Overflow is refused. */
-  private static final int MAX_HELD_WEIGHT = 2 << 20;
+  private static final int MAX_HELD_WEIGHT = 1 << 20;
 
   private static final int OVERHEAD_BYTES = 128;
   private static final long MAX_HOLD_MS = Integer.MAX_VALUE;

@@ -17,9 +17,13 @@ public final class Pending {
 
   private static final int MIN_WINDOW = 32 << 10;
   private static final int MAX_WINDOW = 256 << 10;
-  private static final long STUCK_US = 3 * SECOND;
 
-  private record Unordered(long token, Entry entry) {}
+  /** With a message unnumbered for this long, more would only queue on the way. */
+  private static final long SLOW_US = 2 * SECOND;
+
+  private static final long STUCK_US = 8 * SECOND;
+
+  private record Unordered(long token, Entry entry, long sentUs) {}
 
   private record Ordered(long token, int weight, long position, long seq) {}
 
@@ -40,14 +44,15 @@ public final class Pending {
   }
 
   boolean hasRoom() {
-    return weight < window;
+    return weight < window
+        && (unordered.isEmpty() || station.nowUs() - unordered.element().sentUs < SLOW_US);
   }
 
   void add(long token, Entry entry) {
     if (unordered.isEmpty()) {
       progressUs = station.nowUs();
     }
-    unordered.add(new Unordered(token, entry));
+    unordered.add(new Unordered(token, entry, station.nowUs()));
     weight += entry.weight();
   }
 

@@ -1,5 +1,7 @@
 package harrow.protocol.ordering;
 
+import static harrow.protocol.station.Agenda.SECOND;
+
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
@@ -10,9 +12,7 @@ import harrow.protocol.link.Link;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.Reader;
-import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +30,12 @@ public final class View {
   private final Log log = new Log(0);
   private final Followers followers;
   private final Pending pending;
-  private final List<Entry> upward = new ArrayList<>();
+  private final Upward upward = new Upward();
 
-  /** At the sequencer, the counter of each member's last numbered message; null once it stops. */
-  private long @Nullable [] numbered;
+  /** Null at all members but one, and there too once it has answered a call. */
+  private @Nullable Sequencer numbering;
 
+  private final long bornUs;
   private boolean delivering;
   private boolean paused;
   private boolean resubmitting;
@@ -57,7 +58,8 @@ public final class View {
     envelopes = new Envelopes(station.identity, key, roster, me);
     followers = new Followers(id, me, roster.size());
     pending = new Pending(station, group, label, roster.size());
-    numbered = this.sequencer ? new long[roster.size()] : null;
+    bornUs = station.nowUs();
+    numbering = this.sequencer ? new Sequencer(log, roster.size(), bornUs) : null;
   }
 
   /** Takes a frame from a member of this view. Only a parent is believed on stability. */
@@ -92,38 +94,56 @@ public final class View {
   }
 
   private void submit(Entry entry) {
-    if (!sequencer) {
+    if (numbering != null) {
+      numbering.submit(entry);
+    } else if (!sequencer) {
       upward.add(entry);
-    } else if (numbered != null
-        && entry.sender() < numbered.length
-        && entry.counter() == numbered[entry.sender()] + 1
-        && log.hasRoom()
-        && log.append(entry)) {
-      numbered[entry.sender()]++;
     }
   }
 
-  /** Sends what has gathered since the last poll, up to the parent and down to the children. */
-  public void poll(@Nullable Link parent) {
-    resubmitting |= pending.isStuck() && (parent == null || parent.isDrained());
-    if (resubmitting) {
+  /**
+   * Sends what has gathered since the last poll, up to the parent and down to the children.
+   *
+   * @param parent null unless it is in this view
+   */
+  public void poll(@Nullable Link parent, long roundTripUs) {
+    if (resubmitting || (pending.isStuck() && (parent == null || parent.isDrained()))) {
       resubmitting = false;
-      upward.removeIf(entry -> entry.sender() == me);
+      upward.dropFrom(me);
       pending.unordered().forEach(this::submit);
     }
-    for (int sent = 0; !paused && parent != null && sent < upward.size(); ) {
-      List<Entry> batch = Log.batchOf(upward.subList(sent, upward.size()));
-      new StreamFrame.Submit(id, batch).sendTo(parent);
-      sent += batch.size();
+    if (upward.send(id, paused ? null : parent)) {
+      station.agenda.soon();
     }
-    upward.clear();
+    settle();
+    if (numbering != null) {
+      boolean more = numbering.poll(station.nowUs(), roundTripUs);
+      settle();
+      if (more && log.weight() == 0) {
+        // Alone in the view, no acknowledgement will come to wake us.
+        station.agenda.soon();
+      }
+    }
+    if (followers.feed(log, stable)) {
+      station.agenda.soon();
+    }
+  }
+
+  private void settle() {
     deliver();
     if (delivering && followers.covered().cardinality() == roster.size()) {
       stable = Math.max(stable, acknowledged());
     }
-    followers.feed(log, stable);
     pending.confirmUpTo(stable);
     log.dropUpTo(stable);
+  }
+
+  /** Starts out at the pace that the view before this one kept up. */
+  public void follow(View old) {
+    if (numbering != null) {
+      numbering.assume(
+          old.log.carried() * (double) SECOND / Math.max(SECOND, station.nowUs() - old.bornUs));
+    }
   }
 
   /** Hands a parent that has lost its own what we hold beyond it, which spares a fetch later. */
@@ -146,7 +166,7 @@ public final class View {
     deliver();
     delivering = false;
     paused = true;
-    numbered = null;
+    numbering = null;
   }
 
   private void deliver() {

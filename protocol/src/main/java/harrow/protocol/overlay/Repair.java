@@ -40,7 +40,7 @@ public final class Repair {
   private final Links links;
   private final Tree tree;
   private @Nullable Shape shape;
-  private int width = Shape.WIDEST_STAR;
+  private int width;
   private @Nullable Member ideal;
   private boolean moving;
   private long moveKnockUs = LONG_AGO;
@@ -62,12 +62,17 @@ public final class Repair {
   /** A new view has brought a new roster. */
   public void reshape(Shape newShape) {
     shape = newShape;
-    List<Member> parents = newShape.parents(width);
+    width = 0;
+    candidates = null;
+    ruledOut.clear();
+  }
+
+  private void chooseIdeal(Shape within) {
+    width = tree.width();
+    List<Member> parents = within.parents(width);
     ideal = parents.isEmpty() ? null : parents.getFirst();
     moveKnockUs = LONG_AGO;
     moveRetryUs = FIRST_MOVE_RETRY_US;
-    candidates = null;
-    ruledOut.clear();
   }
 
   /** That node has refused us, left, or been given up. */
@@ -77,6 +82,9 @@ public final class Repair {
 
   /** The view is the one that is open here, or 0. */
   public void poll(long view) {
+    if (shape != null && width != tree.width()) {
+      chooseIdeal(shape);
+    }
     Tree.Uplink parent = tree.parent();
     if (tree.isSearching() || (parent != null && parent.link.isDoubted())) {
       search(parent);
@@ -106,7 +114,8 @@ public final class Repair {
       candidates =
           shape == null
               ? List.of()
-              : new ArrayList<>(shape.betters(width, PER_SITE, MAX_CANDIDATES));
+              : new ArrayList<>(
+                  shape.betters(width, links.isSiteWhole() ? 1 : PER_SITE, MAX_CANDIDATES));
       troubleUs = station.nowUs();
       roundTripUs = tree.roundTripUs();
       waveUs = Math.max(WAVE_US, parent == null ? 0 : parent.link.paceUs());

@@ -11,10 +11,8 @@ import harrow.protocol.roster.Roster;
 import harrow.protocol.roster.Shape;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Looks for members that have gone missing, so that a heal is noticed (T7). A root tries its lost
@@ -24,16 +22,17 @@ public final class Scout {
   /** Overflow forgets those missing longest; the directory can still find them. */
   private static final int MAX_MISSING = Roster.MAX_MEMBERS;
 
-  private static final long ROUND_US = 250 * MS;
-  private static final int EVERY_ROUND = 2;
-  private static final int IN_TURN = 2;
+  private static final long ROUND_US = 400 * MS;
 
-  /** The first pass over the betters is quick, as it may be all that ties a side together. */
-  private static final int IN_TURN_AT_FIRST = 24;
+  /** One that must be dialled is tried only this often: a handshake is seven probes long. */
+  private static final int ROUNDS_PER_DIAL = 8;
+
+  /** After a cut through a site, one quick pass over the betters may be all that ties a side. */
+  private static final int SWEPT_PER_ROUND = 40;
 
   private static final int MAX_BETTERS = 128;
   private static final long CHANCE_US = 2 * SECOND;
-  private static final long GREETING_GAP_US = SECOND;
+  private static final long GREETING_GAP_US = 300 * MS;
 
   /** Rounds slow down fourfold when nothing has changed for this long. */
   private static final long EAGER_US = 120 * SECOND;
@@ -43,7 +42,9 @@ public final class Scout {
   private final Tree tree;
   private final Merge merge;
   private final LinkedHashMap<String, Member> missing = new LinkedHashMap<>();
-  private final Map<String, Long> greetedUs = new HashMap<>();
+  private long greetedUs = LONG_AGO;
+  private long root;
+  private int swept;
   private List<Member> sought = List.of();
   private List<Member> betters = List.of();
   private int viewSize;
@@ -83,7 +84,8 @@ public final class Scout {
               new Shape(whole, whole.indexOf(me))
                   .betters(Shape.WIDEST_STAR, MAX_BETTERS, MAX_BETTERS));
     }
-    greetedUs.clear();
+    root = roster.get(0).rank();
+    swept = links.isSiteWhole() ? MAX_BETTERS : 0;
     viewSize = roster.size();
     turn = 0;
     changedUs = station.nowUs();
@@ -91,7 +93,7 @@ public final class Scout {
   }
 
   public void onAnswer(Link link) {
-    if (missing.containsKey(link.name())) {
+    if (missing.containsKey(link.name()) && tree.place().root() >= root) {
       greet(link);
     }
   }
@@ -105,19 +107,15 @@ public final class Scout {
   }
 
   public void poll() {
-    if (sought.isEmpty()) {
+    // Under another root than the view's, a merge is already on its way.
+    if (sought.isEmpty() || tree.place().root() < root) {
       return;
     }
     int sloth = station.nowUs() - changedUs > EAGER_US ? 4 : 1;
     if (tree.isRoot() && !betters.isEmpty() && station.agenda.due(roundUs + sloth * ROUND_US)) {
       roundUs = station.nowUs();
       station.agenda.wakeAt(roundUs + sloth * ROUND_US);
-      for (int i = 0; i < Math.min(EVERY_ROUND, betters.size()); i++) {
-        seek(betters.get(i));
-      }
-      for (int count = turn < betters.size() ? IN_TURN_AT_FIRST : IN_TURN; count > 0; count--) {
-        seek(betters.get(turn++ % betters.size()));
-      }
+      round();
     }
     if (station.agenda.due(chanceUs)) {
       chanceUs = station.nowUs() + sloth * CHANCE_US;
@@ -125,6 +123,21 @@ public final class Scout {
       int choice = station.pick(Math.max(viewSize, sought.size()));
       if (choice < sought.size()) {
         seek(sought.get(choice));
+      }
+    }
+  }
+
+  private void round() {
+    seek(betters.getFirst());
+    for (int count = 0; count < SWEPT_PER_ROUND && swept < betters.size(); count++) {
+      seek(betters.get(swept++));
+    }
+    boolean mayDial = station.pick(ROUNDS_PER_DIAL) == 0;
+    for (int tries = 0; tries < betters.size(); tries++) {
+      Member member = betters.get(turn++ % betters.size());
+      if (mayDial || links.to(member.contact()).hasSession()) {
+        seek(member);
+        return;
       }
     }
   }
@@ -139,8 +152,8 @@ public final class Scout {
   }
 
   private void greet(Link link) {
-    if (station.nowUs() - greetedUs.getOrDefault(link.name(), LONG_AGO) >= GREETING_GAP_US) {
-      greetedUs.put(link.name(), station.nowUs());
+    if (station.nowUs() - greetedUs >= GREETING_GAP_US) {
+      greetedUs = station.nowUs();
       merge.greet(link);
     }
   }

@@ -63,6 +63,7 @@ public final class Tree {
   private final Station station;
   private final String group;
   private final long rank;
+  private final Width width;
   private final List<Child> children = new ArrayList<>();
   private @Nullable Uplink parent;
   private @Nullable Uplink backup;
@@ -77,6 +78,7 @@ public final class Tree {
     this.group = group;
     this.rank = rank;
     place = new Place(List.of(rank), true);
+    width = new Width(station.agenda);
   }
 
   /** Hangs from a backup, in place of any other. Until it says more, its place is as given. */
@@ -123,6 +125,7 @@ public final class Tree {
     if (uplink == parent) {
       rerouted |= !sameRoute;
       spanUs = lead.spanUs();
+      width.set(lead.width());
       replace();
     }
     return true;
@@ -155,23 +158,31 @@ public final class Tree {
    *
    * @return whether the way to the root has changed since the last poll
    */
-  public boolean poll(long view, boolean open, long held) {
+  public boolean poll(long view, boolean open, long held, long bytes, boolean uplinkFull) {
+    width.sample(this, bytes, uplinkFull);
     long longestUs = 0;
     if (parent != null) {
       parent.link.watch();
+      if (parent.view != view || !open) {
+        parent.link.alert();
+      }
     }
     if (backup != null) {
       backup.link.watch();
     }
     for (Child child : children) {
       child.link.watch();
+      if (!open || child.report == null || child.report.view() != view) {
+        child.link.alert();
+      }
       longestUs = Math.max(longestUs, child.link.floorUs());
     }
     boolean wider = longestUs > spanUs + spanUs / 2 + SPAN_STEP_US;
     if (wider) {
       spanUs = longestUs;
     }
-    if (wider || rerouted || place.sure() != isSure()) {
+    boolean reshaped = parent == null && width.set(wantedWidth());
+    if (wider || reshaped || rerouted || place.sure() != isSure()) {
       replace();
     }
     boolean changed = rerouted;
@@ -180,7 +191,8 @@ public final class Tree {
     for (Child child : children) {
       if (!child.led) {
         child.led = true;
-        new Lead(group, place, view, open, held, route, (int) spanUs).sendTo(child.link);
+        new Lead(group, place, view, open, held, route, (int) spanUs, width.sites())
+            .sendTo(child.link);
       }
     }
     return changed;
@@ -201,6 +213,19 @@ public final class Tree {
 
   public Place place() {
     return place;
+  }
+
+  int width() {
+    return width.sites();
+  }
+
+  /** The least width that anyone in this subtree wants. */
+  public int wantedWidth() {
+    int least = width.wanted();
+    for (Child child : children) {
+      least = child.report == null ? least : Math.min(least, child.report.width());
+    }
+    return least;
   }
 
   long rank() {

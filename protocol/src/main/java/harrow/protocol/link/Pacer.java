@@ -1,0 +1,114 @@
+package harrow.protocol.link;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.station.Agenda;
+
+/**
+ * One rate for all of a node's far links together (L10). They share an uplink, and forty windows at
+ * their smallest would still overrun a thin one. There is no limit until the uplink overflows.
+ */
+final class Pacer {
+  private static final long PERIOD_US = 250 * MS;
+  private static final long BURST_US = 40 * MS;
+  private static final long CROWDED_US = 700 * MS;
+  private static final long OVERFLOW_MEMORY_US = 4 * SECOND;
+  private static final double MIN_RATE = 12_000;
+  private static final double NO_LIMIT = 1e9;
+
+  /** Loss beside a queue that is heavier than this is not the radio's. */
+  private static final double OVERFLOW = 0.1;
+
+  private static final int MIN_LOSSES = 3;
+
+  private final Agenda agenda;
+  private double bytesPerSecond = NO_LIMIT;
+  private double credit;
+  private long creditedUs;
+  private long periodUs;
+  private long arrivedBytes;
+  private int arrivals;
+  private int losses;
+  private int echoes;
+  private int queuedEchoes;
+  private long limitedUs = LONG_AGO;
+  private long queuedUs = LONG_AGO;
+  private long overflowedUs = LONG_AGO;
+
+  Pacer(Agenda agenda) {
+    this.agenda = agenda;
+    creditedUs = periodUs = agenda.nowUs() - BURST_US;
+  }
+
+  void echoed(boolean queueing) {
+    echoes++;
+    if (queueing) {
+      queuedEchoes++;
+      queuedUs = agenda.nowUs();
+    }
+  }
+
+  void arrived(int bytes) {
+    arrivals++;
+    arrivedBytes += bytes;
+  }
+
+  void lost() {
+    losses++;
+  }
+
+  /** Once a poll, before anything is sent. */
+  void refill() {
+    long nowUs = agenda.nowUs();
+    if (nowUs - periodUs >= PERIOD_US) {
+      adjust(nowUs);
+    }
+    credit =
+        Math.min(
+            bytesPerSecond * BURST_US / SECOND,
+            credit + bytesPerSecond * (nowUs - creditedUs) / SECOND);
+    creditedUs = nowUs;
+  }
+
+  private void adjust(long nowUs) {
+    // A queue on a minority of links is at their far ends, and for their windows to deal with.
+    boolean queueing = 2 * queuedEchoes > echoes;
+    if (queueing && losses >= MIN_LOSSES && losses > OVERFLOW * (losses + arrivals)) {
+      double arrivedPerSecond = arrivedBytes * (double) SECOND / (nowUs - periodUs);
+      double floor = bytesPerSecond < NO_LIMIT ? 0.6 * bytesPerSecond : 0;
+      bytesPerSecond =
+          Math.max(MIN_RATE, Math.max(floor, Math.min(0.85 * bytesPerSecond, arrivedPerSecond)));
+      overflowedUs = nowUs;
+    } else if (limitedUs >= periodUs) {
+      boolean lately = nowUs - overflowedUs < OVERFLOW_MEMORY_US;
+      bytesPerSecond = Math.min(NO_LIMIT, bytesPerSecond * (queueing ? 1.02 : lately ? 1.15 : 1.5));
+    }
+    periodUs = nowUs;
+    arrivedBytes = 0;
+    arrivals = losses = echoes = queuedEchoes = 0;
+  }
+
+  boolean allows() {
+    if (credit <= 0) {
+      limitedUs = agenda.nowUs();
+    }
+    return credit > 0;
+  }
+
+  void spend(int bytes) {
+    credit -= bytes;
+  }
+
+  /** Whether there is any sign of a queue, so that what is not needed should not be sent. */
+  boolean isCrowded() {
+    return agenda.nowUs() - Math.max(queuedUs, limitedUs) < CROWDED_US;
+  }
+
+  /** Whether we have more to send than the uplink has lately shown that it takes. */
+  boolean isFull() {
+    return agenda.nowUs() - limitedUs < PERIOD_US
+        && agenda.nowUs() - Math.max(overflowedUs, queuedUs) < OVERFLOW_MEMORY_US;
+  }
+}

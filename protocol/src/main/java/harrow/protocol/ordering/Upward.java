@@ -1,0 +1,51 @@
+package harrow.protocol.ordering;
+
+import harrow.protocol.frame.Entry;
+import harrow.protocol.frame.StreamFrame.Submit;
+import harrow.protocol.link.Link;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Messages on their way through this member to the sequencer. Senders repeat what is dropped. */
+final class Upward {
+  /** Overflow is dropped. */
+  private static final int MAX_WEIGHT = 2 << 20;
+
+  private final List<Entry> entries = new ArrayList<>();
+  private int weight;
+
+  void add(Entry entry) {
+    if (weight < MAX_WEIGHT) {
+      entries.add(entry);
+      weight += entry.weight();
+    }
+  }
+
+  void dropFrom(int sender) {
+    entries.removeIf(entry -> entry.sender() == sender);
+    weight = weightOf(entries);
+  }
+
+  /** Sends a batch if the link has room, and returns whether another could follow. */
+  boolean send(long view, @Nullable Link parent) {
+    if (entries.isEmpty() || (parent != null && !parent.hasRoom())) {
+      return false;
+    }
+    List<Entry> batch = parent == null ? entries : Log.batchOf(entries);
+    if (parent != null) {
+      new Submit(view, batch).sendTo(parent);
+    }
+    weight -= weightOf(batch);
+    batch.clear();
+    return !entries.isEmpty();
+  }
+
+  private static int weightOf(List<Entry> some) {
+    int sum = 0;
+    for (Entry entry : some) {
+      sum += entry.weight();
+    }
+    return sum;
+  }
+}
