@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +33,8 @@ public final class ConfigFile {
       JsonLocation at = e.getLocation();
       String line = at == null ? "" : ":" + at.getLineNr();
       throw new IOException(file + line + ": " + e.getOriginalMessage(), e);
+    } catch (CharConversionException e) {
+      throw new IOException(file + " is not UTF-8 text", e);
     }
   }
 
