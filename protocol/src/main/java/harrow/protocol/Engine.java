@@ -189,6 +189,8 @@ public final class Engine implements Protocol {
           groups.remove(i--);
         }
       }
+      station.backlogs.endPoll(groups.size());
+      station.tails.endPoll(groups.size());
       pollProbes();
       if (nowUs - rememberedUs >= REMEMBER_GAP_US) {
         remember();

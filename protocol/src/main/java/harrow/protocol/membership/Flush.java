@@ -71,6 +71,10 @@ final class Flush {
     return attempt;
   }
 
+  int fetchedWeight() {
+    return fetchedWeight;
+  }
+
   /** Whether that view's cut is held here. If not, it is asked for. */
   boolean reach(long view) {
     Source source = byView.get(view);

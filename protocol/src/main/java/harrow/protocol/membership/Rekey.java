@@ -47,6 +47,7 @@ final class Rekey {
   private @Nullable RollCall rollCall;
   private @Nullable Next next;
   private @Nullable Flush flush;
+  private boolean sated;
   private long lastAttempt;
 
   Rekey(
@@ -79,7 +80,7 @@ final class Rekey {
       case Install install when current != null && current.caller() == from ->
           conclude(current, () -> current.accept(install, me.get()));
       case Fetch fetch when flushing != null -> flushing.onFetch(from, fetch);
-      case Tail tail when flushing != null -> flushing.onTail(from, tail);
+      case Tail tail when flushing != null && !sated -> flushing.onTail(from, tail);
       case Decline _, Answer _, Install _, Fetch _, Tail _ -> {}
     }
     // At once, because the new view's frames may be next in the same packet.
@@ -227,6 +228,14 @@ final class Rekey {
             origin,
             current.cause(),
             station.nowUs() + FETCH_PATIENCE_US + 2 * tree.roundTripUs());
+  }
+
+  /** O9. An attempt that may fetch no more fails, and the next starts with nothing. */
+  void ration() {
+    sated = station.tails.isOverdrawnBy(flush == null ? 0 : flush.fetchedWeight());
+    if (next != null && station.backlogs.isOverdrawnBy(next.view.weight())) {
+      abandon();
+    }
   }
 
   /** Throws the attempt away, secrets and all. The old view stays ended. */

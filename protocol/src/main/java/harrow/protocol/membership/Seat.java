@@ -47,6 +47,7 @@ final class Seat {
   private final Coordinator coordinator;
   private final Farewells farewells;
   private @Nullable Shape shape;
+  private long satedView;
   private @Nullable Member me;
 
   Seat(
@@ -131,7 +132,7 @@ final class Seat {
 
   boolean receive(Link from, StreamFrame frame) {
     View view = viewFor(from, frame.view());
-    if (view != null) {
+    if (view != null && view.id() != satedView) {
       view.receive(from, frame, tree.uplink(from) != null);
     }
     return view != null;
@@ -281,8 +282,20 @@ final class Seat {
     farewells.onInstalled(succession);
   }
 
+  /** O9: takes no more messages, and so needs a new view, whose flush makes up for them. */
+  private void ration() {
+    View view = views.current();
+    satedView = 0;
+    if (view != null && station.backlogs.isOverdrawnBy(view.weight())) {
+      satedView = view.id();
+      views.end();
+    }
+    rekey.ration();
+  }
+
   /** The first half of a poll: mends the tree and changes the view. */
   void steer() {
+    ration();
     View open = views.open();
     repair.poll(open == null ? 0 : open.id());
     rekey.advance();

@@ -70,6 +70,10 @@ final class Sequencer {
     return !waiting.isEmpty();
   }
 
+  int waitingWeight() {
+    return waitingWeight;
+  }
+
   /** A new view starts at the pace of the old. */
   void assume(double weightPerSecond) {
     stablePerSecond = weightPerSecond;

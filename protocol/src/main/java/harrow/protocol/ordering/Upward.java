@@ -22,6 +22,10 @@ final class Upward {
     }
   }
 
+  int weight() {
+    return weight;
+  }
+
   void dropFrom(int sender) {
     entries.removeIf(entry -> entry.sender() == sender);
     weight = weightOf(entries);

@@ -215,6 +215,11 @@ public final class View {
     return stable >= 0;
   }
 
+  /** Of all the messages that it holds. */
+  public long weight() {
+    return log.weight() + upward.weight() + (numbering == null ? 0 : numbering.waitingWeight());
+  }
+
   public long delivered() {
     return delivered;
   }

@@ -14,6 +14,11 @@ public final class Station {
   public final Agenda agenda;
   public final Counters counters = new Counters();
   public final Revocations revocations;
+
+  /** For the messages of views, and apart from that, for those fetched to end one. */
+  public final Ration backlogs = new Ration(24 << 20);
+
+  public final Ration tails = new Ration(12 << 20);
   private Contact contact;
 
   public Station(Identity identity, Contact contact, Entropy entropy, Effects effects, long nowUs) {
