@@ -86,11 +86,13 @@ enum Fault {
           incarnation = java.nio.ByteBuffer.wrap(mine).getLong();
           """)),
 
-  /** The exchanges are made, but the tree above them is built from something else. */
+  /** The tree is built, but the key comes from the terms alone. */
   KEY_WITHOUT_LEAVES(
       List.of(Flaw.NO_LEAF_FROM_A_MEMBER, Flaw.OUTSIDER_READS),
       new Edit(
-          "protocol.keytree.Exchange", "secret.fingerprint(\"harrow share\")", "new byte[32]")),
+          "protocol.keytree.Fold",
+          "secret.derive(\"harrow view\"",
+          "Secret.of(new byte[32]).derive(\"harrow view\"")),
 
   /** Messages are sealed under the commitment, which only the links hide. */
   KEY_ON_THE_WIRE(
