@@ -31,7 +31,7 @@ public final class Link {
   private static final long MAX_QUEUED_BYTES = 12 << 20;
 
   private static final long VERY_FAR_US = 280 * MS;
-  private static final long BACKLOG_BYTES = 2 << 10;
+  private static final int BACKLOG_BYTES = 2 << 10;
   private static final int PACKET_OVERHEAD_BYTES = 64;
   private static final long KNOCK_GAP_US = 40 * MS;
   private static final long MAX_KNOCK_GAP_US = 240 * MS;
@@ -50,6 +50,7 @@ public final class Link {
   private @Nullable Credential credential;
   private long boot;
   private long epoch;
+  private long highestEpoch;
 
   private int peerStamp = Header.NONE;
   private long peerStampUs = LONG_AGO;
@@ -116,11 +117,11 @@ public final class Link {
   }
 
   /**
-   * Whether more messages should be queued now. A backlog belongs in the view's log, where it does
-   * not stand in the way of a view change, and is dropped if the child moves.
+   * How many more bytes of messages each group should queue now. A backlog belongs in the view's
+   * log, where it does not stand in the way of a view change, and is dropped if the child moves.
    */
-  public boolean hasRoom() {
-    return !backlogged;
+  public int room() {
+    return backlogged ? 0 : isFar() && links.pacer.isFull() ? BACKLOG_BYTES : window.bytes();
   }
 
   public boolean isFar() {
@@ -214,16 +215,14 @@ public final class Link {
     }
   }
 
-  /** A handshake can finish after its process has died, and must not undo the next one's. */
-  boolean hasOutlived(long peerBoot) {
-    return peerBoot != boot && line.isRetired(peerBoot);
-  }
-
   void established(Session session, Contact proved, long peerBoot, long roundTripUs) {
     if (credential != null && (peerBoot != boot || !credential.equals(session.credential()))) {
+      // A dead process's handshake can finish late. The live one, returning, must see a new epoch.
+      boolean returns = line.isRetired(peerBoot);
       line.retire(boot);
       peerStamp = Header.NONE;
-      reset(0);
+      highestEpoch = Math.max(highestEpoch, epoch);
+      reset(returns ? highestEpoch + 1 : 0);
     }
     boot = peerBoot;
     contact = proved;

@@ -298,10 +298,7 @@ public final class Links {
         return;
       }
       Link link = to(contact);
-      if (link.hasOutlived(boot)) {
-        sessions.close(session);
-        return;
-      }
+
       session.attachment(link);
       strangers.remove(session.address());
       byAddress.values().remove(link);

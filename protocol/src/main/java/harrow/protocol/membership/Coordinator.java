@@ -31,6 +31,9 @@ final class Coordinator {
   private static final long MAX_GATHER_US = 1200 * MS;
   private static final long FROZEN_GATHER_US = 30 * MS;
 
+  /** Whoever turns up this soon after a split was on our side all along, and is overdue. */
+  private static final long AFTER_SPLIT_US = 4 * SECOND;
+
   /** Attempts that fail at once must not follow each other at once. */
   private static final long RETRY_GAP_US = 100 * MS;
 
@@ -44,6 +47,7 @@ final class Coordinator {
   private long shortSinceUs = NEVER;
   private long unheardSinceUs = NEVER;
   private long neededSinceUs = NEVER;
+  private long splitUs = LONG_AGO;
   private long grewUs;
   private int size;
 
@@ -63,7 +67,8 @@ final class Coordinator {
     alarmUs = agenda.nowUs();
   }
 
-  void viewInstalled() {
+  void viewInstalled(boolean lostMembers) {
+    splitUs = lostMembers ? agenda.nowUs() : splitUs;
     lost.clear();
     calledUs = LONG_AGO;
     standDown();
@@ -122,7 +127,10 @@ final class Coordinator {
     }
     return switch (summary.need()) {
       case NONE -> null;
-      case MERGE -> hasGathered(size >= staying + expected) ? Cause.MERGE : null;
+      case MERGE ->
+          hasGathered(size >= staying + expected || agenda.nowUs() - splitUs < AFTER_SPLIT_US)
+              ? Cause.MERGE
+              : null;
       case FROZEN -> hasGathered(true) ? Cause.RETRY : null;
     };
   }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** One membership of one group, from its join to the end of its leave. */
 public final class Group {
   /** A leaver waits this long for the outcomes of its sends. */
-  private static final long DRAIN_US = 1500 * MS;
+  private static final long DRAIN_US = 800 * MS;
 
   private static final long LEAVE_US = 5 * SECOND;
 

@@ -278,7 +278,8 @@ final class Seat {
     repair.reshape(shape);
     scout.update(view.roster(), view.roster().get(view.me()), lost);
     muster.dismiss();
-    coordinator.viewInstalled();
+    coordinator.viewInstalled(
+        lost.stream().anyMatch(member -> view.roster().indexOf(member.name()) < 0));
     farewells.onInstalled(succession);
   }
 

@@ -8,7 +8,9 @@ import harrow.protocol.link.Link;
 import harrow.protocol.link.Urgency;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The children that are in this member's view: what each was sent, and for whom it speaks. */
@@ -33,6 +35,10 @@ public final class Followers {
   private final int me;
   private final int size;
   private final List<Follower> followers = new ArrayList<>();
+
+  /** Within one feed, the frames made so far, by the position before their first entry. */
+  private final Map<Long, byte[]> frames = new HashMap<>();
+
   private @Nullable BitSet covered;
 
   Followers(long view, int me, int size) {
@@ -104,37 +110,37 @@ public final class Followers {
   }
 
   /**
-   * Sends each child a batch of what it lacks, and returns whether there is more to send. News of
-   * stability goes alone only where someone awaits it.
+   * Sends each child what it lacks and has room for, and returns whether there is more to send.
+   * News of stability goes alone only where someone awaits it.
    */
   boolean feed(Log log, long stable) {
     boolean more = false;
-    long sharedAfter = -1;
-    byte[] shared = {};
+
     for (Follower follower : followers) {
       follower.sent = Math.max(follower.sent, log.start());
       boolean news = follower.toldStable < Math.min(stable, follower.awaited);
-      if (news || follower.sent < log.end()) {
-        if (!follower.link.hasRoom()) {
-          continue;
-        }
+      for (int room = follower.link.room(); room > 0 && (news || follower.sent < log.end()); ) {
         long after = Math.min(follower.sent, log.end());
         List<Entry> batch = log.batch(after, log.end());
-        if (after != sharedAfter) {
-          sharedAfter = after;
-          shared = Codec.encode(new Ordered(view, after + 1, stable, batch));
+        byte[] frame = frames.get(after);
+        if (frame == null) {
+          frame = Codec.encode(new Ordered(view, after + 1, stable, batch));
+          frames.put(after, frame);
         }
-        follower.link.send(shared, Urgency.MESSAGES);
-        for (Entry entry : batch) {
+        follower.link.send(frame, Urgency.MESSAGES);
+        for (int i = 0; i < batch.size(); i++) {
           follower.sent++;
-          if (follower.covered.get(entry.sender())) {
+          if (follower.covered.get(batch.get(i).sender())) {
             follower.awaited = follower.sent;
           }
         }
         follower.toldStable = stable;
-        more |= follower.sent < log.end();
+        news = false;
+        room -= frame.length;
+        more |= room <= 0;
       }
     }
+    frames.clear();
     return more;
   }
 

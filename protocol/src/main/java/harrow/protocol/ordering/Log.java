@@ -9,8 +9,8 @@ public final class Log {
   /** Overflow is dropped. Only a sequencer that ignores its own bound can cause it. */
   private static final long MAX_WEIGHT = 8 << 20;
 
-  /** A frame of entries stops growing here, so that groups which share a link take turns. */
-  private static final int BATCH_WEIGHT = 32 << 10;
+  /** A frame of entries stops growing here, since a relay can pass on none of it before all. */
+  private static final int BATCH_WEIGHT = 2 << 10;
 
   private final ArrayList<Entry> entries = new ArrayList<>();
   private long dropped;

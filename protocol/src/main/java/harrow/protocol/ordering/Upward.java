@@ -31,18 +31,22 @@ final class Upward {
     weight = weightOf(entries);
   }
 
-  /** Sends a batch if the link has room, and returns whether another could follow. */
+  /** Sends what the link has room for, and returns whether more could follow. */
   boolean send(long view, @Nullable Link parent) {
-    if (entries.isEmpty() || (parent != null && !parent.hasRoom())) {
+    if (entries.isEmpty()) {
       return false;
     }
-    List<Entry> batch = parent == null ? entries : Log.batchOf(entries);
-    if (parent != null) {
+    int sent = parent == null ? entries.size() : 0;
+    for (int room = parent == null ? 0 : parent.room();
+        parent != null && room > 0 && sent < entries.size(); ) {
+      List<Entry> batch = Log.batchOf(entries.subList(sent, entries.size()));
       new Submit(view, batch).sendTo(parent);
+      room -= weightOf(batch);
+      sent += batch.size();
     }
-    weight -= weightOf(batch);
-    batch.clear();
-    return !entries.isEmpty();
+    weight -= weightOf(entries.subList(0, sent));
+    entries.subList(0, sent).clear();
+    return sent > 0 && !entries.isEmpty();
   }
 
   private static int weightOf(List<Entry> some) {

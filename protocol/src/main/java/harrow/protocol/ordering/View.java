@@ -13,11 +13,14 @@ import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.Reader;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One view's order at one member: numbers, relays, delivers and acknowledges (O1 to O6). */
 public final class View {
+  private static final int FRAMES_OFFERED = 16;
+
   private final Station station;
   private final String group;
   private final long id;
@@ -149,8 +152,10 @@ public final class View {
   /** Hands a parent that has lost its own what we hold beyond it, which spares a fetch later. */
   public void offer(Link parent, long heldByParent) {
     long after = Math.max(heldByParent, log.start());
-    if (after < log.end()) {
-      new StreamFrame.Ordered(id, after + 1, -1, log.batch(after, log.end())).sendTo(parent);
+    for (int frames = 0; frames < FRAMES_OFFERED && after < log.end(); frames++) {
+      List<Entry> batch = log.batch(after, log.end());
+      new StreamFrame.Ordered(id, after + 1, -1, batch).sendTo(parent);
+      after += batch.size();
     }
   }
 

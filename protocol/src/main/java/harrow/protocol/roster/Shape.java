@@ -1,17 +1,17 @@
 package harrow.protocol.roster;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongBinaryOperator;
 
 /**
  * The tree that a roster would ideally form, seen from one member (T2).
  *
  * <p>A site's best member is its head, and the best head is the root. A few hang straight from
- * their head; many form levels, each choosing in the level above by rendezvous hashing, so that one
+ * their head; many form levels. Within a site each chooses by rendezvous hashing, so that one
  * member's coming or going moves almost nobody else.
  */
 public final class Shape {
@@ -58,19 +58,22 @@ public final class Shape {
 
   private List<Member> parentsInSite() {
     List<Member> site = sites.get(mySite);
-    return levelAbove(
-        site, myPlace, site.size() <= FLAT_SITE ? FLAT_SITE : SITE_FAN, Rank::affinity);
+    List<Member> level = levelAbove(site, myPlace, site.size() <= FLAT_SITE ? FLAT_SITE : SITE_FAN);
+    level.sort(Comparator.comparingLong(other -> Rank.affinity(me.rank(), other.rank())));
+    return level;
   }
 
+  /** Sites are dealt out evenly, since it is the fullest uplink that counts. */
   private List<Member> parentsBetweenSites(int width) {
     int fan = heads.size() <= width + 1 ? width : Math.min(width, SHARED_FAN);
-    return levelAbove(heads, mySite, fan, Rank::siteAffinity);
+    List<Member> level = levelAbove(heads, mySite, fan);
+    Collections.rotate(level, -mySite);
+    return level;
   }
 
-  private List<Member> levelAbove(
-      List<Member> ranked, int place, int fan, LongBinaryOperator affinity) {
+  private static List<Member> levelAbove(List<Member> ranked, int place, int fan) {
     if (place == 0) {
-      return List.of();
+      return new ArrayList<>();
     }
     int start = 0;
     int size = 1;
@@ -78,9 +81,7 @@ public final class Shape {
       start += size;
       size *= fan;
     }
-    List<Member> level = new ArrayList<>(ranked.subList(start, start + size));
-    level.sort(Comparator.comparingLong(other -> affinity.applyAsLong(me.rank(), other.rank())));
-    return level;
+    return new ArrayList<>(ranked.subList(start, start + size));
   }
 
   /**

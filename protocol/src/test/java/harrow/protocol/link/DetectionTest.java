@@ -36,6 +36,12 @@ class DetectionTest {
   }
 
   @Test
+  void aOneWayLinkIsDownAtBothEnds() {
+    pair.cutFromAnn();
+    assertBothGiveUpAndRecover();
+  }
+
+  @Test
   void aFadeIsRiddenOutWheneverItFalls() {
     disturbOften(pair::cut);
   }
