@@ -1,0 +1,1 @@
+"""Judges a record. It knows the documents and the record, and nothing else of Harrow."""

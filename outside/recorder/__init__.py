@@ -1,0 +1,1 @@
+"""Drives real nodes and writes down what happened. It judges nothing."""

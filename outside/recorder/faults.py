@@ -1,0 +1,174 @@
+"""What goes wrong. Lone episodes leave time to judge the deadlines; storms overlap everything."""
+
+import asyncio
+from asyncio import gather, sleep
+
+from .network import between
+from .traffic import LARGEST
+
+SPLIT_S = 5.4
+HEAL_S = 10.4
+DISKS = ("kept", "old", "empty")
+EPISODES = "revoke storm crash pause split one_way bridged leave stall terminate storm storm".split()
+
+
+class Faults:
+    def __init__(self, record, random, nodes, network, traffic, revocation):
+        self._record = record
+        self._random = random
+        self._nodes = nodes
+        self._names = sorted(nodes)
+        self._network = network
+        self._traffic = traffic
+        self._victim, self._statement = revocation
+
+    async def play(self, seconds, only):
+        end = self._record.now() + seconds
+        while True:
+            deck = only or EPISODES
+            for episode in self._random.sample(deck, len(deck)):
+                if self._record.now() >= end:
+                    return
+                self._record.add("episode", name=episode)
+                await getattr(self, episode)()
+                await sleep(HEAL_S)
+                await self._blink()
+
+    async def crash(self):
+        await gather(*(self._crash(node, SPLIT_S, disk) for node, disk in zip(self._some(3), DISKS)))
+
+    async def terminate(self):
+        await self._terminate(self._some(1)[0], SPLIT_S)
+
+    async def pause(self):
+        await gather(*(self._pause(node, SPLIT_S) for node in self._some(self._random.randint(1, 4))))
+
+    async def split(self):
+        await self._cut(self._scattered(), SPLIT_S)
+
+    async def one_way(self):
+        await self._cut(self._one_way(), SPLIT_S)
+
+    async def bridged(self):
+        await self._cut(self._bridged(), HEAL_S)
+
+    async def leave(self):
+        node = self._some(1)[0]
+        await gather(*(self._leave(node, group, HEAL_S) for group in node.groups))
+
+    async def stall(self):
+        await self._stall(self._some(1)[0], 6)
+
+    async def revoke(self):
+        """Handed to one side of a split. Then the device returns, beside nodes that have forgotten."""
+        these, those = self._deal(2)
+        told = self._nodes[self._random.choice([name for name in these if name != self._victim])]
+        forgetful = self._random.sample([name for name in self._names if name != self._victim], 2)
+        pairs = between(these, those)
+        await self._network.cut(pairs)
+        await sleep(SPLIT_S)
+        self._record.add("revoke", node=told.name, victim=self._victim)
+        for client in told.attached()[:1]:
+            client.request("revoke", data=self._statement)
+        await sleep(SPLIT_S)
+        await self._network.heal(pairs)
+        await sleep(HEAL_S)
+        returning = zip([self._victim, *forgetful], ("old", "old", "empty"))
+        await gather(*(self._crash(self._nodes[name], 0.5, disk) for name, disk in returning))
+
+    async def storm(self):
+        """No node is drawn twice, so that a seed gives one schedule however long each start takes."""
+        random = self._random
+        async with asyncio.TaskGroup() as running:
+            for node in self._some(len(self._names)):
+                lasting = random.choice([0.05, 0.6, 0.8, 1, 1.5, 3]) * random.uniform(0.8, 1.2)
+                fault, *arguments = random.choice(
+                    [
+                        (self._crash, node, lasting, random.choice(DISKS)),
+                        (self._terminate, node, lasting),
+                        (self._pause, node, lasting),
+                        (self._leave, node, random.choice(node.groups), lasting / 2),
+                        (self._leave, node, node.groups[0], 0),
+                        (self._swap_client, node, lasting),
+                        (self._stall, node, 2 + lasting),
+                        (self._cut, self._scattered(), lasting),
+                        (self._cut, self._one_way(), lasting),
+                        (self._cut, self._bridged(), lasting),
+                        (self._cut, between([node.name], self._names), lasting),
+                    ]
+                )
+                running.create_task(fault(*arguments))
+                await sleep(random.choice([0.01, 0.1, 0.7, 0.8, 1.2]))
+
+    async def _blink(self):
+        """A fault that must be ridden out."""
+        if self._random.random() < 0.7:
+            await self._network.fade(self._scattered())
+        else:
+            await self._pause(self._some(1)[0], 0.47)
+        await sleep(1.7)
+
+    async def _crash(self, node, seconds, disk):
+        await node.kill()
+        await sleep(seconds)
+        await node.start(disk)
+
+    async def _terminate(self, node, seconds):
+        await gather(node.terminate(), sleep(seconds))
+        await node.start()
+
+    async def _pause(self, node, seconds):
+        node.pause()
+        await sleep(seconds)
+        node.resume()
+
+    async def _cut(self, pairs, seconds):
+        await self._network.cut(pairs)
+        await sleep(seconds)
+        await self._network.heal(pairs)
+
+    async def _leave(self, node, group, seconds):
+        clients = node.attached()
+        for client in clients:
+            client.leave(group)
+        await sleep(seconds)
+        for client in clients:
+            client.join(group)
+
+    async def _swap_client(self, node, seconds):
+        """A client attaches in mid-view, and then an older one hangs up without a word."""
+        older = node.attached()[:1]
+        await node.attach()
+        await sleep(seconds)
+        for client in older:
+            client.close()
+
+    async def _stall(self, node, seconds):
+        """Large messages fill the reader's buffer, which ordinary traffic would take long to do."""
+        for client in node.attached()[:1]:
+            client.stall()
+            for _ in range(int(seconds * 14)):
+                self._traffic.send(node.groups[-1], LARGEST)
+                await sleep(1 / 14)
+            client.read_again()
+
+    def _some(self, count):
+        return [self._nodes[name] for name in self._random.sample(self._names, count)]
+
+    def _deal(self, parts):
+        names = self._random.sample(self._names, len(self._names))
+        edges = [0, *sorted(self._random.sample(range(2, len(names)), parts - 1)), len(names)]
+        return [names[start:end] for start, end in zip(edges, edges[1:])]
+
+    def _scattered(self):
+        parts = self._deal(self._random.randint(2, 4))
+        return set().union(*(between(part, set(self._names) - set(part)) for part in parts))
+
+    def _one_way(self):
+        mute, deaf = self._deal(2)
+        return {(a, b) for a in mute for b in deaf}
+
+    def _bridged(self):
+        """Two parts that reach each other only through one or two nodes."""
+        these, those = self._deal(2)
+        return between(these[self._random.randint(1, min(2, len(these) - 1)) :], those)

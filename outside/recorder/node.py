@@ -1,0 +1,87 @@
+"""One device: its process, its disk and its clients."""
+
+import asyncio
+import itertools
+import shutil
+import signal
+import subprocess
+
+from .client import Client
+from .record import MARK
+
+
+class Node:
+    def __init__(self, record, name, command, home, log, groups, client_count):
+        self.name = name
+        self.groups = groups
+        self.clients = []
+        self._record = record
+        self._state = home / f"{name}.state"
+        self._old_state = home / f"{name}.old"
+        self._socket = home / f"{name}.sock"
+        self._command = [*command, "--state", self._state, "--socket", self._socket]
+        self._log = log
+        self._client_count = client_count
+        self._client_numbers = itertools.count()
+        self._process = None
+        self._exit = None
+
+    async def start(self, disk="kept"):
+        if disk != "kept":
+            shutil.rmtree(self._state, ignore_errors=True)
+        if disk == "old":
+            shutil.copytree(self._old_state, self._state)
+        self._record.add("start", node=self.name, disk=disk)
+        with open(self._log, "a") as log:
+            print(f"--- started at t={self._record.now():.3f} on a disk that is {disk}", file=log, flush=True)
+            self._process = await asyncio.create_subprocess_exec(
+                *self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )
+        self._exit = asyncio.create_task(self._watch(self._process))
+        self.clients = []
+        for _ in range(self._client_count):
+            await self.attach()
+
+    async def _watch(self, process):
+        self._record.add("exit", node=self.name, code=await process.wait())
+
+    async def attach(self):
+        client = Client(self._record, f"{self.name}.{next(self._client_numbers)}", self.name, self.groups)
+        while not self._exit.done():
+            try:
+                await asyncio.get_running_loop().create_unix_connection(lambda: client, self._socket)
+                self.clients.append(client)
+                break
+            except (FileNotFoundError, ConnectionRefusedError):
+                await asyncio.sleep(0.05)
+        return client
+
+    def attached(self):
+        return [client for client in self.clients if not client.closed]
+
+    def copy_disk(self):
+        shutil.copytree(self._state, self._old_state)
+
+    def search_disk(self):
+        files = [self._log, *(path for path in self._state.rglob("*") if path.is_file())]
+        found = [path.name for path in files if MARK.encode() in path.read_bytes()]
+        self._record.add("disk", node=self.name, with_payloads=found)
+
+    async def kill(self):
+        self._signal("kill", signal.SIGKILL)
+        await self._exit
+
+    async def terminate(self):
+        self._signal("terminate", signal.SIGTERM)
+        await self._exit
+
+    def pause(self):
+        self._signal("pause", signal.SIGSTOP)
+
+    def resume(self):
+        self._signal("resume", signal.SIGCONT)
+
+    def _signal(self, kind, number):
+        if self._process.returncode is None:
+            self._record.add(kind, node=self.name)
+            self._process.send_signal(number)

@@ -1,0 +1,104 @@
+"""One run, from enrolment to the last outcome. It is called inside fresh namespaces."""
+
+import asyncio
+import os
+import subprocess
+from pathlib import Path
+from random import Random
+
+from .faults import HEAL_S, Faults
+from .network import PORT, Network
+from .node import Node
+from .record import Record
+from .traffic import Traffic
+
+SITES = 4
+PEERS = 5
+GROUP_SIZES = {"ops": 9, "signed": 6, "medics": 5, "pair": 2}
+LONGEST_HOLD_S = 30
+# A tmpfs of this mount namespace alone, so that no key or socket outlives the run.
+HOME = Path("/dev/shm")
+
+
+def enrol(harrow, grants, victim):
+    """Issues every credential, and returns the victim's revocation as the socket wants it."""
+
+    def authority(*arguments):
+        subprocess.run([harrow, "ca", *arguments], cwd=HOME, check=True, stdout=subprocess.DEVNULL)
+
+    authority("init", "ca")
+    for granted in set(grants.values()):
+        names = [name for name in grants if grants[name] == granted]
+        authority("issue", "ca", "--groups", ",".join(granted), "--out", "keys", *names)
+    authority("revoke", "ca", victim)
+    return (HOME / f"{victim}.revocation").read_text().split()[1]
+
+
+def make_nodes(harrow, record, random, addresses, grants, logs):
+    nodes = {}
+    for name, ip in addresses.items():
+        command = [harrow, "node", "--credentials", HOME / "keys" / name, "--listen", f"{ip}:{PORT}"]
+        command += ["--site", f"site-{ip.split('.')[2]}", "--signed-groups", "signed"]
+        for peer in random.sample([other for other in addresses.values() if other != ip], PEERS):
+            command += ["--peer", f"{peer}:{PORT}"]
+        log = logs / f"{name}.log"
+        log.write_text("")
+        nodes[name] = Node(record, name, command, HOME, log, grants[name], random.choice([1, 1, 1, 1, 2, 3]))
+    return nodes
+
+
+async def observe(record, nodes):
+    """Asks what each node knows to be revoked, and notes when the recorder itself ran late."""
+    while True:
+        for node in nodes.values():
+            for client in node.attached():
+                client.request("status")
+            before = record.now()
+            await asyncio.sleep(0.05)
+            if (late := record.now() - before - 0.05) > 0.05:
+                record.add("lag", ms=round(late * 1000), load=round(os.getloadavg()[0]))
+
+
+async def drain(record, nodes):
+    end = record.now() + LONGEST_HOLD_S + HEAL_S
+    while record.now() < end and any(each.open_sends for node in nodes.values() for each in node.attached()):
+        await asyncio.sleep(0.1)
+    await asyncio.sleep(2)
+
+
+async def play(harrow, given):
+    given.out.mkdir(parents=True, exist_ok=True)
+    subprocess.run(["mount", "-t", "tmpfs", "outside", HOME], check=True)
+    random = Random(given.seed)
+    addresses = {f"n{index:02}": f"10.0.{index % SITES}.{index + 1}" for index in range(given.nodes)}
+    names = list(addresses)
+    groups = {"all": names} | {group: random.sample(names, size) for group, size in GROUP_SIZES.items()}
+    grants = {name: tuple(group for group in groups if name in groups[group]) for name in names}
+    victim = random.choice(groups["ops"])
+    statement = enrol(harrow, grants, victim)
+
+    record = Record(given.out / "record.jsonl")
+    record.add("plan", seed=given.seed, grants=grants)
+    network = Network(record, addresses, given.loss)
+    nodes = make_nodes(harrow, record, random, addresses, grants, given.out)
+    await asyncio.gather(*(node.start() for node in nodes.values()))
+    for node in nodes.values():
+        for group in groups.keys() - set(node.groups):
+            node.clients[0].request("join", group=group)
+
+    traffic = Traffic(record, Random(random.random()), nodes, groups, given.rate)
+    async with asyncio.TaskGroup() as running:
+        background = [running.create_task(traffic.flow()), running.create_task(observe(record, nodes))]
+        await asyncio.sleep(HEAL_S)
+        for node in nodes.values():
+            node.copy_disk()
+        await Faults(record, random, nodes, network, traffic, (victim, statement)).play(given.seconds, given.only)
+        for task in background:
+            task.cancel()
+    await drain(record, nodes)
+
+    for node in nodes.values():
+        node.search_disk()
+    record.add("end", **network.counters())
+    await asyncio.gather(*(node.kill() for node in nodes.values()))
+    record.close()

@@ -1,0 +1,138 @@
+"""Every rule passes a sound record, and fails a doctored one for the reason that it should."""
+
+import copy
+import unittest
+
+from checker import verdict
+from checker.history import History
+from checker.sides import components
+
+from . import sound
+
+
+def find(lines, tag):
+    (line,) = [line for line in lines if line["tag"] == tag]
+    return line
+
+
+def change(tag, **fields):
+    return lambda lines: (line := find(lines, tag)).get("body", line).update(fields)
+
+
+def drop(*tags):
+    return lambda lines: [lines.remove(find(lines, tag)) for tag in tags]
+
+
+def delay(seconds, *tags):
+    return lambda lines: [find(lines, tag).update(t=find(lines, tag)["t"] + seconds) for tag in tags]
+
+
+def repeat(tag, at, **fields):
+    def doctor(lines):
+        lines.append(line := copy.deepcopy(find(lines, tag)) | {"t": at, "tag": None})
+        line["body"].update(fields)
+
+    return doctor
+
+
+def rename(old, new):
+    def renamed(value):
+        if isinstance(value, dict):
+            return {key: renamed(each) for key, each in value.items()}
+        return [renamed(each) for each in value] if isinstance(value, list) else new if value == old else value
+
+    return lambda lines: lines.__setitem__(slice(None), renamed(lines))
+
+
+BOTH_OF_V2 = ["a/1", "b/1"]
+ALL_OF_V1 = ["a/1", "b/1", "c/1"]
+
+# What was done to the record: the rule that must object, words of its objection, and the edits.
+DOCTORED = {
+    "a member with another key": ("one_key", "two keys", change("v1 b", key_id="other")),
+    "a member with another list": ("one_key", "two keys", change("v1 b", members=BOTH_OF_V2)),
+    "a side that kept the key": ("one_key", "share a key", change("v3 c", key_id="key v1")),
+    "a view id used again": ("one_key", "installed twice", rename("v5", "v2")),
+    "a member that never joined": ("only_members", "had not joined", drop("join b")),
+    "a view without its installer": ("only_members", "installer", change("v3 c", members=["a/1"])),
+    "a false companion": ("moved_with", "wrong about c/1", change("v4 a", moved_with=ALL_OF_V1)),
+    "a companion left out": ("moved_with", "wrong about b/1", change("v4 a", moved_with=["a/1"])),
+    "a skipped flush": ("moved_with", "moved together", drop("m3 b")),
+    "an incarnation from disk": ("restart_is_new", "outlived", rename("c/2", "c/1")),
+    "an incarnation after a leave": ("restart_is_new", "returned", repeat("v6 b", 125, view="v9")),
+    "a joiner with a past": ("restart_is_new", "has a past", change("v6 C", next_seq=4)),
+    "a revoked device listed": ("revocation", "known to be", change("v8 a", members=["a/1", "c/2"])),
+    "a revocation that stayed put": ("revocation", "never learned", drop("status")),
+    "a gap": ("no_gaps", "expected seq 1", drop("m1 b")),
+    "a delivery in a later view": ("no_gaps", "expected seq 2", repeat("m3 a", 30, seq=2)),
+    "two orders": ("one_order", "one place", change("m1 b", id="m2"), change("m2 b", id="m1")),
+    "a message sent again": ("one_order", "two places", repeat("m3 a", 30, view="v2", seq=2)),
+    "a changed byte": ("as_sent", "changed", change("m1 b", payload="text:9:x")),
+    "text that became data": ("as_sent", "changed", change("m1 b", payload="data:9:m1")),
+    "an impersonation": ("as_sent", "its sender", change("m1 b", **{"from": "c/1"})),
+    "a message from nowhere": ("as_sent", "nobody sent", change("m1 b", id="m0")),
+    "overtaking": ("sender_order", "changed places", change("m1 b", id="m2"), change("m2 b", id="m1")),
+    "no outcome": ("one_outcome", "0 outcomes", drop("outcome m1")),
+    "two outcomes": ("one_outcome", "2 outcomes", repeat("outcome m1", 5)),
+    "stable lost on another side": ("stable_is_saved", "c lacks", drop("m2 c")),
+    "stable over the survivors": ("stable_is_saved", "c lacks", change("outcome m3", result="stable", missing=None)),
+    "stable lost by a leaver": ("stable_is_saved", "b lacks", drop("m8 b")),
+    "stable in a view passed over": ("stable_is_saved", "never installed", drop("v2 b", "m5 b")),
+    "stable in the wrong place": ("stable_is_saved", "where its outcome", change("outcome m1", seq=2)),
+    "stable for the dead": ("no_false_witness", "c/1", change("outcome m7", result="stable", missing=None)),
+    "unknown yet delivered": ("unknown_stays_behind", "b moved", change("outcome m3", result="unknown")),
+    "refused yet delivered": ("refused_never_left", "delivered", change("outcome m1", result="refused")),
+    "a held send under the old key": ("held_while_rekeying", "after its end", change("m5 a", view="v1")),
+    "a send to a leaver": ("not_to_the_departed", "b/1", change("m9 a", view="v6")),
+    "too small a view": ("min_members", "too small", change("send m5", min_members=3)),
+    "a late refusal": ("hold_ms", "longer", delay(2, "outcome m6")),
+    "held in spite of hold_ms 0": ("hold_ms", "longer", change("send m5", hold_ms=0), delay(2, "v2 a")),
+    "a slow split": ("deadlines", "split of g to ['c']", delay(5, "v3 c")),
+    "a slow heal": ("deadlines", "heal of g", delay(10, "v4 b")),
+    "a split never noticed": ("deadlines", "never", drop("v3 c")),
+    "a slow revocation": ("deadlines", "split of g to ['a']", delay(5, "v8 a")),
+    "a fade that changed the view": ("steady", "steady", repeat("v1 a", 15.6, view="v0")),
+    "an endless leave": ("leaves_end", "did not end", delay(7, "left")),
+    "a lone leave unconfirmed": ("leaves_end", "not confirmed", change("left", confirmed=False)),
+    "a reader that blocks its group": ("stall_is_brief", "held g up", delay(3, "outcome m8")),
+    "no hello": ("socket_manners", "hello", drop("hello a")),
+    "a message after leaving": ("socket_manners", "outside any", repeat("m8 b", 125)),
+    "a needless error": ("socket_manners", "sound request", repeat("rekeying", 30, event="error")),
+    "a crash": ("ends_have_causes", "by itself", drop("kill")),
+    "an eviction": ("ends_have_causes", "without cause", drop("leave")),
+    "a bad exit": ("ends_have_causes", "SIGTERM", change("kill", kind="terminate")),
+    "a payload on disk": ("leaves_no_trace", "payload", change("disk", with_payloads=["memory"])),
+    "a large packet": ("leaves_no_trace", "1,452", change("end", oversized=1)),
+}
+
+
+def objections(*edits):
+    lines = sound.record()
+    for edit in edits:
+        edit(lines)
+    history = History(sorted(lines, key=lambda line: line["t"]))
+    return {name: [each.text for each in found] for name, found, _ in verdict.judge(history) if found}
+
+
+class RulesTest(unittest.TestCase):
+    def test_a_sound_record_passes(self):
+        self.assertEqual(objections(), {})
+
+    def test_each_doctored_record_fails(self):
+        for what, (rule, words, *edits) in DOCTORED.items():
+            with self.subTest(what):
+                self.assertIn(words, "\n".join(objections(*edits).get(rule, [])))
+
+    def test_every_rule_is_shown_to_fail(self):
+        self.assertEqual({case[0] for case in DOCTORED.values()}, {rule.__name__ for rule in verdict.RULES})
+
+    def test_deadlines_may_be_used_to_the_full(self):
+        self.assertEqual(objections(delay(4.9, "v3 c", "outcome m4"), delay(9.9, "v4 b")), {})
+
+    def test_a_crash_excuses_a_member(self):
+        stable = change("outcome m7", result="stable", missing=None)
+        self.assertNotIn("stable_is_saved", objections(stable))
+
+    def test_sides_are_chains_of_two_way_links(self):
+        self.assertCountEqual(components("abc", {("a", "c")}), [set("abc")])
+        self.assertCountEqual(components("abc", {("a", "c"), ("c", "b")}), [set("ab"), set("c")])
