@@ -38,6 +38,9 @@ public final class Sandbox {
     command.addAll(unshare());
     command.addAll(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
     command.addAll(JVM_OPTIONS);
+    System.getProperties().stringPropertyNames().stream()
+        .filter(name -> name.startsWith("harrow.lab."))
+        .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
     command.add("-D" + INSIDE + "=true");
     command.add("-Dharrow.launcher=" + System.getProperty("harrow.launcher", ""));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 public final class NetnsRun {
   private static final long TICK_US = 1000;
   private static final long LANE_TICK_US = 400;
-  private static final int NODES_PER_LANE = 75;
+  private static final int NODES_PER_LANE = Integer.getInteger("harrow.lab.nodes-per-lane", 75);
   private static final long BUSIEST_LEAD_US = 20_000;
 
   /** A run that has ended. */

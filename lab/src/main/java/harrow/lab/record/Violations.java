@@ -12,7 +12,7 @@ import java.util.Map;
  * @param examples ordered by promise, then by time
  */
 public record Violations(Map<Promise, Long> counts, List<Example> examples) {
-  private static final int EXAMPLES_EACH = 10;
+  private static final int EXAMPLES_EACH = Integer.getInteger("harrow.lab.examples", 10);
   private static final Comparator<Example> ORDER =
       Comparator.comparing(Example::promise)
           .thenComparingLong(Example::atUs)
