@@ -11,7 +11,8 @@ SPLIT_S = 5
 HEAL_S = 10
 LEAVE_S = 5
 STALL_S = 2
-ROUND_S = 0.5  # for the round trips, and the rekey, that follow the end of a stall
+ROUND_TRIPS = 4  # for the rekey and the confirmation that follow the end of a stall
+LEAST_ROUND_TRIP_S = 0.125
 
 
 def installs(history, group):
@@ -56,7 +57,8 @@ def deadlines(history, seen):
                     seen[f"slowest {kind}, ms"] = max(seen[f"slowest {kind}, ms"], round((settled - entry.t) * 1000))
                 if settled is None or settled - entry.t > limit:
                     took = "never" if settled is None else f"{settled - entry.t:.2f} s"
-                    lines = {view.view: view.line for view in held_at(installed, side, entry.t + limit) if view}.values()
+                    held = filter(None, held_at(installed, side, entry.t + limit))
+                    lines = {view.view: view.line for view in held}.values()
                     yield Violation(f"{kind} of {group} to {sorted(side)}: {took}", [entry.line, *lines])
             before = sides or frozenset()
 
@@ -101,6 +103,7 @@ def leaves_end(history, seen):
 
 def stall_is_brief(history, seen):
     """While a stalled reader is the only fault, the confirmations of waiting sends never stop for long."""
+    round_trip_s = max(LEAST_ROUND_TRIP_S, history.of_kind("plan")[0].round_trip_ms / 1000)
     for group, touched in touches(history).items():
         confirmed = [s for s in history.sends.values() if s.request.group == group and s.delivery and s.outcomes]
         times = sorted(send.outcomes[0].t for send in confirmed)
@@ -116,5 +119,5 @@ def stall_is_brief(history, seen):
             ]
             longest, line = max(waits, default=(0, stall.line))
             seen["longest hold-up, ms"] = max(seen["longest hold-up, ms"], round(longest * 1000))
-            if longest > STALL_S + ROUND_S:
+            if longest > STALL_S + ROUND_TRIPS * round_trip_s:
                 yield Violation(f"a stalled reader held {group} up for {longest:.2f} s", [stall.line, line])

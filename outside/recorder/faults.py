@@ -8,6 +8,7 @@ from .traffic import LARGEST
 
 SPLIT_S = 5.4
 HEAL_S = 10.4
+LONGEST_FLOOD = 100
 DISKS = ("kept", "old", "empty")
 EPISODES = "revoke storm crash pause split one_way bridged leave stall terminate storm storm".split()
 
@@ -57,7 +58,9 @@ class Faults:
         await gather(*(self._leave(node, group, HEAL_S) for group in node.groups))
 
     async def stall(self):
-        await self._stall(self._some(1)[0], 6)
+        """In the smallest group, which can bear a flood that reaches the 4 MiB bound."""
+        node = self._random.choice([node for node in self._nodes.values() if "pair" in node.groups])
+        await self._stall(node, 5, flood_per_s=100)
 
     async def revoke(self):
         """Handed to one side of a split. Then the device returns, beside nodes that have forgotten."""
@@ -143,14 +146,17 @@ class Faults:
         for client in older:
             client.close()
 
-    async def _stall(self, node, seconds):
+    async def _stall(self, node, seconds, flood_per_s=14):
         """Large messages fill the reader's buffer, which ordinary traffic would take long to do."""
         for client in node.attached()[:1]:
             client.stall()
-            for _ in range(int(seconds * 14)):
-                self._traffic.send(node.groups[-1], LARGEST)
-                await sleep(1 / 14)
+            await gather(sleep(seconds), self._flood(node.groups[-1], flood_per_s, seconds))
             client.read_again()
+
+    async def _flood(self, group, per_s, seconds):
+        for _ in range(min(LONGEST_FLOOD, int(seconds * per_s))):
+            self._traffic.send(group, LARGEST)
+            await sleep(1 / per_s)
 
     def _some(self, count):
         return [self._nodes[name] for name in self._random.sample(self._names, count)]

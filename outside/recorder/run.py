@@ -6,6 +6,7 @@ import subprocess
 from pathlib import Path
 from random import Random
 
+from . import delay
 from .faults import HEAL_S, Faults
 from .network import PORT, Network
 from .node import Node
@@ -78,8 +79,10 @@ async def play(harrow, given):
     statement = enrol(harrow, grants, victim)
 
     record = Record(given.out / "record.jsonl")
-    record.add("plan", seed=given.seed, grants=grants)
+    record.add("plan", seed=given.seed, grants=grants, round_trip_ms=given.rtt, loss_percent=given.loss)
     network = Network(record, addresses, given.loss)
+    if given.rtt:
+        delay.start([f"10.0.{site}.0/24" for site in range(SITES)], given.rtt)
     nodes = make_nodes(harrow, record, random, addresses, grants, given.out)
     await asyncio.gather(*(node.start() for node in nodes.values()))
     for node in nodes.values():

@@ -54,7 +54,7 @@ def member(client):
 
 def record():
     s = Script()
-    s.add("plan", seed=0, grants={"a": ["g"], "b": ["g"], "c": ["g"]})
+    s.add("plan", seed=0, round_trip_ms=0, grants={"a": ["g"], "b": ["g"], "c": ["g"]})
     for node in "abc":
         s.start(node, node)
     s.hear_view("v1", "a", "b", "c")
