@@ -12,7 +12,7 @@ import org.jgroups.MergeView;
 import org.jgroups.Message;
 import org.jgroups.Receiver;
 import org.jgroups.View;
-import org.jgroups.protocols.ASYM_ENCRYPT;
+import org.jgroups.protocols.Encrypt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +77,7 @@ final class Membership implements Receiver {
     view = next;
     viewId = directory.member(next.getViewId().getCreator()) + "#" + next.getViewId().getId();
     delivered = 0;
-    ASYM_ENCRYPT encryption = channel.stack().findProtocol(ASYM_ENCRYPT.class);
+    Encrypt<?> encryption = channel.stack().findProtocol(Encrypt.class);
     events.view(
         group,
         viewId,

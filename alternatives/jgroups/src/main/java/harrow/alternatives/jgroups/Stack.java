@@ -5,13 +5,17 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.util.ArrayList;
 import java.util.List;
+import javax.crypto.spec.SecretKeySpec;
 import org.jgroups.JChannel;
 import org.jgroups.protocols.ASYM_ENCRYPT;
+import org.jgroups.protocols.BaseBundler;
 import org.jgroups.protocols.DH_KEY_EXCHANGE;
+import org.jgroups.protocols.Encrypt;
 import org.jgroups.protocols.FD_ALL3;
 import org.jgroups.protocols.FRAG2;
 import org.jgroups.protocols.MERGE3;
 import org.jgroups.protocols.SEQUENCER;
+import org.jgroups.protocols.SYM_ENCRYPT;
 import org.jgroups.protocols.TCPPING;
 import org.jgroups.protocols.TP;
 import org.jgroups.protocols.UNICAST3;
@@ -57,12 +61,9 @@ final class Stack {
             .setMaxInterval(tuning.get("MERGE3.max_interval")));
     upwards.add(detector());
     upwards.add(new VERIFY_SUSPECT2().setTimeout(tuning.get("VERIFY_SUSPECT2.timeout")));
-    // A view carries two RSA blocks for each member, and they are added below the other FRAG2.
-    upwards.add(new FRAG2().setFragSize(60_000).setId(LOWER_FRAG_ID));
-    if (tuning.has("DH_KEY_EXCHANGE.timeout")) {
-      upwards.add(new DH_KEY_EXCHANGE().setValue("timeout", tuning.get("DH_KEY_EXCHANGE.timeout")));
-    }
-    upwards.add(encryption());
+    // A view may carry two RSA blocks for each member, added below the other FRAG2.
+    upwards.add(new FRAG2().setFragSize(tuning.get("FRAG2.frag_size")).setId(LOWER_FRAG_ID));
+    upwards.addAll(encryption());
     upwards.add(
         new NAKACK2()
             .useMcastXmit(false)
@@ -86,9 +87,10 @@ final class Stack {
             .setViewAckCollectionTimeout(tuning.get("GMS.view_ack_collection_timeout")));
     // By default the first ten sends to a new coordinator each wait for a round trip.
     upwards.add(new SEQUENCER().setThreshold(1));
-    return new JChannel(upwards)
-        .name(directory.name(node))
-        .addAddressGenerator(() -> Directory.incarnate(node));
+    JChannel channel = new JChannel(upwards);
+    BaseBundler bundler = (BaseBundler) channel.stack().getTransport().getBundler();
+    bundler.setMaxSize(tuning.get("bundler.max_size"));
+    return channel.name(directory.name(node)).addAddressGenerator(() -> Directory.incarnate(node));
   }
 
   private TP transport(String group) {
@@ -105,13 +107,30 @@ final class Stack {
         .setInterval(tuning.get("FD_ALL3.interval"));
   }
 
-  private Protocol encryption() {
-    ASYM_ENCRYPT encryption =
-        new ASYM_ENCRYPT()
-            .setChangeKeyOnLeave(true)
-            .setUseExternalKeyExchange(tuning.has("DH_KEY_EXCHANGE.timeout"));
-    encryption.symAlgorithm("AES/CBC/PKCS5Padding").symIvLength(16);
-    Util.setField(Util.getField(ASYM_ENCRYPT.class, "key_pair"), encryption, keyPair);
+  private List<Protocol> encryption() {
+    return switch (tuning.keying()) {
+      case RSA -> List.of(cipher(keyServer()));
+      case DH ->
+          List.of(
+              new DH_KEY_EXCHANGE().setValue("timeout", tuning.get("xmit_interval")),
+              cipher(keyServer().setUseExternalKeyExchange(true)));
+      case FIXED -> {
+        SYM_ENCRYPT fixed = new SYM_ENCRYPT();
+        fixed.setSecretKey(new SecretKeySpec(new byte[16], "AES"));
+        yield List.of(cipher(fixed));
+      }
+    };
+  }
+
+  private ASYM_ENCRYPT keyServer() {
+    ASYM_ENCRYPT server = new ASYM_ENCRYPT().setChangeKeyOnLeave(true);
+    Util.setField(Util.getField(ASYM_ENCRYPT.class, "key_pair"), server, keyPair);
+    return server;
+  }
+
+  private static Protocol cipher(Encrypt<?> encryption) {
+    encryption.symAlgorithm("AES/CBC/PKCS5Padding");
+    encryption.symIvLength(16);
     return encryption;
   }
 }

@@ -8,6 +8,16 @@ import java.util.Properties;
 
 /** The settings that depend on the network, from a file in tunings/. */
 record Tuning(Properties values) {
+  /** How members come by the group's key. */
+  enum Keying {
+    /** The coordinator puts it in the view, sealed for each member. */
+    RSA,
+    /** Members fetch it from the coordinator, so views stay small. */
+    DH,
+    /** All have it beforehand, and it never changes: the best case for speed, and no secrecy. */
+    FIXED
+  }
+
   static Tuning read(Path file) throws IOException {
     Properties values = new Properties();
     try (Reader reader = Files.newBufferedReader(file)) {
@@ -24,7 +34,7 @@ record Tuning(Properties values) {
     return Integer.parseInt(value);
   }
 
-  boolean has(String key) {
-    return values.containsKey(key);
+  Keying keying() {
+    return Keying.valueOf(values.getProperty("keying"));
   }
 }

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class MembershipTest {
   @ParameterizedTest
-  @ValueSource(strings = {"thrifty", "satellite"})
+  @ValueSource(strings = {"thrifty", "relief"})
   void reportsWhatJGroupsDoesWithMessagesAndKeys(String tuning) throws Exception {
     Directory directory = twoNodes();
     try (Node a = new Node(directory, tuning, 0);
