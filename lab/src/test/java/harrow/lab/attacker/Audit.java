@@ -39,6 +39,9 @@ public final class Audit {
   }
 
   static Map<Flaw, List<String>> of(Transcript transcript, Attacker attacker) {
+    if (transcript.views.isEmpty()) {
+      throw new AssertionError("no view was installed, so there is nothing to attack");
+    }
     if (2 * transcript.datagramsStripped < transcript.datagrams) {
       throw new AssertionError("the tap no longer sees through the links' encryption");
     }
