@@ -29,13 +29,15 @@ final class Coordinator {
   private static final long ALARM_LIFE_US = 3 * SECOND;
   private static final long GATHER_US = 350 * MS;
   private static final long MAX_GATHER_US = 1200 * MS;
-  private static final long FROZEN_GATHER_US = 30 * MS;
+  private static final long FROZEN_GATHER_US = 25 * MS;
 
   /** Whoever turns up this soon after a split was on our side all along, and is overdue. */
   private static final long AFTER_SPLIT_US = 4 * SECOND;
 
   /** Attempts that fail at once must not follow each other at once. */
   private static final long RETRY_GAP_US = 100 * MS;
+
+  private static final int MAX_DOUBLINGS = 6;
 
   private final Agenda agenda;
   private final Tree tree;
@@ -50,6 +52,9 @@ final class Coordinator {
   private long splitUs = LONG_AGO;
   private long grewUs;
   private int size;
+
+  /** Calls since a view was last installed by all its members. Each makes the next wait longer. */
+  private int unsettledCalls;
 
   Coordinator(Agenda agenda, Tree tree, Muster muster, boolean knowsPeers) {
     this.agenda = agenda;
@@ -84,6 +89,9 @@ final class Coordinator {
 
   /** Why to call the roll now, if at all. The expected are missing members that may yet return. */
   @Nullable Cause poll(@Nullable View view, Report summary, int expected) {
+    if (view != null && view.isSettled()) {
+      unsettledCalls = 0;
+    }
     if (summary.size() > size) {
       grewUs = agenda.nowUs();
     }
@@ -94,6 +102,7 @@ final class Coordinator {
       return null;
     }
     calledUs = agenda.nowUs();
+    unsettledCalls = Math.min(unsettledCalls + 1, MAX_DOUBLINGS);
     return cause;
   }
 
@@ -149,7 +158,10 @@ final class Coordinator {
   /** Fragments go on talking while they gather, so waiting for more of them costs little. */
   private boolean hasGathered(boolean hurry) {
     long roundTripUs = tree.roundTripUs();
-    long quietUs = hurry ? FROZEN_GATHER_US : GATHER_US + roundTripUs;
+    long quietUs =
+        hurry
+            ? Math.min(FROZEN_GATHER_US << unsettledCalls, GATHER_US + roundTripUs)
+            : GATHER_US + roundTripUs;
     return agenda.due(Math.min(grewUs + quietUs, neededSinceUs + MAX_GATHER_US + roundTripUs));
   }
 }

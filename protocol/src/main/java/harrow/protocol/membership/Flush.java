@@ -90,6 +90,12 @@ final class Flush {
     return false;
   }
 
+  /** Whether the neighbour that was asked for that view's messages is one no more. */
+  boolean isCutOff(long view, List<Link> neighbours) {
+    Source source = byView.get(view);
+    return source == null || !neighbours.contains(source.asked);
+  }
+
   void onFetch(Link from, Fetch fetch) {
     Source source = byView.get(fetch.view());
     boolean neighbour =

@@ -75,7 +75,7 @@ final class Rekey {
     Flush flushing = flush != null && flush.attempt() == frame.attempt() ? flush : null;
     switch (frame) {
       case Call call -> onCall(from, call);
-      case Decline _ when current != null -> current.excuse(from);
+      case Decline _ when current != null -> onDecline(current, from);
       case Answer answer when current != null -> onAnswer(current, from, answer);
       case Install install when current != null && current.caller() == from ->
           conclude(current, () -> current.accept(install, me.get()));
@@ -98,6 +98,19 @@ final class Rekey {
       begin(call, from);
     } else {
       new Decline(group, call.attempt()).sendTo(from);
+      Tree.Uplink uplink = tree.uplink(from);
+      if (uplink != null) {
+        uplink.reported = null;
+      }
+    }
+  }
+
+  /** It answers by another branch, so what it last reported here will soon be out of date. */
+  private void onDecline(RollCall current, Link from) {
+    current.excuse(from);
+    Tree.Child child = tree.child(from);
+    if (child != null) {
+      child.report = null;
     }
   }
 
@@ -109,11 +122,10 @@ final class Rekey {
   }
 
   private void begin(Call call, @Nullable Link caller) {
-    abandon();
-    flush = null;
+    abandonRollCall();
     views.end();
     View view = views.current();
-    if (view != null) {
+    if (view != null && next == null) {
       view.resume();
     }
     List<Link> children = new ArrayList<>();
@@ -138,32 +150,43 @@ final class Rekey {
 
   /** Takes whatever step the attempt is ready for. */
   void advance() {
+    finishFlush();
     RollCall current = rollCall;
-    if (current != null) {
-      Link caller = current.caller();
-      if (caller != tree.parentLink() || current.hasExpired()) {
-        abandon();
-      } else if (current.isReadyToAnswer()) {
-        drain();
-        if (caller != null) {
-          current.answer(caller, me.get(), views.pause());
-        } else {
-          conclude(current, () -> current.decide(me.get(), views.pause()));
-        }
+    if (current == null) {
+      return;
+    }
+    Link caller = current.caller();
+    if (caller != tree.parentLink() || current.hasExpired()) {
+      abandonRollCall();
+    } else if (next == null && current.isReadyToAnswer()) {
+      drain();
+      if (caller != null) {
+        current.answer(caller, me.get(), views.pause());
+      } else {
+        conclude(current, () -> current.decide(me.get(), views.pause()));
+        finishFlush();
       }
     }
-    if (next != null && flush != null) {
-      Next ready = next;
-      if (flush.reach(views.id())) {
-        next = null;
-        flush.handOver(views.id());
-        installed.accept(views.install(ready.view, ready.origin, ready.cause));
-        for (Tree.Child child : tree.children()) {
-          child.led &= child.answered == flush.attempt();
-        }
-      } else if (station.agenda.due(ready.untilUs)) {
-        abandon();
+  }
+
+  /** V7: a further call waits for this, or calls in quick succession could starve every fetch. */
+  private void finishFlush() {
+    if (next == null || flush == null) {
+      return;
+    }
+    Next ready = next;
+    if (flush.reach(views.id())) {
+      next = null;
+      flush.handOver(views.id());
+      installed.accept(views.install(ready.view, ready.origin, ready.cause));
+      for (Tree.Child child : tree.children()) {
+        child.led &= child.answered == flush.attempt();
       }
+      if (rollCall != null) {
+        views.end();
+      }
+    } else if (station.agenda.due(ready.untilUs) || flush.isCutOff(views.id(), tree.neighbours())) {
+      abandonFlush();
     }
   }
 
@@ -240,10 +263,18 @@ final class Rekey {
 
   /** Throws the attempt away, secrets and all. The old view stays ended. */
   void abandon() {
+    abandonRollCall();
+    abandonFlush();
+  }
+
+  private void abandonRollCall() {
     if (rollCall != null) {
       rollCall.erase();
       rollCall = null;
     }
+  }
+
+  private void abandonFlush() {
     if (next != null) {
       next.view.erase();
       next = null;

@@ -298,7 +298,7 @@ final class Seat {
   void steer() {
     ration();
     View open = views.open();
-    repair.poll(open == null ? 0 : open.id());
+    repair.poll(open == null ? 0 : open.id(), rekey.isUnderWay());
     rekey.advance();
     if (!rekey.isUnderWay()) {
       merge.poll();

@@ -80,14 +80,14 @@ public final class Repair {
     ruledOut.add(link.name());
   }
 
-  /** The view is the one that is open here, or 0. */
-  public void poll(long view) {
+  /** The view is the one that is open here, or 0. A move would lose a roll call under way. */
+  public void poll(long view, boolean inRollCall) {
     if (shape != null && width != tree.width()) {
       chooseIdeal(shape);
     }
     Tree.Uplink parent = tree.parent();
     if (tree.isSearching() || (parent != null && parent.link.isDoubted())) {
-      search(parent);
+      search(parent, inRollCall);
       return;
     }
     if (parent != null && parent.lead == null) {
@@ -109,7 +109,7 @@ public final class Repair {
     return candidates != null && tree.backup() == null && (candidates.isEmpty() || wave > 2);
   }
 
-  private void search(Tree.@Nullable Uplink parent) {
+  private void search(Tree.@Nullable Uplink parent, boolean inRollCall) {
     if (candidates == null) {
       candidates =
           shape == null
@@ -134,7 +134,8 @@ public final class Repair {
       if (parent == null) {
         tree.promote();
       }
-    } else if (parent != null
+    } else if (!inRollCall
+        && parent != null
         && backup != null
         && backup.place.sure()
         && backup.place.root() <= tree.place().root()) {
