@@ -9,6 +9,7 @@ import harrow.protocol.frame.NodeFrame.Referral;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Decline;
+import harrow.protocol.frame.RollCallFrame.Dismiss;
 import harrow.protocol.frame.RollCallFrame.Fetch;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Tail;
@@ -62,7 +63,8 @@ public final class Codec {
           Fetch.class,
           Tail.class,
           Gone.class,
-          Released.class);
+          Released.class,
+          Dismiss.class);
 
   private static final Map<Class<?>, Integer> TYPES = new IdentityHashMap<>();
 
@@ -115,6 +117,7 @@ public final class Codec {
       case 21 -> Tail.read(in.text(), in);
       case 22 -> new Gone(in.text(), in.id(), in.id());
       case 23 -> new Released(in.text(), in.id(), in.bits(Roster.MAX_MEMBERS));
+      case 24 -> new Dismiss(in.text(), in.id());
       default -> throw new MalformedException("unknown frame");
     };
   }

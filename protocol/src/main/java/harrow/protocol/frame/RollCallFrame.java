@@ -21,13 +21,14 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
     return Urgency.URGENT;
   }
 
-  /** Why a view is being changed. It is for logs alone. */
+  /** Why a view is being changed. It is for logs, but that a call on a doubt may be dismissed. */
   enum Cause {
     JOIN,
     MERGE,
     LEAVE,
     LOSS,
-    RETRY
+    RETRY,
+    DOUBT
   }
 
   /** Down the tree. The bases name the rosters that the sender holds. */
@@ -48,6 +49,14 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           in.oneOf(Cause.values()),
           in.upTo(TreeFrame.Place.MAX_DEPTH),
           in.list(MAX_BASES, Reader::id));
+    }
+  }
+
+  /** Down the tree: that call on a doubt will never be decided, so carry on. */
+  record Dismiss(String group, long attempt) implements RollCallFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(attempt);
     }
   }
 

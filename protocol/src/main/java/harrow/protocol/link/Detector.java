@@ -126,15 +126,20 @@ final class Detector {
    * links would fill a thin uplink and so bring about the silence that they look into.
    */
   long paceUs() {
-    long idleUs = (unanswered > 0 ? askedUs[0] : lastAskedUs) - lastMessageUs;
-    long gapUs = roundTrip.isFar() ? Math.max(messageGapUs, idleUs) : 0;
+
+    long gapUs = roundTrip.isFar() ? Math.max(messageGapUs, idleUs()) : 0;
     long wantedUs = answeredUs < alertUntilUs ? Math.min(gapUs / 4, BUSY_PROBE_US) : gapUs / 4;
     return Math.clamp(
         Math.max(wantedUs, roundTrip.queueingUs() / 2), FASTEST_PACE_US, SLOWEST_PACE_US);
   }
 
   boolean carriesMessages() {
-    return messageGapUs < 4 * SLOWEST_PACE_US && lastAskedUs - lastMessageUs < 2 * QUIET_GAP_US;
+    return messageGapUs < 4 * SLOWEST_PACE_US && idleUs() < QUIET_GAP_US;
+  }
+
+  /** How long there had been no message when the present silence, if any, began. */
+  private long idleUs() {
+    return (unanswered > 0 ? askedUs[0] : lastAskedUs) - lastMessageUs;
   }
 
   private long marginUs() {

@@ -166,6 +166,11 @@ public final class Link {
     return detector.doubtAtUs() <= agenda.nowUs();
   }
 
+  /** When the verdict is due, if the link is in doubt and messages are waiting on it. */
+  public long pressingVerdictUs() {
+    return isDoubted() && detector.carriesMessages() ? detector.verdictAtUs(true) : NEVER;
+  }
+
   public boolean answeredSince(long timeUs) {
     return !down && detector.answeredUs() >= timeUs;
   }

@@ -144,11 +144,21 @@ final class Coordinator {
     };
   }
 
+  boolean isAlarmedSince(long timeUs) {
+    return alarmUs >= timeUs;
+  }
+
+  /** Whether members of the view that may be alive are still on their way into the tree. */
+  boolean awaitsOrphans(View view) {
+    BitSet covered = view.followers().covered();
+    return muster.awaits(
+        link -> view.lists(link) && !covered.get(view.roster().indexOf(link.name())),
+        tree.roundTripUs());
+  }
+
   private boolean isLost(View view, BitSet unheard) {
     if (unheard.intersects(lost) && agenda.nowUs() - alarmUs <= ALARM_LIFE_US) {
-      return !muster.awaits(
-          link -> view.lists(link) && unheard.get(view.roster().indexOf(link.name())),
-          tree.roundTripUs());
+      return !awaitsOrphans(view);
     }
     return agenda.due(
         Math.min(

@@ -8,6 +8,7 @@ import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Decline;
+import harrow.protocol.frame.RollCallFrame.Dismiss;
 import harrow.protocol.frame.RollCallFrame.Fetch;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Origin;
@@ -50,6 +51,11 @@ final class Rekey {
   private boolean sated;
   private long lastAttempt;
 
+  /** The attempt was called on a doubt, and nothing has happened since that must end the view. */
+  private boolean tentative;
+
+  private boolean declined;
+
   Rekey(
       Station station,
       String group,
@@ -78,23 +84,27 @@ final class Rekey {
       case Decline _ when current != null -> onDecline(current, from);
       case Answer answer when current != null -> onAnswer(current, from, answer);
       case Install install when current != null && current.caller() == from ->
-          conclude(current, () -> current.accept(install, me.get()));
+          onInstall(current, from, install);
+      case Dismiss _ when current != null && current.caller() == from && tentative -> dismiss();
       case Fetch fetch when flushing != null -> flushing.onFetch(from, fetch);
       case Tail tail when flushing != null && !sated -> flushing.onTail(from, tail);
-      case Decline _, Answer _, Install _, Fetch _, Tail _ -> {}
+      case Decline _, Answer _, Install _, Dismiss _, Fetch _, Tail _ -> {}
     }
     // At once, because the new view's frames may be next in the same packet.
     advance();
   }
 
   private void onCall(Link from, Call call) {
-    boolean fresh = call.attempt() != lastAttempt && call.depth() < Place.MAX_DEPTH;
+    boolean onDoubt = call.cause() == Cause.DOUBT;
+    boolean fresh =
+        call.attempt() != lastAttempt && call.depth() < Place.MAX_DEPTH && !(onDoubt && tentative);
     Link parent = tree.parentLink();
-    if (fresh && tree.isBackup(from) && parent != null && parent.isDoubted()) {
+    boolean standsIn = tree.isBackup(from) && parent != null && parent.isDoubted();
+    if (fresh && standsIn && !onDoubt) {
       // The backup has had its verdict, so we need not wait for ours.
       tree.promote();
     }
-    if (fresh && tree.isParent(from)) {
+    if (fresh && (standsIn || tree.isParent(from))) {
       begin(call, from);
     } else {
       new Decline(group, call.attempt()).sendTo(from);
@@ -108,6 +118,7 @@ final class Rekey {
   /** It answers by another branch, so what it last reported here will soon be out of date. */
   private void onDecline(RollCall current, Link from) {
     current.excuse(from);
+    declined = true;
     Tree.Child child = tree.child(from);
     if (child != null) {
       child.report = null;
@@ -123,8 +134,15 @@ final class Rekey {
 
   private void begin(Call call, @Nullable Link caller) {
     abandonRollCall();
-    views.end();
     View view = views.current();
+    declined = false;
+    tentative = call.cause() == Cause.DOUBT;
+    // A sequencer that answers never numbers again, so for it there is no carrying on.
+    if (tentative && (caller == null || view == null || !view.isSequencer())) {
+      views.suspend();
+    } else {
+      views.end();
+    }
     if (view != null && next == null) {
       view.resume();
     }
@@ -134,6 +152,40 @@ final class Rekey {
     }
     lastAttempt = call.attempt();
     rollCall = new RollCall(station, call, caller, views.bases(), children);
+  }
+
+  private void onInstall(RollCall current, Link from, Install install) {
+    if (tree.isBackup(from)) {
+      tree.promote();
+    }
+    conclude(current, () -> current.accept(install, me.get()));
+  }
+
+  /** At the caller of a tentative attempt: the verdict has come. */
+  void confirm() {
+    tentative = false;
+    views.end();
+    if (declined) {
+      call(Cause.LOSS);
+    }
+  }
+
+  /** V12: only a dismissal lets the view go on, as only it shows that no view will list us. */
+  void dismiss() {
+    if (rollCall != null) {
+      rollCall.dismiss();
+      rollCall.erase();
+      rollCall = null;
+    }
+    tentative = false;
+    if (next == null) {
+      views.carryOn();
+    }
+  }
+
+  /** Whether this member has called the roll on a doubt, and must confirm or dismiss it. */
+  boolean awaitsVerdict() {
+    return tentative && rollCall != null && rollCall.caller() == null;
   }
 
   void childAdded(Link child) {
@@ -156,9 +208,11 @@ final class Rekey {
       return;
     }
     Link caller = current.caller();
-    if (caller != tree.parentLink() || current.hasExpired()) {
+    boolean orphaned =
+        caller == null ? !tentative && tree.parent() != null : tree.uplink(caller) == null;
+    if (orphaned || current.hasExpired()) {
       abandonRollCall();
-    } else if (next == null && current.isReadyToAnswer()) {
+    } else if (next == null && !awaitsVerdict() && current.isReadyToAnswer()) {
       drain();
       if (caller != null) {
         current.answer(caller, me.get(), views.pause());
@@ -200,6 +254,8 @@ final class Rekey {
 
   private void conclude(RollCall current, Supplier<RollCall.Decision> decide) {
     drain();
+    tentative = false;
+    views.end();
     RollCall.Decision decision = null;
     try {
       decision = decide.get();
@@ -271,6 +327,8 @@ final class Rekey {
     if (rollCall != null) {
       rollCall.erase();
       rollCall = null;
+      tentative = false;
+      views.end();
     }
   }
 

@@ -8,6 +8,7 @@ import harrow.crypto.Credential;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
+import harrow.protocol.frame.RollCallFrame.Dismiss;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Party;
@@ -55,6 +56,7 @@ final class RollCall {
   private final Fold fold;
   private final Tally tally = new Tally();
   private final Set<Link> awaited = new LinkedHashSet<>();
+  private final Set<Link> called = new LinkedHashSet<>();
   private final List<Branch> branches = new ArrayList<>();
   private final long startUs;
   private boolean answered;
@@ -79,6 +81,7 @@ final class RollCall {
         && station.nowUs() - startUs < OPEN_US
         && sizeBelow(child) == 0
         && awaited.add(child)) {
+      called.add(child);
       new Call(call.group(), call.attempt(), call.cause(), call.depth() + 1, idsOf(bases))
           .sendTo(child);
     }
@@ -119,6 +122,12 @@ final class RollCall {
   boolean isReadyToAnswer() {
     long patienceUs = Math.max(MIN_PATIENCE_US, PATIENCE_US - call.depth() * PATIENCE_PER_LEVEL_US);
     return !answered && (awaited.isEmpty() || station.agenda.due(startUs + patienceUs));
+  }
+
+  /** Tells all who were called that this attempt will never be decided. */
+  void dismiss() {
+    Dismiss dismiss = new Dismiss(call.group(), call.attempt());
+    called.forEach(dismiss::sendTo);
   }
 
   boolean hasExpired() {

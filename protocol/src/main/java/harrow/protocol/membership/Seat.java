@@ -45,6 +45,7 @@ final class Seat {
   private final Rekey rekey;
   private final Reporter reporter;
   private final Coordinator coordinator;
+  private final HeadStart headStart;
   private final Farewells farewells;
   private @Nullable Shape shape;
   private long satedView;
@@ -71,6 +72,7 @@ final class Seat {
     rekey = new Rekey(station, group, tree, views, this::me, this::onInstalled);
     reporter = new Reporter(group, tree, views);
     coordinator = new Coordinator(station.agenda, tree, muster, knowsPeers);
+    headStart = new HeadStart(station.agenda, tree, repair, rekey, coordinator);
     farewells = new Farewells(views);
   }
 
@@ -299,6 +301,10 @@ final class Seat {
     ration();
     View open = views.open();
     repair.poll(open == null ? 0 : open.id(), rekey.isUnderWay());
+    View view = views.current();
+    if (view != null && rekey.awaitsVerdict()) {
+      headStart.resolve(view);
+    }
     rekey.advance();
     if (!rekey.isUnderWay()) {
       merge.poll();
@@ -313,6 +319,9 @@ final class Seat {
       }
     } else {
       coordinator.standDown();
+    }
+    if (views.open() != null && !rekey.isUnderWay()) {
+      headStart.consider();
     }
   }
 

@@ -34,6 +34,7 @@ final class Views {
   private final String group;
   private @Nullable View current;
   private boolean open;
+  private boolean suspended;
   private boolean throttled;
   private BitSet departed = new BitSet();
   private @Nullable Aftermath aftermath;
@@ -55,15 +56,29 @@ final class Views {
 
   /** The view that can be sent in, if any. */
   @Nullable View open() {
-    return open ? current : null;
+    return open && !suspended ? current : null;
   }
 
   long id() {
     return current == null ? 0 : current.id();
   }
 
+  /** Holds all sends, but tells no client yet: the view may go on. */
+  void suspend() {
+    suspended = true;
+  }
+
+  /** Undoes {@link #suspend}, and the pause of an answer that will never be used. */
+  void carryOn() {
+    suspended = false;
+    if (current != null) {
+      current.resume();
+    }
+  }
+
   /** Holds all sends from now until the next view. */
   void end() {
+    suspended = false;
     if (open) {
       open = false;
       station.effects.emit(new Event.Rekeying(group));
@@ -119,6 +134,7 @@ final class Views {
 
   /** V9: delivers up to the cut, which must be held, and moves on. */
   Succession install(View next, Origin origin, Cause cause) {
+    end();
     View old = current;
     Member me = next.roster().get(next.me());
     List<Member> movers = old == null ? List.of(me) : next.roster().select(origin.movers());
@@ -150,7 +166,7 @@ final class Views {
             Roster.labels(next.roster().members()),
             Roster.labels(movers),
             next.keyId(),
-            cause.name().toLowerCase(Locale.ROOT)));
+            (cause == Cause.DOUBT ? Cause.LOSS : cause).name().toLowerCase(Locale.ROOT)));
     next.throttle(throttled);
     next.resume();
     return new Succession(old, next, origin.holding().departed());

@@ -245,6 +245,10 @@ public final class View {
     return roster;
   }
 
+  public boolean isSequencer() {
+    return sequencer;
+  }
+
   public int me() {
     return me;
   }

@@ -86,6 +86,9 @@ public final class Repair {
       chooseIdeal(shape);
     }
     Tree.Uplink parent = tree.parent();
+    if (inRollCall && tree.backup() != null) {
+      return;
+    }
     if (tree.isSearching() || (parent != null && parent.link.isDoubted())) {
       search(parent, inRollCall);
       return;

@@ -237,7 +237,7 @@ public final class Tree {
     return parent == null && !searching;
   }
 
-  boolean isSearching() {
+  public boolean isSearching() {
     return searching;
   }
 
