@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -71,6 +72,9 @@ final class Loop {
     ready.clear();
     long nowUs = clock.nowUs();
     if (dueUs <= nowUs) {
+      selector.selectNow(collect);
+    } else if (switchboard.protocol().canWait() && !udp.isFlooded() && !clients.isBusy()) {
+      LockSupport.parkNanos((dueUs - nowUs) * 1000);
       selector.selectNow(collect);
     } else {
       selector.select(collect, Math.ceilDiv(dueUs - nowUs, 1000));

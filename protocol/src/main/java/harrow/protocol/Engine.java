@@ -31,6 +31,7 @@ import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -68,8 +69,13 @@ public final class Engine implements Protocol {
   private final Links links;
   private final Directory directory;
   private final List<Group> groups = new ArrayList<>();
+
+  /** The view that each group last took messages for. It only saves a search. */
+  private final Map<Long, Group> byView = new HashMap<>();
+
   private final Map<Address, Long> probeUntilUs = new LinkedHashMap<>();
   private final boolean knowsPeers;
+  private boolean hurried;
   private Memory memory;
   private long rememberedUs;
   private long probedUs = LONG_AGO;
@@ -181,12 +187,15 @@ public final class Engine implements Protocol {
     if (station.agenda.beginPoll()) {
       links.judge();
       directory.poll();
+      hurried = links.isStirred();
       for (int i = 0; i < groups.size(); i++) {
         Group group = groups.get(i);
         boolean lives = group.poll();
+        hurried |= group.isChanging();
         directory.stand(group.name(), lives && group.isRoot());
         if (!lives) {
           groups.remove(i--);
+          byView.values().remove(group);
         }
       }
       station.backlogs.endPoll(groups.size());
@@ -198,6 +207,11 @@ public final class Engine implements Protocol {
       links.flush();
     }
     return station.agenda.wakeUs();
+  }
+
+  @Override
+  public boolean canWait() {
+    return !hurried && station.agenda.isTicking();
   }
 
   @Override
@@ -298,8 +312,15 @@ public final class Engine implements Protocol {
     }
 
     private void onStreamFrame(Link link, StreamFrame frame) {
+      Group likely = byView.get(frame.view());
+      if (likely != null && likely.receive(link, frame)) {
+        link.carriedMessages();
+        return;
+      }
       for (Group group : groups) {
         if (group.receive(link, frame)) {
+          byView.values().remove(group);
+          byView.put(frame.view(), group);
           link.carriedMessages();
           return;
         }

@@ -77,6 +77,15 @@ public final class ClientSocket implements Closeable {
     return nextUs;
   }
 
+  /** Whether any client has been moving bulk since this was last asked. */
+  public boolean isBusy() {
+    boolean busy = false;
+    for (Connection connection : connections) {
+      busy |= connection.isBusy();
+    }
+    return busy;
+  }
+
   public int clients() {
     return connections.size();
   }

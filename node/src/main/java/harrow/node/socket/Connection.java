@@ -16,6 +16,8 @@ final class Connection implements Outlet {
   /** A pipe into socat ends its input at once, and still wants to hear how its sends went. */
   private static final long LINGER_US = 5_000_000;
 
+  private static final int BULK_BYTES = 2 << 10;
+
   private final SocketChannel channel;
   private final SelectionKey key;
   private final Switchboard switchboard;
@@ -26,6 +28,7 @@ final class Connection implements Outlet {
   private boolean inputEnded;
   private boolean broken;
   private boolean blocked;
+  private long servedBytes;
   private long closeByUs = Long.MAX_VALUE;
 
   Connection(SocketChannel channel, Selector selector, Switchboard switchboard, Self self)
@@ -53,6 +56,13 @@ final class Connection implements Outlet {
 
   long memoryBytes() {
     return outbox.size() + lines.capacity();
+  }
+
+  /** Whether it moves so much that a few milliseconds without attention would slow it. */
+  boolean isBusy() {
+    boolean bulk = servedBytes > BULK_BYTES;
+    servedBytes = 0;
+    return bulk || blocked;
   }
 
   long closeByUs() {
@@ -100,6 +110,7 @@ final class Connection implements Outlet {
   }
 
   private void serve(long nowUs, byte[] line, int offset, int length, boolean whole) {
+    servedBytes += length;
     if (!whole) {
       tell(RequestParser.tooLong(line, offset, length));
       return;

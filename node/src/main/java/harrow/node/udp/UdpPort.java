@@ -29,6 +29,7 @@ public final class UdpPort implements Closeable {
   private final ByteBuffer in = ByteBuffer.allocateDirect(Protocol.MAX_DATAGRAM_BYTES);
   private final ByteBuffer out = ByteBuffer.allocateDirect(Protocol.MAX_DATAGRAM_BYTES);
   private long unsent;
+  private int drained;
 
   private UdpPort(DatagramChannel channel) {
     this.channel = channel;
@@ -52,7 +53,7 @@ public final class UdpPort implements Closeable {
   }
 
   public void drainTo(Protocol protocol, long nowUs) throws IOException {
-    for (int i = 0; i < MAX_DATAGRAMS_A_CYCLE; i++) {
+    for (drained = 0; drained < MAX_DATAGRAMS_A_CYCLE; drained++) {
       if (!(channel.receive(in.clear()) instanceof InetSocketAddress from)) {
         return;
       }
@@ -60,6 +61,11 @@ public final class UdpPort implements Closeable {
       in.get(0, datagram, 0, length);
       protocol.receive(nowUs, Addresses.of(from), datagram, length);
     }
+  }
+
+  /** Whether so much came in the last cycle that a few milliseconds more could overflow. */
+  public boolean isFlooded() {
+    return drained > MAX_DATAGRAMS_A_CYCLE / 8;
   }
 
   public void send(Address to, byte[] bytes, int length) {

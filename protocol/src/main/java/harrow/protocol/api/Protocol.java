@@ -41,5 +41,13 @@ public interface Protocol {
   /** Does all that is due, sends what should go out, and returns when to be called next. */
   long advance(long nowUs);
 
+  /**
+   * Whether inputs may be left until the time that {@link #advance} returned, which is then a few
+   * milliseconds off. They would only be batched until then, and each wake-up costs.
+   */
+  default boolean canWait() {
+    return false;
+  }
+
   Status status(long nowUs);
 }

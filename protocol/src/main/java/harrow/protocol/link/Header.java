@@ -4,7 +4,7 @@ import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 
 /**
- * What starts every packet inside a session (L2). Any bytes after it are the segment.
+ * What starts every packet inside a session (L2). Any bytes after it are segments.
  *
  * @param probe the sender wants an answer at once
  * @param stamp the sender's clock, in units that wrap
@@ -13,6 +13,7 @@ import harrow.protocol.wire.Writer;
  * @param expected the first segment that the sender lacks
  * @param beyond a bit for each later segment that it holds
  * @param segment the number of the segment that follows, or {@link #NONE}
+ * @param spare the number of an earlier one of which a copy comes first (L11), or {@link #NONE}
  */
 record Header(
     boolean probe,
@@ -22,10 +23,15 @@ record Header(
     int held,
     long expected,
     byte[] beyond,
-    long segment) {
+    long segment,
+    long spare,
+    int spareBytes) {
   static final int NONE = -1;
   static final byte[] NOTHING_BEYOND = {};
   static final int MAX_BYTES = 1 + 8 + 3 + 3 + 3 + 8 + 1 + Outbound.MAX_IN_FLIGHT / 8 + 8;
+
+  /** What naming a spare copy adds to that. */
+  static final int MAX_SPARE_BYTES = 8 + 2;
 
   static final int STAMP_UNIT_US = 128;
   private static final int STAMP_BYTES = 3;
@@ -34,6 +40,7 @@ record Header(
   private static final int ECHO = 2;
   private static final int BEYOND = 4;
   private static final int SEGMENT = 8;
+  private static final int SPARE = 16;
 
   static int stampAt(long timeUs) {
     return (int) Math.floorDiv(timeUs, STAMP_UNIT_US) & STAMP_MASK;
@@ -55,7 +62,8 @@ record Header(
         (probe ? PROBE : 0)
             | (echo != NONE ? ECHO : 0)
             | (beyond.length > 0 ? BEYOND : 0)
-            | (segment != NONE ? SEGMENT : 0));
+            | (segment != NONE ? SEGMENT : 0)
+            | (spare != NONE ? SPARE : 0));
     out.number(epoch).fixed(stamp, STAMP_BYTES).number(expected);
     if (echo != NONE) {
       out.fixed(echo, STAMP_BYTES).number(held);
@@ -65,6 +73,9 @@ record Header(
     }
     if (segment != NONE) {
       out.number(segment);
+    }
+    if (spare != NONE) {
+      out.number(spare).number(spareBytes);
     }
   }
 
@@ -77,6 +88,18 @@ record Header(
     int held = echo != NONE ? in.upTo(STAMP_MASK) : 0;
     byte[] beyond = (flags & BEYOND) != 0 ? in.blob() : NOTHING_BEYOND;
     long segment = (flags & SEGMENT) != 0 ? in.number() : NONE;
-    return new Header((flags & PROBE) != 0, epoch, stamp, echo, held, expected, beyond, segment);
+    long spare = (flags & SPARE) != 0 ? in.number() : NONE;
+    int spareBytes = spare != NONE ? in.upTo(in.remaining()) : 0;
+    return new Header(
+        (flags & PROBE) != 0,
+        epoch,
+        stamp,
+        echo,
+        held,
+        expected,
+        beyond,
+        segment,
+        spare,
+        spareBytes);
   }
 }

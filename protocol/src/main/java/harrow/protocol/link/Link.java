@@ -11,6 +11,7 @@ import harrow.protocol.api.Status;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
+import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class Link {
   private static final int PACKET_OVERHEAD_BYTES = 64;
   private static final long KNOCK_GAP_US = 40 * MS;
   private static final long MAX_KNOCK_GAP_US = 240 * MS;
+  private static final long WATCH_US = 1500 * MS;
   private static final long LIVELY_US = 2 * SECOND;
   private static final long ECHO_LIFE_US = 60 * SECOND;
 
@@ -59,7 +61,8 @@ public final class Link {
   private long knockedUs = LONG_AGO;
   private boolean knocking;
   private boolean probeNow;
-  private boolean watchWanted;
+  private long watchUntilUs = LONG_AGO;
+  private boolean doubted;
   private boolean watched;
   private boolean down;
   private boolean overflowed;
@@ -95,7 +98,7 @@ public final class Link {
     if (urgency == Urgency.URGENT) {
       agenda.urgent();
     } else {
-      agenda.soon();
+      agenda.output();
     }
   }
 
@@ -138,9 +141,9 @@ public final class Link {
     return outbound.isIdle();
   }
 
-  /** Keeps the link under close watch until the next poll, which must ask again. */
+  /** Keeps the link under close watch for a while. Whoever needs it must keep asking. */
   public void watch() {
-    watchWanted = true;
+    watchUntilUs = agenda.nowUs() + WATCH_US;
     links.activate(this);
   }
 
@@ -159,7 +162,7 @@ public final class Link {
   public void check() {
     probeNow = true;
     links.activate(this);
-    agenda.soon();
+    agenda.output();
   }
 
   public boolean isDoubted() {
@@ -263,9 +266,14 @@ public final class Link {
     if (outbound.isReady()) {
       agenda.soon();
     }
-    if (header.segment() != Header.NONE) {
-
-      inbound.add(header.segment(), packet, in.position(), in.remaining());
+    if (header.segment() != Header.NONE || header.spare() != Header.NONE) {
+      MalformedException.require(header.spareBytes() <= in.remaining(), "cut short");
+      inbound.add(header.spare(), packet, in.position(), header.spareBytes());
+      inbound.add(
+          header.segment(),
+          packet,
+          in.position() + header.spareBytes(),
+          in.remaining() - header.spareBytes());
       acknowledgeBy(inbound.hasGap() ? nowUs : nowUs + ACK_DELAY_US);
       for (Reader frame = inbound.nextFrame(); frame != null; frame = inbound.nextFrame()) {
         links.listener.onFrame(this, frame);
@@ -304,6 +312,7 @@ public final class Link {
       knocking = false;
       down = false;
       agenda.soon();
+      links.stir();
       links.listener.onAnswer(this);
     }
   }
@@ -320,11 +329,16 @@ public final class Link {
 
   /** Gives the link up if its time has come. It runs before the groups are polled. */
   void judge() {
+    if (doubted || (watched && isDoubted())) {
+      doubted = isDoubted();
+      links.stir();
+    }
     if (agenda.due(detector.verdictAtUs(watched)) || overflowed) {
       if (watched) {
         links.gaveUp(this);
       }
       down = true;
+      watchUntilUs = LONG_AGO;
       abandon();
     }
   }
@@ -343,6 +357,7 @@ public final class Link {
     detector.forget();
     if (used) {
       agenda.urgent();
+      links.stir();
       links.listener.onReset(this);
     }
   }
@@ -350,11 +365,10 @@ public final class Link {
   /** Sends what is due, and returns whether the link needs further polls. */
   boolean flush() {
     long nowUs = agenda.nowUs();
-    if (watchWanted && !watched) {
+    if (!watched && nowUs < watchUntilUs) {
       detector.forget();
     }
-    watched = watchWanted;
-    watchWanted = false;
+    watched = nowUs < watchUntilUs;
     Session session = line.current();
     boolean wanted = watched || !outbound.isIdle();
     boolean probe = probeNow || (wanted && detector.probeAtUs(nowUs, watched) <= nowUs);
@@ -375,6 +389,7 @@ public final class Link {
       acknowledgeAtUs = NEVER;
     }
     if (backlogged && outbound.queuedBytes() < BACKLOG_BYTES) {
+      links.stir();
       agenda.soon();
     }
     backlogged = outbound.queuedBytes() >= BACKLOG_BYTES;
@@ -414,9 +429,19 @@ public final class Link {
         : detector.carriesMessages() && !links.pacer.isCrowded();
   }
 
+  /** L11: on a long way that loses packets, while the uplink has room to spare. */
+  private boolean wantsSpares() {
+    return isFar() && links.pacer.hasRoomToSpare() && detector.carriesMessages();
+  }
+
   private void transmit(Session session, boolean probe, Outbound.@Nullable Segment segment) {
     long nowUs = agenda.nowUs();
     boolean echo = hasStampToEcho(nowUs);
+    int room =
+        Outbound.MAX_SEGMENT_BYTES
+            - Header.MAX_SPARE_BYTES
+            - (segment == null ? 0 : segment.bytes.length);
+    Outbound.Segment spare = wantsSpares() ? outbound.spare(nowUs, room) : null;
     Writer out = links.scratch.clear();
     new Header(
             probe,
@@ -426,8 +451,13 @@ public final class Link {
             echo ? (int) ((nowUs - peerStampUs) / Header.STAMP_UNIT_US) : 0,
             inbound.expected(),
             inbound.heldBeyond(),
-            segment == null ? Header.NONE : segment.number)
+            segment == null ? Header.NONE : segment.number,
+            spare == null ? Header.NONE : spare.number,
+            spare == null ? 0 : spare.bytes.length)
         .write(out);
+    if (spare != null) {
+      out.raw(spare.bytes);
+    }
     if (segment != null) {
       out.raw(segment.bytes);
       if (segment.sentBefore) {

@@ -71,6 +71,7 @@ public final class Links {
   private final LinkedHashMap<Address, Status.Reach> strangers = new LinkedHashMap<>();
 
   private long dialsSpentUntilUs = LONG_AGO;
+  private boolean stirred;
   private long sweptUs = LONG_AGO;
   private int unproved;
   private long siteBrokeUs = LONG_AGO;
@@ -142,6 +143,7 @@ public final class Links {
   public void flush() {
     station.agenda.flushing();
     pacer.refill();
+    stirred = pacer.isFull();
     if (pacer.isCrowded() && !active.isEmpty()) {
       // Whoever goes last meets an empty budget or a full queue, so they take turns.
       Collections.rotate(active, station.pick(active.size()));
@@ -223,6 +225,15 @@ public final class Links {
   /** Whether this node has more to send to other sites than its uplink takes. */
   public boolean isUplinkFull() {
     return pacer.isFull();
+  }
+
+  void stir() {
+    stirred = true;
+  }
+
+  /** Whether any link is in doubt, or anything has changed that a group might act on. */
+  public boolean isStirred() {
+    return stirred;
   }
 
   void activate(Link link) {

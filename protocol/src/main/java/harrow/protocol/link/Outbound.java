@@ -22,6 +22,7 @@ final class Outbound {
     private boolean held;
     private boolean lost;
     private boolean encore;
+    private boolean spared;
 
     private Segment(long number, byte[] bytes, Urgency urgency) {
       this.number = number;
@@ -82,6 +83,22 @@ final class Outbound {
     inFlight.add(segment);
     inFlightBytes += segment.bytes.length;
     return segment;
+  }
+
+  /** A segment sent in an earlier tick, of which a copy fits in a packet that is going anyway. */
+  @Nullable Segment spare(long nowUs, int roomBytes) {
+    for (Segment segment : inFlight) {
+      long ageUs = nowUs - segment.sentUs;
+      if (!segment.spared
+          && !segment.held
+          && ageUs > 0
+          && ageUs < roundTrip.smoothedUs()
+          && segment.bytes.length <= roomBytes) {
+        segment.spared = true;
+        return segment;
+      }
+    }
+    return null;
   }
 
   private Segment cut(Writer bytes) {

@@ -15,6 +15,7 @@ final class Pacer {
   private static final long BURST_US = 40 * MS;
   private static final long CROWDED_US = 700 * MS;
   private static final long OVERFLOW_MEMORY_US = 4 * SECOND;
+  private static final long STRAIN_MEMORY_US = 10 * SECOND;
   private static final double MIN_RATE = 12_000;
   private static final double NO_LIMIT = 1e9;
 
@@ -35,6 +36,7 @@ final class Pacer {
   private int queuedEchoes;
   private long limitedUs = LONG_AGO;
   private long queuedUs = LONG_AGO;
+  private long strainedUs = LONG_AGO;
   private long overflowedUs = LONG_AGO;
 
   Pacer(Agenda agenda) {
@@ -59,6 +61,11 @@ final class Pacer {
     losses++;
   }
 
+  /** Whether spare copies cost nothing but bytes: the uplink has not shown its limit lately. */
+  boolean hasRoomToSpare() {
+    return agenda.nowUs() - strainedUs > STRAIN_MEMORY_US;
+  }
+
   /** Once a poll, before anything is sent. */
   void refill() {
     long nowUs = agenda.nowUs();
@@ -75,6 +82,9 @@ final class Pacer {
   private void adjust(long nowUs) {
     // A queue on a minority of links is at their far ends, and for their windows to deal with.
     boolean queueing = 2 * queuedEchoes > echoes;
+    if (limitedUs >= periodUs || (queueing && queuedEchoes >= MIN_LOSSES)) {
+      strainedUs = nowUs;
+    }
     if (queueing && losses >= MIN_LOSSES && losses > OVERFLOW * (losses + arrivals)) {
       double arrivedPerSecond = arrivedBytes * (double) SECOND / (nowUs - periodUs);
       double floor = bytesPerSecond < NO_LIMIT ? 0.6 * bytesPerSecond : 0;

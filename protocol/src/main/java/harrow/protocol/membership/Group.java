@@ -1,5 +1,6 @@
 package harrow.protocol.membership;
 
+import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
@@ -18,6 +19,7 @@ import harrow.protocol.link.Links;
 import harrow.protocol.ordering.Outbox;
 import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Station;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +31,18 @@ public final class Group {
 
   private static final long LEAVE_US = 5 * SECOND;
 
+  /** The tree is looked over this often even if nothing has happened, to keep its links watched. */
+  private static final long STEER_US = 250 * MS;
+
   private final Station station;
   private final Links links;
   private final String name;
   private final Views views;
   private final Outbox outbox;
   private final Seat seat;
+  private long steerUs = LONG_AGO;
+  private long steeredUs;
+  private long passUs = NEVER;
   private long leaveUs = NEVER;
   private String leaveReason = "";
   private @Nullable Departure departure;
@@ -62,6 +70,7 @@ public final class Group {
   }
 
   public void receive(Link from, Frame.ForGroup frame) {
+    steerUs = LONG_AGO;
     if (departure != null) {
       departure.receive(from, frame);
     } else {
@@ -71,7 +80,9 @@ public final class Group {
 
   /** Returns whether the frame was for a view of this group. */
   public boolean receive(Link from, StreamFrame frame) {
-    return departure == null && seat.receive(from, frame);
+    boolean ours = departure == null && seat.receive(from, frame);
+    passUs = ours ? LONG_AGO : passUs;
+    return ours;
   }
 
   public void onReset(Link link) {
@@ -94,12 +105,14 @@ public final class Group {
   }
 
   public void onRevocation() {
+    steerUs = LONG_AGO;
     if (departure == null) {
       seat.onRevocation();
     }
   }
 
   public void send(Send send) {
+    passUs = LONG_AGO;
     if (leaveUs != NEVER) {
       outbox.refuse(send, "this node is leaving the group");
     } else {
@@ -108,6 +121,7 @@ public final class Group {
   }
 
   public void throttle(boolean on) {
+    passUs = LONG_AGO;
     views.throttle(on);
   }
 
@@ -121,6 +135,37 @@ public final class Group {
 
   /** Returns false once the membership is over. */
   public boolean poll() {
+    Agenda agenda = station.agenda;
+    if (departure == null && seat.ration()) {
+      steerUs = LONG_AGO;
+    }
+    // Most polls find only messages to pass on, and most groups not even those.
+    if (links.isStirred()
+        || leaveUs != NEVER
+        || agenda.due(steerUs)
+        || agenda.nowUs() - steeredUs >= STEER_US) {
+      steeredUs = agenda.nowUs();
+      passUs = NEVER;
+      long earlierUs = agenda.setAside();
+      boolean lives = pollAll();
+      steerUs = agenda.takeBack(earlierUs);
+      return lives;
+    }
+    if (agenda.due(passUs)) {
+      long earlierUs = agenda.setAside();
+      outbox.poll(views.open());
+      seat.pass();
+      passUs = agenda.takeBack(earlierUs);
+    }
+    return true;
+  }
+
+  /** Whether a view change is under way or near, so that every millisecond counts. */
+  public boolean isChanging() {
+    return views.open() == null;
+  }
+
+  private boolean pollAll() {
     if (departure == null) {
       seat.steer();
       outbox.poll(views.open());

@@ -248,7 +248,7 @@ final class Rekey {
   private void drain() {
     View view = views.current();
     if (view != null) {
-      view.poll(tree.parentIn(view.id()), tree.roundTripUs());
+      view.poll(tree.parentIn(view.id()), tree.spanUs());
     }
   }
 

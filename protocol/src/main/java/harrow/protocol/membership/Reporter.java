@@ -7,6 +7,7 @@ import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Roster;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** Sums up a member's subtree for its parents: whom it covers, what they hold, what they need. */
 final class Reporter {
@@ -61,6 +62,19 @@ final class Reporter {
       new Ack(summary.view(), summary.acknowledged()).sendTo(uplink.link);
     }
     uplink.acknowledged = summary.acknowledged();
+  }
+
+  /** Sends a parent an acknowledgement, if its last report still says for whom that speaks. */
+  static void acknowledge(Tree.@Nullable Uplink uplink, View view) {
+    if (uplink == null || uplink.reported == null || uplink.reported.view() != view.id()) {
+      return;
+    }
+    long acknowledged = view.acknowledged();
+    if (acknowledged > uplink.acknowledged
+        && uplink.reported.covered().equals(view.followers().covered())) {
+      uplink.acknowledged = acknowledged;
+      new Ack(view.id(), acknowledged).sendTo(uplink.link);
+    }
   }
 
   private static Need greater(Need one, Need other) {

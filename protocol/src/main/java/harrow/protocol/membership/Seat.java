@@ -285,8 +285,11 @@ final class Seat {
     farewells.onInstalled(succession);
   }
 
-  /** O9: takes no more messages, and so needs a new view, whose flush makes up for them. */
-  private void ration() {
+  /**
+   * O9: returns whether it takes no more messages, and so needs a new view, whose flush makes up
+   * for them.
+   */
+  boolean ration() {
     View view = views.current();
     satedView = 0;
     if (view != null && station.backlogs.isOverdrawnBy(view.weight())) {
@@ -294,11 +297,11 @@ final class Seat {
       views.end();
     }
     rekey.ration();
+    return satedView != 0;
   }
 
   /** The first half of a poll: mends the tree and changes the view. */
   void steer() {
-    ration();
     View open = views.open();
     repair.poll(open == null ? 0 : open.id(), rekey.isUnderWay());
     View view = views.current();
@@ -357,20 +360,10 @@ final class Seat {
             view == null ? 0 : view.log().end(),
             view == null ? 0 : view.log().carried(),
             links.isUplinkFull());
-    if (view != null) {
-      if (rerouted) {
-        view.resubmit();
-      }
-      view.poll(tree.parentIn(view.id()), tree.roundTripUs());
-      views.poll();
-      if (view.isSettled()) {
-        rekey.settled();
-      }
+    if (view != null && rerouted) {
+      view.resubmit();
     }
-    View coming = rekey.coming();
-    if (coming != null) {
-      coming.poll(tree.parentIn(coming.id()), tree.roundTripUs());
-    }
+    passMessages();
     Tree.Uplink parent = tree.parent();
     Tree.Uplink backup = tree.backup();
     if (parent != null && !rekey.isUnderWay()) {
@@ -382,6 +375,31 @@ final class Seat {
     } else if (parent != null) {
       // The parent forgets our report when it installs, so the next must be sent whatever it says.
       parent.reported = null;
+    }
+  }
+
+  /** A whole poll, if nothing has happened but that messages or acknowledgements have come. */
+  void pass() {
+    passMessages();
+    View view = views.current();
+    if (view != null && !rekey.isUnderWay()) {
+      Reporter.acknowledge(tree.parent(), view);
+      Reporter.acknowledge(tree.backup(), view);
+    }
+  }
+
+  private void passMessages() {
+    View view = views.current();
+    if (view != null) {
+      view.poll(tree.parentIn(view.id()), tree.spanUs());
+      views.poll();
+      if (view.isSettled()) {
+        rekey.settled();
+      }
+    }
+    View coming = rekey.coming();
+    if (coming != null) {
+      coming.poll(tree.parentIn(coming.id()), tree.spanUs());
     }
   }
 

@@ -113,6 +113,7 @@ public final class Repair {
   }
 
   private void search(Tree.@Nullable Uplink parent, boolean inRollCall) {
+    station.agenda.soon();
     if (candidates == null) {
       candidates =
           shape == null

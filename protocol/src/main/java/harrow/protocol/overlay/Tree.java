@@ -298,6 +298,11 @@ public final class Tree {
     return links;
   }
 
+  /** The longest round trip known in the tree, queues aside. */
+  public long spanUs() {
+    return spanUs;
+  }
+
   /** The round trip to reckon with: that of the slowest edge known in the tree. */
   public long roundTripUs() {
     long slowestUs = Math.max(spanUs, parent == null ? 0 : parent.link.roundTripUs());

@@ -4,8 +4,8 @@ package harrow.protocol.station;
  * The time, and when the node must next look at its state.
  *
  * <p>Nothing in the protocol sets or cancels a timer. Each part has a {@code poll} that works out
- * afresh what is due, and {@link #due} notes what is not due yet. Polls are a tick apart unless
- * something is urgent, which is what batches messages under load and sends at once when idle (L6).
+ * afresh what is due, and {@link #due} notes what is not due yet. Unless something is urgent, polls
+ * come a tick apart on average, which batches messages under load and sends at once when idle (L6).
  */
 public final class Agenda {
   public static final long MS = 1_000;
@@ -18,13 +18,18 @@ public final class Agenda {
   /** A time before any that will be seen, with room to subtract it. */
   public static final long LONG_AGO = Long.MIN_VALUE / 4;
 
+  /** Ticks that an idle node has in hand: enough for one message to go out and be confirmed. */
+  private static final int SPARE_TICKS = 4;
+
   private long nowUs;
-  private long polledUs = LONG_AGO;
-  private long wakeUs;
+  private long nextTickUs = LONG_AGO;
+  private long ticksSpentUntilUs = LONG_AGO;
+  private long askedUs;
+  private long outputUs = NEVER;
 
   public Agenda(long nowUs) {
     this.nowUs = nowUs;
-    wakeUs = nowUs;
+    askedUs = nowUs;
   }
 
   public long nowUs() {
@@ -41,7 +46,7 @@ public final class Agenda {
   }
 
   public void wakeAt(long atUs) {
-    wakeUs = Math.min(wakeUs, Math.max(atUs, polledUs + TICK_US));
+    askedUs = Math.min(askedUs, Math.max(atUs, nextTickUs));
   }
 
   /** Asks for a poll at the next tick. */
@@ -49,34 +54,60 @@ public final class Agenda {
     wakeAt(nowUs);
   }
 
-  /** Asks for a poll as soon as the inputs at hand have been taken. */
+  /** There is something to send at the next tick, or at the end of the poll under way. */
+  public void output() {
+    outputUs = Math.min(outputUs, Math.max(nowUs, nextTickUs));
+  }
+
+  /** The same, but as soon as the inputs at hand have been taken. */
   public void urgent() {
-    wakeUs = Math.min(wakeUs, nowUs);
+    outputUs = Math.min(outputUs, nowUs);
+  }
+
+  /** All output is about to be sent. */
+  public void flushing() {
+    outputUs = NEVER;
+  }
+
+  /** Sets aside what has been asked for so far, to learn what one part asks for by itself. */
+  public long setAside() {
+    long earlierUs = askedUs;
+    askedUs = NEVER;
+    return earlierUs;
+  }
+
+  /** Takes back what was set aside, and returns what was asked for since. */
+  public long takeBack(long earlierUs) {
+    long sinceUs = askedUs;
+    askedUs = Math.min(askedUs, earlierUs);
+    return sinceUs;
   }
 
   /** Moves the clock on, and returns how far it has passed a poll that was asked for. */
   public long moveTo(long timeUs) {
-    long lateUs = timeUs - Math.max(wakeUs, nowUs);
+    long lateUs = timeUs - Math.max(wakeUs(), nowUs);
     nowUs = Math.max(nowUs, timeUs);
     return Math.max(0, lateUs);
   }
 
   /** Starts a poll if one is due, forgetting all that was asked for: the poll will ask again. */
   public boolean beginPoll() {
-    if (wakeUs > nowUs) {
+    if (wakeUs() > nowUs) {
       return false;
     }
-    polledUs = nowUs;
-    wakeUs = NEVER;
+    long spentUs = Math.clamp(ticksSpentUntilUs, nowUs - SPARE_TICKS * TICK_US, nowUs);
+    ticksSpentUntilUs = spentUs + TICK_US;
+    nextTickUs = Math.max(ticksSpentUntilUs, nowUs + MS);
+    askedUs = NEVER;
     return true;
   }
 
-  /** All that was urgent is about to be sent, so the next poll can wait for its tick. */
-  public void flushing() {
-    wakeUs = Math.max(wakeUs, polledUs + TICK_US);
+  public long wakeUs() {
+    return Math.min(askedUs, outputUs);
   }
 
-  public long wakeUs() {
-    return wakeUs;
+  /** Whether a poll is due at the next tick, and none but an urgent one can come before it. */
+  public boolean isTicking() {
+    return wakeUs() <= nextTickUs;
   }
 }
