@@ -120,6 +120,11 @@ public final class Links {
     }
   }
 
+  public boolean isLively(String name) {
+    Link link = byName.get(name);
+    return link != null && link.isLively();
+  }
+
   public Collection<Link> all() {
     return byName.values();
   }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The sending half of a link's stream: cuts frames into segments, and repairs their loss (L3). */
 final class Outbound {
-  static final int MAX_IN_FLIGHT = 256;
+  static final int MAX_IN_FLIGHT = 512;
   static final int MAX_SEGMENT_BYTES = Session.MAX_PLAINTEXT_BYTES - Header.MAX_BYTES;
 
   /** A piece of the stream that has been sent and not yet acknowledged. */

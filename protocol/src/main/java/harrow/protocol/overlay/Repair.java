@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Repair {
   private static final int FIRST_WAVE = 3;
   private static final int MAX_CANDIDATES = 64;
-  private static final int PER_SITE = 2;
+
   private static final long WAVE_US = 70 * MS;
 
   /** Enough for every candidate to have been tried. */
@@ -52,6 +52,7 @@ public final class Repair {
   private long roundTripUs;
   private long waveUs;
   private int wave;
+  private boolean thorough;
 
   public Repair(Station station, Links links, Tree tree) {
     this.station = station;
@@ -115,15 +116,15 @@ public final class Repair {
   private void search(Tree.@Nullable Uplink parent, boolean inRollCall) {
     station.agenda.soon();
     if (candidates == null) {
-      candidates =
-          shape == null
-              ? List.of()
-              : new ArrayList<>(
-                  shape.betters(width, links.isSiteWhole() ? 1 : PER_SITE, MAX_CANDIDATES));
+      thorough = !links.isSiteWhole();
+      candidates = betters();
       troubleUs = station.nowUs();
       roundTripUs = tree.roundTripUs();
       waveUs = Math.max(WAVE_US, parent == null ? 0 : parent.link.paceUs());
       wave = 0;
+    } else if (!thorough && !links.isSiteWhole()) {
+      thorough = true;
+      candidates = betters();
     }
     int tried =
         (int) Math.min(candidates.size(), (long) FIRST_WAVE << Math.min(wave, MAX_CANDIDATES / 2));
@@ -150,11 +151,18 @@ public final class Repair {
     }
   }
 
+  /** If the cut runs through our own site, one member of another cannot stand for the rest. */
+  private List<Member> betters() {
+    return shape == null
+        ? List.of()
+        : new ArrayList<>(shape.betters(width, thorough ? MAX_CANDIDATES : 1, MAX_CANDIDATES));
+  }
+
   /** Nobody need be waited for if all have left or been given up. */
   private long patienceUs(List<Member> members) {
     for (Member member : members) {
       if (!ruledOut.contains(member.name())) {
-        return WAVES * waveUs + roundTripUs;
+        return WAVES * waveUs + (thorough ? roundTripUs * 3 / 2 : roundTripUs);
       }
     }
     return 0;

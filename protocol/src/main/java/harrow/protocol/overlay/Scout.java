@@ -27,7 +27,9 @@ public final class Scout {
   /** One that must be dialled is tried only this often: a handshake is seven probes long. */
   private static final int ROUNDS_PER_DIAL = 8;
 
-  /** After a cut through a site, one quick pass over the betters may be all that ties a side. */
+  /** After a cut through a site, quick passes over the betters may be all that ties a side. */
+  private static final int SWEEPS = 3;
+
   private static final int SWEPT_PER_ROUND = 40;
 
   private static final int MAX_BETTERS = 128;
@@ -44,7 +46,7 @@ public final class Scout {
   private final LinkedHashMap<String, Member> missing = new LinkedHashMap<>();
   private long greetedUs = LONG_AGO;
   private long root;
-  private int swept;
+  private int unswept;
   private List<Member> sought = List.of();
   private List<Member> betters = List.of();
   private int viewSize;
@@ -85,7 +87,7 @@ public final class Scout {
                   .betters(Shape.WIDEST_STAR, MAX_BETTERS, MAX_BETTERS));
     }
     root = roster.get(0).rank();
-    swept = links.isSiteWhole() ? MAX_BETTERS : 0;
+    unswept = links.isSiteWhole() ? 0 : SWEEPS * betters.size();
     viewSize = roster.size();
     turn = 0;
     changedUs = station.nowUs();
@@ -128,9 +130,14 @@ public final class Scout {
   }
 
   private void round() {
+    for (Member member : betters) {
+      if (links.isLively(member.name())) {
+        seek(member);
+      }
+    }
     seek(betters.getFirst());
-    for (int count = 0; count < SWEPT_PER_ROUND && swept < betters.size(); count++) {
-      seek(betters.get(swept++));
+    for (int count = Math.min(SWEPT_PER_ROUND, betters.size()); count > 0 && unswept > 0; count--) {
+      seek(betters.get(Math.floorMod(-unswept--, betters.size())));
     }
     boolean mayDial = station.pick(ROUNDS_PER_DIAL) == 0;
     for (int tries = 0; tries < betters.size(); tries++) {

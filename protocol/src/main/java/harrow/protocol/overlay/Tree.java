@@ -58,6 +58,9 @@ public final class Tree {
     }
   }
 
+  /** Nobody is waited for as if further away than this: the deadlines could not be met anyway. */
+  private static final long MAX_ROUND_TRIP_US = 800 * MS;
+
   private static final long SPAN_STEP_US = 20 * MS;
 
   private final Station station;
@@ -309,6 +312,6 @@ public final class Tree {
     for (Child child : children) {
       slowestUs = Math.max(slowestUs, child.link.roundTripUs());
     }
-    return slowestUs;
+    return Math.min(slowestUs, MAX_ROUND_TRIP_US);
   }
 }

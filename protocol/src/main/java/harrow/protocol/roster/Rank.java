@@ -27,6 +27,11 @@ public final class Rank {
     return scramble(scramble(rank << (Long.SIZE - NODE_BITS)) + (other << (Long.SIZE - NODE_BITS)));
   }
 
+  /** The same between sites, where it differs from group to group. */
+  static long siteAffinity(long rank, long other) {
+    return scramble(scramble(rank >>> NODE_BITS) + (other >>> NODE_BITS));
+  }
+
   private static long mix(long seed, String text) {
     long hash = seed;
     for (int i = 0; i < text.length(); i++) {

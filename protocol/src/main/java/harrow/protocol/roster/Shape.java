@@ -11,7 +11,7 @@ import java.util.Set;
  * The tree that a roster would ideally form, seen from one member (T2).
  *
  * <p>A site's best member is its head, and the best head is the root. A few hang straight from
- * their head; many form levels. Within a site each chooses by rendezvous hashing, so that one
+ * their head; many form levels. Each chooses in the level above by rendezvous hashing, so that one
  * member's coming or going moves almost nobody else.
  */
 public final class Shape {
@@ -63,11 +63,15 @@ public final class Shape {
     return level;
   }
 
-  /** Sites are dealt out evenly, since it is the fullest uplink that counts. */
   private List<Member> parentsBetweenSites(int width) {
     int fan = heads.size() <= width + 1 ? width : Math.min(width, SHARED_FAN);
     List<Member> level = levelAbove(heads, mySite, fan);
-    Collections.rotate(level, -mySite);
+    if (width < WIDEST_STAR) {
+      // Uplinks are full, so an even deal matters more than that few move when a site goes.
+      Collections.rotate(level, -mySite);
+    } else {
+      level.sort(Comparator.comparingLong(other -> Rank.siteAffinity(me.rank(), other.rank())));
+    }
     return level;
   }
 
