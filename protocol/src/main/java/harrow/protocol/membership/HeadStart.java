@@ -41,12 +41,13 @@ final class HeadStart {
   }
 
   /** While the view is open and no roll call is under way. */
-  void consider() {
+  void consider(View view) {
     long verdictUs = nextVerdictUs();
     long leadUs = Math.min(MAX_LEAD_US, tree.roundTripUs() + WORK_US);
     if (verdictUs != NEVER
         && agenda.nowUs() - calledUs > MAX_LIFE_US
-        && agenda.due(verdictUs - leadUs)) {
+        && agenda.due(verdictUs - leadUs)
+        && !coordinator.awaitsOrphans(view)) {
       calledUs = agenda.nowUs();
       rekey.call(Cause.DOUBT);
     }
@@ -55,7 +56,10 @@ final class HeadStart {
   /** While our own early call is neither confirmed nor dismissed. */
   void resolve(View view) {
     if (tree.isRoot() && coordinator.isAlarmedSince(calledUs)) {
-      if (!coordinator.awaitsOrphans(view)) {
+      if (coordinator.awaitsOrphans(view)) {
+        // They may attach where the call has already passed, so it must be made again for them.
+        rekey.dismiss();
+      } else {
         rekey.confirm();
       }
     } else if ((nextVerdictUs() == NEVER && !tree.isSearching())

@@ -95,6 +95,7 @@ final class Seat {
       case TreeFrame treeFrame -> receive(from, treeFrame);
       case RollCallFrame rollCallFrame -> rekey.receive(from, rollCallFrame);
       case LeaveFrame.Gone gone -> {
+        repair.ruleOut(from);
         cut(from);
         farewells.onGone(from, gone);
       }
@@ -107,6 +108,7 @@ final class Seat {
       case TreeFrame.Hello hello -> merge.onHello(from, hello);
       case TreeFrame.Sighted sighted -> merge.onSighted(sighted);
       case TreeFrame.Absent _ -> {
+        repair.ruleOut(from);
         cut(from);
         scout.onAbsent(from);
       }
@@ -220,10 +222,7 @@ final class Seat {
 
   private void cut(Link link) {
     dropChild(link);
-    if (tree.uplink(link) != null) {
-      repair.ruleOut(link);
-      tree.removeUplink(link);
-    }
+    tree.removeUplink(link);
   }
 
   private void dropChild(Link link) {
@@ -323,8 +322,9 @@ final class Seat {
     } else {
       coordinator.standDown();
     }
-    if (views.open() != null && !rekey.isUnderWay()) {
-      headStart.consider();
+    open = views.open();
+    if (open != null && !rekey.isUnderWay()) {
+      headStart.consider(open);
     }
   }
 

@@ -32,6 +32,7 @@ public final class Repair {
   /** Enough for every candidate to have been tried. */
   private static final int WAVES = 5;
 
+  private static final long FRESH_US = 400 * MS;
   private static final long FIRST_MOVE_RETRY_US = 500 * MS;
   private static final long MAX_MOVE_RETRY_US = 30 * SECOND;
   private static final long MOVE_PATIENCE_US = 2 * SECOND;
@@ -51,6 +52,7 @@ public final class Repair {
   private long troubleUs;
   private long roundTripUs;
   private long waveUs;
+  private long wavedUs = LONG_AGO;
   private int wave;
   private boolean thorough;
 
@@ -76,7 +78,7 @@ public final class Repair {
     moveRetryUs = FIRST_MOVE_RETRY_US;
   }
 
-  /** That node has refused us, left, or been given up. */
+  /** That node has refused us, or left. */
   public void ruleOut(Link link) {
     ruledOut.add(link.name());
   }
@@ -130,9 +132,9 @@ public final class Repair {
         (int) Math.min(candidates.size(), (long) FIRST_WAVE << Math.min(wave, MAX_CANDIDATES / 2));
     Member best = firstToAnswer(candidates.subList(0, tried));
     Tree.Uplink backup = tree.backup();
-    if (best == null && station.agenda.due(troubleUs + wave * waveUs)) {
-      knock(candidates, (long) FIRST_WAVE << Math.min(++wave - 1, MAX_CANDIDATES / 2));
-      station.agenda.wakeAt(troubleUs + wave * waveUs);
+    if (best == null && station.agenda.due(wavedUs + waveUs)) {
+      wavedUs = station.nowUs();
+      knock(candidates, (long) FIRST_WAVE << Math.min(wave++, MAX_CANDIDATES / 2));
     }
     if (best != null && (backup == null || !backup.link.name().equals(best.name()))) {
       tree.attach(links.to(best.contact()), new Place(List.of(best.rank()), false));
@@ -161,7 +163,7 @@ public final class Repair {
   /** Nobody need be waited for if all have left or been given up. */
   private long patienceUs(List<Member> members) {
     for (Member member : members) {
-      if (!ruledOut.contains(member.name())) {
+      if (!ruledOut.contains(member.name()) && !links.to(member.contact()).isDown()) {
         return WAVES * waveUs + (thorough ? roundTripUs * 3 / 2 : roundTripUs);
       }
     }
@@ -179,7 +181,11 @@ public final class Repair {
   private @Nullable Member firstToAnswer(List<Member> members) {
     for (Member member : members) {
       Link link = links.to(member.contact());
-      if (link.answeredSince(troubleUs)
+      // An old answer says little once links have begun to fail, and a wrong choice costs a
+      // verdict.
+      long sinceUs =
+          tree.isBackup(link) ? troubleUs : Math.max(troubleUs, station.nowUs() - FRESH_US);
+      if (link.answeredSince(sinceUs)
           && !link.isDoubted()
           && !tree.isParent(link)
           && !ruledOut.contains(member.name())) {
