@@ -1,23 +1,10 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!--
-  Copies four of the protocol's files and lets KeyTree into them. They are copied at every build, so
-  the alternatives differ from what ships by these lines alone. A hook that no longer fits fails it.
--->
+<!-- Lets KeyTree into four of the protocol's files. -->
 <project default="hook">
-  <macrodef name="hook">
-    <attribute name="in"/>
-    <attribute name="at"/>
-    <attribute name="put"/>
-    <sequential>
-      <replace file="${hooked}/@{in}.java" token="@{at}" value="@{put}" failOnNoReplacements="true"/>
-    </sequential>
-  </macrodef>
+  <import file="../hooked/macros.xml"/>
 
   <target name="hook">
-    <copy todir="${hooked}" overwrite="true">
-      <fileset dir="../../protocol/src/main/java/harrow/protocol"
-          includes="frame/Codec.java frame/RollCallFrame.java membership/Rekey.java membership/RollCall.java"/>
-    </copy>
+    <borrow files="frame/Codec.java frame/RollCallFrame.java membership/Rekey.java membership/RollCall.java"/>
 
     <!-- One more kind of frame. The codec gives an unlisted kind the type 255. -->
     <hook in="frame/RollCallFrame" at="long attempt();" put="long attempt();

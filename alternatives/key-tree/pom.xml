@@ -3,60 +3,10 @@
   <modelVersion>4.0.0</modelVersion>
   <parent>
     <groupId>harrow</groupId>
-    <artifactId>harrow</artifactId>
+    <artifactId>harrow-alternative-hooked</artifactId>
     <version>0.1.0</version>
-    <relativePath>../../pom.xml</relativePath>
+    <relativePath>../hooked/pom.xml</relativePath>
   </parent>
   <artifactId>harrow-alternative-key-tree</artifactId>
-  <description>Key trees that lost. Their classes go before the protocol's on the class path.</description>
-
-  <properties>
-    <hooked>${project.build.directory}/generated-sources/hooked</hooked>
-  </properties>
-
-  <dependencies>
-    <dependency>
-      <groupId>harrow</groupId>
-      <artifactId>harrow-lab</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-  </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-antrun-plugin</artifactId>
-        <version>3.2.0</version>
-        <executions>
-          <execution>
-            <phase>generate-sources</phase>
-            <goals>
-              <goal>run</goal>
-            </goals>
-            <configuration>
-              <target>
-                <ant antfile="hooks.xml">
-                  <property name="hooked" value="${hooked}"/>
-                </ant>
-              </target>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-      <plugin>
-        <artifactId>maven-compiler-plugin</artifactId>
-        <executions>
-          <execution>
-            <id>default-compile</id>
-            <configuration>
-              <compileSourceRoots>
-                <root>${project.build.sourceDirectory}</root>
-                <root>${hooked}</root>
-              </compileSourceRoots>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
+  <description>Key trees that lost.</description>
 </project>
