@@ -17,6 +17,7 @@
     <module>cli</module>
     <module>security</module>
     <module>alternatives/key-tree</module>
+    <module>alternatives/spreading</module>
     <module>alternatives/jgroups</module>
   </modules>
 

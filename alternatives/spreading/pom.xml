@@ -1,0 +1,12 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>harrow</groupId>
+    <artifactId>harrow-alternative-hooked</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../hooked/pom.xml</relativePath>
+  </parent>
+  <artifactId>harrow-alternative-spreading</artifactId>
+  <description>The two pure ways of spreading between sites.</description>
+</project>
