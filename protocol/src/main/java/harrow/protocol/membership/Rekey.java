@@ -110,7 +110,7 @@ final class Rekey {
       new Decline(group, call.attempt()).sendTo(from);
       Tree.Uplink uplink = tree.uplink(from);
       if (uplink != null) {
-        uplink.reported = null;
+        uplink.declined();
       }
     }
   }
@@ -291,6 +291,9 @@ final class Rekey {
           && view.lists(child.link)) {
         // It came by another branch, installed before us, and has moved here already.
         view.followers().update(child.link, child.report);
+      } else if (view.lists(child.link)) {
+        // It has answered by another branch since it reported here.
+        child.report = null;
       }
     }
     Tree.Uplink parent = tree.parent();

@@ -30,11 +30,15 @@ final class Reporter {
     for (Tree.Child child : tree.children()) {
       Report report = child.report;
       size += report == null ? 1 : report.size();
+      // One that is listed and reports another view is most likely about to install this one.
+      boolean installing = view != null && !view.isSettled() && view.lists(child.link);
       if (report != null) {
         need =
             greater(
                 need,
-                report.view() == views.id() ? report.need() : greater(report.need(), Need.MERGE));
+                report.view() == views.id() || (installing && report.need() == Need.NONE)
+                    ? report.need()
+                    : greater(report.need(), Need.MERGE));
       }
     }
     size = Math.min(size, Roster.MAX_MEMBERS);

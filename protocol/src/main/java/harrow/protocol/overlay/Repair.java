@@ -203,6 +203,7 @@ public final class Repair {
       if (lead != null
           && view != 0
           && lead.open()
+          && !backup.declined
           && lead.view() == view
           && lead.place().sure()
           && lead.place().root() == tree.place().root()) {

@@ -24,6 +24,7 @@ public final class Tree {
     final long sinceUs;
     Place place;
     @Nullable Lead lead;
+    boolean declined;
 
     /** The view that it is known to be in, or 0. */
     public long view;
@@ -35,6 +36,12 @@ public final class Tree {
       this.link = link;
       this.place = place;
       this.sinceUs = sinceUs;
+    }
+
+    /** It has called in vain: it forgets our report, and its view is not one to move into. */
+    public void declined() {
+      reported = null;
+      declined = true;
     }
 
     public boolean isSureOrNew() {
@@ -123,6 +130,7 @@ public final class Tree {
     boolean sameRoute =
         uplink.lead != null && uplink.lead.route() == lead.route() && uplink.view == lead.view();
     uplink.lead = lead;
+    uplink.declined = false;
     uplink.place = lead.place();
     uplink.view = lead.view();
     if (uplink == parent) {
