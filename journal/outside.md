@@ -1,0 +1,11 @@
+# The outside check
+
+**Order of lines, not clocks.** A request is recorded before it is written and an event after it is read, so a line's place proves
+that one came before the other. The safety rules rest on that, and held their verdicts while the recorder lagged by up to 3.3 s.
+`hold_ms` has to use the clock, and failed when the recorder was starved. Its allowance was left as it was.
+
+**Loopback hid the one defect found.** Four runs without delay met every deadline, with splits of at most 3.6 s. With a delay line
+between sites, three of six runs missed the 5 s. So the default has an 80 ms round trip, and `--rtt` goes to the promised limit.
+
+**Wrong guesses.** The `revoke` request takes the second word of the file, not the file in base64; the first run revoked nobody, and
+the checker said so. The first stalls never filled a buffer, because the flood fell mostly to the stalled sender itself.
