@@ -204,7 +204,11 @@ public final class Engine implements Protocol {
       if (nowUs - rememberedUs >= REMEMBER_GAP_US) {
         remember();
       }
+      long sentBefore = station.counters.get(Counter.PACKETS_SENT);
       links.flush();
+      if (!hurried) {
+        station.agenda.restAfter(station.counters.get(Counter.PACKETS_SENT) - sentBefore);
+      }
     }
     return station.agenda.wakeUs();
   }

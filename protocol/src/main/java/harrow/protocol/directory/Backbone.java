@@ -124,9 +124,11 @@ final class Backbone {
     if (mustAnnounce && station.agenda.due(announcedUs + ANNOUNCE_GAP_US)) {
       mustAnnounce = false;
       announcedUs = station.nowUs();
-      neighbours.forEach(this::tell);
+      // Far neighbours hear in their turn: a root is lost just when the uplinks have most to do.
+      neighbours.forEachNear(this::tell);
     }
-    if (station.agenda.due(gossipUs + (root == me ? GOSSIP_US / 6 : GOSSIP_US))) {
+    boolean unsettled = root == me || solicited || station.nowUs() - announcedUs < GOSSIP_US;
+    if (station.agenda.due(gossipUs + (unsettled ? GOSSIP_US / 4 : GOSSIP_US))) {
       gossipUs = station.nowUs();
       neighbours.tryNext(this::tell);
     }

@@ -63,8 +63,8 @@ final class Neighbours {
     return callers.contains(link) || addresses.contains(link.contact().address());
   }
 
-  /** Visits those that are not known to be down. */
-  void forEach(Consumer<Link> visit) {
+  /** Visits those on the local network that are not known to be down. */
+  void forEachNear(Consumer<Link> visit) {
     List<Link> all = new ArrayList<>(callers);
     for (Address address : addresses) {
       Link link = links.at(address);
@@ -73,7 +73,7 @@ final class Neighbours {
       }
     }
     for (Link link : all) {
-      if (!link.isDown()) {
+      if (!link.isDown() && !link.isFar()) {
         visit.accept(link);
       }
     }

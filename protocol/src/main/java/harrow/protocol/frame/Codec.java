@@ -113,7 +113,7 @@ public final class Codec {
       case 17 -> new Decline(in.text(), in.id());
       case 18 -> Answer.read(in.text(), in);
       case 19 -> Install.read(in.text(), in);
-      case 20 -> new Fetch(in.text(), in.id(), in.id());
+      case 20 -> new Fetch(in.text(), in.id(), in.id(), in.number());
       case 21 -> Tail.read(in.text(), in);
       case 22 -> new Gone(in.text(), in.id(), in.id());
       case 23 -> new Released(in.text(), in.id(), in.bits(Roster.MAX_MEMBERS));

@@ -158,11 +158,14 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
     }
   }
 
-  /** Along the attempt's tree: I need that old view's messages, from its floor to its cut. */
-  record Fetch(String group, long attempt, long view) implements RollCallFrame {
+  /**
+   * Along the attempt's tree: I need that old view's messages, after that position and up to its
+   * cut.
+   */
+  record Fetch(String group, long attempt, long view, long after) implements RollCallFrame {
     @Override
     public void write(Writer out) {
-      out.id(attempt).id(view);
+      out.id(attempt).id(view).number(after);
     }
   }
 

@@ -56,7 +56,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
     }
   }
 
-  /** To a member that may be in another tree. With {@code follow}: your child has moved here. */
+  /** To a member that may be in another tree. With {@code follow}: come here at once. */
   record Hello(String group, Place place, boolean follow) implements TreeFrame {
     @Override
     public void write(Writer out) {

@@ -37,6 +37,7 @@ final class Detector {
   private static final int MAX_QUESTIONS = 512;
 
   private final RoundTrip roundTrip;
+  private final Stalls stalls;
   private final boolean follows;
   private long[] askedUs = new long[4];
   private int unanswered;
@@ -48,7 +49,8 @@ final class Detector {
   private long messageGapUs = QUIET_GAP_US;
 
   /** Of the two ends of an idle link, one leads with its heartbeat and the other follows. */
-  Detector(RoundTrip roundTrip, boolean follows) {
+  Detector(RoundTrip roundTrip, Stalls stalls, boolean follows) {
+    this.stalls = stalls;
     this.roundTrip = roundTrip;
     this.follows = follows;
   }
@@ -98,7 +100,14 @@ final class Detector {
     unanswered = 0;
   }
 
-  long probeAtUs(long nowUs, boolean watched) {
+  long probeAtUs(long nowUs, boolean watched, boolean crowded) {
+    long wantedUs = probeAtUs(nowUs, watched);
+    return crowded && !carriesMessages()
+        ? Math.max(wantedUs, lastAskedUs + SOFT_PROBE_US)
+        : wantedUs;
+  }
+
+  private long probeAtUs(long nowUs, boolean watched) {
     if (!watched) {
       return lastAskedUs
           + Math.min(2 * SOFT_PROBE_US, replyUs() << Math.min(BY_CHANCE, unanswered / 2));
@@ -171,7 +180,9 @@ final class Detector {
   long verdictAtUs(boolean watched) {
     // A fade can swallow a packet at either end of its way, hence the half round trip.
     return silentSinceUs()
-        + (watched ? roundTrip.smoothedUs() / 2 + FADE_US + marginUs() : UNWATCHED_PATIENCE_US);
+        + (watched
+            ? roundTrip.smoothedUs() / 2 + Math.max(FADE_US + marginUs(), stalls.patienceUs())
+            : UNWATCHED_PATIENCE_US);
   }
 
   private long silentSinceUs() {

@@ -77,7 +77,8 @@ public final class Link {
     window = new Window(roundTrip, links.pacer);
     outbound = new Outbound(roundTrip, window);
     detector =
-        new Detector(roundTrip, links.station.contact().name().compareTo(contact.name()) > 0);
+        new Detector(
+            roundTrip, links.stalls, links.station.contact().name().compareTo(contact.name()) > 0);
   }
 
   /** Queues a frame, whose array may be shared and is never changed. */
@@ -176,6 +177,11 @@ public final class Link {
 
   public boolean answeredSince(long timeUs) {
     return !down && detector.answeredUs() >= timeUs;
+  }
+
+  /** Whether the peer has heard something that we sent at that time or later. */
+  public boolean hasEchoed(long sentUs) {
+    return echoedSentUs >= sentUs;
   }
 
   public boolean isLively() {
@@ -294,6 +300,11 @@ public final class Link {
     if (sentUs > echoedSentUs) {
       echoedSentUs = sentUs;
       long heldUs = (long) header.held() * Header.STAMP_UNIT_US;
+      if (watched
+          && !down
+          && (!isFar() || (detector.carriesMessages() && links.pacer.hasRoomToSpare()))) {
+        links.stalls.echoCameLate(nowUs - sentUs - heldUs - roundTrip.longUs());
+      }
       roundTrip.sample(nowUs, nowUs - sentUs - heldUs);
       answered(sentUs);
       if (isFar()) {
@@ -371,7 +382,7 @@ public final class Link {
     watched = nowUs < watchUntilUs;
     Session session = line.current();
     boolean wanted = watched || !outbound.isIdle();
-    boolean probe = probeNow || (wanted && detector.probeAtUs(nowUs, watched) <= nowUs);
+    boolean probe = probeNow || (wanted && probeAtUs() <= nowUs);
     probeNow = false;
     if (probe) {
       line.dialIfInDoubt(nowUs, contact);
@@ -395,10 +406,14 @@ public final class Link {
     backlogged = outbound.queuedBytes() >= BACKLOG_BYTES;
     agenda.wakeAt(acknowledgeAtUs);
     if (wanted) {
-      agenda.wakeAt(Math.min(detector.probeAtUs(nowUs, watched), detector.verdictAtUs(watched)));
+      agenda.wakeAt(Math.min(probeAtUs(), detector.verdictAtUs(watched)));
       agenda.due(detector.doubtAtUs());
     }
     return wanted || acknowledgeAtUs != NEVER;
+  }
+
+  private long probeAtUs() {
+    return detector.probeAtUs(agenda.nowUs(), watched, isFar() && links.pacer.isCrowded());
   }
 
   private boolean sendSegments(Session session, boolean probe) {

@@ -59,6 +59,7 @@ public final class Links {
   final Sessions sessions;
   final Listener listener;
   final Pacer pacer;
+  final Stalls stalls;
   final Writer scratch = new Writer(Protocol.MAX_DATAGRAM_BYTES);
 
   /** A proved peer is never forgotten, lest its epoch be: the authority bounds their number. */
@@ -80,6 +81,7 @@ public final class Links {
     this.station = station;
     this.listener = listener;
     pacer = new Pacer(station.agenda);
+    stalls = new Stalls(station.agenda);
     byte[] greeting =
         new Writer(32).id(station.entropy.nextLong()).text(station.contact().site()).toBytes();
     sessions =

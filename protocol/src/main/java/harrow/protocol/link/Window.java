@@ -21,7 +21,7 @@ final class Window {
 
   private final RoundTrip roundTrip;
   private final Pacer pacer;
-  private int bytes = 16 * SEGMENT;
+  private int bytes = 24 * SEGMENT;
   private int doublesUpToBytes = MAX_BYTES;
   private double loss;
   private long shrunkUs = LONG_AGO;

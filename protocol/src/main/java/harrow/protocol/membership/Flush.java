@@ -34,6 +34,7 @@ final class Flush {
     final List<Link> waiting = new ArrayList<>();
     final List<Link> served = new ArrayList<>();
     @Nullable Link asked;
+    long wantedAfter;
 
     Source(Holding holding, Log held) {
       this.holding = holding;
@@ -84,7 +85,7 @@ final class Flush {
     if (source.asked == null) {
       source.asked = holderOf(source.holding);
       if (source.asked != null) {
-        new Fetch(group, attempt, view).sendTo(source.asked);
+        new Fetch(group, attempt, view, source.fetched.end()).sendTo(source.asked);
       }
     }
     return false;
@@ -104,6 +105,8 @@ final class Flush {
         && neighbour
         && !source.waiting.contains(from)
         && !source.served.contains(from)) {
+      source.wantedAfter =
+          source.waiting.isEmpty() ? fetch.after() : Math.min(source.wantedAfter, fetch.after());
       source.waiting.add(from);
       serve(source);
     }
@@ -137,7 +140,8 @@ final class Flush {
     if (source.waiting.isEmpty() || !reach(holding.view())) {
       return;
     }
-    for (long after = Math.max(holding.floor(), source.held.start()); after < holding.cut(); ) {
+    long start = Math.max(source.wantedAfter, source.held.start());
+    for (long after = start; after < holding.cut(); ) {
       Log log = after < source.held.end() ? source.held : source.fetched;
       List<Entry> batch = log.batch(after, Math.min(log.end(), holding.cut()));
       byte[] frame = Codec.encode(new Tail(group, attempt, holding.view(), after + 1, batch));

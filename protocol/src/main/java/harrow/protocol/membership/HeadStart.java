@@ -42,7 +42,7 @@ final class HeadStart {
 
   /** While the view is open and no roll call is under way. */
   void consider(View view) {
-    long verdictUs = nextVerdictUs();
+    long verdictUs = nextVerdictUs(view);
     long leadUs = Math.min(MAX_LEAD_US, tree.roundTripUs() + WORK_US);
     if (verdictUs != NEVER
         && agenda.nowUs() - calledUs > MAX_LIFE_US
@@ -56,27 +56,30 @@ final class HeadStart {
   /** While our own early call is neither confirmed nor dismissed. */
   void resolve(View view) {
     if (tree.isRoot() && coordinator.isAlarmedSince(calledUs)) {
-      if (coordinator.awaitsOrphans(view)) {
-        // They may attach where the call has already passed, so it must be made again for them.
+      boolean mended = view.followers().covered().cardinality() == view.roster().size();
+      if (mended || coordinator.awaitsOrphans(view)) {
+        // Orphans may attach where the call has already passed, so it must be made again for them.
         rekey.dismiss();
       } else {
         rekey.confirm();
       }
-    } else if ((nextVerdictUs() == NEVER && !tree.isSearching())
+    } else if ((nextVerdictUs(view) == NEVER && !tree.isSearching())
         || agenda.due(calledUs + MAX_LIFE_US)) {
       rekey.dismiss();
     }
   }
 
   /** When a verdict is due that would have this member call the roll while messages wait. */
-  private long nextVerdictUs() {
+  private long nextVerdictUs(View view) {
     Link parent = tree.parentLink();
     if (parent != null) {
       return repair.findsNobody() ? parent.pressingVerdictUs() : NEVER;
     }
     long firstUs = NEVER;
     for (Tree.Child child : tree.children()) {
-      firstUs = Math.min(firstUs, child.link.pressingVerdictUs());
+      if (child.link.isDoubted() && view.followers().dependsOn(child.link)) {
+        firstUs = Math.min(firstUs, child.link.pressingVerdictUs());
+      }
     }
     return firstUs;
   }

@@ -51,6 +51,9 @@ final class Rekey {
   private boolean sated;
   private long lastAttempt;
 
+  /** A new edge to the same node is another: the call was lost with the old one. */
+  private Tree.@Nullable Uplink callersEdge;
+
   /** The attempt was called on a doubt, and nothing has happened since that must end the view. */
   private boolean tentative;
 
@@ -151,6 +154,7 @@ final class Rekey {
       children.add(child.link);
     }
     lastAttempt = call.attempt();
+    callersEdge = caller == null ? null : tree.uplink(caller);
     rollCall = new RollCall(station, call, caller, views.bases(), children);
   }
 
@@ -209,7 +213,7 @@ final class Rekey {
     }
     Link caller = current.caller();
     boolean orphaned =
-        caller == null ? !tentative && tree.parent() != null : tree.uplink(caller) == null;
+        caller == null ? !tentative && tree.parent() != null : tree.uplink(caller) != callersEdge;
     if (orphaned || current.hasExpired()) {
       abandonRollCall();
     } else if (next == null && !awaitsVerdict() && current.isReadyToAnswer()) {

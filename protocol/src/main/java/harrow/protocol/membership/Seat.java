@@ -118,12 +118,7 @@ final class Seat {
         rekey.childAdded(from);
       }
       case TreeFrame.Detach _ -> dropChild(from);
-      case TreeFrame.Nudge _ -> {
-        Link parent = tree.parentLink();
-        if (parent != null) {
-          parent.check();
-        }
-      }
+      case TreeFrame.Nudge _ -> merge.onNudge(from);
       case Lead lead -> onLead(from, lead);
       case Report report -> onReport(from, report);
       case Alarm alarm -> {

@@ -80,6 +80,17 @@ public final class Followers {
     }
   }
 
+  /** Whether anyone is spoken for by that child alone. */
+  public boolean dependsOn(Link link) {
+    BitSet only = coveredBy(link);
+    for (Follower follower : followers) {
+      if (follower.link != link) {
+        only.andNot(follower.covered);
+      }
+    }
+    return !only.isEmpty();
+  }
+
   /** The members for whom one child speaks. */
   public BitSet coveredBy(Link link) {
     Follower follower = find(link);

@@ -10,6 +10,7 @@ import harrow.protocol.frame.TreeFrame.Sighted;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.station.Station;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,8 @@ public final class Merge {
   private final String group;
   private final Tree tree;
   private @Nullable Offer offer;
+  private @Nullable Link nudger;
+  private long nudgedUs;
   private @Nullable Link askedAgain;
   private long askedAgainUs = LONG_AGO;
   private long sightedUs = LONG_AGO;
@@ -44,11 +47,16 @@ public final class Merge {
     new Hello(group, tree.place(), false).sendTo(link);
   }
 
+  void join(Link link, long rank) {
+    offer = new Offer(link, new Place(List.of(rank), false), false, station.nowUs());
+    station.agenda.soon();
+  }
+
   public void onHello(Link link, Hello hello) {
     Place theirs = hello.place();
     if (theirs.root() > tree.place().root()) {
       greet(link);
-    } else if (isBetter(theirs) && theirs.sure()) {
+    } else if (isBetter(theirs, hello.follow()) && theirs.sure()) {
       boolean follow =
           hello.follow()
               || (link == askedAgain
@@ -56,7 +64,33 @@ public final class Merge {
       if (offer == null || follow || theirs.root() < offer.place.root()) {
         offer = new Offer(link, theirs, follow, station.nowUs());
       }
-      onSighted(new Sighted(group, link.contact()));
+      if (!follow) {
+        onSighted(new Sighted(group, link.contact()));
+      }
+    }
+  }
+
+  /** T9: someone has lost the root. If we still reach it, we offer ourselves as the way there. */
+  public void onNudge(Link link) {
+    Link parent = tree.parentLink();
+    if (parent != null && parent != link) {
+      parent.check();
+      nudger = link;
+      nudgedUs = station.nowUs();
+    }
+  }
+
+  private void answerNudge(Link link) {
+    Link parent = tree.parentLink();
+    if (parent == null
+        || tree.place().path().size() > 2
+        || station.nowUs() - nudgedUs > OFFER_LIFE_US) {
+      nudger = null;
+    } else if (parent.hasEchoed(nudgedUs)) {
+      new Hello(group, tree.place(), true).sendTo(link);
+      nudger = null;
+    } else {
+      station.agenda.soon();
     }
   }
 
@@ -74,16 +108,19 @@ public final class Merge {
 
   /** Not called during a roll call, which would be lost by a move. */
   public void poll() {
+    if (nudger != null) {
+      answerNudge(nudger);
+    }
     if (offer == null) {
       return;
     }
     Link parent = tree.parentLink();
-    if (!isBetter(offer.place) || offer.link == parent) {
+    if (!isBetter(offer.place, offer.follow) || offer.link == parent) {
       offer = null;
     } else if ((parent == null || offer.follow) && station.nowUs() - offer.atUs < OFFER_LIFE_US) {
       tree.attach(offer.link, offer.place);
       tree.promote();
-      if (parent != null) {
+      if (parent != null && !parent.isDoubted()) {
         new Hello(group, tree.place(), true).sendTo(parent);
       }
       offer = null;
@@ -96,7 +133,11 @@ public final class Merge {
     }
   }
 
-  private boolean isBetter(Place theirs) {
-    return theirs.root() < tree.place().root() && theirs.canCarry(tree.rank());
+  /** A better root; or, for one who is invited, a way round a parent that is in doubt. */
+  private boolean isBetter(Place theirs, boolean invited) {
+    Link parent = tree.parentLink();
+    boolean detour =
+        invited && parent != null && parent.isDoubted() && theirs.root() == tree.place().root();
+    return (detour || theirs.root() < tree.place().root()) && theirs.canCarry(tree.rank());
   }
 }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Repair {
   private static final int FIRST_WAVE = 3;
+  private static final int FEW = 16;
   private static final int MAX_CANDIDATES = 64;
 
   private static final long WAVE_US = 70 * MS;
@@ -118,7 +119,7 @@ public final class Repair {
   private void search(Tree.@Nullable Uplink parent, boolean inRollCall) {
     station.agenda.soon();
     if (candidates == null) {
-      thorough = !links.isSiteWhole();
+      thorough = !links.isSiteWhole() || (shape != null && shape.size() <= FEW);
       candidates = betters();
       troubleUs = station.nowUs();
       roundTripUs = tree.roundTripUs();

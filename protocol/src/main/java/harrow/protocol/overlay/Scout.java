@@ -33,6 +33,10 @@ public final class Scout {
   private static final int SWEPT_PER_ROUND = 40;
 
   private static final int MAX_BETTERS = 128;
+
+  /** So few that trying them all costs less than guessing. */
+  private static final int FEW = 24;
+
   private static final long CHANCE_US = 2 * SECOND;
   private static final long GREETING_GAP_US = 300 * MS;
 
@@ -48,7 +52,7 @@ public final class Scout {
   private long root;
   private int unswept;
   private List<Member> sought = List.of();
-  private List<Member> betters = List.of();
+  private List<Member> targets = List.of();
   private int viewSize;
   private int turn;
   private long changedUs;
@@ -76,22 +80,39 @@ public final class Scout {
       missing.pollFirstEntry();
     }
     sought = new ArrayList<>(missing.values());
-    betters = List.of();
+    targets = List.of();
+    // A cut that took some of our own site does not follow the map.
+    boolean thorough = !links.isSiteWhole() || sought.size() <= FEW;
+    for (Member member : lost) {
+      thorough |= member.contact().site().equals(me.contact().site());
+    }
     if (!sought.isEmpty() && roster.indexOf(me) == 0) {
-      List<Member> all = new ArrayList<>(sought);
-      all.add(me);
-      Roster whole = Roster.of(all);
-      betters =
-          new ArrayList<>(
-              new Shape(whole, whole.indexOf(me))
-                  .betters(Shape.WIDEST_STAR, MAX_BETTERS, MAX_BETTERS));
+      targets = targetsOf(me);
     }
     root = roster.get(0).rank();
-    unswept = links.isSiteWhole() ? 0 : SWEEPS * betters.size();
+    unswept =
+        thorough && !lost.isEmpty()
+            ? SWEEPS * targets.size()
+            : Math.min(unswept, SWEEPS * targets.size());
     viewSize = roster.size();
     turn = 0;
     changedUs = station.nowUs();
     chanceUs = changedUs + station.pick((int) CHANCE_US);
+  }
+
+  /** The betters in order of preference; then, if there are few, the rest as ways round. */
+  private List<Member> targetsOf(Member me) {
+    List<Member> all = new ArrayList<>(sought);
+    all.add(me);
+    Roster whole = Roster.of(all);
+    int place = whole.indexOf(me);
+    List<Member> chosen =
+        new ArrayList<>(
+            new Shape(whole, place).betters(Shape.WIDEST_STAR, MAX_BETTERS, MAX_BETTERS));
+    if (!chosen.isEmpty() && sought.size() <= FEW) {
+      chosen.addAll(whole.members().subList(place + 1, whole.size()));
+    }
+    return chosen;
   }
 
   public void onAnswer(Link link) {
@@ -103,8 +124,8 @@ public final class Scout {
   /** It is running and not in the group. Should it join again, it will look for us. */
   public void onAbsent(Link link) {
     Member member = missing.get(link.name());
-    if (member != null && sought.remove(member) && betters.contains(member)) {
-      betters.remove(member);
+    if (member != null && sought.remove(member) && targets.contains(member)) {
+      targets.remove(member);
     }
   }
 
@@ -114,13 +135,13 @@ public final class Scout {
       return;
     }
     int sloth = station.nowUs() - changedUs > EAGER_US ? 4 : 1;
-    if (tree.isRoot() && !betters.isEmpty() && station.agenda.due(roundUs + sloth * ROUND_US)) {
+    if (tree.isRoot() && !targets.isEmpty() && station.agenda.due(roundUs + sloth * ROUND_US)) {
       roundUs = station.nowUs();
       station.agenda.wakeAt(roundUs + sloth * ROUND_US);
       round();
     }
     if (station.agenda.due(chanceUs)) {
-      chanceUs = station.nowUs() + sloth * CHANCE_US;
+      chanceUs = station.nowUs() + sloth * CHANCE_US / (viewSize + sought.size() <= FEW ? 4 : 1);
       // Between them, a view's members try each missing one about once in the period.
       int choice = station.pick(Math.max(viewSize, sought.size()));
       if (choice < sought.size()) {
@@ -130,18 +151,18 @@ public final class Scout {
   }
 
   private void round() {
-    for (Member member : betters) {
+    for (Member member : targets) {
       if (links.isLively(member.name())) {
         seek(member);
       }
     }
-    seek(betters.getFirst());
-    for (int count = Math.min(SWEPT_PER_ROUND, betters.size()); count > 0 && unswept > 0; count--) {
-      seek(betters.get(Math.floorMod(-unswept--, betters.size())));
+    seek(targets.getFirst());
+    for (int count = Math.min(SWEPT_PER_ROUND, targets.size()); count > 0 && unswept > 0; count--) {
+      seek(targets.get(Math.floorMod(-unswept--, targets.size())));
     }
     boolean mayDial = station.pick(ROUNDS_PER_DIAL) == 0;
-    for (int tries = 0; tries < betters.size(); tries++) {
-      Member member = betters.get(turn++ % betters.size());
+    for (int tries = 0; tries < targets.size(); tries++) {
+      Member member = targets.get(turn++ % targets.size());
       if (mayDial || links.to(member.contact()).hasSession()) {
         seek(member);
         return;
@@ -161,7 +182,13 @@ public final class Scout {
   private void greet(Link link) {
     if (station.nowUs() - greetedUs >= GREETING_GAP_US) {
       greetedUs = station.nowUs();
-      merge.greet(link);
+      Member member = missing.get(link.name());
+      if (member != null && tree.isRoot() && member.rank() < tree.rank()) {
+        // It outranks us whatever its root is, so a greeting would only cost a round trip.
+        merge.join(link, member.rank());
+      } else {
+        merge.greet(link);
+      }
     }
   }
 

@@ -174,7 +174,7 @@ public final class Tree {
     long longestUs = 0;
     if (parent != null) {
       parent.link.watch();
-      if (parent.view != view || !open) {
+      if (parent.view != view) {
         parent.link.alert();
       }
     }
@@ -183,7 +183,7 @@ public final class Tree {
     }
     for (Child child : children) {
       child.link.watch();
-      if (!open || child.report == null || child.report.view() != view) {
+      if (child.report != null && child.report.view() != view) {
         child.link.alert();
       }
       longestUs = Math.max(longestUs, child.link.floorUs());

@@ -17,6 +17,7 @@ import java.util.Set;
 public final class Shape {
   private static final int FLAT_SITE = 31;
   private static final int SITE_FAN = 12;
+  private static final int NEAR_HEIRS = 4;
 
   /** Up to this many sites hang straight from the root, uplinks permitting. */
   public static final int WIDEST_STAR = 20;
@@ -27,11 +28,13 @@ public final class Shape {
   private final Member me;
   private final List<List<Member>> sites = new ArrayList<>();
   private final List<Member> heads = new ArrayList<>();
+  private final int size;
   private final int mySite;
   private final int myPlace;
 
   public Shape(Roster roster, int myIndex) {
     me = roster.get(myIndex);
+    size = roster.size();
     int start = 0;
     int site = 0;
     int place = 0;
@@ -112,15 +115,18 @@ public final class Shape {
     return betters.subList(0, Math.min(limit, betters.size()));
   }
 
+  public int size() {
+    return size;
+  }
+
   /** Those who would hang from this member if all better ones were gone. */
   public List<Member> heirs() {
     List<Member> site = sites.get(mySite);
     List<Member> heirs =
         new ArrayList<>(
             heads.subList(mySite + 1, Math.min(heads.size(), mySite + 1 + 2 * WIDEST_STAR)));
-    if (sites.size() == 1) {
-      heirs.addAll(site.subList(myPlace + 1, Math.min(site.size(), myPlace + 1 + SITE_FAN)));
-    }
+    int nearby = sites.size() == 1 ? SITE_FAN : NEAR_HEIRS;
+    heirs.addAll(site.subList(myPlace + 1, Math.min(site.size(), myPlace + 1 + nearby)));
     return heirs;
   }
 }

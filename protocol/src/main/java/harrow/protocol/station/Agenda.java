@@ -21,6 +21,8 @@ public final class Agenda {
   /** Ticks that an idle node has in hand: enough for one message to go out and be confirmed. */
   private static final int SPARE_TICKS = 4;
 
+  private static final long PACKET_US = 400;
+
   private long nowUs;
   private long nextTickUs = LONG_AGO;
   private long ticksSpentUntilUs = LONG_AGO;
@@ -62,6 +64,15 @@ public final class Agenda {
   /** The same, but as soon as the inputs at hand have been taken. */
   public void urgent() {
     outputUs = Math.min(outputUs, nowUs);
+  }
+
+  /** A node that sends very many packets in a poll rests longer, and so sends fuller ones. */
+  public void restAfter(long packets) {
+    long extraUs = Math.clamp(packets * PACKET_US - TICK_US, 0, TICK_US);
+    ticksSpentUntilUs += extraUs;
+    nextTickUs = Math.max(nextTickUs, ticksSpentUntilUs);
+    askedUs = Math.max(askedUs, nextTickUs);
+    outputUs = Math.max(outputUs, nextTickUs);
   }
 
   /** All output is about to be sent. */

@@ -64,7 +64,7 @@ class UsurperTest {
   @Test
   void whatItFeedsToAnAttemptThatFailsLeavesNoTrace() {
     say(install(List.of(new Member(GROUP, siege.intruder.contact(), 1, 0, false)), 2));
-    assertThat(siege.sentToIntruder).contains(new Fetch(GROUP, ATTEMPT, view));
+    assertThat(siege.sentToIntruder).contains(new Fetch(GROUP, ATTEMPT, view, 0));
     say(new Tail(GROUP, ATTEMPT, view, 1, List.of(new Entry(0, 1, new byte[20]))));
     siege.root().send(GROUP, "real");
     withdraw();
