@@ -31,21 +31,21 @@ public final class Link {
   /** Overflow resets the link. The groups' own windows keep honest traffic well below it. */
   private static final long MAX_QUEUED_BYTES = 12 << 20;
 
-  private static final long VERY_FAR_US = 280 * MS;
+  
   private static final int BACKLOG_BYTES = 2 << 10;
-  private static final int PACKET_OVERHEAD_BYTES = 64;
+  
   private static final long KNOCK_GAP_US = 40 * MS;
   private static final long MAX_KNOCK_GAP_US = 240 * MS;
   private static final long WATCH_US = 1500 * MS;
   private static final long LIVELY_US = 2 * SECOND;
-  private static final long ECHO_LIFE_US = 60 * SECOND;
+  
 
   private final Links links;
   private final Agenda agenda;
   private final Line line;
   private final RoundTrip roundTrip = new RoundTrip();
   private final Window window;
-  private final Detector detector;
+  private final Detector detector; private final Transmitter transmitter;
   private Outbound outbound;
   private Inbound inbound = new Inbound();
   private Contact contact;
@@ -54,8 +54,8 @@ public final class Link {
   private long epoch;
   private long highestEpoch;
 
-  private int peerStamp = Header.NONE;
-  private long peerStampUs = LONG_AGO;
+  
+  
   private long echoedSentUs = LONG_AGO;
   private long acknowledgeAtUs = NEVER;
   private long knockedUs = LONG_AGO;
@@ -78,7 +78,7 @@ public final class Link {
     outbound = new Outbound(roundTrip, window);
     detector =
         new Detector(
-            roundTrip, links.stalls, links.station.contact().name().compareTo(contact.name()) > 0);
+            roundTrip, links.stalls, links.station.contact().name().compareTo(contact.name()) > 0); transmitter = new Transmitter(links, roundTrip, window, detector);
   }
 
   /** Queues a frame, whose array may be shared and is never changed. */
@@ -234,7 +234,7 @@ public final class Link {
       // A dead process's handshake can finish late. The live one, returning, must see a new epoch.
       boolean returns = line.isRetired(peerBoot);
       line.retire(boot);
-      peerStamp = Header.NONE;
+      transmitter.forgetStamp();
       highestEpoch = Math.max(highestEpoch, epoch);
       reset(returns ? highestEpoch + 1 : 0);
     }
@@ -289,10 +289,7 @@ public final class Link {
 
   /** Returns when we sent the newest packet that the peer had seen. */
   private long takeStamps(long nowUs, Header header) {
-    if (!hasStampToEcho(nowUs) || Header.isAfter(header.stamp(), peerStamp)) {
-      peerStamp = header.stamp();
-      peerStampUs = nowUs;
-    }
+    transmitter.heard(nowUs, header.stamp());
     if (header.echo() == Header.NONE) {
       return LONG_AGO;
     }
@@ -328,9 +325,7 @@ public final class Link {
     }
   }
 
-  private boolean hasStampToEcho(long nowUs) {
-    return peerStamp != Header.NONE && nowUs - peerStampUs < ECHO_LIFE_US;
-  }
+  
 
   private void acknowledgeBy(long timeUs) {
     acknowledgeAtUs = Math.min(acknowledgeAtUs, timeUs);
@@ -387,17 +382,16 @@ public final class Link {
     if (probe) {
       line.dialIfInDoubt(nowUs, contact);
     }
-    boolean sent = session != null && sendSegments(session, probe);
-    if (session != null && !sent && (probe || acknowledgeAtUs <= nowUs)) {
-      transmit(session, probe, null);
-    }
+    Transmitter.Streams streams = new Transmitter.Streams(epoch, outbound, inbound);
+    boolean sent = session != null && transmitter.sendSegments(session, streams, probe);
+    boolean bare = !sent && (probe || acknowledgeAtUs <= nowUs);
+    if (session != null && bare) { transmitter.transmit(session, streams, probe, null); }
     if (!wanted) {
       detector.forget();
     } else if (probe || sent) {
       detector.asked(nowUs);
     }
-    if (session == null) {
-      acknowledgeAtUs = NEVER;
+    if (session == null || sent || bare) { acknowledgeAtUs = NEVER;
     }
     if (backlogged && outbound.queuedBytes() < BACKLOG_BYTES) {
       links.stir();
@@ -414,76 +408,6 @@ public final class Link {
 
   private long probeAtUs() {
     return detector.probeAtUs(agenda.nowUs(), watched, isFar() && links.pacer.isCrowded());
-  }
-
-  private boolean sendSegments(Session session, boolean probe) {
-    long sentBytes = 0;
-    while (sentBytes < window.burstBytes()
-        && outbound.isReady()
-        && (!isFar() || links.pacer.allows())) {
-      Outbound.Segment segment = outbound.next(agenda.nowUs(), links.scratch, mayRepeat());
-      if (segment == null) {
-        break;
-      }
-      transmit(session, probe, segment);
-      sentBytes += segment.bytes.length;
-      if (isFar()) {
-        links.pacer.spend(segment.bytes.length + PACKET_OVERHEAD_BYTES);
-      }
-    }
-    if (outbound.isReady()) {
-      agenda.soon();
-    }
-    return sentBytes > 0;
-  }
-
-  /** L5: where messages wait and there is room, or the way is so long that the deadlines do. */
-  private boolean mayRepeat() {
-    return roundTrip.floorUs() > VERY_FAR_US
-        ? !links.pacer.isFull()
-        : detector.carriesMessages() && !links.pacer.isCrowded();
-  }
-
-  /** L11: on a long way that loses packets, while the uplink has room to spare. */
-  private boolean wantsSpares() {
-    return isFar() && links.pacer.hasRoomToSpare() && detector.carriesMessages();
-  }
-
-  private void transmit(Session session, boolean probe, Outbound.@Nullable Segment segment) {
-    long nowUs = agenda.nowUs();
-    boolean echo = hasStampToEcho(nowUs);
-    int room =
-        Outbound.MAX_SEGMENT_BYTES
-            - Header.MAX_SPARE_BYTES
-            - (segment == null ? 0 : segment.bytes.length);
-    Outbound.Segment spare = wantsSpares() ? outbound.spare(nowUs, room) : null;
-    Writer out = links.scratch.clear();
-    new Header(
-            probe,
-            epoch,
-            Header.stampAt(nowUs),
-            echo ? peerStamp : Header.NONE,
-            echo ? (int) ((nowUs - peerStampUs) / Header.STAMP_UNIT_US) : 0,
-            inbound.expected(),
-            inbound.heldBeyond(),
-            segment == null ? Header.NONE : segment.number,
-            spare == null ? Header.NONE : spare.number,
-            spare == null ? 0 : spare.bytes.length)
-        .write(out);
-    if (spare != null) {
-      out.raw(spare.bytes);
-    }
-    if (segment != null) {
-      out.raw(segment.bytes);
-      if (segment.sentBefore) {
-        links.station.counters.count(Counter.RETRANSMISSIONS);
-      }
-      if (segment.urgency.compareTo(Urgency.CONTROL) >= 0) {
-        links.station.counters.count(Counter.REKEY_PACKETS);
-      }
-    }
-    session.send(out.array(), out.size());
-    acknowledgeAtUs = NEVER;
   }
 
   void excuse(long pausedUs) {
