@@ -61,14 +61,15 @@ class MosquittoIT {
         .containsExactly("ops/river/level before", "ops/river/level far", "ops/river/level after");
   }
 
+  /** Longer than the bridge's queues, of 128 publications and of 256 events. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aBurstArrivesWholeAndInOrder(int qos) {
     Job sub = subscribe(field.ben, "-t ops/count");
-    field.ana.run("seq 200 | mosquitto_pub -l -t ops/count -q " + qos);
-    sub.shows("count 200\n").kill();
+    field.ana.run("seq 500 | mosquitto_pub -l -t ops/count -q " + qos);
+    sub.shows("count 500\n").kill();
     assertThat(sub.out().lines().skip(1).map(line -> line.replace("ops/count ", "")))
-        .containsExactlyElementsOf(field.ana.run("seq 200").out().lines().toList());
+        .containsExactlyElementsOf(field.ana.run("seq 500").out().lines().toList());
   }
 
   @Test
