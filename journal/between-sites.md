@@ -19,12 +19,12 @@ outcome when the run ended.
 
 | scenario, load | design | wait p50 | wait p99 | calm wait p50 | split max | heal max | uplink kbit/s | dropped % | missed | violations |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| thin-uplinks, 1 | shipped | 2,851 / 37,683 | 9,856 / never | 4,246 / 19,738 | 2,098 / 5,582 | 2,522 / 4,525 | 362 / 318 | 7.7 / 12.3 | 0 / 1,328 | 0 / 1,329 |
-| thin-uplinks, 1 | star | never / never | never / never | never / never | 4,012 / 6,491 | never / never | 444 / 366 | 20.4 / 18.2 | 2,544 / 2,433 | 659 / 2,437 |
-| thin-uplinks, 1 | shared | 9,030 / 10,144 | never / never | 6,861 / 5,315 | 2,707 / 2,929 | 16,174 / 3,142 | 411 / 398 | 6.0 / 7.1 | 550 / 818 | 551 / 104 |
-| thin-uplinks, 1.67 | shipped | never / never | never / never | 18,816 / 21,542 | 3,966 / 4,793 | 2,554 / 7,278 | 374 / 344 | 5.8 / 9.3 | 2,721 / 3,238 | 2,618 / 2,906 |
-| thin-uplinks, 1.67 | star | never / never | never / never | never / never | 7,066 / never | 30,613 / never | 428 / 399 | 19.0 / 19.7 | 4,478 / 4,333 | 1,100 / 1,615 |
-| thin-uplinks, 1.67 | shared | never / never | never / never | 22,490 / 33,306 | 3,468 / 4,781 | 9,221 / 3,098 | 374 / 374 | 6.2 / 7.0 | 3,364 / 3,240 | 3,128 / 2,966 |
+| thin-uplinks, 0.6 | shipped | 2,851 / 37,683 | 9,856 / never | 4,246 / 19,738 | 2,098 / 5,582 | 2,522 / 4,525 | 362 / 318 | 7.7 / 12.3 | 0 / 1,328 | 0 / 1,329 |
+| thin-uplinks, 0.6 | star | never / never | never / never | never / never | 4,012 / 6,491 | never / never | 444 / 366 | 20.4 / 18.2 | 2,544 / 2,433 | 659 / 2,437 |
+| thin-uplinks, 0.6 | shared | 9,030 / 10,144 | never / never | 6,861 / 5,315 | 2,707 / 2,929 | 16,174 / 3,142 | 411 / 398 | 6.0 / 7.1 | 550 / 818 | 551 / 104 |
+| thin-uplinks, 1 | shipped | never / never | never / never | 18,816 / 21,542 | 3,966 / 4,793 | 2,554 / 7,278 | 374 / 344 | 5.8 / 9.3 | 2,721 / 3,238 | 2,618 / 2,906 |
+| thin-uplinks, 1 | star | never / never | never / never | never / never | 7,066 / never | 30,613 / never | 428 / 399 | 19.0 / 19.7 | 4,478 / 4,333 | 1,100 / 1,615 |
+| thin-uplinks, 1 | shared | never / never | never / never | 22,490 / 33,306 | 3,468 / 4,781 | 9,221 / 3,098 | 374 / 374 | 6.2 / 7.0 | 3,364 / 3,240 | 3,128 / 2,966 |
 | satellite, 1 | shipped | 1,896 / 1,990 | 6,688 / 10,438 | 1,760 / 1,829 | 5,721 / 6,133 | 5,617 / 5,341 | 509 / 519 | 0.1 / 1.2 | 0 / 0 | 3 / 1 |
 | satellite, 1 | star | 1,870 / 2,024 | 4,240 / 8,474 | 1,806 / 1,954 | 4,058 / 3,550 | 4,474 / 4,926 | 629 / 613 | 0.3 / 3.0 | 0 / 0 | 0 / 0 |
 | satellite, 1 | shared | 2,573 / 2,598 | 5,706 / 6,243 | 2,560 / 2,579 | 4,844 / 4,543 | 5,946 / 6,000 | 384 / 375 | 0.1 / 0.0 | 0 / 0 | 0 / 0 |
@@ -76,3 +76,6 @@ The hybrid at three commits, between which the repair of trees changed:
 | `satellite`, deadlines | late on both | late on seeds 1, 2 of 1 to 6 | held on 1 to 6 |
 
 A failure that moves from seed to seed means that even 25% is at the edge of what Harrow carries.
+
+The scenario has since been put back to its 60 messages a second, at which it fails. Loads in the first table are
+of that file; elsewhere in this entry the scenario without a load means 36 a second, and `--load 1.67` means 60.
