@@ -60,7 +60,7 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
     }
   }
 
-  /** Do not wait for me. */
+  /** Either way: do not wait for me. */
   record Decline(String group, long attempt) implements RollCallFrame {
     @Override
     public void write(Writer out) {

@@ -159,8 +159,13 @@ public final class Link {
     }
   }
 
-  /** Probes now rather than at the next heartbeat. */
-  public void check() {
+  /** Someone else has lost this peer: probes now, rather than at the next heartbeat. */
+  public void suspect() {
+    detector.suspect(agenda.nowUs());
+    check();
+  }
+
+  private void check() {
     probeNow = true;
     links.activate(this);
     agenda.output();

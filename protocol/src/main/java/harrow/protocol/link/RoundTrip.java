@@ -11,7 +11,7 @@ final class RoundTrip {
   private static final long MAX_RISE_US = 150 * MS;
 
   /** The floor is forgotten after two of these, so that a slower route is not taken for a queue. */
-  private static final long FLOOR_LIFE_US = 10 * SECOND;
+  private static final long FLOOR_LIFE_US = 4 * SECOND;
 
   private boolean measured;
   private long smoothedUs = ASSUMED_US;

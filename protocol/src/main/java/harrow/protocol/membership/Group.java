@@ -153,7 +153,7 @@ public final class Group {
     }
     if (agenda.due(passUs)) {
       long earlierUs = agenda.setAside();
-      outbox.poll(views.open());
+      releaseHeld();
       seat.pass();
       passUs = agenda.takeBack(earlierUs);
     }
@@ -168,7 +168,7 @@ public final class Group {
   private boolean pollAll() {
     if (departure == null) {
       seat.steer();
-      outbox.poll(views.open());
+      releaseHeld();
       seat.relay();
       if (leaveUs == NEVER || !isDrained()) {
         return true;
@@ -187,7 +187,9 @@ public final class Group {
     return !(confirmed || station.agenda.due(leaveUs + LEAVE_US)) || end(confirmed);
   }
 
-  private boolean isDrained() {
+  private void releaseHeld() { outbox.poll(views.open()); }
+
+ private boolean isDrained() {
     boolean busy = seat.isRekeying() || views.hasPendingSends();
     return !busy || station.agenda.due(leaveUs + DRAIN_US);
   }

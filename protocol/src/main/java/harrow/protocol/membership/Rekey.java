@@ -84,14 +84,14 @@ final class Rekey {
     Flush flushing = flush != null && flush.attempt() == frame.attempt() ? flush : null;
     switch (frame) {
       case Call call -> onCall(from, call);
-      case Decline _ when current != null -> onDecline(current, from);
-      case Answer answer when current != null -> onAnswer(current, from, answer);
+      case Decline _ when current != null && current.caller() == from -> abandonRollCall(); case Decline _ when current != null -> onDecline(current, from);
+      case Answer answer -> onAnswer(current, from, answer);
       case Install install when current != null && current.caller() == from ->
           onInstall(current, from, install);
       case Dismiss _ when current != null && current.caller() == from && tentative -> dismiss();
       case Fetch fetch when flushing != null -> flushing.onFetch(from, fetch);
       case Tail tail when flushing != null && !sated -> flushing.onTail(from, tail);
-      case Decline _, Answer _, Install _, Dismiss _, Fetch _, Tail _ -> {}
+      case Decline _, Install _, Dismiss _, Fetch _, Tail _ -> {}
     }
     // At once, because the new view's frames may be next in the same packet.
     advance();
@@ -128,9 +128,12 @@ final class Rekey {
     }
   }
 
-  private void onAnswer(RollCall current, Link from, Answer answer) {
+  private void onAnswer(@Nullable RollCall current, Link from, Answer answer) {
     Tree.Child child = tree.child(from);
-    if (current.onAnswer(from, answer) && child != null) {
+    if (current == null || !current.onAnswer(from, answer)) {
+      // No install will come, and it should not wait for one.
+      new Decline(group, answer.attempt()).sendTo(from);
+    } else if (child != null) {
       child.answered = answer.attempt();
     }
   }

@@ -74,7 +74,7 @@ public final class Merge {
   public void onNudge(Link link) {
     Link parent = tree.parentLink();
     if (parent != null && parent != link) {
-      parent.check();
+      parent.suspect();
       nudger = link;
       nudgedUs = station.nowUs();
     }
