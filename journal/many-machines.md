@@ -8,8 +8,8 @@
 likely with more machines, so the run would have cost some 350 core-hours to show the same again.
 
 **Wrong guesses.** We expected trouble from four cold JVMs on a core, from slow first packets, and from the lab's own cost.
-Groups formed in 4 to 16 s, and the lab took 0.04 to 0.06 cores. The first evictions were not on the hot machines' heads
-either: the members put out were on machines that were more than half idle. And the mean hid the heads: with machines 41% busy
+Groups formed in 4 to 16 s, and the lab took 0.04 to 0.06 cores. Nor were the first members to be put out on hot machines:
+theirs were more than half idle. And the mean hid the heads: with machines 41% busy
 on average, one was at 93%.
 
 **What was tried.** Between the two runs on 300 machines came patience after late answers (L9) and longer ticks on a busy node (L6).
