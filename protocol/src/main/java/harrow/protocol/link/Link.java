@@ -103,6 +103,18 @@ public final class Link {
     }
   }
 
+  /**
+   * Sends what is queued without waiting for the rest of the inputs at hand, if messages are waiting
+   * on it and there is room for the smaller packets that this makes.
+   */
+  public void push() {
+    Session session = line.current();
+    boolean worthIt = detector.carriesMessages() && !(isFar() && links.pacer.isCrowded());
+    if (session != null && worthIt && transmitter.sendSegments(session, new Transmitter.Streams(epoch, outbound, inbound), false)) {
+      detector.asked(agenda.nowUs());
+    }
+  }
+
   /** The more messages a link carries, the more probes a quick verdict on it is worth. */
   public void carriedMessages() {
     detector.carriedMessages(agenda.nowUs());

@@ -1,5 +1,8 @@
 package harrow.protocol.station;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.nio.ByteBuffer;
 import harrow.crypto.Authority;
 import harrow.crypto.Revocation;
 import java.util.Arrays;
@@ -19,7 +22,7 @@ public final class Revocations {
 
   private final Authority authority;
   private final Map<String, Revocation> byName = new TreeMap<>();
-  private boolean saved = true;
+  private final Set<ByteBuffer> checkedBefore = new HashSet<>(); private boolean saved = true;
 
   Revocations(Authority authority) {
     this.authority = authority;
@@ -27,16 +30,12 @@ public final class Revocations {
 
   public Verdict offer(byte[] statement) {
     // Every link repeats the whole list, so spare the signature check where we can.
-    for (Revocation known : byName.values()) {
-      if (Arrays.equals(known.encode(), statement)) {
-        return Verdict.KNOWN;
-      }
-    }
+    if (checkedBefore.contains(ByteBuffer.wrap(statement))) { return Verdict.KNOWN; }
     Optional<Revocation> checked = authority.checkRevocation(statement);
     if (checked.isEmpty()) {
       return Verdict.FORGED;
     }
-    Revocation revocation = checked.get();
+    Revocation revocation = checked.get(); checkedBefore.add(ByteBuffer.wrap(revocation.encode()));
     if (covers(revocation.name(), revocation.generation())) {
       return Verdict.KNOWN;
     }
