@@ -18,12 +18,12 @@ final class Detector {
   private static final long FADE_US = 500 * MS;
 
   /** Time for the peer's delayed acknowledgement before a fade, and for the ticks at both ends. */
-  private static final long SLACK_US = 42 * MS;
+  private static final long SLACK_US = Link.ACK_DELAY_US + 2 * TICK_US;
 
   private static final int PROBES_AFTER_FADE = 3;
   private static final long DOUBT_US = 150 * MS;
   private static final long UNWATCHED_PATIENCE_US = 2000 * MS;
-  private static final long FASTEST_PACE_US = 2 * TICK_US;
+  private static final long FASTEST_PACE_US = 16 * MS;
   private static final long SLOWEST_PACE_US = 120 * MS;
   private static final long BUSY_PROBE_US = 64 * MS;
   private static final long SOFT_PROBE_US = 280 * MS;
