@@ -44,7 +44,8 @@ final class Detector {
   private long lastAskedUs = LONG_AGO;
   private long answeredUs = LONG_AGO;
 
-  private long suspectedUs = LONG_AGO - 1; private long alertUntilUs = LONG_AGO;
+  private long suspectedUs = LONG_AGO - 1;
+  private long alertUntilUs = LONG_AGO;
   private long lastMessageUs = LONG_AGO;
   private long messageGapUs = QUIET_GAP_US;
 
@@ -85,9 +86,11 @@ final class Detector {
     }
   }
 
-  void suspect(long nowUs) { suspectedUs = nowUs; }
+  void suspect(long nowUs) {
+    suspectedUs = nowUs;
+  }
 
- void alert(long nowUs) {
+  void alert(long nowUs) {
     alertUntilUs = nowUs + ALERT_US;
   }
 
@@ -104,7 +107,10 @@ final class Detector {
 
   long probeAtUs(long nowUs, boolean watched, boolean crowded) {
     boolean overdue = unanswered > 1 && lastAskedUs >= askedUs[0] + replyUs();
-    if (watched && unanswered > 0 && unanswered <= BY_CHANCE && (overdue || suspectedUs >= answeredUs)) {
+    if (watched
+        && unanswered > 0
+        && unanswered <= BY_CHANCE
+        && (overdue || suspectedUs >= answeredUs)) {
       // Deadlines run from the third question, so once there is cause it is not put off.
       return lastAskedUs + FASTEST_PACE_US;
     }

@@ -6,14 +6,12 @@ import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
-import harrow.protocol.api.Counter;
 import harrow.protocol.api.Status;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
-import harrow.protocol.wire.Writer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,21 +29,20 @@ public final class Link {
   /** Overflow resets the link. The groups' own windows keep honest traffic well below it. */
   private static final long MAX_QUEUED_BYTES = 12 << 20;
 
-  
   private static final int BACKLOG_BYTES = 2 << 10;
-  
+
   private static final long KNOCK_GAP_US = 40 * MS;
   private static final long MAX_KNOCK_GAP_US = 240 * MS;
   private static final long WATCH_US = 1500 * MS;
   private static final long LIVELY_US = 2 * SECOND;
-  
 
   private final Links links;
   private final Agenda agenda;
   private final Line line;
   private final RoundTrip roundTrip = new RoundTrip();
   private final Window window;
-  private final Detector detector; private final Transmitter transmitter;
+  private final Detector detector;
+  private final Transmitter transmitter;
   private Outbound outbound;
   private Inbound inbound = new Inbound();
   private Contact contact;
@@ -54,8 +51,6 @@ public final class Link {
   private long epoch;
   private long highestEpoch;
 
-  
-  
   private long echoedSentUs = LONG_AGO;
   private long acknowledgeAtUs = NEVER;
   private long knockedUs = LONG_AGO;
@@ -78,7 +73,8 @@ public final class Link {
     outbound = new Outbound(roundTrip, window);
     detector =
         new Detector(
-            roundTrip, links.stalls, links.station.contact().name().compareTo(contact.name()) > 0); transmitter = new Transmitter(links, roundTrip, window, detector);
+            roundTrip, links.stalls, links.station.contact().name().compareTo(contact.name()) > 0);
+    transmitter = new Transmitter(links, roundTrip, window, detector);
   }
 
   /** Queues a frame, whose array may be shared and is never changed. */
@@ -104,13 +100,16 @@ public final class Link {
   }
 
   /**
-   * Sends what is queued without waiting for the rest of the inputs at hand, if messages are waiting
-   * on it and there is room for the smaller packets that this makes.
+   * Sends what is queued without waiting for the rest of the inputs at hand, if messages are
+   * waiting on it and there is room for the smaller packets that this makes.
    */
   public void push() {
     Session session = line.current();
     boolean worthIt = detector.carriesMessages() && !(isFar() && links.pacer.isCrowded());
-    if (session != null && worthIt && transmitter.sendSegments(session, new Transmitter.Streams(epoch, outbound, inbound), false)) {
+    if (session != null
+        && worthIt
+        && transmitter.sendSegments(
+            session, new Transmitter.Streams(epoch, outbound, inbound), false)) {
       detector.asked(agenda.nowUs());
     }
   }
@@ -342,8 +341,6 @@ public final class Link {
     }
   }
 
-  
-
   private void acknowledgeBy(long timeUs) {
     acknowledgeAtUs = Math.min(acknowledgeAtUs, timeUs);
     links.activate(this);
@@ -402,13 +399,16 @@ public final class Link {
     Transmitter.Streams streams = new Transmitter.Streams(epoch, outbound, inbound);
     boolean sent = session != null && transmitter.sendSegments(session, streams, probe);
     boolean bare = !sent && (probe || acknowledgeAtUs <= nowUs);
-    if (session != null && bare) { transmitter.transmit(session, streams, probe, null); }
+    if (session != null && bare) {
+      transmitter.transmit(session, streams, probe, probe ? outbound.overdue(nowUs) : null);
+    }
     if (!wanted) {
       detector.forget();
     } else if (probe || sent) {
       detector.asked(nowUs);
     }
-    if (session == null || sent || bare) { acknowledgeAtUs = NEVER;
+    if (session == null || sent || bare) {
+      acknowledgeAtUs = NEVER;
     }
     if (backlogged && outbound.queuedBytes() < BACKLOG_BYTES) {
       links.stir();

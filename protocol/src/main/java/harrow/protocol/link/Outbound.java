@@ -101,6 +101,21 @@ final class Outbound {
     return null;
   }
 
+  /** An urgent segment whose answer is overdue, to ride on a probe and so save its round trip. */
+  @Nullable Segment overdue(long nowUs) {
+    for (Segment segment : inFlight) {
+      if (segment.urgency == Urgency.URGENT
+          && !segment.held
+          && !segment.lost
+          && nowUs - segment.sentUs > roundTrip.longUs() + Link.ACK_DELAY_US) {
+        segment.sentBefore = true;
+        segment.sentUs = nowUs;
+        return segment;
+      }
+    }
+    return null;
+  }
+
   private Segment cut(Writer bytes) {
     Urgency urgency = Urgency.ROUTINE;
     while (!queue.isEmpty() && bytes.size() < MAX_SEGMENT_BYTES) {

@@ -12,7 +12,7 @@ import harrow.protocol.station.Agenda;
  * cut, and a false verdict would load the very machines that are short of time.
  */
 final class Stalls {
-  private static final int SAFETY_FACTOR = 3;
+  private static final int SAFETY_FACTOR = 2;
   private static final long MAX_PATIENCE_US = 1500 * MS;
   private static final long MEMORY_US = 40 * SECOND;
 

@@ -52,7 +52,8 @@ final class Transmitter {
   }
 
   /** Sends the segments that window and pacer allow, and returns whether there were any. */
-  boolean sendSegments(Session session, Streams streams, boolean probe) { Outbound outbound = streams.outbound();
+  boolean sendSegments(Session session, Streams streams, boolean probe) {
+    Outbound outbound = streams.outbound();
     long sentBytes = 0;
     while (sentBytes < window.burstBytes()
         && outbound.isReady()
@@ -85,7 +86,8 @@ final class Transmitter {
     return roundTrip.isFar() && links.pacer.hasRoomToSpare() && detector.carriesMessages();
   }
 
-  void transmit(Session session, Streams streams, boolean probe, Outbound.@Nullable Segment segment) {
+  void transmit(
+      Session session, Streams streams, boolean probe, Outbound.@Nullable Segment segment) {
     long nowUs = agenda.nowUs();
     boolean echo = hasStampToEcho(nowUs);
     int room =
@@ -96,7 +98,7 @@ final class Transmitter {
     Writer out = links.scratch.clear();
     new Header(
             probe,
-streams.epoch(),
+            streams.epoch(),
             Header.stampAt(nowUs),
             echo ? peerStamp : Header.NONE,
             echo ? (int) ((nowUs - peerStampUs) / Header.STAMP_UNIT_US) : 0,
@@ -120,5 +122,4 @@ streams.epoch(),
     }
     session.send(out.array(), out.size());
   }
-
 }

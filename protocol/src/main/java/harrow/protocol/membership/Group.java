@@ -187,9 +187,11 @@ public final class Group {
     return !(confirmed || station.agenda.due(leaveUs + LEAVE_US)) || end(confirmed);
   }
 
-  private void releaseHeld() { outbox.poll(views.open()); }
+  private void releaseHeld() {
+    outbox.poll(views.open());
+  }
 
- private boolean isDrained() {
+  private boolean isDrained() {
     boolean busy = seat.isRekeying() || views.hasPendingSends();
     return !busy || station.agenda.due(leaveUs + DRAIN_US);
   }

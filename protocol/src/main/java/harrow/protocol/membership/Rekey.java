@@ -84,7 +84,8 @@ final class Rekey {
     Flush flushing = flush != null && flush.attempt() == frame.attempt() ? flush : null;
     switch (frame) {
       case Call call -> onCall(from, call);
-      case Decline _ when current != null && current.caller() == from -> abandonRollCall(); case Decline _ when current != null -> onDecline(current, from);
+      case Decline _ when current != null && current.caller() == from -> abandonRollCall();
+      case Decline _ when current != null -> onDecline(current, from);
       case Answer answer -> onAnswer(current, from, answer);
       case Install install when current != null && current.caller() == from ->
           onInstall(current, from, install);

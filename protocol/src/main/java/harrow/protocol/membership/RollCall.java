@@ -221,7 +221,9 @@ final class RollCall {
               delta,
               terms.sequencer(),
               terms.origins(),
-              commitment, steps).sendTo(branch.link);
+              commitment,
+              steps)
+          .sendTo(branch.link);
       // A head installs many groups at once, and its children need not wait for all of them.
       branch.link.push();
     }

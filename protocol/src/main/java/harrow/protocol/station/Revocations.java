@@ -1,14 +1,13 @@
 package harrow.protocol.station;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.nio.ByteBuffer;
 import harrow.crypto.Authority;
 import harrow.crypto.Revocation;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The newest revocation known for each name. Only the authority can make it grow. */
@@ -22,7 +21,8 @@ public final class Revocations {
 
   private final Authority authority;
   private final Map<String, Revocation> byName = new TreeMap<>();
-  private final Set<ByteBuffer> checkedBefore = new HashSet<>(); private boolean saved = true;
+  private final Set<ByteBuffer> checkedBefore = new HashSet<>();
+  private boolean saved = true;
 
   Revocations(Authority authority) {
     this.authority = authority;
@@ -30,12 +30,15 @@ public final class Revocations {
 
   public Verdict offer(byte[] statement) {
     // Every link repeats the whole list, so spare the signature check where we can.
-    if (checkedBefore.contains(ByteBuffer.wrap(statement))) { return Verdict.KNOWN; }
+    if (checkedBefore.contains(ByteBuffer.wrap(statement))) {
+      return Verdict.KNOWN;
+    }
     Optional<Revocation> checked = authority.checkRevocation(statement);
     if (checked.isEmpty()) {
       return Verdict.FORGED;
     }
-    Revocation revocation = checked.get(); checkedBefore.add(ByteBuffer.wrap(revocation.encode()));
+    Revocation revocation = checked.get();
+    checkedBefore.add(ByteBuffer.wrap(revocation.encode()));
     if (covers(revocation.name(), revocation.generation())) {
       return Verdict.KNOWN;
     }
