@@ -44,6 +44,7 @@ final class Coordinator {
   private final Muster muster;
   private final long aloneUs;
   private final BitSet lost = new BitSet();
+  private final BitSet longUnheard = new BitSet();
   private long alarmUs = LONG_AGO;
   private long calledUs = LONG_AGO;
   private long shortSinceUs = NEVER;
@@ -81,6 +82,7 @@ final class Coordinator {
 
   /** This member is not the root just now, or a roll call is under way. */
   void standDown() {
+    longUnheard.clear();
     unheardSinceUs = NEVER;
     shortSinceUs = NEVER;
     neededSinceUs = NEVER;
@@ -118,6 +120,13 @@ final class Coordinator {
       unheard.andNot(summary.covered());
       unheard.andNot(summary.departed());
       if (!unheard.isEmpty()) {
+        // Members that move one after another must not add up to one that is gone.
+        longUnheard.and(unheard);
+        if (longUnheard.isEmpty()) {
+          longUnheard.or(unheard);
+          unheardSinceUs = NEVER;
+          shortSinceUs = NEVER;
+        }
         unheardSinceUs = Math.min(unheardSinceUs, agenda.nowUs());
         shortSinceUs = size < staying ? Math.min(shortSinceUs, agenda.nowUs()) : NEVER;
         if (isLost(view, unheard)) {
@@ -128,6 +137,7 @@ final class Coordinator {
         }
       }
     } else {
+      longUnheard.clear();
       shortSinceUs = NEVER;
       unheardSinceUs = NEVER;
     }
