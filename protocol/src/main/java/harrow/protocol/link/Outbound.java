@@ -79,6 +79,9 @@ final class Outbound {
     if (mayRepeat && deservesEncore(segment)) {
       segment.encore = true;
       toRepeat++;
+      if (roundTrip.floorUs() > FAR_US) {
+        repeatThoseAhead();
+      }
     }
     inFlight.add(segment);
     inFlightBytes += segment.bytes.length;
@@ -114,6 +117,20 @@ final class Outbound {
       }
     }
     return null;
+  }
+
+  /** The stream is in order, so a loss just ahead of an urgent segment delays it as much. */
+  private void repeatThoseAhead() {
+    // Behind a large transfer, repeating a little of it would save nothing.
+    if (inFlightBytes > 4 * MAX_SEGMENT_BYTES) {
+      return;
+    }
+    for (Segment ahead : inFlight) {
+      if (!ahead.held && !ahead.lost && !ahead.encore && !ahead.sentBefore && !ahead.spared) {
+        ahead.encore = true;
+        toRepeat++;
+      }
+    }
   }
 
   private Segment cut(Writer bytes) {

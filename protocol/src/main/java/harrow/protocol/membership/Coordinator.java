@@ -20,7 +20,10 @@ final class Coordinator {
   /** How long a joiner looks for its group before it makes a view of one. */
   private static final long ALONE_US = 2500 * MS;
 
-  /** How long a member may be out of the tree without a verdict on it, as when it moves. */
+  /**
+   * How long a member may be out of the tree without a verdict on it, as when it moves. It is
+   * doubled while nothing else is amiss.
+   */
   private static final long GRACE_US = SECOND;
 
   /** How long it may be in the tree and yet not be heard from in the view. */
@@ -129,7 +132,7 @@ final class Coordinator {
         }
         unheardSinceUs = Math.min(unheardSinceUs, agenda.nowUs());
         shortSinceUs = size < staying ? Math.min(shortSinceUs, agenda.nowUs()) : NEVER;
-        if (isLost(view, unheard)) {
+        if (isLost(view, unheard, summary.need() == Need.NONE)) {
           return Cause.LOSS;
         }
         if (size < staying) {
@@ -166,13 +169,14 @@ final class Coordinator {
         tree.roundTripUs());
   }
 
-  private boolean isLost(View view, BitSet unheard) {
+  private boolean isLost(View view, BitSet unheard, boolean calm) {
     if (unheard.intersects(lost) && agenda.nowUs() - alarmUs <= ALARM_LIFE_US) {
       return !awaitsOrphans(view);
     }
     return agenda.due(
         Math.min(
-            shortSinceUs + GRACE_US + 2 * tree.roundTripUs(), unheardSinceUs + LONGEST_SILENCE_US));
+            shortSinceUs + (calm ? 2 : 1) * GRACE_US + 2 * tree.roundTripUs(),
+            unheardSinceUs + LONGEST_SILENCE_US));
   }
 
   /** Fragments go on talking while they gather, so waiting for more of them costs little. */

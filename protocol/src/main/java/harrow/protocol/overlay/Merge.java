@@ -96,7 +96,10 @@ public final class Merge {
 
   public void onSighted(Sighted sighted) {
     Link parent = tree.parentLink();
-    if (station.nowUs() - sightedUs >= SIGHTING_GAP_US && (parent != null || offer == null)) {
+    boolean ourselves = sighted.contact().name().equals(station.contact().name());
+    if (!ourselves
+        && station.nowUs() - sightedUs >= SIGHTING_GAP_US
+        && (parent != null || offer == null)) {
       sightedUs = station.nowUs();
       if (parent != null) {
         sighted.sendTo(parent);

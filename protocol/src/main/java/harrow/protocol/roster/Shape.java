@@ -56,12 +56,15 @@ public final class Shape {
 
   /** The ideal parent and its understudies, where no site should feed more than so many others. */
   public List<Member> parents(int width) {
-    return myPlace > 0 ? parentsInSite() : parentsBetweenSites(width);
+    return myPlace > 0 ? parentsInSite(width) : parentsBetweenSites(width);
   }
 
-  private List<Member> parentsInSite() {
+  private List<Member> parentsInSite(int width) {
     List<Member> site = sites.get(mySite);
-    List<Member> level = levelAbove(site, myPlace, site.size() <= FLAT_SITE ? FLAT_SITE : SITE_FAN);
+    int fan = site.size() <= FLAT_SITE ? FLAT_SITE : SITE_FAN;
+    // Without labels the whole group looks like one site, and any edge may cross an uplink.
+    boolean narrowed = sites.size() == 1 && width < WIDEST_STAR;
+    List<Member> level = levelAbove(site, myPlace, narrowed ? Math.min(fan, width) : fan);
     level.sort(Comparator.comparingLong(other -> Rank.affinity(me.rank(), other.rank())));
     return level;
   }
@@ -96,7 +99,7 @@ public final class Shape {
    * other sites a member at a time, so that a site that is cut off costs few tries.
    */
   public List<Member> betters(int width, int perSite, int limit) {
-    Set<Member> order = new LinkedHashSet<>(parentsInSite());
+    Set<Member> order = new LinkedHashSet<>(parentsInSite(width));
     order.addAll(sites.get(mySite).subList(0, Math.min(myPlace, limit)));
     List<Member> between = parentsBetweenSites(width);
     order.addAll(between.subList(0, Math.min(2, between.size())));
