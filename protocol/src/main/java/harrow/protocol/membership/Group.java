@@ -45,6 +45,8 @@ public final class Group {
   private long passUs = NEVER;
   private long leaveUs = NEVER;
   private String leaveReason = "";
+  private @Nullable View lastHeard;
+  private long heardUpTo;
   private @Nullable Departure departure;
 
   /** A node that knows no peers need not look for the group before it makes a view of one. */
@@ -129,6 +131,8 @@ public final class Group {
     if (leaveUs == NEVER) {
       leaveUs = station.nowUs();
       leaveReason = reason;
+      lastHeard = views.open();
+      heardUpTo = lastHeard == null ? 0 : lastHeard.delivered();
       views.throttle(false);
     }
   }
@@ -192,7 +196,10 @@ public final class Group {
   }
 
   private boolean isDrained() {
-    boolean busy = seat.isRekeying() || views.hasPendingSends();
+    // What it had delivered when asked to leave should not be reported as having missed it.
+    boolean owes =
+        lastHeard != null && lastHeard == views.open() && lastHeard.acknowledged() < heardUpTo;
+    boolean busy = owes || seat.isRekeying() || views.hasPendingSends();
     return !busy || station.agenda.due(leaveUs + DRAIN_US);
   }
 

@@ -94,7 +94,10 @@ final class Seat {
     switch (frame) {
       case TreeFrame treeFrame -> receive(from, treeFrame);
       case RollCallFrame rollCallFrame -> rekey.receive(from, rollCallFrame);
-      case LeaveFrame.Gone gone -> {
+      case LeaveFrame.Gone
+              gone -> { // Its last acknowledgement may have come in the same packet, and still
+        // counts.
+        pass();
         repair.ruleOut(from);
         cut(from);
         farewells.onGone(from, gone);
