@@ -19,3 +19,7 @@ claims more than that. On a machine with time to spare, 8 ms would be the better
 **Wrong guess.** I expected that passing each install on before doing the next group's would shorten the
 240 ms that installs take to spread after a crash. It did not change. That time is probably the members'
 own work on rosters, which is linear in the group, in code that is seldom run. It is the next thing to try.
+
+**Afterwards**, on a quiet and faster machine, 14 ms gave a p99 of 668 and 707 at 0.039 cores. That is no better than
+the 529 to 790 that 8 ms gave on other hosts, and there it leaves processor time unused. The two were never run
+alternately on one machine, and should be.
