@@ -15,6 +15,28 @@ The last client of a group stays attached while the node leaves for it. Detachin
 acknowledge messages that nobody was given, and a sender would hear `stable` for them. Only at 16 MiB, which
 bounds memory, is a client cut off before the leave.
 
+## When many stop
+
+Those marks bound one client, and a node takes 256. At first, above 40 MiB for all together, the node closed the
+connection that held most. That broke the contract: the client lost messages that had been acknowledged, and heard
+no `left`. Sixteen clients that stopped together were enough (`SocketIT`).
+
+Nothing that is queued may be taken back, so the bound has to act before the queueing.
+
+- An equal share each is 160 KiB, which would make every burst expel a lone client.
+- Spilling to disk puts plaintext there, and blocks the loop.
+- **Chosen:** a client may hold half of what the others have left of 32 MiB, and at least 32 KiB; the marks
+  above are fractions of that. Switches share their packet memory in this way. A lone client sees no change.
+
+The queues had held JSON, in which a message can be six times its size, once for each client. Now they hold the
+notices themselves, shared, and a line is written afresh if the socket took only part of it. Three other things grew
+without regard to the reader and now draw on the same allowance: views, the answers to requests that had been read
+together, and the outcomes still owed.
+
+With 250 clients that stalled one after another, each in a group of its own, all got their buffers without a gap and
+then `left`. The first had 16,000 messages of 100 bytes and the last 409, and the node's peak was 109 MiB resident.
+The price is paid by a healthy client beside them: 1% of its sends, made 100 at a time, were refused.
+
 A pipe into `socat` closes its input at once, which looks the same as a client that has gone. Leaving there
 and then would refuse the send that is still held for the first view. So the end of input waits up to 5 s,
 and only for a client that is owed an outcome or has events unsent.

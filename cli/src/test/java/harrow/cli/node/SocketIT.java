@@ -7,6 +7,8 @@ import harrow.cli.node.Machine.Device;
 import harrow.cli.node.Machine.Ended;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,16 +71,39 @@ class SocketIT {
     }
 
     slow.awaitMembers(2);
-    long seq = 0;
-    JsonNode event = slow.next();
-    for (; !event.get("event").asText().equals("left"); event = slow.next()) {
-      if (event.has("seq")) {
-        assertThat(event.get("seq").asLong()).isEqualTo(++seq);
-      }
-    }
-    assertThat(event.get("reason").asText()).isEqualTo("slow");
-    assertThat(seq).isPositive().isGreaterThanOrEqualTo(stable);
+    assertThat(readUntilSlow(slow, 1)).isPositive().isGreaterThanOrEqualTo(stable);
     slow.join().awaitMembers(2);
+  }
+
+  @Test
+  void manyClientsThatStopReadingEachGetNoGapAndThenSlow() throws Exception {
+    Device ana = machine.device("ana").start();
+    Line sender = ana.connect().join();
+    sender.awaitMembers(1);
+    Map<Line, Long> firstSeqs = new LinkedHashMap<>();
+    // Sixteen are more than would fit unshared, and 24 MiB is more than any client's buffer.
+    for (int sent = 0; sent < 400; sent++) {
+      if (sent < 16) {
+        Line slow = ana.connect().join();
+        firstSeqs.put(slow, slow.awaitMembers(1).get("next_seq").asLong());
+      }
+      JsonNode outcome = sender.send("x".repeat(60 << 10)).await("outcome");
+      assertThat(outcome.get("result").asText()).isEqualTo("stable");
+    }
+    for (var slow : firstSeqs.entrySet()) {
+      assertThat(readUntilSlow(slow.getKey(), slow.getValue())).isGreaterThan(slow.getValue());
+    }
+  }
+
+  @Test
+  void aClientThatAsksWithoutReadingGetsEveryAnswer() throws Exception {
+    Line client = machine.device("ana").start().connect();
+    int count = 8000;
+    client.say("{'op':'status'}\n".repeat(count) + "{'op':'join','group':'ops'}");
+    for (int i = 0; i < count; i++) {
+      assertThat(client.next().get("event").asText()).isEqualTo("status");
+    }
+    client.awaitMembers(1);
   }
 
   @Test
@@ -94,5 +119,18 @@ class SocketIT {
         assertThat(machine.run(text, "promtool", "check", "metrics")).isEqualTo(new Ended(0, ""));
       }
     }
+  }
+
+  /** Returns the last {@code seq}, having checked that there was no gap. */
+  private static long readUntilSlow(Line client, long firstSeq) throws Exception {
+    long nextSeq = firstSeq;
+    JsonNode event = client.next();
+    for (; !event.get("event").asText().equals("left"); event = client.next()) {
+      if (event.has("seq")) {
+        assertThat(event.get("seq").asLong()).isEqualTo(nextSeq++);
+      }
+    }
+    assertThat(event.get("reason").asText()).isEqualTo("slow");
+    return nextSeq - 1;
   }
 }

@@ -47,11 +47,12 @@ final class Audience {
     session.tell(new Notice.Left(group, reason, false));
   }
 
-  void install(Event.View next) {
+  /** Returns whether a client had to be put out instead. */
+  boolean install(Event.View next) {
     view = next;
     nextSeq = 1;
     rekeying = false;
-    tellAll(new Notice.View(next, nextSeq));
+    return offer(new Notice.View(next, nextSeq));
   }
 
   void rekey() {
@@ -62,23 +63,24 @@ final class Audience {
   /** Returns whether a client had to be put out instead. */
   boolean deliver(Event.Message message) {
     nextSeq = message.seq() + 1;
-    Notice notice = new Notice.Message(message);
-    int before = sessions.size();
-    for (int i = before - 1; i >= 0; i--) {
-      Session session = sessions.get(i);
-      if (session.backlogBytes() < Pace.LIMIT_BYTES) {
-        session.tell(notice);
-      } else {
-        detach(session, SLOW);
-      }
-    }
-    return sessions.size() < before;
+    return offer(new Notice.Message(message));
   }
 
   void dismiss(Event.Left left) {
     tellAll(new Notice.Left(group, left.reason(), left.confirmed()));
     sessions.clear();
     view = null;
+  }
+
+  private boolean offer(Notice notice) {
+    int before = sessions.size();
+    for (int i = before - 1; i >= 0; i--) {
+      if (!sessions.get(i).hasRoom()) {
+        detach(sessions.get(i), SLOW);
+      }
+    }
+    tellAll(notice);
+    return sessions.size() < before;
   }
 
   private void tellAll(Notice notice) {

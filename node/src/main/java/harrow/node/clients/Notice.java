@@ -7,6 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What a node tells one client. */
 public sealed interface Notice {
+  /** About how many bytes of memory it keeps in use while it is queued. */
+  default long weight() {
+    return Weights.of(this);
+  }
+
+  /** The first on every connection. */
+  record Hello() implements Notice {}
+
   record View(Event.View view, long nextSeq) implements Notice {}
 
   record Rekeying(String group) implements Notice {}

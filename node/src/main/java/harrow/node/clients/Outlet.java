@@ -1,10 +1,20 @@
 package harrow.node.clients;
 
-/** The way to one client. Neither method may call back into the {@link Switchboard}. */
+/** The way to one client. No method may call back into the {@link Switchboard}. */
 public interface Outlet {
   /** Queues a notice. It never blocks and never drops. */
   void tell(Notice notice);
 
   /** How much has been queued that the client has not yet taken. */
   long backlogBytes();
+
+  /** How large the backlog may grow. It is less while other clients hold much. */
+  default long allowanceBytes() {
+    return Pace.LIMIT_BYTES;
+  }
+
+  /** Whether a message or a view may be queued. If not, the client must be put out. */
+  default boolean hasRoom() {
+    return backlogBytes() < allowanceBytes();
+  }
 }

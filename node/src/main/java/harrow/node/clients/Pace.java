@@ -6,11 +6,14 @@ package harrow.node.clients;
  * simply stopped reading has used its patience up by then, and goes without holding anyone up.
  */
 public final class Pace {
-  static final long BEHIND_BYTES = 1 << 20;
-  static final long FULL_BYTES = 4 << 20;
-
-  /** Room for what is already on its way when the buffer fills. No message is queued beyond it. */
+  /** The largest allowance. No message is queued beyond a client's allowance. */
   public static final long LIMIT_BYTES = 16 << 20;
+
+  /** A client is behind at this fraction of its allowance. */
+  static final int BEHIND_AT = 16;
+
+  /** Its buffer is full at this one. The rest is for what is already on its way by then. */
+  static final int FULL_AT = 4;
 
   /** Leaves time to reopen the group within the 2 s that are promised. */
   static final long PATIENCE_US = 1_500_000;
@@ -27,8 +30,8 @@ public final class Pace {
 
   Pace() {}
 
-  Verdict judge(long nowUs, long backlogBytes) {
-    if (backlogBytes <= BEHIND_BYTES) {
+  Verdict judge(long nowUs, long backlogBytes, long allowanceBytes) {
+    if (backlogBytes <= allowanceBytes / BEHIND_AT) {
       behind = false;
       filled = false;
       return Verdict.KEEPING_UP;
@@ -37,7 +40,7 @@ public final class Pace {
       behind = true;
       patienceEndsUs = nowUs + PATIENCE_US;
     }
-    filled |= backlogBytes >= FULL_BYTES;
+    filled |= backlogBytes >= allowanceBytes / FULL_AT;
     if (!filled) {
       return Verdict.KEEPING_UP;
     }

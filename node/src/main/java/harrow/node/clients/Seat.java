@@ -105,7 +105,9 @@ final class Seat {
         return audience.deliver(message);
       }
       case Event.Outcome outcome -> sends.close(outcome);
-      case Event.View view -> audience.install(view);
+      case Event.View view -> {
+        return audience.install(view);
+      }
       case Event.Rekeying _ -> audience.rekey();
       case Event.Left left -> {
         phase = Phase.VACANT;

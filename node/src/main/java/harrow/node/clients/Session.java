@@ -6,7 +6,9 @@ public final class Session {
   final Pace pace = new Pace();
   private final Outlet outlet;
   private boolean connected = true;
-  int openSends;
+
+  /** The weight of the outcomes that it is owed. */
+  long owedBytes;
 
   Session(long id, Outlet outlet) {
     this.id = id;
@@ -15,7 +17,7 @@ public final class Session {
 
   /** Whether some send of this client has had no outcome yet. */
   public boolean awaitsOutcomes() {
-    return openSends > 0;
+    return owedBytes > 0;
   }
 
   void tell(Notice notice) {
@@ -26,6 +28,14 @@ public final class Session {
 
   long backlogBytes() {
     return connected ? outlet.backlogBytes() : 0;
+  }
+
+  long allowanceBytes() {
+    return outlet.allowanceBytes();
+  }
+
+  boolean hasRoom() {
+    return !connected || outlet.hasRoom();
   }
 
   void disconnect() {

@@ -131,6 +131,7 @@ public final class Switchboard {
 
   private void send(long nowUs, Session session, Request.Send request) {
     String group = request.group();
+    boolean room = sends.hasRoomFor(session);
     Send send = sends.open(session, request);
     Seat seat = seats.get(group);
     int size = send.payload().bytes().length;
@@ -139,6 +140,8 @@ public final class Switchboard {
     } else if (size > Payload.MAX_BYTES) {
       sends.refuse(
           group, send, "the payload is " + size + " bytes; the limit is " + Payload.MAX_BYTES);
+    } else if (!room) {
+      sends.refuse(group, send, "too many sends are open; wait for their outcomes");
     } else if (seat.send(nowUs, send)) {
       tendSoon();
     }
@@ -169,7 +172,7 @@ public final class Switchboard {
     long nextUs = Long.MAX_VALUE;
     for (Session session : sessions) {
       boolean wasHoldingUp = session.pace.holdingUp();
-      switch (session.pace.judge(nowUs, session.backlogBytes())) {
+      switch (session.pace.judge(nowUs, session.backlogBytes(), session.allowanceBytes())) {
         case KEEPING_UP -> {}
         case HOLDING_UP -> nextUs = Math.min(nextUs, session.pace.patienceEndsUs());
         case TOO_SLOW -> leaveAll(nowUs, session, Audience.SLOW);

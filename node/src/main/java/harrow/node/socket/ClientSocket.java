@@ -11,33 +11,25 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** The listening socket, and the connections that came from it. */
 public final class ClientSocket implements Closeable {
   /** One more is told so, and closed. */
   private static final int MAX_CLIENTS = 256;
 
-  /** For the buffers of all clients together. Beyond it, the one that holds most is closed. */
-  private static final long MAX_MEMORY_BYTES = 40 << 20;
-
   private final Path path;
   private final ServerSocketChannel server;
   private final Switchboard switchboard;
-  private final Self self;
-  private final Consumer<String> warn;
+  private final Budget budget = new Budget();
+  private final Page page;
   private final List<Connection> connections = new ArrayList<>();
 
-  public ClientSocket(
-      Path path, Selector selector, Switchboard switchboard, Self self, Consumer<String> warn)
+  public ClientSocket(Path path, Selector selector, Switchboard switchboard, Self self)
       throws IOException {
     this.path = path;
     this.switchboard = switchboard;
-    this.self = self;
-    this.warn = warn;
+    page = new Page(self);
     server = SocketFile.bind(path);
     server.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
   }
@@ -60,19 +52,12 @@ public final class ClientSocket implements Closeable {
   /** Closes connections that are over, and returns when the node should next run a cycle. */
   public long reap(long nowUs) throws IOException {
     long nextUs = Long.MAX_VALUE;
-    long memoryBytes = 0;
     for (Connection connection : connections) {
       if (connection.isOver(nowUs)) {
         drop(nowUs, connection);
         return nowUs;
       }
       nextUs = Math.min(nextUs, connection.closeByUs());
-      memoryBytes += connection.memoryBytes();
-    }
-    if (memoryBytes > MAX_MEMORY_BYTES) {
-      warn.accept("too many clients have stopped reading: closing the one that is furthest behind");
-      drop(nowUs, Collections.max(connections, Comparator.comparingLong(Connection::memoryBytes)));
-      return nowUs;
     }
     return nextUs;
   }
@@ -102,7 +87,7 @@ public final class ClientSocket implements Closeable {
     if (channel == null) {
       return;
     }
-    Connection connection = new Connection(channel, selector, switchboard, self);
+    Connection connection = new Connection(channel, selector, switchboard, budget, page);
     if (connections.size() < MAX_CLIENTS) {
       connections.add(connection);
     } else {

@@ -1,61 +1,124 @@
 package harrow.node.socket;
 
+import harrow.protocol.api.Payload;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 
-/** Cuts a stream into lines of bounded length. */
+/** Cuts a stream into lines of bounded length. Room for a long one is borrowed until it ends. */
 final class Lines {
   /** Holds the largest payload even if every byte of it is escaped. */
   static final int MAX_BYTES = 512 << 10;
 
   private static final int USUAL_BYTES = 16 << 10;
+  private static final String TOO_LONG =
+      "the request is too long; a payload is at most " + Payload.MAX_BYTES + " bytes";
+  private static final String NO_MEMORY =
+      "this node's clients have left it no memory for so long a request";
 
   interface Sink {
-    /** If the line is not whole, it was too long: this is its start, and the rest is dropped. */
-    void line(byte[] bytes, int offset, int length, boolean whole);
+    void line(byte[] bytes, int offset, int length);
+
+    /** This is the start of a line whose rest is dropped. */
+    void cut(byte[] bytes, int length, String reason);
   }
 
+  private final Budget budget;
+  private final Sink sink;
   private byte[] bytes = new byte[USUAL_BYTES];
-  private int length;
+
+  /** The line at hand begins at start, has no end before scanned, and has been read up to end. */
+  private int start;
+
+  private int scanned;
+  private int end;
   private boolean skipping;
 
-  int capacity() {
-    return bytes.length;
+  Lines(Budget budget, Sink sink) {
+    this.budget = budget;
+    this.sink = sink;
   }
 
-  /** Reads once, so that no client can starve the others. Returns false at the end of input. */
-  boolean read(ReadableByteChannel channel, Sink sink) throws IOException {
-    int count = channel.read(ByteBuffer.wrap(bytes, length, bytes.length - length));
-    if (count < 0) {
-      end(0, length, sink);
-      length = 0;
-      return false;
-    }
-    int start = 0;
-    for (int i = length; i < length + count; i++) {
-      if (bytes[i] == '\n') {
-        end(start, i, sink);
-        start = i + 1;
+  /**
+   * Reads a little, so that no client can starve the others, or up to the end of a long line. Not
+   * while it {@link #isWaiting}. Returns false at the end of input.
+   */
+  boolean read(ReadableByteChannel channel) throws IOException {
+    for (int count = USUAL_BYTES; count > 0 && !skipToNewline(); ) {
+      if (end == bytes.length && !makeRoom()) {
+        return true;
       }
-    }
-    length = skipping ? 0 : length + count - start;
-    System.arraycopy(bytes, start, bytes, 0, length);
-    if (length == MAX_BYTES) {
-      sink.line(bytes, 0, length, false);
-      skipping = true;
-      length = 0;
-    } else if (length == bytes.length) {
-      bytes = Arrays.copyOf(bytes, 2 * length);
+      count = channel.read(ByteBuffer.wrap(bytes, end, Math.min(USUAL_BYTES, bytes.length - end)));
+      if (count < 0) {
+        finishLine();
+        return false;
+      }
+      end += count;
     }
     return true;
   }
 
-  private void end(int from, int to, Sink sink) {
-    if (!skipping && to > from) {
-      sink.line(bytes, from, to - from, true);
+  /** Hands over whole lines for as long as they are wanted. */
+  void serve(BooleanSupplier wanted) {
+    while (skipToNewline() && wanted.getAsBoolean()) {
+      finishLine();
+    }
+    if (start > 0) {
+      byte[] rest = end - start <= USUAL_BYTES ? usualBuffer() : bytes;
+      System.arraycopy(bytes, start, rest, 0, end - start);
+      bytes = rest;
+      scanned -= start;
+      end -= start;
+      start = 0;
+    }
+  }
+
+  /** Whether a whole line has been read and not yet served. */
+  boolean isWaiting() {
+    return scanned < end;
+  }
+
+  void discard() {
+    bytes = usualBuffer();
+    start = 0;
+    scanned = 0;
+    end = 0;
+  }
+
+  private boolean skipToNewline() {
+    while (scanned < end && bytes[scanned] != '\n') {
+      scanned++;
+    }
+    return isWaiting();
+  }
+
+  private void finishLine() {
+    if (!skipping && scanned > start) {
+      sink.line(bytes, start, scanned - start);
     }
     skipping = false;
+    scanned = Math.min(end, scanned + 1);
+    start = scanned;
+  }
+
+  /** Returns false if the line at hand had to be dropped instead. */
+  private boolean makeRoom() {
+    if (!skipping && end < MAX_BYTES && budget.borrow(end)) {
+      bytes = Arrays.copyOf(bytes, 2 * end);
+      return true;
+    }
+    if (!skipping) {
+      sink.cut(bytes, end, end < MAX_BYTES ? NO_MEMORY : TOO_LONG);
+    }
+    skipping = true;
+    discard();
+    return false;
+  }
+
+  private byte[] usualBuffer() {
+    budget.repay(bytes.length - USUAL_BYTES);
+    return bytes.length == USUAL_BYTES ? bytes : new byte[USUAL_BYTES];
   }
 }

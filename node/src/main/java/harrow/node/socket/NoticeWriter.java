@@ -13,25 +13,21 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 
-/** Writes one client's events, as JSON lines. */
+/** Writes events as JSON lines. The same notice always gives the same bytes. */
 final class NoticeWriter {
   private static final int PROTOCOL = 1;
 
   private final JsonGenerator json;
   private final Self self;
 
-  /** Begins with the greeting. */
   NoticeWriter(OutputStream out, Self self) throws IOException {
     this.json = RequestParser.JSON.createGenerator(out);
     this.self = self;
-    begin("hello");
-    json.writeStringField("node", self.name());
-    json.writeNumberField("protocol", PROTOCOL);
-    end();
   }
 
   void write(Notice notice) throws IOException {
     switch (notice) {
+      case Notice.Hello _ -> hello();
       case Notice.Message message -> message(message.message());
       case Notice.Outcome outcome -> outcome(outcome);
       case Notice.View view -> view(view.view(), view.nextSeq());
@@ -42,6 +38,12 @@ final class NoticeWriter {
       case Notice.Rejected rejected -> error(rejected);
     }
     end();
+  }
+
+  private void hello() throws IOException {
+    begin("hello");
+    json.writeStringField("node", self.name());
+    json.writeNumberField("protocol", PROTOCOL);
   }
 
   private void message(Event.Message message) throws IOException {

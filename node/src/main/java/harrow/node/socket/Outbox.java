@@ -1,57 +1,81 @@
 package harrow.node.socket;
 
+import harrow.node.clients.Notice;
+import harrow.node.socket.Budget.Parcel;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayDeque;
 
-/** Bytes on their way to one client. While it keeps up, one chunk is used over and over. */
-final class Outbox extends OutputStream {
-  private static final int CHUNK_BYTES = 32 << 10;
+/**
+ * Notices on their way to one client. They become JSON only as the socket takes them, so clients
+ * share a message, and one that is stalled in the middle of a line holds no copy of it.
+ */
+final class Outbox {
+  /** A queue never shrinks, so one that has been longer than this is replaced once it is empty. */
+  private static final int USUAL_LENGTH = 1024;
 
-  /** Each is in reading mode: what is between its position and its limit is unsent. */
-  private final ArrayDeque<ByteBuffer> chunks = new ArrayDeque<>();
+  private final Budget budget;
+  private final Page page;
+  private ArrayDeque<Parcel> queue = new ArrayDeque<>();
+  private boolean stretched;
+  private long bytes;
 
-  private long size;
+  /** How much of the first notice's line has been written. */
+  private int begun;
 
-  long size() {
-    return size;
+  Outbox(Budget budget, Page page) {
+    this.budget = budget;
+    this.page = page;
   }
 
-  @Override
-  public void write(int b) {
-    write(new byte[] {(byte) b}, 0, 1);
+  void add(Notice notice) {
+    Parcel parcel = budget.hold(notice);
+    queue.add(parcel);
+    bytes += parcel.bytes();
+    stretched |= queue.size() > USUAL_LENGTH;
   }
 
-  @Override
-  public void write(byte[] bytes, int offset, int length) {
-    size += length;
-    for (int done = 0; done < length; ) {
-      if (chunks.isEmpty() || chunks.getLast().limit() == CHUNK_BYTES) {
-        chunks.addLast(ByteBuffer.allocate(CHUNK_BYTES).limit(0));
-      }
-      ByteBuffer last = chunks.getLast();
-      int end = last.limit();
-      int part = Math.min(length - done, CHUNK_BYTES - end);
-      last.limit(end + part).put(end, bytes, offset + done, part);
-      done += part;
-    }
+  long bytes() {
+    return bytes;
+  }
+
+  long allowance() {
+    return budget.allowance(bytes);
   }
 
   /** Writes as much as the channel takes. */
   void drainTo(WritableByteChannel channel) throws IOException {
-    while (size > 0) {
-      ByteBuffer first = chunks.getFirst();
-      size -= channel.write(first);
-      if (first.hasRemaining()) {
-        return;
+    for (boolean taken = true; taken && !queue.isEmpty(); ) {
+      page.clear();
+      for (Parcel parcel : queue) {
+        if (!page.add(parcel.notice)) {
+          break;
+        }
       }
-      if (chunks.size() == 1) {
-        first.limit(0);
-      } else {
-        chunks.removeFirst();
-      }
+      ByteBuffer text = page.text().position(begun);
+      channel.write(text);
+      taken = !text.hasRemaining();
+      int whole = page.linesBefore(text.position());
+      begun = text.position() - page.startOf(whole);
+      remove(whole);
+    }
+  }
+
+  void discard() {
+    remove(queue.size());
+    begun = 0;
+  }
+
+  private void remove(int count) {
+    for (int i = 0; i < count; i++) {
+      Parcel parcel = queue.remove();
+      bytes -= parcel.bytes();
+      budget.release(parcel);
+    }
+    if (stretched && queue.isEmpty()) {
+      queue = new ArrayDeque<>();
+      stretched = false;
     }
   }
 }

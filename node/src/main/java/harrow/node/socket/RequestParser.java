@@ -51,15 +51,16 @@ public final class RequestParser {
     }
   }
 
-  /** The answer to a line that was too long. It names the send, if the line's start does. */
-  static Notice tooLong(byte[] start, int offset, int length) {
+  /**
+   * The answer to a line that could not be read whole. It names the send, if the line's start does.
+   */
+  static Notice cutShort(byte[] start, int length, String reason) {
     RequestParser parser = new RequestParser();
     try {
-      parser.read(start, offset, length);
+      parser.read(start, 0, length);
     } catch (IOException | IllegalArgumentException _) {
       // It breaks off in the middle. The fields before that are all that is wanted.
     }
-    String reason = "the request is too long; a payload is at most " + Payload.MAX_BYTES + " bytes";
     return parser.refusal(reason).answer();
   }
 

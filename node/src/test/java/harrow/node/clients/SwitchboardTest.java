@@ -81,7 +81,7 @@ class SwitchboardTest {
   @Test
   void aFullBufferHoldsTheGroupUpForLessThanTwoSeconds() {
     Client slow = pair.join(pair.ana);
-    slow.backlogBytes = Pace.FULL_BYTES;
+    slow.backlogBytes = Pace.LIMIT_BYTES / Pace.FULL_AT;
     bo.send("r");
     pair.runFor(1_000_000);
     assertThat(bo.all(Notice.Outcome.class)).isEmpty();
@@ -102,6 +102,17 @@ class SwitchboardTest {
     assertThat(ana.await(Notice.Left.class).reason()).isEqualTo("slow");
     bo.awaitMembers(1);
     assertThat(ana.all(Notice.Message.class)).hasSize(1);
+  }
+
+  @Test
+  void aClientIsOwedNoMoreOutcomesThanItsBufferCouldTake() {
+    String ref = "r".repeat(1024);
+    for (int i = 0; i < 8000; i++) {
+      ana.ask(new Request.Send(GROUP, ref, new Payload(new byte[0], false), 1000, 3));
+    }
+    ana.heard.clear();
+    pair.runUntil(() -> !ana.session.awaitsOutcomes());
+    assertThat(ana.heard.stream().mapToLong(Notice::weight).sum()).isLessThan(Pace.LIMIT_BYTES);
   }
 
   @Test

@@ -28,7 +28,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** A client's bytes, through a whole node and back. Every line of the answer must be an event. */
-public final class SocketFuzzer implements Outlet {
+public final class SocketFuzzer implements Outlet, Lines.Sink {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Identity IDENTITY = new Mesh(1).enrol("ana", "ops*");
   private static final Address LISTEN = Address.v4(1, 7400);
@@ -48,11 +48,13 @@ public final class SocketFuzzer implements Outlet {
 
   private void play(byte[] input) throws IOException {
     ReadableByteChannel channel = Channels.newChannel(new ByteArrayInputStream(input));
-    Lines lines = new Lines();
+    Lines lines = new Lines(new Budget(), this);
+    tell(new Notice.Hello());
     do {
+      lines.serve(() -> true);
       switchboard.advance(nowUs += SECOND);
-    } while (lines.read(channel, this::serve));
-    tell(RequestParser.tooLong(input, 0, input.length));
+    } while (lines.read(channel));
+    cut(input, input.length, "too long");
     switchboard.disconnect(nowUs, session);
     switchboard.advance(nowUs + SECOND);
     for (String line : answer.toString(UTF_8).split("\n")) {
@@ -62,7 +64,13 @@ public final class SocketFuzzer implements Outlet {
     }
   }
 
-  private void serve(byte[] line, int offset, int length, boolean whole) {
+  @Override
+  public void cut(byte[] start, int length, String reason) {
+    tell(RequestParser.cutShort(start, length, reason));
+  }
+
+  @Override
+  public void line(byte[] line, int offset, int length) {
     try {
       switchboard.handle(nowUs, session, RequestParser.parse(line, offset, length));
     } catch (BadRequest bad) {

@@ -1,0 +1,60 @@
+package harrow.node.clients;
+
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Result;
+import harrow.protocol.api.Status;
+import org.jspecify.annotations.Nullable;
+
+/** Estimates the memory that a queued {@link Notice} keeps in use. */
+final class Weights {
+  /** The few small objects that make up any notice, or one entry of a status. */
+  private static final int RECORD_BYTES = 160;
+
+  private static final int NAME_BYTES = 80;
+
+  /** For a name that something else has paid for. */
+  private static final int REFERENCE_BYTES = 4;
+
+  private Weights() {}
+
+  static long of(Notice notice) {
+    return RECORD_BYTES
+        + switch (notice) {
+          case Notice.Message(Event.Message message) -> message.payload().bytes().length;
+          case Notice.View(Event.View view, long _) ->
+              (long) NAME_BYTES * view.members().size()
+                  + (long) REFERENCE_BYTES * view.movedWith().size();
+          case Notice.Outcome(String group, String ref, Result result) ->
+              of(group) + of(ref) + of(result);
+          case Notice.Report(Status status) -> of(status);
+          case Notice.Rejected no -> of(no.reason()) + of(no.group()) + of(no.ref());
+          case Notice.Hello _, Notice.Rekeying _, Notice.Left _, Notice.Revoked _ -> 0;
+        };
+  }
+
+  /** What a send's outcome will weigh, as far as that is known beforehand. */
+  static long ofOutcome(String group, String ref) {
+    return RECORD_BYTES + of(group) + of(ref);
+  }
+
+  private static long of(Result result) {
+    return switch (result) {
+      case Result.Partial partial -> (long) REFERENCE_BYTES * partial.missing().size();
+      case Result.Refused(String reason) -> of(reason);
+      case Result.Stable _, Result.Unknown _ -> 0;
+    };
+  }
+
+  private static long of(Status status) {
+    long entries = (long) status.groups().size() + status.peers().size() + status.counters().size();
+    long names = status.revoked().size();
+    for (Status.Group group : status.groups()) {
+      names += group.members().size() + group.missing().size() + group.waitingFor().size();
+    }
+    return RECORD_BYTES * entries + REFERENCE_BYTES * names;
+  }
+
+  private static long of(@Nullable String text) {
+    return text == null ? 0 : (long) Character.BYTES * text.length();
+  }
+}
