@@ -15,7 +15,9 @@ import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Tail;
 import harrow.protocol.frame.StreamFrame.Ack;
 import harrow.protocol.frame.StreamFrame.Ordered;
+import harrow.protocol.frame.StreamFrame.Shared;
 import harrow.protocol.frame.StreamFrame.Submit;
+import harrow.protocol.frame.StreamFrame.Want;
 import harrow.protocol.frame.TreeFrame.Absent;
 import harrow.protocol.frame.TreeFrame.Alarm;
 import harrow.protocol.frame.TreeFrame.Attach;
@@ -64,7 +66,9 @@ public final class Codec {
           Tail.class,
           Gone.class,
           Released.class,
-          Dismiss.class);
+          Dismiss.class,
+          Shared.class,
+          Want.class);
 
   private static final Map<Class<?>, Integer> TYPES = new IdentityHashMap<>();
 
@@ -94,7 +98,7 @@ public final class Codec {
   public static Frame decode(Reader in) {
     return switch (in.u8()) {
       case 0 -> new Submit(in.id(), Entry.readAll(in));
-      case 1 -> new Ordered(in.id(), in.number(), in.number() - 1, Entry.readAll(in));
+      case 1 -> Ordered.read(in);
       case 2 -> new Ack(in.id(), in.number());
       case 3 -> new Preamble(in.address(), in.list(Preamble.MAX_REVOCATIONS, Reader::blob));
       case 4 -> new Beacon(in.id(), in.number(), in.flag());
@@ -103,7 +107,7 @@ public final class Codec {
       case 7 -> Hello.read(in.text(), in);
       case 8 -> new Absent(in.text());
       case 9 -> new Sighted(in.text(), Contact.read(in));
-      case 10 -> new Attach(in.text());
+      case 10 -> new Attach(in.text(), in.number());
       case 11 -> new Detach(in.text());
       case 12 -> new Nudge(in.text());
       case 13 -> Lead.read(in.text(), in);
@@ -118,6 +122,8 @@ public final class Codec {
       case 22 -> new Gone(in.text(), in.id(), in.id());
       case 23 -> new Released(in.text(), in.id(), in.bits(Roster.MAX_MEMBERS));
       case 24 -> new Dismiss(in.text(), in.id());
+      case 25 -> Shared.read(in);
+      case 26 -> new Want(in.id(), in.number(), in.number());
       default -> throw new MalformedException("unknown frame");
     };
   }
@@ -128,12 +134,6 @@ public final class Codec {
   }
 
   private static int expectedBytes(Frame frame) {
-    int bytes = 48;
-    if (frame instanceof Ordered ordered) {
-      for (Entry entry : ordered.entries()) {
-        bytes += entry.weight();
-      }
-    }
-    return bytes;
+    return 48 + (frame instanceof Ordered ordered ? Entry.weightOf(ordered.entries()) : 0);
   }
 }

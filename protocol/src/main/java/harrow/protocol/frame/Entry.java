@@ -25,6 +25,14 @@ public record Entry(int sender, long counter, byte[] sealed) {
     return sealed.length + OVERHEAD_BYTES;
   }
 
+  public static int weightOf(List<Entry> entries) {
+    int sum = 0;
+    for (Entry entry : entries) {
+      sum += entry.weight();
+    }
+    return sum;
+  }
+
   void write(Writer out) {
     out.number(sender).number(counter).blob(sealed);
   }

@@ -1,7 +1,12 @@
 package harrow.protocol.frame;
 
+import static harrow.protocol.wire.MalformedException.require;
+
 import harrow.protocol.link.Urgency;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
+import java.util.BitSet;
 import java.util.List;
 
 /** Frames that carry a view's messages, heard only from that view's members (O1 to O6). */
@@ -31,6 +36,40 @@ public sealed interface StreamFrame extends Frame {
     @Override
     public void write(Writer out) {
       out.id(view).number(first).number(stable + 1).list(entries, Entry::write);
+    }
+
+    static Ordered read(Reader in) {
+      return new Ordered(in.id(), in.number(), in.number() - 1, Entry.readAll(in));
+    }
+  }
+
+  /** From a parent: take these, and pass them on to the members at those places (O10). */
+  record Shared(Ordered run, BitSet onward) implements StreamFrame {
+    public static final int MAX_ONWARD = 64;
+
+    @Override
+    public long view() {
+      return run.view;
+    }
+
+    @Override
+    public void write(Writer out) {
+      run.write(out);
+      out.bits(onward);
+    }
+
+    static Shared read(Reader in) {
+      Shared shared = new Shared(Ordered.read(in), in.bits(Roster.MAX_MEMBERS));
+      require(shared.onward.cardinality() <= MAX_ONWARD, "too many to pass on to");
+      return shared;
+    }
+  }
+
+  /** To a parent: the messages after one position, and up to another, have not come. */
+  record Want(long view, long after, long upTo) implements StreamFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(view).number(after).number(upTo);
     }
   }
 

@@ -80,8 +80,13 @@ public sealed interface TreeFrame extends Frame.ForGroup {
     }
   }
 
-  /** Take me as a child. */
-  record Attach(String group) implements TreeFrame {
+  /** Take me as a child. The capacity is as in a {@link Lead}. */
+  record Attach(String group, long capacity) implements TreeFrame {
+    @Override
+    public void write(Writer out) {
+      out.number(capacity);
+    }
+
     @Override
     public Urgency urgency() {
       return Urgency.URGENT;
@@ -102,7 +107,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
    * @param held how many of its messages the parent holds
    * @param route changes whenever something on its way up may have been lost
    * @param spanUs the longest round trip that is known in the tree
-   * @param width how many other sites a site should feed
+   * @param capacity the bytes a second of an uplink too short for all copies (O10), or 0
    */
   record Lead(
       String group,
@@ -112,14 +117,14 @@ public sealed interface TreeFrame extends Frame.ForGroup {
       long held,
       long route,
       int spanUs,
-      int width)
+      long capacity)
       implements TreeFrame {
     private static final int MAX_SPAN_US = 10_000_000;
 
     @Override
     public void write(Writer out) {
       place.write(out);
-      out.id(view).flag(open).number(held).number(route).number(spanUs).number(width);
+      out.id(view).flag(open).number(held).number(route).number(spanUs).number(capacity);
     }
 
     static Lead read(String group, Reader in) {
@@ -131,7 +136,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           in.number(),
           in.number(),
           in.upTo(MAX_SPAN_US),
-          in.upTo(Roster.MAX_MEMBERS));
+          in.number());
     }
   }
 
@@ -151,7 +156,6 @@ public sealed interface TreeFrame extends Frame.ForGroup {
    * @param acknowledged how many messages all of those have delivered
    * @param departed the members known to have left politely
    * @param size how many members the subtree has, of any view
-   * @param width the least that any of them wants
    */
   record Report(
       String group,
@@ -161,19 +165,17 @@ public sealed interface TreeFrame extends Frame.ForGroup {
       BitSet covered,
       BitSet departed,
       int size,
-      Need need,
-      int width)
+      Need need)
       implements TreeFrame {
     /** What can be assumed of a subtree of that size while it installs that view. */
-    public static Report awaiting(String group, long view, int size, int width) {
-      return new Report(group, view, 0, 0, new BitSet(), new BitSet(), size, Need.NONE, width);
+    public static Report awaiting(String group, long view, int size) {
+      return new Report(group, view, 0, 0, new BitSet(), new BitSet(), size, Need.NONE);
     }
 
     public boolean saysTheSameAs(Report other) {
       return view == other.view
           && size == other.size
           && need == other.need
-          && width == other.width
           && covered.equals(other.covered)
           && departed.equals(other.departed);
     }
@@ -186,8 +188,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           .bits(covered)
           .bits(departed)
           .number(size)
-          .number(Codec.codeOf(need))
-          .number(width);
+          .number(Codec.codeOf(need));
     }
 
     static Report read(String group, Reader in) {
@@ -200,8 +201,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           in.bits(max),
           in.bits(max),
           in.upTo(max),
-          in.oneOf(Need.values()),
-          in.upTo(max));
+          in.oneOf(Need.values()));
     }
   }
 

@@ -26,6 +26,8 @@ final class Detector {
   private static final long FASTEST_PACE_US = 16 * MS;
   private static final long SLOWEST_PACE_US = 120 * MS;
   private static final long BUSY_PROBE_US = 64 * MS;
+  private static final long THRIFTY_PROBE_US = 200 * MS;
+  private static final long THRIFT_US = 3000 * MS;
   private static final long SOFT_PROBE_US = 280 * MS;
 
   private static final long NEAR_HEARTBEAT_US = 300 * MS;
@@ -46,6 +48,7 @@ final class Detector {
 
   private long suspectedUs = LONG_AGO - 1;
   private long alertUntilUs = LONG_AGO;
+  private long thriftUntilUs = LONG_AGO;
   private long lastMessageUs = LONG_AGO;
   private long messageGapUs = QUIET_GAP_US;
 
@@ -86,6 +89,14 @@ final class Detector {
     }
   }
 
+  void economise(long nowUs) {
+    thriftUntilUs = nowUs + THRIFT_US;
+  }
+
+  boolean isThrifty(long nowUs) {
+    return nowUs < thriftUntilUs;
+  }
+
   void suspect(long nowUs) {
     suspectedUs = nowUs;
   }
@@ -123,16 +134,18 @@ final class Detector {
   private long probeAtUs(long nowUs, boolean watched) {
     if (!watched) {
       return lastAskedUs
+          + (isThrifty(nowUs) ? Link.LAZY_ACK_DELAY_US : 0)
           + Math.min(2 * SOFT_PROBE_US, replyUs() << Math.min(BY_CHANCE, unanswered / 2));
     }
     boolean busy = messageGapUs < BUSY_GAP_US && nowUs - lastMessageUs < QUIET_GAP_US;
+    long busyUs = isThrifty(nowUs) ? THRIFTY_PROBE_US : BUSY_PROBE_US;
     if (unanswered == 0) {
       return busy
-          ? Math.max(lastAskedUs, answeredUs - roundTrip.smoothedUs()) + BUSY_PROBE_US
+          ? Math.max(lastAskedUs, answeredUs - roundTrip.smoothedUs()) + busyUs
           : answeredUs + heartbeatUs();
     }
     long overdueUs = Math.max(askedUs[0] + replyUs(), lastAskedUs + hardProbeUs(nowUs));
-    return Math.min(overdueUs, lastAskedUs + (busy ? BUSY_PROBE_US : SOFT_PROBE_US));
+    return Math.min(overdueUs, lastAskedUs + (busy ? busyUs : SOFT_PROBE_US));
   }
 
   /** Probes are dense where they decide something: the first few, and those after a fade. */

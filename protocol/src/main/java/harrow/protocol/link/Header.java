@@ -7,6 +7,7 @@ import harrow.protocol.wire.Writer;
  * What starts every packet inside a session (L2). Any bytes after it are segments.
  *
  * @param probe the sender wants an answer at once
+ * @param lazy the sender would rather wait for an answer than have it cost a packet
  * @param stamp the sender's clock, in units that wrap
  * @param echo the newest stamp that the sender has heard, or {@link #NONE}
  * @param held how long it has had that stamp, in the same units
@@ -17,6 +18,7 @@ import harrow.protocol.wire.Writer;
  */
 record Header(
     boolean probe,
+    boolean lazy,
     long epoch,
     int stamp,
     int echo,
@@ -41,6 +43,7 @@ record Header(
   private static final int BEYOND = 4;
   private static final int SEGMENT = 8;
   private static final int SPARE = 16;
+  private static final int LAZY = 32;
 
   static int stampAt(long timeUs) {
     return (int) Math.floorDiv(timeUs, STAMP_UNIT_US) & STAMP_MASK;
@@ -60,6 +63,7 @@ record Header(
   void write(Writer out) {
     out.u8(
         (probe ? PROBE : 0)
+            | (lazy ? LAZY : 0)
             | (echo != NONE ? ECHO : 0)
             | (beyond.length > 0 ? BEYOND : 0)
             | (segment != NONE ? SEGMENT : 0)
@@ -92,6 +96,7 @@ record Header(
     int spareBytes = spare != NONE ? in.upTo(in.remaining()) : 0;
     return new Header(
         (flags & PROBE) != 0,
+        (flags & LAZY) != 0,
         epoch,
         stamp,
         echo,

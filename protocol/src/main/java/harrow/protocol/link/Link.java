@@ -25,11 +25,14 @@ public final class Link {
 
   public static final int MAX_FRAME_BYTES = 1 << 20;
   static final long ACK_DELAY_US = 24 * MS;
+  static final long LAZY_ACK_DELAY_US = 200 * MS;
 
   /** Overflow resets the link. The groups' own windows keep honest traffic well below it. */
   private static final long MAX_QUEUED_BYTES = 12 << 20;
 
   private static final int BACKLOG_BYTES = 2 << 10;
+  private static final int MAX_COPIES_BYTES = 128 << 10;
+  private static final long CHATTER_GAP_US = 100 * MS;
 
   private static final long KNOCK_GAP_US = 40 * MS;
   private static final long MAX_KNOCK_GAP_US = 240 * MS;
@@ -54,6 +57,7 @@ public final class Link {
   private long echoedSentUs = LONG_AGO;
   private long acknowledgeAtUs = NEVER;
   private long knockedUs = LONG_AGO;
+  private long segmentUs = LONG_AGO;
   private boolean knocking;
   private boolean probeNow;
   private long watchUntilUs = LONG_AGO;
@@ -137,6 +141,26 @@ public final class Link {
    */
   public int room() {
     return backlogged ? 0 : isFar() && links.pacer.isFull() ? BACKLOG_BYTES : window.bytes();
+  }
+
+  /** Whether it is not so far behind that a copy for it had better be dropped. */
+  public boolean isKeepingUp() {
+    return outbound.queuedBytes() < Math.max(MAX_COPIES_BYTES, window.bytes());
+  }
+
+  /** L12: for a while, bytes are dearer on this link than time. */
+  public void economise() {
+    if (!detector.isThrifty(agenda.nowUs())) {
+      window.startAfresh();
+    }
+    detector.economise(agenda.nowUs());
+  }
+
+  /** Whether a small frame that a later one would supersede is worth sending now. */
+  public boolean mayChatter() {
+    return !detector.isThrifty(agenda.nowUs())
+        || outbound.queuedBytes() > 0
+        || agenda.due(segmentUs + CHATTER_GAP_US);
   }
 
   public boolean isFar() {
@@ -296,7 +320,8 @@ public final class Link {
           packet,
           in.position() + header.spareBytes(),
           in.remaining() - header.spareBytes());
-      acknowledgeBy(inbound.hasGap() ? nowUs : nowUs + ACK_DELAY_US);
+      acknowledgeBy(
+          inbound.hasGap() ? nowUs : nowUs + (header.lazy() ? LAZY_ACK_DELAY_US : ACK_DELAY_US));
       for (Reader frame = inbound.nextFrame(); frame != null; frame = inbound.nextFrame()) {
         links.listener.onFrame(this, frame);
       }
@@ -319,9 +344,11 @@ public final class Link {
         links.stalls.echoCameLate(nowUs - sentUs - heldUs - roundTrip.longUs());
       }
       roundTrip.sample(nowUs, nowUs - sentUs - heldUs);
+      roundTrip.sampleWayBack(nowUs, nowUs - Header.timeOf(header.stamp(), nowUs));
       answered(sentUs);
       if (isFar()) {
-        links.pacer.echoed(window.isQueueing());
+        links.pacer.echoed(
+            window.isQueueing(), roundTrip.queuedOutwardsUs() > Window.QUEUE_FORMING_US);
       }
     }
     return sentUs;
@@ -389,6 +416,8 @@ public final class Link {
       detector.forget();
     }
     watched = nowUs < watchUntilUs;
+    window.thrifty(detector.isThrifty(nowUs));
+    transmitter.lazy(!watched && detector.isThrifty(nowUs));
     Session session = line.current();
     boolean wanted = watched || !outbound.isIdle();
     boolean probe = probeNow || (wanted && probeAtUs() <= nowUs);
@@ -398,6 +427,7 @@ public final class Link {
     }
     Transmitter.Streams streams = new Transmitter.Streams(epoch, outbound, inbound);
     boolean sent = session != null && transmitter.sendSegments(session, streams, probe);
+    segmentUs = sent ? nowUs : segmentUs;
     boolean bare = !sent && (probe || acknowledgeAtUs <= nowUs);
     if (session != null && bare) {
       transmitter.transmit(session, streams, probe, probe ? outbound.overdue(nowUs) : null);

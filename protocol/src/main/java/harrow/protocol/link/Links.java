@@ -229,9 +229,14 @@ public final class Links {
     }
   }
 
-  /** Whether this node has more to send to other sites than its uplink takes. */
-  public boolean isUplinkFull() {
-    return pacer.isFull();
+  /** Whether this node has just had more to send to other sites than its uplink takes. */
+  public boolean hasUplinkOverflowed() {
+    return pacer.hasOverflowed();
+  }
+
+  /** In bytes a second, as it was when it last overflowed. */
+  public long uplinkCapacity() {
+    return (long) pacer.capacity();
   }
 
   void stir() {

@@ -16,6 +16,7 @@ final class Pacer {
   private static final long CROWDED_US = 700 * MS;
   private static final long OVERFLOW_MEMORY_US = 4 * SECOND;
   private static final long STRAIN_MEMORY_US = 10 * SECOND;
+  private static final long CAPACITY_MEMORY_US = 20 * SECOND;
   private static final double MIN_RATE = 12_000;
   private static final double NO_LIMIT = 1e9;
 
@@ -26,6 +27,11 @@ final class Pacer {
 
   private final Agenda agenda;
   private double bytesPerSecond = NO_LIMIT;
+  private double capacity = NO_LIMIT;
+  private double best;
+  private double formerPerSecond;
+  private boolean wasQueueing;
+  private long slowedUs = LONG_AGO;
   private double credit;
   private long creditedUs;
   private long periodUs;
@@ -44,10 +50,10 @@ final class Pacer {
     creditedUs = periodUs = agenda.nowUs() - BURST_US;
   }
 
-  void echoed(boolean queueing) {
+  void echoed(boolean queueing, boolean onTheWayOut) {
     echoes++;
+    queuedEchoes += onTheWayOut ? 1 : 0;
     if (queueing) {
-      queuedEchoes++;
       queuedUs = agenda.nowUs();
     }
   }
@@ -69,7 +75,8 @@ final class Pacer {
   /** Once a poll, before anything is sent. */
   void refill() {
     long nowUs = agenda.nowUs();
-    if (nowUs - periodUs >= PERIOD_US) {
+    if (nowUs - periodUs
+        >= (bytesPerSecond == NO_LIMIT && isOverflowing() ? PERIOD_US / 4 : PERIOD_US)) {
       adjust(nowUs);
     }
     credit =
@@ -80,24 +87,60 @@ final class Pacer {
   }
 
   private void adjust(long nowUs) {
-    // A queue on a minority of links is at their far ends, and for their windows to deal with.
-    boolean queueing = 2 * queuedEchoes > echoes;
+    boolean queueing = isQueueing();
     if (limitedUs >= periodUs || (queueing && queuedEchoes >= MIN_LOSSES)) {
       strainedUs = nowUs;
     }
-    if (queueing && losses >= MIN_LOSSES && losses > OVERFLOW * (losses + arrivals)) {
-      double arrivedPerSecond = arrivedBytes * (double) SECOND / (nowUs - periodUs);
-      double floor = bytesPerSecond < NO_LIMIT ? 0.6 * bytesPerSecond : 0;
-      bytesPerSecond =
-          Math.max(MIN_RATE, Math.max(floor, Math.min(0.85 * bytesPerSecond, arrivedPerSecond)));
-      overflowedUs = nowUs;
+    double arrivedPerSecond = arrivedBytes * (double) SECOND / (nowUs - periodUs);
+    best =
+        Math.max(
+            (arrivedPerSecond + formerPerSecond) / 2,
+            best * Math.max(0, 1 - (nowUs - periodUs) / (double) OVERFLOW_MEMORY_US));
+    formerPerSecond = arrivedPerSecond;
+    if (isOverflowing()) {
+      slowDown(nowUs, Math.max(best, arrivedPerSecond));
     } else if (limitedUs >= periodUs) {
-      boolean lately = nowUs - overflowedUs < OVERFLOW_MEMORY_US;
-      bytesPerSecond = Math.min(NO_LIMIT, bytesPerSecond * (queueing ? 1.02 : lately ? 1.15 : 1.5));
+      boolean wary = nowUs - overflowedUs < OVERFLOW_MEMORY_US;
+      double growth = queueing ? 0.98 : !wary ? 1.5 : bytesPerSecond < capacity ? 1.15 : 1.05;
+      double most =
+          nowUs - overflowedUs < CAPACITY_MEMORY_US ? 1.5 * Math.max(best, capacity) : NO_LIMIT;
+      bytesPerSecond = Math.max(MIN_RATE, Math.min(bytesPerSecond * growth, most));
     }
+    wasQueueing = queueing;
     periodUs = nowUs;
     arrivedBytes = 0;
     arrivals = losses = echoes = queuedEchoes = 0;
+  }
+
+  /** A queue on a minority of links is at their far ends, and for their windows to deal with. */
+  private boolean isQueueing() {
+    return 2 * queuedEchoes > echoes;
+  }
+
+  private boolean isOverflowing() {
+    return (isQueueing() || wasQueueing)
+        && losses >= MIN_LOSSES
+        && losses > OVERFLOW * (losses + arrivals);
+  }
+
+  /** The losses that follow a cut in the rate were caused before it, and call for no other. */
+  private void slowDown(long nowUs, double carriedPerSecond) {
+    overflowedUs = nowUs;
+    capacity = carriedPerSecond;
+    if (nowUs - slowedUs > 2 * PERIOD_US + PERIOD_US / 2) {
+      slowedUs = nowUs;
+      double floor = bytesPerSecond < NO_LIMIT ? 0.6 * bytesPerSecond : 0;
+      bytesPerSecond =
+          Math.max(MIN_RATE, Math.max(floor, Math.min(0.85 * bytesPerSecond, capacity)));
+    }
+  }
+
+  boolean hasOverflowed() {
+    return agenda.nowUs() - overflowedUs < 2 * PERIOD_US;
+  }
+
+  double capacity() {
+    return capacity;
   }
 
   boolean allows() {

@@ -10,37 +10,39 @@ final class RoundTrip {
   private static final long NEAR_US = 15 * MS;
   private static final long MAX_RISE_US = 150 * MS;
 
-  /** The floor is forgotten after two of these, so that a slower route is not taken for a queue. */
-  private static final long FLOOR_LIFE_US = 4 * SECOND;
-
+  private final Floor floor = new Floor();
+  private final Floor wayBack = new Floor();
   private boolean measured;
   private long smoothedUs = ASSUMED_US;
   private long variationUs;
   private long latestUs;
-  private long floorUs;
-  private long nextFloorUs;
-  private long floorSinceUs;
 
   void sample(long nowUs, long sampleUs) {
     // A pause at either end looks like one huge round trip, and must not slow the next verdict.
     latestUs =
         Math.clamp(sampleUs, 0, measured ? Math.min(MAX_US, longUs() + MAX_RISE_US) : MAX_US);
+    floor.sample(nowUs, latestUs);
     if (!measured) {
       measured = true;
-      smoothedUs = floorUs = nextFloorUs = latestUs;
+      smoothedUs = latestUs;
       variationUs = latestUs / 8;
-      floorSinceUs = nowUs;
       return;
     }
     variationUs += (Math.abs(latestUs - smoothedUs) - variationUs) / 4;
     smoothedUs += (latestUs - smoothedUs) / (latestUs < smoothedUs / 2 ? 2 : 8);
-    if (nowUs - floorSinceUs > FLOOR_LIFE_US) {
-      floorUs = nextFloorUs;
-      nextFloorUs = latestUs;
-      floorSinceUs = nowUs;
-    }
-    floorUs = Math.min(floorUs, latestUs);
-    nextFloorUs = Math.min(nextFloorUs, latestUs);
+  }
+
+  /**
+   * Takes the time from the peer's sending of the packet last sampled until now. The clocks differ,
+   * so only its changes mean anything, and it wraps with the stamps.
+   */
+  void sampleWayBack(long nowUs, long backUs) {
+    wayBack.sample(nowUs, backUs);
+  }
+
+  /** How long the packet last echoed was queued on its way out. */
+  long queuedOutwardsUs() {
+    return measured ? latestUs - floor.us() - wayBack.excessUs() : 0;
   }
 
   /** Whether the way is too long for a local network, and so may pass through a thin uplink. */
@@ -66,10 +68,10 @@ final class RoundTrip {
   }
 
   long floorUs() {
-    return measured ? floorUs : ASSUMED_US;
+    return measured ? floor.us() : ASSUMED_US;
   }
 
   long queueingUs() {
-    return measured ? Math.min(smoothedUs, latestUs) - floorUs : 0;
+    return measured ? Math.min(smoothedUs, latestUs) - floor.us() : 0;
   }
 }

@@ -17,13 +17,14 @@ final class Transmitter {
 
   private static final long VERY_FAR_US = 280 * MS;
   private static final long ECHO_LIFE_US = 60 * SECOND;
-  private static final int PACKET_OVERHEAD_BYTES = 64;
+  static final int PACKET_OVERHEAD_BYTES = 72;
 
   private final Links links;
   private final Agenda agenda;
   private final RoundTrip roundTrip;
   private final Window window;
   private final Detector detector;
+  private boolean lazy;
   private int peerStamp = Header.NONE;
   private long peerStampUs = LONG_AGO;
 
@@ -40,6 +41,11 @@ final class Transmitter {
       peerStamp = stamp;
       peerStampUs = nowUs;
     }
+  }
+
+  /** Whether the peer may take its time to acknowledge. */
+  void lazy(boolean on) {
+    lazy = on;
   }
 
   /** The peer has restarted, on another clock. */
@@ -83,7 +89,10 @@ final class Transmitter {
 
   /** L11: on a long way that loses packets, while the uplink has room to spare. */
   private boolean wantsSpares() {
-    return roundTrip.isFar() && links.pacer.hasRoomToSpare() && detector.carriesMessages();
+    return roundTrip.isFar()
+        && links.pacer.hasRoomToSpare()
+        && detector.carriesMessages()
+        && !detector.isThrifty(agenda.nowUs());
   }
 
   void transmit(
@@ -98,6 +107,7 @@ final class Transmitter {
     Writer out = links.scratch.clear();
     new Header(
             probe,
+            lazy,
             streams.epoch(),
             Header.stampAt(nowUs),
             echo ? peerStamp : Header.NONE,

@@ -11,10 +11,10 @@ import static harrow.protocol.station.Agenda.TICK_US;
  */
 final class Window {
   private static final int SEGMENT = Outbound.MAX_SEGMENT_BYTES;
-  private static final int MIN_BYTES = 2 * SEGMENT;
+  private static final int MIN_BYTES = SEGMENT / 2;
   private static final int MAX_BYTES = Outbound.MAX_IN_FLIGHT * SEGMENT;
   private static final int MIN_BURST_BYTES = 10 * SEGMENT;
-  private static final long QUEUE_FORMING_US = 60 * MS;
+  static final long QUEUE_FORMING_US = 60 * MS;
   private static final long QUEUE_STANDING_US = 600 * MS;
   private static final double HEAVY_LOSS = 0.2;
   private static final double LOSS_MEMORY = 1 / 64.0;
@@ -23,6 +23,7 @@ final class Window {
   private final Pacer pacer;
   private int bytes = 24 * SEGMENT;
   private int doublesUpToBytes = MAX_BYTES;
+  private boolean thrifty;
   private double loss;
   private long shrunkUs = LONG_AGO;
 
@@ -34,9 +35,10 @@ final class Window {
   void acknowledged(long nowUs, int segmentBytes, int inFlightBytes) {
     loss -= loss * LOSS_MEMORY;
     if (roundTrip.isFar()) {
-      pacer.arrived(segmentBytes);
+      pacer.arrived(segmentBytes + Transmitter.PACKET_OVERHEAD_BYTES);
     }
-    if (roundTrip.queueingUs() > QUEUE_STANDING_US) {
+    if (roundTrip.queueingUs() > QUEUE_STANDING_US
+        || (thrifty && roundTrip.queuedOutwardsUs() > 2 * QUEUE_FORMING_US)) {
       shrink(nowUs, inFlightBytes);
     } else if (2 * inFlightBytes > bytes && isQueueing()) {
       bytes = Math.min(MAX_BYTES, bytes + SEGMENT * segmentBytes / bytes / 2);
@@ -65,8 +67,18 @@ final class Window {
     if (nowUs - shrunkUs > roundTrip.smoothedUs() && 4 * inFlightBytes > bytes) {
       shrunkUs = nowUs;
       doublesUpToBytes = bytes * 7 / 10;
-      bytes = Math.max(MIN_BYTES, doublesUpToBytes);
+      bytes = Math.max(thrifty ? MIN_BYTES : 2 * SEGMENT, doublesUpToBytes);
     }
+  }
+
+  void thrifty(boolean on) {
+    thrifty = on;
+  }
+
+  /** What it has reached says little, now that an uplink on the way is known to be short. */
+  void startAfresh() {
+    bytes = Math.min(bytes, 2 * SEGMENT);
+    doublesUpToBytes = MAX_BYTES;
   }
 
   boolean isQueueing() {

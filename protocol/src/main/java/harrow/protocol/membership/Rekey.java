@@ -17,10 +17,10 @@ import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Link;
 import harrow.protocol.ordering.Log;
+import harrow.protocol.ordering.Sharing;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Member;
-import harrow.protocol.roster.Shape;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import java.util.ArrayList;
@@ -43,6 +43,7 @@ final class Rekey {
   private final String group;
   private final Tree tree;
   private final Views views;
+  private final Sharing sharing;
   private final Supplier<Member> me;
   private final Consumer<Views.Succession> installed;
   private @Nullable RollCall rollCall;
@@ -64,12 +65,14 @@ final class Rekey {
       String group,
       Tree tree,
       Views views,
+      Sharing sharing,
       Supplier<Member> me,
       Consumer<Views.Succession> installed) {
     this.station = station;
     this.group = group;
     this.tree = tree;
     this.views = views;
+    this.sharing = sharing;
     this.me = me;
     this.installed = installed;
   }
@@ -223,11 +226,18 @@ final class Rekey {
     } else if (next == null && !awaitsVerdict() && current.isReadyToAnswer()) {
       drain();
       if (caller != null) {
-        current.answer(caller, me.get(), views.pause());
+        answer(current, caller);
       } else {
         conclude(current, () -> current.decide(me.get(), views.pause()));
         finishFlush();
       }
+    }
+  }
+
+  private void answer(RollCall current, Link caller) {
+    View view = views.current();
+    if (view == null || !view.awaitsCouriers()) {
+      current.answer(caller, me.get(), views.pause());
     }
   }
 
@@ -288,11 +298,12 @@ final class Rekey {
             terms.roster(),
             terms.roster().indexOf(me.get()),
             terms.sequencer(),
-            decision.key());
+            decision.key(),
+            sharing);
     for (Tree.Child child : tree.children()) {
       if (child.answered == current.attempt()) {
-        int width = child.report == null ? Shape.WIDEST_STAR : child.report.width();
-        child.report = Report.awaiting(group, view.id(), current.sizeBelow(child.link), width);
+
+        child.report = Report.awaiting(group, view.id(), current.sizeBelow(child.link));
         view.followers().expect(child.link);
       } else if (child.report != null
           && child.report.view() == view.id()

@@ -43,8 +43,7 @@ final class Reporter {
     }
     size = Math.min(size, Roster.MAX_MEMBERS);
     return view == null
-        ? new Report(
-            group, 0, 0, 0, NOBODY, NOBODY, size, greater(need, Need.MERGE), tree.wantedWidth())
+        ? new Report(group, 0, 0, 0, NOBODY, NOBODY, size, greater(need, Need.MERGE))
         : new Report(
             group,
             view.id(),
@@ -53,19 +52,19 @@ final class Reporter {
             view.followers().covered(),
             views.departed(),
             size,
-            need,
-            tree.wantedWidth());
+            need);
   }
 
   /** Tells a parent what has changed. An acknowledgement never runs ahead of its report (O4). */
   static void tell(Tree.Uplink uplink, Report summary) {
     if (uplink.reported == null || !uplink.reported.saysTheSameAs(summary)) {
       uplink.reported = summary;
+      uplink.acknowledged = summary.acknowledged();
       summary.sendTo(uplink.link);
-    } else if (summary.acknowledged() > uplink.acknowledged) {
+    } else if (summary.acknowledged() > uplink.acknowledged && uplink.link.mayChatter()) {
+      uplink.acknowledged = summary.acknowledged();
       new Ack(summary.view(), summary.acknowledged()).sendTo(uplink.link);
     }
-    uplink.acknowledged = summary.acknowledged();
   }
 
   /** Sends a parent an acknowledgement, if its last report still says for whom that speaks. */
@@ -75,7 +74,8 @@ final class Reporter {
     }
     long acknowledged = view.acknowledged();
     if (acknowledged > uplink.acknowledged
-        && uplink.reported.covered().equals(view.followers().covered())) {
+        && uplink.reported.covered().equals(view.followers().covered())
+        && uplink.link.mayChatter()) {
       uplink.acknowledged = acknowledged;
       new Ack(view.id(), acknowledged).sendTo(uplink.link);
     }

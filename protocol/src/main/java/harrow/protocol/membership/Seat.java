@@ -12,6 +12,7 @@ import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.ordering.Sharing;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Merge;
 import harrow.protocol.overlay.Muster;
@@ -42,6 +43,7 @@ final class Seat {
   private final Merge merge;
   private final Scout scout;
   private final Muster muster;
+  private final Sharing sharing;
   private final Rekey rekey;
   private final Reporter reporter;
   private final Coordinator coordinator;
@@ -69,7 +71,8 @@ final class Seat {
     merge = new Merge(station, links, group, tree);
     scout = new Scout(station, links, tree, merge);
     muster = new Muster(station, links, group);
-    rekey = new Rekey(station, group, tree, views, this::me, this::onInstalled);
+    sharing = new Sharing(station.agenda, links);
+    rekey = new Rekey(station, group, tree, views, sharing, this::me, this::onInstalled);
     reporter = new Reporter(group, tree, views);
     coordinator = new Coordinator(station.agenda, tree, muster, knowsPeers);
     headStart = new HeadStart(station.agenda, tree, repair, rekey, coordinator);
@@ -115,7 +118,8 @@ final class Seat {
         cut(from);
         scout.onAbsent(from);
       }
-      case TreeFrame.Attach _ -> {
+      case TreeFrame.Attach attach -> {
+        sharing.adopt(attach.capacity());
         dropChild(from);
         tree.addChild(from);
         rekey.childAdded(from);
@@ -351,18 +355,20 @@ final class Seat {
   /** The second half of a poll: passes on messages, acknowledgements and news of the tree. */
   void relay() {
     View view = views.current();
+    Tree.Uplink parent = tree.parent();
+    if (parent != null) {
+      sharing.adopt(parent.capacity());
+    }
     boolean rerouted =
         tree.poll(
             views.id(),
             views.open() != null,
             view == null ? 0 : view.log().end(),
-            view == null ? 0 : view.log().carried(),
-            links.isUplinkFull());
+            sharing.capacity());
     if (view != null && rerouted) {
       view.resubmit();
     }
     passMessages();
-    Tree.Uplink parent = tree.parent();
     Tree.Uplink backup = tree.backup();
     if (parent != null && !rekey.isUnderWay()) {
       Report summary = reporter.summary();

@@ -66,12 +66,16 @@ final class Views {
   /** Holds all sends, but tells no client yet: the view may go on. */
   void suspend() {
     suspended = true;
+    if (current != null) {
+      current.ending(true);
+    }
   }
 
   /** Undoes {@link #suspend}, and the pause of an answer that will never be used. */
   void carryOn() {
     suspended = false;
     if (current != null) {
+      current.ending(!open);
       current.resume();
     }
   }
@@ -79,6 +83,9 @@ final class Views {
   /** Holds all sends from now until the next view. */
   void end() {
     suspended = false;
+    if (current != null) {
+      current.ending(true);
+    }
     if (open) {
       open = false;
       station.effects.emit(new Event.Rekeying(group));

@@ -1,11 +1,16 @@
 package harrow.protocol.ordering;
 
+import static harrow.protocol.station.Agenda.MS;
+
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame.Ordered;
+import harrow.protocol.frame.StreamFrame.Want;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Urgency;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Agenda;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -15,50 +20,45 @@ import org.jspecify.annotations.Nullable;
 
 /** The children that are in this member's view: what each was sent, and for whom it speaks. */
 public final class Followers {
-  private static final class Follower {
-    final Link link;
-    BitSet covered = new BitSet();
-    long acknowledged;
-    long sent;
-    long toldStable = -1;
+  /** More than this many ranges asked for at once are dropped, and asked for again. */
+  private static final int MAX_WANTS = 256;
 
-    /** The last message that someone in its subtree sent, and so waits to hear is stable. */
-    long awaited;
+  /** When the order rests this long, those whom couriers serve are told where it stands. */
+  private static final long REST_US = 200 * MS;
 
-    Follower(Link link, long sent) {
-      this.link = link;
-      this.sent = sent;
-    }
-  }
-
+  private final Agenda agenda;
   private final long view;
   private final int me;
-  private final int size;
+  private final Roster roster;
   private final List<Follower> followers = new ArrayList<>();
+  private final Couriers couriers;
+  private long dealtUs;
 
   /** Within one feed, the frames made so far, by the position before their first entry. */
   private final Map<Long, byte[]> frames = new HashMap<>();
 
   private @Nullable BitSet covered;
 
-  Followers(long view, int me, int size) {
+  Followers(Agenda agenda, long view, int me, Roster roster) {
+    this.agenda = agenda;
     this.view = view;
     this.me = me;
-    this.size = size;
+    this.roster = roster;
+    couriers = new Couriers(view);
   }
 
   /** A child that is being sent this view's install, and so can be sent its messages after it. */
   public void expect(Link link) {
-    followers.add(new Follower(link, 0));
+    followers.add(new Follower(link, roster.indexOf(link.name()), 0));
   }
 
   public void update(Link link, Report report) {
     Follower follower = find(link);
     if (follower == null) {
-      follower = new Follower(link, report.held());
+      follower = new Follower(link, roster.indexOf(link.name()), report.held());
       followers.add(follower);
     }
-    BitSet now = report.covered().get(0, size);
+    BitSet now = report.covered().get(0, roster.size());
     if (follower.sent > 0 && !now.equals(follower.covered)) {
       follower.awaited = Math.max(follower.awaited, follower.sent);
     }
@@ -71,6 +71,13 @@ public final class Followers {
     Follower follower = find(link);
     if (follower != null) {
       follower.acknowledged = acknowledged;
+    }
+  }
+
+  void want(Link link, Want want) {
+    Follower follower = find(link);
+    if (follower != null && follower.wants.size() < MAX_WANTS) {
+      follower.wants.add(want);
     }
   }
 
@@ -100,7 +107,7 @@ public final class Followers {
   /** This member and all for whom its children speak. The set is shared, and never changed. */
   public BitSet covered() {
     if (covered == null) {
-      covered = new BitSet(size);
+      covered = new BitSet(roster.size());
       covered.set(me);
       for (Follower follower : followers) {
         covered.or(follower.covered);
@@ -120,39 +127,94 @@ public final class Followers {
     return least;
   }
 
-  /**
-   * Sends each child what it lacks and has room for, and returns whether there is more to send.
-   * News of stability goes alone only where someone awaits it.
-   */
-  boolean feed(Log log, long stable) {
-    boolean more = false;
+  int farCount() {
+    int count = 0;
+    for (Follower follower : followers) {
+      count += follower.link.isFar() ? 1 : 0;
+    }
+    return count;
+  }
 
+  /** Sends each child what it lacks and has room for, and returns whether there is more to send. */
+  boolean feed(Log log, long stable, Sharing sharing) {
+    boolean shared = sharing.isOn();
+    List<Follower> far = shared ? new ArrayList<>() : List.of();
     for (Follower follower : followers) {
       follower.sent = Math.max(follower.sent, log.start());
-      boolean news = follower.toldStable < Math.min(stable, follower.awaited);
-      for (int room = follower.link.room(); room > 0 && (news || follower.sent < log.end()); ) {
-        long after = Math.min(follower.sent, log.end());
-        List<Entry> batch = log.batch(after, log.end());
-        byte[] frame = frames.get(after);
-        if (frame == null) {
-          frame = Codec.encode(new Ordered(view, after + 1, stable, batch));
-          frames.put(after, frame);
+      follower.room = follower.link.room();
+      repair(follower, log, stable);
+      if (shared && follower.link.isFar()) {
+        follower.link.economise();
+        far.add(follower);
+      } else {
+        while (follower.room > 0 && follower.sent < log.end()) {
+          sendNext(follower, log, stable);
         }
-        follower.link.send(frame, Urgency.MESSAGES);
-        for (int i = 0; i < batch.size(); i++) {
-          follower.sent++;
-          if (follower.covered.get(batch.get(i).sender())) {
-            follower.awaited = follower.sent;
-          }
-        }
-        follower.toldStable = stable;
-        news = false;
-        room -= frame.length;
-        more |= room <= 0;
       }
     }
     frames.clear();
+    if (shared && couriers.deal(far, log, stable, sharing.weightPerSecond(), agenda.nowUs())) {
+      dealtUs = agenda.nowUs();
+    }
+    boolean more = false;
+    for (Follower follower : followers) {
+      more |= follower.sent < log.end() && follower.link.room() > 0;
+      if (follower.room > 0 && hasNewsFor(follower, stable)) {
+        tell(follower, stable);
+      }
+    }
     return more;
+  }
+
+  private void sendNext(Follower follower, Log log, long stable) {
+    List<Entry> batch = log.batch(follower.sent, log.end());
+    byte[] frame = frames.get(follower.sent);
+    if (frame == null) {
+      frame = Codec.encode(new Ordered(view, follower.sent + 1, stable, batch));
+      frames.put(follower.sent, frame);
+    }
+    follower.link.send(frame, Urgency.MESSAGES);
+    follower.room -= frame.length;
+    follower.advance(batch);
+    follower.told = follower.sent;
+    follower.toldStable = stable;
+  }
+
+  private void repair(Follower follower, Log log, long stable) {
+    while (follower.room > 0 && !follower.wants.isEmpty()) {
+      Want want = follower.wants.remove();
+      long after = Math.max(want.after(), log.start());
+      long upTo = Math.min(want.upTo(), Math.min(follower.sent, log.end()));
+      if (after < upTo) {
+        List<Entry> batch = log.batch(after, upTo);
+        new Ordered(view, after + 1, stable, batch).sendTo(follower.link);
+        follower.room -= Entry.weightOf(batch);
+        follower.wants.addFirst(new Want(view, after + batch.size(), upTo));
+      }
+    }
+  }
+
+  /** News of stability goes alone only where someone awaits it. */
+  private boolean hasNewsFor(Follower follower, long stable) {
+    return (follower.toldStable < Math.min(stable, follower.awaited) && follower.link.mayChatter())
+        || (follower.told < follower.sent
+            && follower.acknowledged < follower.sent
+            && agenda.due(dealtUs + REST_US));
+  }
+
+  /** Tells those whom couriers serve how far the order goes, so that they know what to wait for. */
+  void tellAll(long stable) {
+    for (Follower follower : followers) {
+      if (follower.told < follower.sent) {
+        tell(follower, stable);
+      }
+    }
+  }
+
+  private void tell(Follower follower, long stable) {
+    new Ordered(view, follower.sent + 1, stable, List.of()).sendTo(follower.link);
+    follower.told = follower.sent;
+    follower.toldStable = stable;
   }
 
   private @Nullable Follower find(Link link) {

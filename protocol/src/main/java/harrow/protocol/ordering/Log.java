@@ -72,12 +72,20 @@ public final class Log {
 
   /** As many of the entries after one position, and up to another, as fit in a frame. */
   public List<Entry> batch(long after, long upTo) {
-    return batchOf(entries.subList((int) (after - dropped), (int) (upTo - dropped)));
+    return batch(after, upTo, BATCH_WEIGHT);
+  }
+
+  List<Entry> batch(long after, long upTo, int maxWeight) {
+    return batchOf(entries.subList((int) (after - dropped), (int) (upTo - dropped)), maxWeight);
   }
 
   static List<Entry> batchOf(List<Entry> entries) {
+    return batchOf(entries, BATCH_WEIGHT);
+  }
+
+  private static List<Entry> batchOf(List<Entry> entries, int maxWeight) {
     int count = 0;
-    for (int batched = 0; count < entries.size() && batched < BATCH_WEIGHT; count++) {
+    for (int batched = 0; count < entries.size() && batched < maxWeight; count++) {
       batched += entries.get(count).weight();
     }
     return entries.subList(0, count);

@@ -28,7 +28,7 @@ final class Upward {
 
   void dropFrom(int sender) {
     entries.removeIf(entry -> entry.sender() == sender);
-    weight = weightOf(entries);
+    weight = Entry.weightOf(entries);
   }
 
   /** Sends what the link has room for, and returns whether more could follow. */
@@ -41,19 +41,11 @@ final class Upward {
         parent != null && room > 0 && sent < entries.size(); ) {
       List<Entry> batch = Log.batchOf(entries.subList(sent, entries.size()));
       new Submit(view, batch).sendTo(parent);
-      room -= weightOf(batch);
+      room -= Entry.weightOf(batch);
       sent += batch.size();
     }
-    weight -= weightOf(entries.subList(0, sent));
+    weight -= Entry.weightOf(entries.subList(0, sent));
     entries.subList(0, sent).clear();
     return sent > 0 && !entries.isEmpty();
-  }
-
-  private static int weightOf(List<Entry> some) {
-    int sum = 0;
-    for (Entry entry : some) {
-      sum += entry.weight();
-    }
-    return sum;
   }
 }

@@ -1,14 +1,18 @@
 package harrow.protocol.ordering;
 
+import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
+import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.keytree.ViewKey;
 import harrow.protocol.link.Link;
+import harrow.protocol.link.Urgency;
+import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.Reader;
@@ -21,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 public final class View {
   private static final int FRAMES_OFFERED = 16;
 
+  /** What a courier may take on top of its hop, and on top of that to repair a loss. */
+  private static final long COURIER_US = 200 * MS;
+
+  private static final long REPAIR_US = 300 * MS;
+
   private final Station station;
   private final String group;
   private final long id;
@@ -31,6 +40,8 @@ public final class View {
   private final ViewKey key;
   private final Envelopes envelopes;
   private final Log log = new Log(0);
+  private final Gaps gaps;
+  private final Sharing sharing;
   private final Followers followers;
   private final Pending pending;
   private final Upward upward = new Upward();
@@ -43,13 +54,25 @@ public final class View {
   private boolean paused;
   private boolean resubmitting;
   private boolean throttled;
+  private boolean ending;
+  private boolean awaitsCouriers;
+  private long weighed;
   private long delivered;
   private long acknowledgedByMe;
   private long seq;
   private long stable = -1;
 
   /** It relays from the start, but delivers nothing before {@link #resume}. */
-  public View(Station station, String group, Roster roster, int me, int sequencer, ViewKey key) {
+  public View(
+      Station station,
+      String group,
+      Roster roster,
+      int me,
+      int sequencer,
+      ViewKey key,
+      Sharing sharing) {
+    this.sharing = sharing;
+    gaps = new Gaps(station.agenda, log);
     this.station = station;
     this.group = group;
     this.roster = roster;
@@ -59,7 +82,7 @@ public final class View {
     id = new Reader(key.commitment()).id();
     label = HexFormat.of().formatHex(key.commitment(), 0, 2 * Long.BYTES);
     envelopes = new Envelopes(station.identity, key, roster, me);
-    followers = new Followers(id, me, roster.size());
+    followers = new Followers(station.agenda, id, me, roster);
     pending = new Pending(station, group, label, roster.size());
     bornUs = station.nowUs();
     numbering = this.sequencer ? new Sequencer(log, roster.size(), bornUs) : null;
@@ -67,19 +90,39 @@ public final class View {
 
   /** Takes a frame from a member of this view. Only a parent is believed on stability. */
   public void receive(Link from, StreamFrame frame, boolean fromParent) {
-    if (frame instanceof StreamFrame.Ordered ordered) {
-      if (!sequencer) {
-        log.extend(ordered.first(), ordered.entries());
-        deliver();
+    switch (frame) {
+      case StreamFrame.Ordered run -> take(run, fromParent);
+      case StreamFrame.Shared shared -> {
+        if (fromParent) {
+          passOn(shared);
+        }
+        take(shared.run(), fromParent);
       }
-      if (fromParent) {
-        stable = Math.max(stable, Math.min(ordered.stable(), acknowledgedByMe));
-      }
-    } else if (frame instanceof StreamFrame.Ack ack) {
-      followers.acknowledge(from, ack.acknowledged());
-    } else if (frame instanceof StreamFrame.Submit submit) {
-      for (Entry entry : submit.entries()) {
-        submit(entry);
+      case StreamFrame.Want want -> followers.want(from, want);
+      case StreamFrame.Ack ack -> followers.acknowledge(from, ack.acknowledged());
+      case StreamFrame.Submit submit -> submit.entries().forEach(this::submit);
+    }
+  }
+
+  private void take(StreamFrame.Ordered run, boolean fromParent) {
+    if (!sequencer) {
+      gaps.add(run.first(), run.entries());
+      deliver();
+    }
+    if (fromParent) {
+      stable = Math.max(stable, Math.min(run.stable(), acknowledgedByMe));
+    }
+  }
+
+  /** A courier that is behind drops its copy. Whoever misses it asks the parent. */
+  private void passOn(StreamFrame.Shared shared) {
+
+    byte[] frame = Codec.encode(shared.run());
+    for (Member member : roster.select(shared.onward().get(0, roster.size()))) {
+      Link link = member == roster.get(me) ? null : sharing.linkTo(member);
+      if (link != null && link.isKeepingUp()) {
+        link.economise();
+        link.send(frame, Urgency.MESSAGES);
       }
     }
   }
@@ -115,11 +158,19 @@ public final class View {
       upward.dropFrom(me);
       pending.unordered().forEach(this::submit);
     }
+    if (parent != null && sharing.capacity() > 0 && parent.isFar()) {
+      parent.economise();
+    }
     if (upward.send(id, paused ? null : parent)) {
       station.agenda.soon();
     }
+    long patienceUs = roundTripUs / 2 + COURIER_US + (ending ? 0 : roundTripUs + REPAIR_US);
+    awaitsCouriers = parent != null && gaps.ask(id, parent, patienceUs);
+    sharing.poll(log.carried() - weighed, followers.farCount());
+    weighed = log.carried();
     settle();
-    if (numbering != null) {
+    // What couriers had yet to bring when the view ends would be fetched by each child on its own.
+    if (numbering != null && !(sharing.isOn() && ending)) {
       boolean more = numbering.poll(station.nowUs(), roundTripUs);
       settle();
       if (more && log.weight() == 0) {
@@ -127,7 +178,7 @@ public final class View {
         station.agenda.soon();
       }
     }
-    if (followers.feed(log, stable)) {
+    if (followers.feed(log, stable, sharing)) {
       station.agenda.soon();
     }
   }
@@ -157,6 +208,19 @@ public final class View {
       new StreamFrame.Ordered(id, after + 1, -1, batch).sendTo(parent);
       after += batch.size();
     }
+  }
+
+  /** Whether the view is, or may be, about to end. It must be said before a call is passed on. */
+  public void ending(boolean now) {
+    ending = now;
+    if (now) {
+      followers.tellAll(stable);
+    }
+  }
+
+  /** Whether, at the last poll, messages were on their way by courier and not yet overdue. */
+  public boolean awaitsCouriers() {
+    return awaitsCouriers;
   }
 
   public void resume() {
@@ -222,7 +286,10 @@ public final class View {
 
   /** Of all the messages that it holds. */
   public long weight() {
-    return log.weight() + upward.weight() + (numbering == null ? 0 : numbering.waitingWeight());
+    return log.weight()
+        + gaps.weight()
+        + upward.weight()
+        + (numbering == null ? 0 : numbering.waitingWeight());
   }
 
   public long delivered() {

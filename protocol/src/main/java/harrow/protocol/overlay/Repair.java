@@ -42,7 +42,7 @@ public final class Repair {
   private final Links links;
   private final Tree tree;
   private @Nullable Shape shape;
-  private int width;
+
   private @Nullable Member ideal;
   private boolean moving;
   private long moveKnockUs = LONG_AGO;
@@ -66,14 +66,9 @@ public final class Repair {
   /** A new view has brought a new roster. */
   public void reshape(Shape newShape) {
     shape = newShape;
-    width = 0;
     candidates = null;
     ruledOut.clear();
-  }
-
-  private void chooseIdeal(Shape within) {
-    width = tree.width();
-    List<Member> parents = within.parents(width);
+    List<Member> parents = newShape.parents();
     ideal = parents.isEmpty() ? null : parents.getFirst();
     moveKnockUs = LONG_AGO;
     moveRetryUs = FIRST_MOVE_RETRY_US;
@@ -86,15 +81,13 @@ public final class Repair {
 
   /** The view is the one that is open here, or 0. A move would lose a roll call under way. */
   public void poll(long view, boolean inRollCall) {
-    if (shape != null && width != tree.width()) {
-      chooseIdeal(shape);
-    }
+
     Tree.Uplink parent = tree.parent();
     if (inRollCall && tree.backup() != null) {
       return;
     }
     if (tree.isSearching() || (parent != null && parent.link.isDoubted())) {
-      search(parent, inRollCall);
+      search(parent);
       return;
     }
     if (parent != null && parent.lead == null) {
@@ -116,7 +109,7 @@ public final class Repair {
     return candidates != null && tree.backup() == null && (candidates.isEmpty() || wave > 2);
   }
 
-  private void search(Tree.@Nullable Uplink parent, boolean inRollCall) {
+  private void search(Tree.@Nullable Uplink parent) {
     station.agenda.soon();
     if (candidates == null) {
       thorough = !links.isSiteWhole() || (shape != null && shape.size() <= FEW);
@@ -142,8 +135,7 @@ public final class Repair {
       if (parent == null) {
         tree.promote();
       }
-    } else if (!inRollCall
-        && parent != null
+    } else if (parent != null
         && backup != null
         && backup.place.sure()
         && backup.place.root() <= tree.place().root()) {
@@ -158,7 +150,7 @@ public final class Repair {
   private List<Member> betters() {
     return shape == null
         ? List.of()
-        : new ArrayList<>(shape.betters(width, thorough ? MAX_CANDIDATES : 1, MAX_CANDIDATES));
+        : new ArrayList<>(shape.betters(thorough ? MAX_CANDIDATES : 1, MAX_CANDIDATES));
   }
 
   /** Nobody need be waited for if all have left or been given up. */

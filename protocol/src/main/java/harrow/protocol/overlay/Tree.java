@@ -44,6 +44,10 @@ public final class Tree {
       declined = true;
     }
 
+    public long capacity() {
+      return lead == null ? 0 : lead.capacity();
+    }
+
     public boolean isSureOrNew() {
       return lead == null || place.sure();
     }
@@ -73,7 +77,7 @@ public final class Tree {
   private final Station station;
   private final String group;
   private final long rank;
-  private final Width width;
+
   private final List<Child> children = new ArrayList<>();
   private @Nullable Uplink parent;
   private @Nullable Uplink backup;
@@ -82,20 +86,20 @@ public final class Tree {
   private boolean rerouted;
   private long route;
   private long spanUs;
+  private long capacity;
 
   public Tree(Station station, String group, long rank) {
     this.station = station;
     this.group = group;
     this.rank = rank;
     place = new Place(List.of(rank), true);
-    width = new Width(station.agenda);
   }
 
   /** Hangs from a backup, in place of any other. Until it says more, its place is as given. */
   void attach(Link link, Place assumed) {
     dropBackup();
     backup = new Uplink(link, assumed, station.nowUs());
-    new Attach(group).sendTo(link);
+    new Attach(group, capacity).sendTo(link);
   }
 
   /** Makes the backup the parent. */
@@ -136,7 +140,7 @@ public final class Tree {
     if (uplink == parent) {
       rerouted |= !sameRoute;
       spanUs = lead.spanUs();
-      width.set(lead.width());
+
       replace();
     }
     return true;
@@ -169,8 +173,7 @@ public final class Tree {
    *
    * @return whether the way to the root has changed since the last poll
    */
-  public boolean poll(long view, boolean open, long held, long bytes, boolean uplinkFull) {
-    width.sample(this, bytes, uplinkFull);
+  public boolean poll(long view, boolean open, long held, long capacityNow) {
     long longestUs = 0;
     if (parent != null) {
       parent.link.watch();
@@ -192,8 +195,10 @@ public final class Tree {
     if (wider) {
       spanUs = longestUs;
     }
-    boolean reshaped = parent == null && width.set(wantedWidth());
-    if (wider || reshaped || rerouted || place.sure() != isSure()) {
+
+    boolean reversed = (capacity == 0) != (capacityNow == 0);
+    capacity = capacityNow;
+    if (wider || reversed || rerouted || place.sure() != isSure()) {
       replace();
     }
     boolean changed = rerouted;
@@ -202,8 +207,7 @@ public final class Tree {
     for (Child child : children) {
       if (!child.led) {
         child.led = true;
-        new Lead(group, place, view, open, held, route, (int) spanUs, width.sites())
-            .sendTo(child.link);
+        new Lead(group, place, view, open, held, route, (int) spanUs, capacity).sendTo(child.link);
       }
     }
     return changed;
@@ -224,19 +228,6 @@ public final class Tree {
 
   public Place place() {
     return place;
-  }
-
-  int width() {
-    return width.sites();
-  }
-
-  /** The least width that anyone in this subtree wants. */
-  public int wantedWidth() {
-    int least = width.wanted();
-    for (Child child : children) {
-      least = child.report == null ? least : Math.min(least, child.report.width());
-    }
-    return least;
   }
 
   long rank() {

@@ -1,7 +1,6 @@
 package harrow.protocol.roster;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,8 +18,8 @@ public final class Shape {
   private static final int SITE_FAN = 12;
   private static final int NEAR_HEIRS = 4;
 
-  /** Up to this many sites hang straight from the root, uplinks permitting. */
-  public static final int WIDEST_STAR = 20;
+  /** Up to this many sites hang straight from the root. */
+  private static final int WIDEST_STAR = 20;
 
   /** Beyond that, how many other sites each forwards to. */
   private static final int SHARED_FAN = 6;
@@ -54,30 +53,23 @@ public final class Shape {
     myPlace = place;
   }
 
-  /** The ideal parent and its understudies, where no site should feed more than so many others. */
-  public List<Member> parents(int width) {
-    return myPlace > 0 ? parentsInSite(width) : parentsBetweenSites(width);
+  /** The ideal parent and its understudies. */
+  public List<Member> parents() {
+    return myPlace > 0 ? parentsInSite() : parentsBetweenSites();
   }
 
-  private List<Member> parentsInSite(int width) {
+  private List<Member> parentsInSite() {
     List<Member> site = sites.get(mySite);
     int fan = site.size() <= FLAT_SITE ? FLAT_SITE : SITE_FAN;
-    // Without labels the whole group looks like one site, and any edge may cross an uplink.
-    boolean narrowed = sites.size() == 1 && width < WIDEST_STAR;
-    List<Member> level = levelAbove(site, myPlace, narrowed ? Math.min(fan, width) : fan);
+    List<Member> level = levelAbove(site, myPlace, fan);
     level.sort(Comparator.comparingLong(other -> Rank.affinity(me.rank(), other.rank())));
     return level;
   }
 
-  private List<Member> parentsBetweenSites(int width) {
-    int fan = heads.size() <= width + 1 ? width : Math.min(width, SHARED_FAN);
+  private List<Member> parentsBetweenSites() {
+    int fan = heads.size() <= WIDEST_STAR + 1 ? WIDEST_STAR : SHARED_FAN;
     List<Member> level = levelAbove(heads, mySite, fan);
-    if (width < WIDEST_STAR) {
-      // Uplinks are full, so an even deal matters more than that few move when a site goes.
-      Collections.rotate(level, -mySite);
-    } else {
-      level.sort(Comparator.comparingLong(other -> Rank.siteAffinity(me.rank(), other.rank())));
-    }
+    level.sort(Comparator.comparingLong(other -> Rank.siteAffinity(me.rank(), other.rank())));
     return level;
   }
 
@@ -98,10 +90,10 @@ public final class Shape {
    * Better-ranked members in the order in which to try them as a parent: our own site, then the
    * other sites a member at a time, so that a site that is cut off costs few tries.
    */
-  public List<Member> betters(int width, int perSite, int limit) {
-    Set<Member> order = new LinkedHashSet<>(parentsInSite(width));
+  public List<Member> betters(int perSite, int limit) {
+    Set<Member> order = new LinkedHashSet<>(parentsInSite());
     order.addAll(sites.get(mySite).subList(0, Math.min(myPlace, limit)));
-    List<Member> between = parentsBetweenSites(width);
+    List<Member> between = parentsBetweenSites();
     order.addAll(between.subList(0, Math.min(2, between.size())));
     if (mySite > 0) {
       // The root's understudy takes over if the root alone is lost.
