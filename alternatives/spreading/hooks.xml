@@ -4,14 +4,14 @@
   <import file="../hooked/macros.xml"/>
 
   <target name="hook">
-    <borrow files="roster/Shape.java overlay/Width.java"/>
+    <borrow files="roster/Shape.java ordering/Sharing.java"/>
 
-    <hook in="roster/Shape" at="parentsBetweenSites(int width) {" put="parentsBetweenSites(int width) {
+    <hook in="roster/Shape" at="parentsBetweenSites() {" put="parentsBetweenSites() {
         return Spreading.chosen().parents(heads, mySite);
       }
-      List&lt;Member> shippedParentsBetweenSites(int width) {"/>
+      List&lt;Member> shippedParentsBetweenSites() {"/>
 
-    <!-- Nobody asks for a narrower tree. -->
-    <hook in="overlay/Width" at="return wanted;" put="return Shape.WIDEST_STAR;"/>
+    <!-- Nobody turns to couriers. -->
+    <hook in="ordering/Sharing" at="MIN_CHILDREN = 3;" put="MIN_CHILDREN = Integer.MAX_VALUE;"/>
   </target>
 </project>

@@ -87,7 +87,7 @@ class ExhaustionTest {
     mesh.runFor(SECOND);
     members.forEach(Host::forgetEvents);
     Implant victim = new Implant(root);
-    Frame question = new Attach("x");
+    Frame question = new Attach("x", 0);
     for (int burst = 0; burst < 100; burst++) {
       for (int i = 0; i < 50_000; i++) {
         victim.hear(mallory, question);

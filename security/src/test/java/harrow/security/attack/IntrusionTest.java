@@ -128,7 +128,7 @@ class IntrusionTest {
         new Call(GROUP, 99, Cause.LOSS, 1, List.of()),
         new Gone(GROUP, view.roster().members().getLast().incarnation(), view.id()),
         new Alarm(GROUP, view.id(), all),
-        new Report(GROUP, view.id(), 0, 0, all, all, 1, Need.NONE, 20),
+        new Report(GROUP, view.id(), 0, 0, all, all, 1, Need.NONE),
         new Absent(GROUP),
         new Detach(GROUP));
   }
@@ -160,8 +160,8 @@ class IntrusionTest {
     deaf.freeze(true);
     siege.root().send(GROUP, "unheard");
     siege.mesh.runFor(100 * MS);
-    liar.say(siege.root(), new Attach(GROUP));
-    liar.say(siege.root(), new Report(GROUP, id, 1, 1, all, new BitSet(), 1, Need.NONE, 20));
+    liar.say(siege.root(), new Attach(GROUP, 0));
+    liar.say(siege.root(), new Report(GROUP, id, 1, 1, all, new BitSet(), 1, Need.NONE));
     liar.say(siege.root(), new Ack(id, 1));
     liar.say(siege.root(), new Ordered(id, 2, 1, List.of()));
     siege.mesh.runFor(10 * SECOND);
