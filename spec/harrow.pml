@@ -8,6 +8,7 @@
 #include "state.pml"
 #include "promises.pml"
 #include "order.pml"
+#include "dismissal.pml"
 #include "rollcall.pml"
 
 proctype Member(byte me) {
@@ -18,11 +19,16 @@ end:
   :: report(LEFT)   :: report(RIGHT)
 
   :: callRoll()
-  :: takeCall(1)    :: takeCall(2)
+  :: takeCall(1, false) :: takeCall(1, true) :: takeCall(2, false) :: takeCall(2, true)
   :: answer(NOBODY) :: answer(ONLY(LEFT)) :: answer(ONLY(RIGHT)) :: answer(OTHERS)
   :: fetch(LEFT)    :: fetch(RIGHT)
+  :: giveUpFetch()
+  :: catchUp()
   :: install()
   :: goBack()
+
+  :: dismiss()
+  :: takeDismissal()
 
   :: split()
   :: crash()

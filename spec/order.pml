@@ -1,11 +1,11 @@
 /* Order and stability within a view (O1 to O4). */
 
-#define DELIVERING (my.phase != ANSWERED || WEAKEN == DELIVERY_AFTER_ANSWER)
+#define DELIVERING ((my.phase != ANSWERED && !my.fetching) || WEAKEN == DELIVERY_AFTER_ANSWER)
 
 /* O3 and V3. */
 inline deliver() {
   if
-  :: my.view == FIRST && DELIVERING -> my.delivered = my.held; checkOrder()
+  :: my.view == FIRST && DELIVERING && !SIGNED -> my.delivered = my.held; checkOrder()
   :: else
   fi
 }
@@ -56,6 +56,9 @@ inline conclude(top) {
   :: my.view == FIRST &&
      (set == EVERYONE || (WEAKEN == STABLE_OVER_SURVIVORS && set == SIDE)) ->
      reach(STABLE_IN_THE_VIEW, least == MESSAGES);
+     reach(STABLE_AFTER_DISMISSAL,
+           least > 0 && terms(1).dismissed && part(1, 2).answered && part(1, 2).movers == ONLY(2) &&
+           part(1, 2).cut == 0);
      confirm(least, EVERYONE)
   :: my.view != FIRST && set == current.listed ->
      /* All have installed this view, which is the movers' acknowledgement up to the cut. */

@@ -1,7 +1,18 @@
 /* The view change and its key (V1 to V9, K1 to K4, O6). */
 
-/* V2: whatever attempt came before is abandoned, and delivery goes on until the answer. */
-inline begin(a) {
+/* V6: only for the attempt that we answered last, once its root has decided and listed us. */
+#define HAS_INSTALL \
+  (my.fetching || (my.phase == ANSWERED && next.answered && HAS(next.listed, me) && \
+                   (root[my.attempt] == me || (next.listed & OTHERS & SIDE) != NOBODY)))
+
+/*
+ * V2: whatever attempt came before is abandoned, which ends the view (V12), and delivery goes on
+ * until the answer. V7: but if its install had come, the member may yet take that first.
+ */
+inline begin(a, deferring) {
+  my.ended = my.view != NO_VIEW &&
+             (my.ended || (my.attempt != 0 && (deferring || WEAKEN != DISMISSAL_UNDOES_TWO)));
+  my.fetching = (deferring -> COMING : 0);
   my.attempt = a;
   my.phase = CALLED;
   deliver()
@@ -13,17 +24,22 @@ inline callRoll() {
     attempts < ATTEMPTS ->
     attempts++;
     root[attempts] = me;
-    begin(attempts)
+    begin(attempts, false)
   }
 }
 
 /* Attempts have no order: a late call displaces a newer one. */
-inline takeCall(a) {
+inline takeCall(a, deferring) {
   d_step {
     a <= attempts && a != my.attempt && root[a] != me && cutOff != ONLY(me) &&
-    !part(a, me).answered ->
-    begin(a)
+    !part(a, me).answered && (!deferring || HAS_INSTALL) ->
+    begin(a, deferring)
   }
+}
+
+/* V7: the fetch has failed, so the later call is answered from the old view. */
+inline giveUpFetch() {
+  d_step { my.fetching -> my.fetching = 0 }
 }
 
 /* Any answer that nobody has taken may be for us, so the attempt's tree can have any shape. */
@@ -47,7 +63,7 @@ inline foldChild() {
      :: else
      fi
   fi;
-  child.listed = NOBODY; child.leaves = 0; child.movers = NOBODY; child.floor = 0; child.cut = 0
+  forget(child)
 }
 
 /* K1. */
@@ -63,7 +79,8 @@ inline drawLeaf() {
 /* V3, with these children folded in and the rest given up. The root's answer is the terms (V5). */
 inline answer(children) {
   d_step {
-    my.phase == CALLED && CAN_FOLD(children, LEFT) && CAN_FOLD(children, RIGHT) ->
+    my.phase == CALLED && (!my.fetching || WEAKEN == ANSWER_WHILE_FETCHING) &&
+    CAN_FOLD(children, LEFT) && CAN_FOLD(children, RIGHT) ->
     my.phase = ANSWERED;
     my.stopped = (me == SEQUENCER && my.view == FIRST);
     mine.answered = true;
@@ -84,14 +101,11 @@ inline answer(children) {
     if
     :: WEAKEN == HASHED_OLD_KEY && my.view != NO_VIEW -> mine.leaves = current.leaves
     :: else
-    fi
+    fi;
+    checkSilence();
+    forgetAnswers()
   }
 }
-
-/* V6: only for the attempt that we answered last, once its root has decided and listed us. */
-#define HAS_INSTALL \
-  (my.phase == ANSWERED && next.answered && HAS(next.listed, me) && \
-   (root[my.attempt] == me || (next.listed & OTHERS & SIDE) != NOBODY))
 
 /* What V2 forbids: going back to the first attempt after a call to the second. */
 inline goBack() {
@@ -113,6 +127,16 @@ inline fetch(peer) {
   }
 }
 
+/* O10: signed messages are delivered one by one, and with an install in hand up to its cut. */
+inline catchUp() {
+  d_step {
+    SIGNED && my.view == FIRST && my.delivered < my.held &&
+    (DELIVERING || (HAS_INSTALL && my.delivered < next.cut)) ->
+    my.delivered++;
+    checkOrder()
+  }
+}
+
 /* O6, as the first view ends: up to the floor, the answers were acknowledgements. */
 inline leaveFirstView() {
   reach(STABLE_AT_THE_CHANGE, next.movers == EVERYONE && next.floor > 0);
@@ -124,8 +148,9 @@ inline leaveFirstView() {
 inline leaveLaterView() {
   set = NOBODY;
   for (i : 0 .. MEMBERS - 1) {
-    set = set | (HAS(next.listed & current.movers, i) && part(my.attempt, i).origin == my.view) << i
+    set = set | (HAS(next.listed & current.movers, i) && part(COMING, i).origin == my.view) << i
   }
+  reach(DEFERRED_ANSWER, my.ended && current.floor < current.cut);
   reach(MERGE, next.listed == EVERYONE && current.listed != EVERYONE);
   confirm(current.cut, set)
 }
@@ -150,10 +175,14 @@ inline install() {
     fi;
     reach(TWO_SIDES, node[LEFT].view == 1 && my.attempt == 2 &&
                      terms(1).listed == (EVERYONE & ~terms(2).listed));
-    mine.installed = true;
-    my.view = my.attempt;
-    my.attempt = 0;
-    my.phase = OPEN;
+    reach(VIEW_AFTER_DISMISSAL, terms(1).dismissed && part(1, me).answered && next.cut > 0);
+    part(COMING, me).installed = true;
+    my.view = COMING;
+    if
+    :: my.fetching && my.attempt != 0 -> my.ended = true
+    :: else -> my.attempt = 0; my.phase = OPEN; my.ended = false
+    fi;
+    my.fetching = 0;
     my.stopped = false;
     forgetReports()
   }

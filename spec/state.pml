@@ -13,6 +13,10 @@
 #define REPORTS true
 #endif
 
+#ifndef SIGNED
+#define SIGNED false
+#endif
+
 #define MEMBERS   3
 #define SEQUENCER 0
 
@@ -47,6 +51,8 @@ typedef Node {
   unsigned view      : 2;
   unsigned phase     : 2;
   unsigned attempt   : 2;
+  unsigned fetching  : 2;  /* an earlier attempt, whose install had come before the latest call */
+  unsigned ended     : 1;  /* no dismissal can let it send in its view again */
   unsigned leaf      : 2;  /* under REUSED_LEAF, the attempt whose leaf it has kept */
   unsigned held      : 2;  /* positions of the first view in its log */
   unsigned delivered : 2;  /* of those; kept through a crash, for the checks alone */
@@ -68,7 +74,8 @@ typedef Part {
   unsigned movers    : 3;  /* those of its subtree who come from the first view, */
   unsigned floor     : 2;  /* the least that they delivered there, */
   unsigned cut       : 2;  /* and the most */
-  unsigned installed : 1
+  unsigned installed : 1;
+  unsigned dismissed : 1   /* by the root */
 }
 
 Node node[MEMBERS];
@@ -83,13 +90,18 @@ bit crashed;
 #define terms(a)   part(a, root[a])
 #define mine       part(my.attempt, me)
 #define current    terms(my.view)
-#define next       terms(my.attempt)
+#define COMING     (my.fetching -> my.fetching : my.attempt)
+#define next       terms(COMING)
 
 #define SIDE       (HAS(cutOff, me) -> cutOff : EVERYONE & ~cutOff)
 #define HEARS(m)   HAS(SIDE, m)
 
 /* Scratch. A loop may not end a d_step, hence the `skip` after some. */
 hidden byte i, set, least
+
+inline forget(answer) {
+  answer.listed = NOBODY; answer.leaves = 0; answer.movers = NOBODY; answer.floor = 0; answer.cut = 0
+}
 
 /* Either end has moved on, so the parent no longer speaks for the child. */
 inline forgetReports() {
@@ -114,6 +126,7 @@ inline crash() {
     !crashed ->
     crashed = true;
     my.view = NO_VIEW; my.phase = OPEN; my.attempt = 0; my.held = 0; my.stopped = false;
+    my.fetching = 0; my.ended = false;
     forgetReports()
   }
 }

@@ -15,7 +15,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ModelIT {
   enum Scope {
     ONE_ATTEMPT("-DMESSAGES=3", "-DATTEMPTS=1"),
-    TWO_ATTEMPTS("-DMESSAGES=1", "-DATTEMPTS=2", "-DREPORTS=0", "-DSPLITS=0");
+    TWO_ATTEMPTS("-DMESSAGES=1", "-DATTEMPTS=2", "-DREPORTS=0", "-DSPLITS=0"),
+    SIGNED("-DMESSAGES=2", "-DATTEMPTS=1", "-DSPLITS=0", "-DSIGNED=1");
 
     private final List<String> options;
 
@@ -35,16 +36,20 @@ class ModelIT {
 
   @ParameterizedTest
   @CsvSource({
-    "ONE_ATTEMPT,  STABLE_OVER_SURVIVORS, stableIsSaved",
-    "ONE_ATTEMPT,  ACK_WITHOUT_COVERAGE,  stableIsSaved",
-    "ONE_ATTEMPT,  PARTIAL_FROM_THE_CUT,  partialIsSaved",
-    "ONE_ATTEMPT,  SKIPPED_FLUSH,         movedTogether",
-    "ONE_ATTEMPT,  DELIVERY_AFTER_ANSWER, movedTogether",
-    "TWO_ATTEMPTS, ABANDONED_INSTALL,     movedTogether",
-    "ONE_ATTEMPT,  SECOND_SEQUENCER,      oneOrder",
-    "ONE_ATTEMPT,  DROPPED_MEMBER,        onlyMembers",
-    "ONE_ATTEMPT,  HASHED_OLD_KEY,        onlyMembers",
-    "TWO_ATTEMPTS, REUSED_LEAF,           freshKey"
+    "ONE_ATTEMPT,  STABLE_OVER_SURVIVORS,   stableIsSaved",
+    "ONE_ATTEMPT,  ACK_WITHOUT_COVERAGE,    stableIsSaved",
+    "ONE_ATTEMPT,  PARTIAL_FROM_THE_CUT,    partialIsSaved",
+    "ONE_ATTEMPT,  SKIPPED_FLUSH,           movedTogether",
+    "ONE_ATTEMPT,  DELIVERY_AFTER_ANSWER,   movedTogether",
+    "TWO_ATTEMPTS, ABANDONED_INSTALL,       movedTogether",
+    "ONE_ATTEMPT,  SECOND_SEQUENCER,        oneOrder",
+    "ONE_ATTEMPT,  DROPPED_MEMBER,          onlyMembers",
+    "ONE_ATTEMPT,  HASHED_OLD_KEY,          onlyMembers",
+    "TWO_ATTEMPTS, REUSED_LEAF,             freshKey",
+    "ONE_ATTEMPT,  DECIDED_AFTER_DISMISSAL, stoppedSending",
+    "ONE_ATTEMPT,  CARRYING_ON_UNDISMISSED, stoppedSending",
+    "TWO_ATTEMPTS, DISMISSAL_UNDOES_TWO,    stoppedSending",
+    "TWO_ATTEMPTS, ANSWER_WHILE_FETCHING,   movedTogether"
   })
   void aWeakenedRuleBreaksAPromise(Scope scope, String form, String promise) throws Exception {
     assertThat(check(scope, "-DWEAKEN=" + form).output).contains("assertion violated " + promise);
@@ -58,7 +63,10 @@ class ModelIT {
     "ONE_ATTEMPT,  UNKNOWN_YET_DELIVERED",
     "ONE_ATTEMPT,  RETURN_AFTER_CRASH",
     "TWO_ATTEMPTS, TWO_SIDES",
-    "TWO_ATTEMPTS, MERGE"
+    "TWO_ATTEMPTS, MERGE",
+    "ONE_ATTEMPT,  STABLE_AFTER_DISMISSAL",
+    "TWO_ATTEMPTS, VIEW_AFTER_DISMISSAL",
+    "TWO_ATTEMPTS, DEFERRED_ANSWER"
   })
   void theModelReaches(Scope scope, String situation) throws Exception {
     assertThat(check(scope, "-DSEEK=" + situation).output)
