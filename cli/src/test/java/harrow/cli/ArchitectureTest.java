@@ -4,6 +4,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -36,6 +37,11 @@ class ArchitectureTest {
     layers = layers.whereLayer("bridge").mayOnlyAccessLayers("client");
     layers = layers.whereLayer("lab").mayOnlyBeAccessedByLayers("cli");
     layers.whereLayer("cli").mayNotBeAccessedByAnyLayer().check(HARROW);
+  }
+
+  @Test
+  void noTwoPackagesDependOnEachOther() {
+    slices().matching("harrow.(**)").should().beFreeOfCycles().check(HARROW);
   }
 
   @Test

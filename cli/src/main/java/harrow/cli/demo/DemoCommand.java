@@ -1,11 +1,12 @@
 package harrow.cli.demo;
 
-import harrow.cli.Main;
+import harrow.cli.front.Again;
 import harrow.lab.linux.Sandbox;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 
 /** {@code harrow demo}. */
 @Command(
@@ -15,10 +16,12 @@ import picocli.CommandLine.Command;
       "It runs in a network namespace of its own, and leaves nothing behind."
     })
 public final class DemoCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec = CommandSpec.create();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (!Sandbox.isInside()) {
-      return Sandbox.run(Main.class, List.of("demo"));
+      return Again.inSandbox(spec);
     }
     try (Camp camp = new Camp(Sandbox.furnish())) {
       new Story(camp, System.out).tell();

@@ -1,6 +1,6 @@
 package harrow.cli.lab;
 
-import harrow.cli.Main;
+import harrow.cli.front.Again;
 import harrow.lab.check.Checker;
 import harrow.lab.check.Verdict;
 import harrow.lab.linux.Sandbox;
@@ -97,10 +97,7 @@ final class RunCommand implements Callable<Integer> {
     Files.createDirectories(out);
     return switch (way) {
       case SIM -> publish(simulate(plan));
-      case NETNS ->
-          Sandbox.isInside()
-              ? publish(runInNamespace(plan))
-              : Sandbox.run(Main.class, spec.root().commandLine().getParseResult().originalArgs());
+      case NETNS -> Sandbox.isInside() ? publish(runInNamespace(plan)) : Again.inSandbox(spec);
       case HOSTS ->
           real.hostsRun(plan, System.err::println)
                   .run(real.nodeCommand(), out.resolve("nodes"), this::publish)
