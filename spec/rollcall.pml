@@ -127,7 +127,7 @@ inline fetch(peer) {
   }
 }
 
-/* O10: signed messages are delivered one by one, and with an install in hand up to its cut. */
+/* O11: signed messages are delivered one by one, and with an install in hand up to its cut. */
 inline catchUp() {
   d_step {
     SIGNED && my.view == FIRST && my.delivered < my.held &&

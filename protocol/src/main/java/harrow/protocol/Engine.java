@@ -31,6 +31,7 @@ import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -185,6 +186,10 @@ public final class Engine implements Protocol {
   public long advance(long nowUs) {
     moveTo(nowUs);
     if (station.agenda.beginPoll()) {
+      if (station.checks.refill()) {
+        // Each group in turn has the first call on them.
+        Collections.rotate(groups, 1);
+      }
       links.judge();
       directory.poll();
       hurried = links.isStirred();

@@ -248,6 +248,10 @@ final class Rekey {
     }
     Next ready = next;
     if (flush.reach(views.id())) {
+      View old = views.current();
+      if (old != null && !old.catchUp(ready.origin.holding().cut())) {
+        return;
+      }
       next = null;
       flush.handOver(views.id());
       installed.accept(views.install(ready.view, ready.origin, ready.cause));

@@ -42,6 +42,10 @@ final class Envelopes {
     lastOpened = new long[roster.size()];
   }
 
+  boolean areSigned() {
+    return signed;
+  }
+
   Entry seal(Payload payload) {
     long counter = key.nextCounter();
     Writer plain = new Writer(payload.bytes().length + 1).flag(payload.text());

@@ -31,21 +31,29 @@ public final class Pending {
   private final String group;
   private final String view;
   private final int window;
+  private final boolean signed;
+  private final Flight flight = new Flight();
   private final ArrayDeque<Unordered> unordered = new ArrayDeque<>(2);
   private final ArrayDeque<Ordered> ordered = new ArrayDeque<>(2);
   private int weight;
   private long progressUs;
 
-  Pending(Station station, String group, String view, int members) {
+  Pending(Station station, String group, String view, int members, boolean signed) {
     this.station = station;
     this.group = group;
     this.view = view;
+    this.signed = signed;
     window = Math.clamp(GROUP_WINDOW / members, MIN_WINDOW, MAX_WINDOW);
   }
 
   boolean hasRoom() {
     return weight < window
+        && (!signed || flight.admits(unordered.size()))
         && (unordered.isEmpty() || station.nowUs() - unordered.element().sentUs < SLOW_US);
+  }
+
+  void follow(Pending old) {
+    flight.follow(old.flight);
   }
 
   void add(long token, Entry entry) {
@@ -59,6 +67,9 @@ public final class Pending {
   void ordered(long counter, long position, long seq) {
     Unordered first = unordered.peek();
     if (first != null && first.entry.counter() == counter) {
+      if (signed) {
+        flight.returned(unordered.size(), station.nowUs() - first.sentUs >= SLOW_US);
+      }
       unordered.remove();
       ordered.add(new Ordered(first.token, first.entry.weight(), position, seq));
       progressUs = station.nowUs();

@@ -83,7 +83,7 @@ public final class View {
     label = HexFormat.of().formatHex(key.commitment(), 0, 2 * Long.BYTES);
     envelopes = new Envelopes(station.identity, key, roster, me);
     followers = new Followers(station.agenda, id, me, roster);
-    pending = new Pending(station, group, label, roster.size());
+    pending = new Pending(station, group, label, roster.size(), envelopes.areSigned());
     bornUs = station.nowUs();
     numbering = this.sequencer ? new Sequencer(log, roster.size(), bornUs) : null;
   }
@@ -194,6 +194,7 @@ public final class View {
 
   /** Starts out at the pace that the view before this one kept up. */
   public void follow(View old) {
+    pending.follow(old.pending);
     if (numbering != null) {
       numbering.assume(
           old.log.carried() * (double) SECOND / Math.max(SECOND, station.nowUs() - old.bornUs));
@@ -239,9 +240,24 @@ public final class View {
   }
 
   private void deliver() {
-    if (delivering) {
+    if (delivering && envelopes.areSigned()) {
+      catchUp(log.end());
+    } else if (delivering) {
       deliverUpTo(log.end());
     }
+  }
+
+  /** O11: delivers signed messages as the quota allows, and returns whether that was all. */
+  public boolean catchUp(long position) {
+    long reach = Math.min(position, log.end());
+    if (!envelopes.areSigned() || delivered > reach) {
+      return true;
+    }
+    deliverUpTo(delivered + station.checks.take(reach - delivered));
+    if (delivered < reach) {
+      station.agenda.soon();
+    }
+    return delivered == reach;
   }
 
   public void deliverUpTo(long position) {

@@ -19,6 +19,10 @@ public final class Station {
   public final Ration backlogs = new Ration(24 << 20);
 
   public final Ration tails = new Ration(12 << 20);
+
+  /** For checking the signatures of messages: about half a tick of one core. */
+  public final Quota checks = new Quota(128);
+
   private Contact contact;
 
   public Station(Identity identity, Contact contact, Entropy entropy, Effects effects, long nowUs) {
