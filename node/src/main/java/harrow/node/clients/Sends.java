@@ -11,23 +11,30 @@ final class Sends {
   /** For the outcomes that all clients are owed together. Beyond it, sends are refused. */
   private static final long MAX_OWED_BYTES = 12 << 20;
 
-  private record Open(Session session, String ref, long weight) {}
+  /** For the payloads of their open sends, whatever the groups. One client may have half. */
+  static final long MAX_PAYLOAD_BYTES = 16 << 20;
+
+  private record Open(Session session, String ref, long outcomeBytes, long payloadBytes) {}
 
   private final Map<Long, Open> open = new HashMap<>();
 
   private long lastToken;
   private long owedBytes;
+  private long payloadBytes;
 
   /** An outcome is queued however full the client's buffer is, so only so many may be owed. */
   boolean hasRoomFor(Session session) {
-    return owedBytes < MAX_OWED_BYTES && session.owedBytes < session.allowanceBytes() / 2;
+    return owedBytes < MAX_OWED_BYTES
+        && session.owedBytes < session.allowanceBytes() / 2
+        && payloadBytes < MAX_PAYLOAD_BYTES
+        && session.payloadBytes < MAX_PAYLOAD_BYTES / 2;
   }
 
   Send open(Session session, Request.Send request) {
-    long weight = Weights.ofOutcome(request.group(), request.ref());
-    open.put(++lastToken, new Open(session, request.ref(), weight));
-    session.owedBytes += weight;
-    owedBytes += weight;
+    long outcomeBytes = Weights.ofOutcome(request.group(), request.ref());
+    Open send = new Open(session, request.ref(), outcomeBytes, request.payload().bytes().length);
+    open.put(++lastToken, send);
+    count(send, 1);
     return new Send(
         lastToken, session.id, request.payload(), request.holdMs(), request.minMembers());
   }
@@ -41,8 +48,14 @@ final class Sends {
     if (send == null) {
       throw new IllegalStateException("a second outcome for one send: " + outcome);
     }
-    send.session.owedBytes -= send.weight;
-    owedBytes -= send.weight;
+    count(send, -1);
     send.session.tell(new Notice.Outcome(outcome.group(), send.ref, outcome.result()));
+  }
+
+  private void count(Open send, int sign) {
+    owedBytes += sign * send.outcomeBytes;
+    send.session.owedBytes += sign * send.outcomeBytes;
+    payloadBytes += sign * send.payloadBytes;
+    send.session.payloadBytes += sign * send.payloadBytes;
   }
 }

@@ -10,6 +10,9 @@ public final class Session {
   /** The weight of the outcomes that it is owed. */
   long owedBytes;
 
+  /** The size of the sends that they are owed for. */
+  long payloadBytes;
+
   Session(long id, Outlet outlet) {
     this.id = id;
     this.outlet = outlet;

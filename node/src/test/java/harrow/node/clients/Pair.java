@@ -102,7 +102,7 @@ final class Pair {
   }
 
   private Switchboard start(String name, int host, int peer) {
-    var identity = ca.issue(name, List.of(GROUP), entropy);
+    var identity = ca.issue(name, List.of(GROUP + "*"), entropy);
     var settings =
         new Engine.Settings(identity, address(host), "", List.of(address(peer)), List.of());
     return new Switchboard(

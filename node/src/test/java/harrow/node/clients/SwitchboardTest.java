@@ -116,6 +116,23 @@ class SwitchboardTest {
   }
 
   @Test
+  void sendsHeldInManyGroupsAreBoundedAndLeaveRoomForOtherClients() {
+    Client hoarder = pair.new Client(pair.ana);
+    Payload payload = new Payload(new byte[Payload.MAX_BYTES], false);
+    int offered = 0;
+    for (int i = 0; i < 200; i++) {
+      hoarder.ask(new Request.Join(GROUP + i));
+      for (int sends = 0; sends < 15; sends++, offered++) {
+        hoarder.ask(new Request.Send(GROUP + i, "r", payload, 30_000, 2));
+      }
+    }
+    long held = offered - hoarder.all(Notice.Outcome.class).size();
+    assertThat(held * Payload.MAX_BYTES).isBetween(1L << 20, Sends.MAX_PAYLOAD_BYTES);
+    assertThat(ana.send("r").await(Notice.Outcome.class).result())
+        .isInstanceOf(Result.Stable.class);
+  }
+
+  @Test
   void stoppingLeavesPolitelyAndJoinsNoMore() {
     pair.ana.stop(pair.nowUs);
     assertThat(pair.join(pair.ana).all(Notice.Rejected.class)).hasSize(1);
