@@ -2,6 +2,7 @@ package harrow.node;
 
 import harrow.node.clients.Switchboard;
 import harrow.node.socket.ClientSocket;
+import harrow.node.udp.Rest;
 import harrow.node.udp.UdpPort;
 import java.io.IOException;
 import java.nio.channels.SelectionKey;
@@ -49,14 +50,14 @@ final class Loop {
   }
 
   private long cycle(long dueUs) throws IOException {
-    sleepUntil(dueUs);
+    Rest rest = sleepUntil(dueUs);
     long nowUs = clock.nowUs();
+    // Datagrams go first, since they may be older than now and time never runs backwards.
+    if (ready.remove(udp.key())) {
+      udp.drainTo(switchboard.protocol(), nowUs, rest);
+    }
     for (SelectionKey key : ready) {
-      if (key.attachment() == udp) {
-        udp.drainTo(switchboard.protocol(), nowUs);
-      } else {
-        clients.onReady(nowUs, key);
-      }
+      clients.onReady(nowUs, key);
     }
     for (LongConsumer errand = errands.poll(); errand != null; errand = errands.poll()) {
       errand.accept(nowUs);
@@ -68,7 +69,7 @@ final class Loop {
     return Math.min(nextUs, clients.reap(nowUs));
   }
 
-  private void sleepUntil(long dueUs) throws IOException {
+  private Rest sleepUntil(long dueUs) throws IOException {
     ready.clear();
     long nowUs = clock.nowUs();
     if (dueUs <= nowUs) {
@@ -76,8 +77,10 @@ final class Loop {
     } else if (switchboard.protocol().canWait() && !udp.isFlooded() && !clients.isBusy()) {
       LockSupport.parkNanos((dueUs - nowUs) * 1000);
       selector.selectNow(collect);
+      return new Rest(nowUs, Math.min(dueUs, clock.nowUs()));
     } else {
       selector.select(collect, Math.ceilDiv(dueUs - nowUs, 1000));
     }
+    return Rest.NONE;
   }
 }

@@ -4,7 +4,6 @@ import harrow.protocol.api.Address;
 import harrow.protocol.api.Protocol;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -12,6 +11,8 @@ import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.UnsupportedAddressTypeException;
+import java.util.Optional;
+import java.util.Set;
 
 /** Carries all of a node's traffic. It never blocks: what cannot be sent is lost, as on a wire. */
 public final class UdpPort implements Closeable {
@@ -22,17 +23,16 @@ public final class UdpPort implements Closeable {
   private static final int MAX_DATAGRAMS_A_CYCLE = 1024;
 
   private final DatagramChannel channel;
-
-  /** A longer datagram is cut short here, and then fails the protocol's checks like any junk. */
-  private final byte[] datagram = new byte[Protocol.MAX_DATAGRAM_BYTES];
-
-  private final ByteBuffer in = ByteBuffer.allocateDirect(Protocol.MAX_DATAGRAM_BYTES);
+  private final SelectionKey key;
+  private final Receiver receiver;
   private final ByteBuffer out = ByteBuffer.allocateDirect(Protocol.MAX_DATAGRAM_BYTES);
   private long unsent;
   private int drained;
 
-  private UdpPort(DatagramChannel channel) {
+  private UdpPort(DatagramChannel channel, SelectionKey key) {
+    this.key = key;
     this.channel = channel;
+    receiver = receiverOn(channel);
   }
 
   public static UdpPort bind(Address listen, Selector selector) throws IOException {
@@ -47,20 +47,20 @@ public final class UdpPort implements Closeable {
       String why = e instanceof IOException ? e.getMessage() : "IPv6 is not available";
       throw new IOException("cannot listen on " + listen + ": " + why, e);
     }
-    UdpPort port = new UdpPort(channel);
-    channel.register(selector, SelectionKey.OP_READ, port);
-    return port;
+    return new UdpPort(channel, channel.register(selector, SelectionKey.OP_READ));
   }
 
-  public void drainTo(Protocol protocol, long nowUs) throws IOException {
-    for (drained = 0; drained < MAX_DATAGRAMS_A_CYCLE; drained++) {
-      if (!(channel.receive(in.clear()) instanceof InetSocketAddress from)) {
-        return;
-      }
-      int length = in.position();
-      in.get(0, datagram, 0, length);
-      protocol.receive(nowUs, Addresses.of(from), datagram, length);
-    }
+  public SelectionKey key() {
+    return key;
+  }
+
+  /** Gives the protocol what has come, as of when it would have been read but for the rest. */
+  public void drainTo(Protocol protocol, long nowUs, Rest rest) throws IOException {
+    drained =
+        receiver.receive(
+            MAX_DATAGRAMS_A_CYCLE,
+            (from, datagram, length, ageUs) ->
+                protocol.receive(rest.arrivalUs(nowUs, ageUs), from, datagram, length));
   }
 
   /** Whether so much came in the last cycle that a few milliseconds more could overflow. */
@@ -87,5 +87,14 @@ public final class UdpPort implements Closeable {
   @Override
   public void close() throws IOException {
     channel.close();
+  }
+
+  private static Receiver receiverOn(DatagramChannel channel) {
+    boolean known =
+        System.getProperty("os.name").equals("Linux")
+            && Set.of("amd64", "aarch64").contains(System.getProperty("os.arch"))
+            && UdpPort.class.getModule().isNativeAccessEnabled();
+    Optional<Receiver> batches = known ? BatchReceiver.on(channel) : Optional.empty();
+    return batches.orElseGet(() -> new ChannelReceiver(channel));
   }
 }
