@@ -24,9 +24,13 @@ final class Aftermath {
     pending.abandonUnordered();
   }
 
+  boolean hasOpenSends() {
+    return !pending.isEmpty();
+  }
+
   /** These members, and we ourselves, have delivered up to that position. */
   void settle(long position, List<Member> witnesses) {
-    if (!pending.isEmpty()) {
+    if (hasOpenSends()) {
       BitSet missing = roster.everyone();
       missing.andNot(roster.placesOf(witnesses));
       missing.clear(me);

@@ -165,13 +165,14 @@ final class Views {
       widestUs = station.nowUs();
     }
     station.counters.count(Counter.VIEWS);
+    List<String> labels = Roster.labels(next.roster().members());
     station.effects.emit(
         new Event.View(
             group,
             next.label(),
             me.toString(),
-            Roster.labels(next.roster().members()),
-            Roster.labels(movers),
+            labels,
+            movers.size() == labels.size() ? labels : Roster.labels(movers),
             next.keyId(),
             (cause == Cause.DOUBT ? Cause.LOSS : cause).name().toLowerCase(Locale.ROOT)));
     next.throttle(throttled);
@@ -187,12 +188,12 @@ final class Views {
 
   /** These members are known to have installed the current view. */
   private void settle(List<Member> installers) {
-    if (aftermath != null && current != null) {
+    if (aftermath != null && current != null && aftermath.hasOpenSends()) {
       BitSet witnesses = current.roster().placesOf(installers);
       witnesses.and(current.roster().placesOf(movedWith));
       aftermath.settle(Long.MAX_VALUE, current.roster().select(witnesses));
-      aftermath = null;
     }
+    aftermath = null;
   }
 
   /** Ends the membership: every send has its outcome, and the key is erased. */

@@ -69,7 +69,9 @@ public final class Scout {
   /** A view was installed, without the members that were lost. */
   public void update(Roster roster, Member me, List<Member> lost) {
     for (Member member : lost) {
-      missing.put(member.name(), member);
+      if (roster.indexOf(member) < 0) {
+        missing.put(member.name(), member);
+      }
     }
     missing
         .values()
@@ -84,7 +86,7 @@ public final class Scout {
     // A cut that took some of our own site does not follow the map.
     boolean thorough = !links.isSiteWhole() || sought.size() <= FEW;
     for (Member member : lost) {
-      thorough |= member.contact().site().equals(me.contact().site());
+      thorough = thorough || member.contact().site().equals(me.contact().site());
     }
     if (!sought.isEmpty() && roster.indexOf(me) == 0) {
       targets = targetsOf(me);

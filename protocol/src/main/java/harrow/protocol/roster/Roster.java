@@ -77,12 +77,16 @@ public final class Roster {
   }
 
   /** The places here of those of the members who are listed. */
+  @SuppressWarnings("ReferenceEquality")
   public BitSet placesOf(Collection<Member> others) {
     BitSet places = new BitSet(size());
+    int next = 0;
     for (Member other : others) {
-      int index = indexOf(other);
+      // Most are the very objects of this roster and in its order, which spares looking them up.
+      int index = next < size() && get(next) == other ? next : indexOf(other);
       if (index >= 0) {
         places.set(index);
+        next = index + 1;
       }
     }
     return places;
