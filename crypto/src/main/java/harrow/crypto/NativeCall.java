@@ -36,27 +36,29 @@ final class NativeCall implements AutoCloseable {
   private static final ThreadLocal<NativeCall> CURRENT = ThreadLocal.withInitial(NativeCall::new);
 
   private MemorySegment scratch = Arena.ofAuto().allocate(ZEROS.length);
+
+  /** Its copy on the heap. Each copy across is a call into the JVM, so they are few and whole. */
+  private byte[] stage = new byte[ZEROS.length];
+
   private long base = scratch.address();
-  private long capacity = scratch.byteSize();
-  private long used;
+  private int used;
 
   private NativeCall() {}
 
   /** Calls do not nest. */
   static NativeCall begin(long messageBytes) {
     NativeCall call = CURRENT.get();
-    if (messageBytes + FIXED_BYTES > call.capacity) {
-      call.scratch =
-          Arena.ofAuto().allocate(Math.max(2 * call.capacity, messageBytes + FIXED_BYTES));
+    if (messageBytes + FIXED_BYTES > call.stage.length) {
+      call.stage = new byte[Math.toIntExact(2 * (messageBytes + FIXED_BYTES))];
+      call.scratch = Arena.ofAuto().allocate(call.stage.length);
       call.base = call.scratch.address();
-      call.capacity = call.scratch.byteSize();
     }
     return call;
   }
 
   /** Returns the address of a buffer that follows the last one directly. */
   long reserve(int length) {
-    if (used + length > capacity) {
+    if (length > stage.length - used) {
       throw new IllegalStateException("a native call needs more room than it asked for");
     }
     used += length;
@@ -69,7 +71,7 @@ final class NativeCall implements AutoCloseable {
 
   long put(byte[] bytes, int offset, int length) {
     long address = reserve(length);
-    MemorySegment.copy(bytes, offset, scratch, JAVA_BYTE, address - base, length);
+    System.arraycopy(bytes, offset, stage, (int) (address - base), length);
     return address;
   }
 
@@ -102,6 +104,7 @@ final class NativeCall implements AutoCloseable {
       long g,
       long h,
       long i) {
+    MemorySegment.copy(stage, 0, scratch, JAVA_BYTE, 0, used);
     try {
       return (int) CALL.invokeExact(function, a, b, c, d, e, f, g, h, i);
     } catch (RuntimeException | Error unchecked) {
@@ -113,9 +116,10 @@ final class NativeCall implements AutoCloseable {
 
   @Override
   public void close() {
-    for (long at = 0; at < used; at += ZEROS.length) {
-      MemorySegment.copy(ZEROS, 0, scratch, JAVA_BYTE, at, (int) Math.min(ZEROS.length, used - at));
+    for (int at = 0; at < used; at += ZEROS.length) {
+      System.arraycopy(ZEROS, 0, stage, at, Math.min(ZEROS.length, used - at));
     }
+    MemorySegment.copy(stage, 0, scratch, JAVA_BYTE, 0, used);
     used = 0;
   }
 }
