@@ -18,10 +18,12 @@ public final class Log {
   }
 
   void info(String text) {
-    out.println(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + text);
+    // As bytes, since views are logged while messages wait, and println's encoder is slow.
+    String line = Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + text + "\n";
+    out.writeBytes(line.getBytes(out.charset()));
   }
 
-  void record(Event event) {
+  public void record(Event event) {
     if (event instanceof Event.View view) {
       info(
           ("view group=" + view.group())

@@ -1,7 +1,5 @@
 package harrow.node.socket;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import harrow.node.clients.Notice;
 import harrow.protocol.api.Event;
@@ -9,26 +7,30 @@ import harrow.protocol.api.Result;
 import harrow.protocol.api.Status;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 
 /** Writes events as JSON lines. The same notice always gives the same bytes. */
-final class NoticeWriter {
+public final class NoticeWriter {
   private static final int PROTOCOL = 1;
 
   private final JsonGenerator json;
+  private final MessageWriter messages;
   private final Self self;
 
-  NoticeWriter(OutputStream out, Self self) throws IOException {
+  public NoticeWriter(OutputStream out, Self self) throws IOException {
     this.json = RequestParser.JSON.createGenerator(out);
     this.self = self;
+    messages = new MessageWriter(json);
   }
 
-  void write(Notice notice) throws IOException {
+  public void write(Notice notice) throws IOException {
     switch (notice) {
       case Notice.Hello _ -> hello();
-      case Notice.Message message -> message(message.message());
+      case Notice.Message message -> {
+        messages.write(message.message());
+        return;
+      }
       case Notice.Outcome outcome -> outcome(outcome);
       case Notice.View view -> view(view.view(), view.nextSeq());
       case Notice.Rekeying rekeying -> begin("rekeying", rekeying.group());
@@ -44,21 +46,6 @@ final class NoticeWriter {
     begin("hello");
     json.writeStringField("node", self.name());
     json.writeNumberField("protocol", PROTOCOL);
-  }
-
-  private void message(Event.Message message) throws IOException {
-    begin("message", message.group());
-    place(message.view(), message.seq());
-    json.writeStringField("from", message.from());
-    byte[] bytes = message.payload().bytes();
-    if (message.payload().text()) {
-      // Decoded, not copied: a member that calls other bytes text must not break our clients' JSON.
-      json.writeStringField("text", new String(bytes, UTF_8));
-    } else {
-      byte[] base64 = Base64.getEncoder().encode(bytes);
-      json.writeFieldName("data");
-      json.writeRawUTF8String(base64, 0, base64.length);
-    }
   }
 
   private void outcome(Notice.Outcome outcome) throws IOException {
