@@ -25,6 +25,7 @@ final class Detector {
   private static final long UNWATCHED_PATIENCE_US = 2000 * MS;
   private static final long FASTEST_PACE_US = 16 * MS;
   private static final long SLOWEST_PACE_US = 120 * MS;
+  private static final long SLOWEST_FAR_PACE_US = 50 * MS;
   private static final long BUSY_PROBE_US = 64 * MS;
   private static final long THRIFTY_PROBE_US = 200 * MS;
   private static final long THRIFT_US = 3000 * MS;
@@ -40,6 +41,7 @@ final class Detector {
 
   private final RoundTrip roundTrip;
   private final Stalls stalls;
+  private final Pacer pacer;
   private final boolean follows;
   private long[] askedUs = new long[4];
   private int unanswered;
@@ -53,7 +55,8 @@ final class Detector {
   private long messageGapUs = QUIET_GAP_US;
 
   /** Of the two ends of an idle link, one leads with its heartbeat and the other follows. */
-  Detector(RoundTrip roundTrip, Stalls stalls, boolean follows) {
+  Detector(RoundTrip roundTrip, Stalls stalls, Pacer pacer, boolean follows) {
+    this.pacer = pacer;
     this.stalls = stalls;
     this.roundTrip = roundTrip;
     this.follows = follows;
@@ -116,7 +119,7 @@ final class Detector {
     unanswered = 0;
   }
 
-  long probeAtUs(long nowUs, boolean watched, boolean crowded) {
+  long probeAtUs(long nowUs, boolean watched) {
     boolean overdue = unanswered > 1 && lastAskedUs >= askedUs[0] + replyUs();
     if (watched
         && unanswered > 0
@@ -125,13 +128,13 @@ final class Detector {
       // Deadlines run from the third question, so once there is cause it is not put off.
       return lastAskedUs + FASTEST_PACE_US;
     }
-    long wantedUs = probeAtUs(nowUs, watched);
-    return crowded && !carriesMessages()
+    long wantedUs = wantedProbeUs(nowUs, watched);
+    return roundTrip.isFar() && pacer.isCrowded() && !carriesMessages()
         ? Math.max(wantedUs, lastAskedUs + SOFT_PROBE_US)
         : wantedUs;
   }
 
-  private long probeAtUs(long nowUs, boolean watched) {
+  private long wantedProbeUs(long nowUs, boolean watched) {
     if (!watched) {
       return lastAskedUs
           + (isThrifty(nowUs) ? Link.LAZY_ACK_DELAY_US : 0)
@@ -145,7 +148,11 @@ final class Detector {
           : answeredUs + heartbeatUs();
     }
     long overdueUs = Math.max(askedUs[0] + replyUs(), lastAskedUs + hardProbeUs(nowUs));
-    return Math.min(overdueUs, lastAskedUs + (busy ? busyUs : SOFT_PROBE_US));
+    return Math.min(overdueUs, lastAskedUs + (busy ? busyUs : softProbeUs()));
+  }
+
+  private long softProbeUs() {
+    return roundTrip.isVeryFar() && pacer.hasRoomToSpare() ? SOFT_PROBE_US / 2 : SOFT_PROBE_US;
   }
 
   /** Probes are dense where they decide something: the first few, and those after a fade. */
@@ -165,7 +172,9 @@ final class Detector {
     long gapUs = roundTrip.isFar() ? Math.max(messageGapUs, idleUs()) : 0;
     long wantedUs = answeredUs < alertUntilUs ? Math.min(gapUs / 4, BUSY_PROBE_US) : gapUs / 4;
     return Math.clamp(
-        Math.max(wantedUs, roundTrip.queueingUs() / 2), FASTEST_PACE_US, SLOWEST_PACE_US);
+        Math.max(wantedUs, roundTrip.queueingUs() / 2),
+        FASTEST_PACE_US,
+        roundTrip.isVeryFar() ? SLOWEST_FAR_PACE_US : SLOWEST_PACE_US);
   }
 
   boolean carriesMessages() {

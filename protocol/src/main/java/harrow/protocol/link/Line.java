@@ -66,6 +66,11 @@ final class Line {
     }
   }
 
+  /** Lets the next probe dial, however recent the last dial. */
+  void hurry() {
+    dialledUs = LONG_AGO;
+  }
+
   /** The process of that boot id is gone, and its sessions with it. */
   void retire(long boot) {
     close();

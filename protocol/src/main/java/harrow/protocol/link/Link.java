@@ -24,13 +24,17 @@ public final class Link {
   public static final int LENGTH_BYTES = 3;
 
   public static final int MAX_FRAME_BYTES = 1 << 20;
+
+  /** Beyond this round trip, a few more or less decide whether the deadlines are met. */
+  public static final long VERY_FAR_US = 260 * MS;
+
   static final long ACK_DELAY_US = 24 * MS;
   static final long LAZY_ACK_DELAY_US = 200 * MS;
 
   /** Overflow resets the link. The groups' own windows keep honest traffic well below it. */
   private static final long MAX_QUEUED_BYTES = 12 << 20;
 
-  private static final int BACKLOG_BYTES = 2 << 10;
+  static final int BACKLOG_BYTES = 2 << 10;
   private static final int MAX_COPIES_BYTES = 128 << 10;
   private static final long CHATTER_GAP_US = 100 * MS;
 
@@ -77,7 +81,10 @@ public final class Link {
     outbound = new Outbound(roundTrip, window);
     detector =
         new Detector(
-            roundTrip, links.stalls, links.station.contact().name().compareTo(contact.name()) > 0);
+            roundTrip,
+            links.stalls,
+            links.pacer,
+            links.station.contact().name().compareTo(contact.name()) > 0);
     transmitter = new Transmitter(links, roundTrip, window, detector);
   }
 
@@ -140,7 +147,7 @@ public final class Link {
    * log, where it does not stand in the way of a view change, and is dropped if the child moves.
    */
   public int room() {
-    return backlogged ? 0 : isFar() && links.pacer.isFull() ? BACKLOG_BYTES : window.bytes();
+    return backlogged ? 0 : Math.min(links.pacer.portion(roundTrip), window.bytes());
   }
 
   /** Whether it is not so far behind that a copy for it had better be dropped. */
@@ -192,6 +199,13 @@ public final class Link {
       knocking = true;
       check();
     }
+  }
+
+  /** Knocks again at once, where waiting to see if the last was lost would cost too much. */
+  public void insist() {
+    knockedUs = LONG_AGO;
+    line.hurry();
+    knock();
   }
 
   /** Someone else has lost this peer: probes now, rather than at the next heartbeat. */
@@ -454,7 +468,7 @@ public final class Link {
   }
 
   private long probeAtUs() {
-    return detector.probeAtUs(agenda.nowUs(), watched, isFar() && links.pacer.isCrowded());
+    return detector.probeAtUs(agenda.nowUs(), watched);
   }
 
   void excuse(long pausedUs) {

@@ -234,6 +234,11 @@ public final class Links {
     return pacer.hasOverflowed();
   }
 
+  /** Whether the uplink has shown no limit lately. */
+  public boolean hasRoomToSpare() {
+    return pacer.hasRoomToSpare();
+  }
+
   /** In bytes a second, as it was when it last overflowed. */
   public long uplinkCapacity() {
     return (long) pacer.capacity();

@@ -22,7 +22,7 @@ final class Outbound {
     private boolean held;
     private boolean lost;
     private boolean encore;
-    private boolean spared;
+    private boolean doubled;
 
     private Segment(long number, byte[] bytes, Urgency urgency) {
       this.number = number;
@@ -33,8 +33,6 @@ final class Outbound {
 
   private record Queued(byte[] frame, Urgency urgency) {}
 
-  private static final long NEAR_US = 20 * MS;
-  private static final long FAR_US = 250 * MS;
   private static final long MAX_REORDERING_US = 25 * MS;
   private static final int SMALL_BYTES = 600;
   private static final int QUEUED_OVERHEAD_BYTES = 64;
@@ -48,6 +46,8 @@ final class Outbound {
   private long nextNumber;
   private int inFlightBytes;
   private int toRepeat;
+  private int urgentQueued;
+  private long lastUrgent = -1;
 
   Outbound(RoundTrip roundTrip, Window window) {
     this.roundTrip = roundTrip;
@@ -57,16 +57,22 @@ final class Outbound {
   void add(byte[] frame, Urgency urgency) {
     queue.add(new Queued(frame, urgency));
     queuedBytes += frame.length;
+    urgentQueued += urgency == Urgency.URGENT ? 1 : 0;
   }
 
   /** The segment to send now, if any: repairs first, then what the window allows. */
-  @Nullable Segment next(long nowUs, Writer scratch, boolean mayRepeat) {
+  @Nullable Segment next(long nowUs, Writer scratch, boolean mayRepeat, boolean roomForCopies) {
     if (toRepeat > 0) {
       for (Segment segment : inFlight) {
-        if (segment.lost ? hasRoom() : segment.encore && nowUs > segment.sentUs) {
+        if (segment.lost ? hasRoom() : segment.encore && roomForCopies && nowUs > segment.sentUs) {
+          boolean repair = segment.lost;
           cancelRepeat(segment);
           segment.sentBefore = true;
           segment.sentUs = nowUs;
+          segment.doubled = !repair;
+          if (repair && mayRepeat && roundTrip.isVeryFar() && segment.number <= lastUrgent) {
+            repeat(segment);
+          }
           return segment;
         }
       }
@@ -77,9 +83,8 @@ final class Outbound {
     Segment segment = cut(scratch.clear());
     segment.sentUs = nowUs;
     if (mayRepeat && deservesEncore(segment)) {
-      segment.encore = true;
-      toRepeat++;
-      if (roundTrip.floorUs() > FAR_US) {
+      repeat(segment);
+      if (roundTrip.isVeryFar()) {
         repeatThoseAhead();
       }
     }
@@ -92,12 +97,12 @@ final class Outbound {
   @Nullable Segment spare(long nowUs, int roomBytes) {
     for (Segment segment : inFlight) {
       long ageUs = nowUs - segment.sentUs;
-      if (!segment.spared
+      if (!segment.doubled
           && !segment.held
           && ageUs > 0
           && ageUs < roundTrip.smoothedUs()
           && segment.bytes.length <= roomBytes) {
-        segment.spared = true;
+        segment.doubled = true;
         return segment;
       }
     }
@@ -122,15 +127,19 @@ final class Outbound {
   /** The stream is in order, so a loss just ahead of an urgent segment delays it as much. */
   private void repeatThoseAhead() {
     // Behind a large transfer, repeating a little of it would save nothing.
-    if (inFlightBytes > 4 * MAX_SEGMENT_BYTES) {
+    if (inFlightBytes > window.repeatableBytes()) {
       return;
     }
     for (Segment ahead : inFlight) {
-      if (!ahead.held && !ahead.lost && !ahead.encore && !ahead.sentBefore && !ahead.spared) {
-        ahead.encore = true;
-        toRepeat++;
+      if (!ahead.held && !ahead.lost && !ahead.encore && !ahead.doubled) {
+        repeat(ahead);
       }
     }
+  }
+
+  private void repeat(Segment segment) {
+    segment.encore = true;
+    toRepeat++;
   }
 
   private Segment cut(Writer bytes) {
@@ -144,17 +153,22 @@ final class Outbound {
       if (takenOfFirst == first.frame.length) {
         queue.remove();
         takenOfFirst = 0;
+        urgentQueued -= first.urgency == Urgency.URGENT ? 1 : 0;
       }
     }
     queuedBytes -= bytes.size();
+    lastUrgent = urgency == Urgency.URGENT ? nextNumber : lastUrgent;
     return new Segment(nextNumber++, bytes.toBytes(), urgency);
   }
 
   /** L5: a second copy costs less than the round trip that it saves now and then. */
   private boolean deservesEncore(Segment segment) {
-    long floorUs = roundTrip.floorUs();
-    return segment.urgency == Urgency.URGENT
-        && floorUs > (segment.bytes.length < SMALL_BYTES ? NEAR_US : FAR_US);
+
+    return roundTrip.isVeryFar()
+        ? segment.urgency.compareTo(Urgency.CONTROL) >= 0
+        : segment.urgency == Urgency.URGENT
+            && segment.bytes.length < SMALL_BYTES
+            && roundTrip.isFar();
   }
 
   /**
@@ -207,6 +221,11 @@ final class Outbound {
   /** Whether the next tick would find something to send. */
   boolean isReady() {
     return hasRoom() && (toRepeat > 0 || (!queue.isEmpty() && inFlight.size() < MAX_IN_FLIGHT));
+  }
+
+  /** Whether an urgent frame has yet to reach the peer's reader. */
+  boolean hasUrgent() {
+    return urgentQueued > 0 || (!inFlight.isEmpty() && inFlight.element().number <= lastUrgent);
   }
 
   boolean isIdle() {

@@ -3,6 +3,7 @@ package harrow.protocol.link;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.station.Agenda.TICK_US;
 
 import harrow.protocol.station.Agenda;
 
@@ -20,20 +21,27 @@ final class Pacer {
   private static final double MIN_RATE = 12_000;
   private static final double NO_LIMIT = 1e9;
 
+  /** Where a loss costs a second, the limit is not sought by a burst: the rate may only so grow. */
+  private static final double RAMP = 2.5;
+
+  private static final double FIRST_RAMP_RATE = 90_000;
+  private static final long RAMP_BURST_US = 120 * MS;
+
   /** Loss beside a queue that is heavier than this is not the radio's. */
   private static final double OVERFLOW = 0.1;
 
   private static final int MIN_LOSSES = 3;
 
   private final Agenda agenda;
+  private final Bucket all = new Bucket();
+  private final Bucket veryFar = new Bucket();
   private double bytesPerSecond = NO_LIMIT;
   private double capacity = NO_LIMIT;
   private double best;
   private double formerPerSecond;
   private boolean wasQueueing;
   private long slowedUs = LONG_AGO;
-  private double credit;
-  private long creditedUs;
+
   private long periodUs;
   private long arrivedBytes;
   private int arrivals;
@@ -47,7 +55,7 @@ final class Pacer {
 
   Pacer(Agenda agenda) {
     this.agenda = agenda;
-    creditedUs = periodUs = agenda.nowUs() - BURST_US;
+    periodUs = agenda.nowUs() - BURST_US;
   }
 
   void echoed(boolean queueing, boolean onTheWayOut) {
@@ -79,11 +87,9 @@ final class Pacer {
         >= (bytesPerSecond == NO_LIMIT && isOverflowing() ? PERIOD_US / 4 : PERIOD_US)) {
       adjust(nowUs);
     }
-    credit =
-        Math.min(
-            bytesPerSecond * BURST_US / SECOND,
-            credit + bytesPerSecond * (nowUs - creditedUs) / SECOND);
-    creditedUs = nowUs;
+    all.fill(nowUs, bytesPerSecond, bytesPerSecond * BURST_US / SECOND);
+    double rampPerSecond = Math.max(FIRST_RAMP_RATE, RAMP * best);
+    veryFar.fill(nowUs, rampPerSecond, rampPerSecond * RAMP_BURST_US / SECOND);
   }
 
   private void adjust(long nowUs) {
@@ -143,15 +149,26 @@ final class Pacer {
     return capacity;
   }
 
-  boolean allows() {
-    if (credit <= 0) {
+  boolean allows(RoundTrip way, boolean urgent) {
+    if (!all.allows(false)) {
       limitedUs = agenda.nowUs();
     }
-    return credit > 0;
+    return all.allows(urgent) && (!way.isVeryFar() || veryFar.allows(urgent));
   }
 
-  void spend(int bytes) {
-    credit -= bytes;
+  void spend(RoundTrip way, int bytes) {
+    all.spend(bytes);
+    veryFar.spend(way.isVeryFar() ? bytes : 0);
+  }
+
+  /** How much a link should be given at a time, so that what is urgent finds no long queue. */
+  int portion(RoundTrip way) {
+    if (way.isFar() && isFull()) {
+      return Link.BACKLOG_BYTES;
+    }
+    return way.isVeryFar()
+        ? (int) Math.max(Link.BACKLOG_BYTES, RAMP * best * 2 * TICK_US / SECOND)
+        : Integer.MAX_VALUE;
   }
 
   /** Whether there is any sign of a queue, so that what is not needed should not be sent. */

@@ -8,6 +8,7 @@ final class RoundTrip {
   private static final long ASSUMED_US = 300 * MS;
   private static final long MAX_US = 3 * SECOND;
   private static final long NEAR_US = 15 * MS;
+
   private static final long MAX_RISE_US = 150 * MS;
 
   private final Floor floor = new Floor();
@@ -48,6 +49,10 @@ final class RoundTrip {
   /** Whether the way is too long for a local network, and so may pass through a thin uplink. */
   boolean isFar() {
     return floorUs() >= NEAR_US;
+  }
+
+  boolean isVeryFar() {
+    return measured && floor.us() >= Link.VERY_FAR_US;
   }
 
   boolean isMeasured() {

@@ -1,7 +1,6 @@
 package harrow.protocol.link;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
-import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Counter;
@@ -15,7 +14,6 @@ final class Transmitter {
   /** The two halves of a link's stream in one epoch. */
   record Streams(long epoch, Outbound outbound, Inbound inbound) {}
 
-  private static final long VERY_FAR_US = 280 * MS;
   private static final long ECHO_LIFE_US = 60 * SECOND;
   static final int PACKET_OVERHEAD_BYTES = 72;
 
@@ -63,15 +61,20 @@ final class Transmitter {
     long sentBytes = 0;
     while (sentBytes < window.burstBytes()
         && outbound.isReady()
-        && (!roundTrip.isFar() || links.pacer.allows())) {
-      Outbound.Segment segment = outbound.next(agenda.nowUs(), links.scratch, mayRepeat());
+        && (!roundTrip.isFar() || links.pacer.allows(roundTrip, outbound.hasUrgent()))) {
+      Outbound.Segment segment =
+          outbound.next(
+              agenda.nowUs(),
+              links.scratch,
+              mayRepeat(),
+              !roundTrip.isVeryFar() || links.pacer.allows(roundTrip, false));
       if (segment == null) {
         break;
       }
       transmit(session, streams, probe, segment);
       sentBytes += segment.bytes.length;
       if (roundTrip.isFar()) {
-        links.pacer.spend(segment.bytes.length + PACKET_OVERHEAD_BYTES);
+        links.pacer.spend(roundTrip, segment.bytes.length + PACKET_OVERHEAD_BYTES);
       }
     }
     if (outbound.isReady()) {
@@ -82,7 +85,7 @@ final class Transmitter {
 
   /** L5: where messages wait and there is room, or the way is so long that the deadlines do. */
   private boolean mayRepeat() {
-    return roundTrip.floorUs() > VERY_FAR_US
+    return roundTrip.isVeryFar()
         ? !links.pacer.isFull()
         : detector.carriesMessages() && !links.pacer.isCrowded();
   }

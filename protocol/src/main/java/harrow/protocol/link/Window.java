@@ -85,6 +85,11 @@ final class Window {
     return roundTrip.queueingUs() > QUEUE_FORMING_US;
   }
 
+  /** How much of what is in flight it is worth sending again, only in case it is lost. */
+  int repeatableBytes() {
+    return (pacer.hasRoomToSpare() ? 64 : 4) * SEGMENT;
+  }
+
   int bytes() {
     return bytes;
   }

@@ -125,7 +125,7 @@ final class Seat {
         rekey.childAdded(from);
       }
       case TreeFrame.Detach _ -> dropChild(from);
-      case TreeFrame.Nudge _ -> merge.onNudge(from);
+      case TreeFrame.Nudge _ -> onNudge(from);
       case Lead lead -> onLead(from, lead);
       case Report report -> onReport(from, report);
       case Alarm alarm -> {
@@ -155,6 +155,18 @@ final class Seat {
       return null;
     }
     return view;
+  }
+
+  private void onNudge(Link from) {
+    merge.onNudge(from);
+    View view = views.current();
+    int place = view == null ? -1 : view.roster().indexOf(from.name());
+    if (view != null && place >= 0 && place < view.me()) {
+      repair.suggest(view.roster().get(place));
+      if (tree.isRoot()) {
+        merge.join(from, view.roster().get(place).rank());
+      }
+    }
   }
 
   private void onLead(Link from, Lead lead) {

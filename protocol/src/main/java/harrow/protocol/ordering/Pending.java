@@ -16,7 +16,7 @@ public final class Pending {
   private static final int GROUP_WINDOW = 4 << 20;
 
   private static final int MIN_WINDOW = 32 << 10;
-  private static final int MAX_WINDOW = 256 << 10;
+  private static final int MAX_WINDOW = 1 << 20;
 
   /** With a message unnumbered for this long, more would only queue on the way. */
   private static final long SLOW_US = 2 * SECOND;

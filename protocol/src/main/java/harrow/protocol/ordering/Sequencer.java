@@ -49,7 +49,7 @@ final class Sequencer {
   }
 
   /** Numbers what there is room for, and returns whether more is waiting. */
-  boolean poll(long nowUs, long roundTripUs) {
+  boolean poll(long nowUs, long roundTripUs, boolean roomToSpare) {
     long stableWeight = log.carried() - log.weight();
     if (stableWeight > sampledWeight && nowUs - sampledUs >= SAMPLE_US) {
       double rate = (stableWeight - sampledWeight) * (double) SECOND / (nowUs - sampledUs);
@@ -60,7 +60,7 @@ final class Sequencer {
     }
     double room =
         Math.clamp(
-            stablePerSecond * (BACKLOG_US + 2 * roundTripUs) / SECOND,
+            stablePerSecond * (BACKLOG_US + (roomToSpare ? 6 : 2) * roundTripUs) / SECOND,
             MIN_BACKLOG_WEIGHT,
             MAX_BACKLOG_WEIGHT);
     while (!waiting.isEmpty() && log.weight() < room) {

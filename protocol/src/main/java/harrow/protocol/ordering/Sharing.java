@@ -83,6 +83,10 @@ public final class Sharing {
     return capacity;
   }
 
+  boolean hasRoomToSpare() {
+    return capacity == 0 && links.hasRoomToSpare();
+  }
+
   boolean isOn() {
     return capacity > 0 && farChildren >= MIN_CHILDREN;
   }

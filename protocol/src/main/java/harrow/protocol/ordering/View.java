@@ -171,7 +171,7 @@ public final class View {
     settle();
     // What couriers had yet to bring when the view ends would be fetched by each child on its own.
     if (numbering != null && !(sharing.isOn() && ending)) {
-      boolean more = numbering.poll(station.nowUs(), roundTripUs);
+      boolean more = numbering.poll(station.nowUs(), roundTripUs, sharing.hasRoomToSpare());
       settle();
       if (more && log.weight() == 0) {
         // Alone in the view, no acknowledgement will come to wake us.

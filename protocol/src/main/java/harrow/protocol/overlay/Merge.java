@@ -47,7 +47,8 @@ public final class Merge {
     new Hello(group, tree.place(), false).sendTo(link);
   }
 
-  void join(Link link, long rank) {
+  /** That member outranks this root, whatever its own root is, so it need not be greeted first. */
+  public void join(Link link, long rank) {
     offer = new Offer(link, new Place(List.of(rank), false), false, station.nowUs());
     station.agenda.soon();
   }

@@ -11,7 +11,6 @@ import harrow.protocol.link.Links;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Shape;
 import harrow.protocol.station.Station;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,16 +23,6 @@ import org.jspecify.annotations.Nullable;
  * the time of a verdict the tree has been mended, and a roll call can start at once.
  */
 public final class Repair {
-  private static final int FIRST_WAVE = 3;
-  private static final int FEW = 16;
-  private static final int MAX_CANDIDATES = 64;
-
-  private static final long WAVE_US = 70 * MS;
-
-  /** Enough for every candidate to have been tried. */
-  private static final int WAVES = 5;
-
-  private static final long FRESH_US = 400 * MS;
   private static final long FIRST_MOVE_RETRY_US = 500 * MS;
   private static final long MAX_MOVE_RETRY_US = 30 * SECOND;
   private static final long MOVE_PATIENCE_US = 2 * SECOND;
@@ -48,14 +37,9 @@ public final class Repair {
   private long moveKnockUs = LONG_AGO;
   private long moveRetryUs = FIRST_MOVE_RETRY_US;
 
-  private @Nullable List<Member> candidates;
+  private @Nullable Search search;
+  private @Nullable Link troubled;
   private final Set<String> ruledOut = new HashSet<>();
-  private long troubleUs;
-  private long roundTripUs;
-  private long waveUs;
-  private long wavedUs = LONG_AGO;
-  private int wave;
-  private boolean thorough;
 
   public Repair(Station station, Links links, Tree tree) {
     this.station = station;
@@ -66,12 +50,19 @@ public final class Repair {
   /** A new view has brought a new roster. */
   public void reshape(Shape newShape) {
     shape = newShape;
-    candidates = null;
+    search = null;
     ruledOut.clear();
     List<Member> parents = newShape.parents();
     ideal = parents.isEmpty() ? null : parents.getFirst();
     moveKnockUs = LONG_AGO;
     moveRetryUs = FIRST_MOVE_RETRY_US;
+  }
+
+  /** A better member has called on us, which is as good as an answer to a knock. */
+  public void suggest(Member member) {
+    if (search != null) {
+      search.suggest(member);
+    }
   }
 
   /** That node has refused us, or left. */
@@ -87,51 +78,45 @@ public final class Repair {
       return;
     }
     if (tree.isSearching() || (parent != null && parent.link.isDoubted())) {
-      search(parent);
-      return;
-    }
-    if (parent != null && parent.lead == null) {
+      replace(parent);
+    } else if (parent != null && search != null && !inRollCall && search.mayImprove()) {
+      reconsider(search, parent.link);
+    } else if (parent == null || parent.lead != null) {
       // The search is not over until the new parent has taken us.
-      return;
-    }
-    ruledOut.clear();
-    if (candidates != null) {
-      candidates = null;
-      tree.dropBackup();
-    }
-    if (parent != null) {
-      improve(parent, view);
+      ruledOut.clear();
+      if (search != null) {
+        search = null;
+        tree.dropBackup();
+      }
+      if (parent != null) {
+        improve(parent, parent.view == view ? view : 0);
+      }
     }
   }
 
   /** Whether a search has found nobody better so far, so that this member may soon be the root. */
   public boolean findsNobody() {
-    return candidates != null && tree.backup() == null && (candidates.isEmpty() || wave > 2);
+    Link parent = tree.parentLink();
+    return search != null
+        && search.isWellUnderWay()
+        && tree.backup() == null
+        && (parent == null || parent.isDoubted());
   }
 
-  private void search(Tree.@Nullable Uplink parent) {
+  private void replace(Tree.@Nullable Uplink parent) {
     station.agenda.soon();
-    if (candidates == null) {
-      thorough = !links.isSiteWhole() || (shape != null && shape.size() <= FEW);
-      candidates = betters();
-      troubleUs = station.nowUs();
-      roundTripUs = tree.roundTripUs();
-      waveUs = Math.max(WAVE_US, parent == null ? 0 : parent.link.paceUs());
-      wave = 0;
-    } else if (!thorough && !links.isSiteWhole()) {
-      thorough = true;
-      candidates = betters();
+    if (search == null) {
+      troubled = tree.parentLink();
+      search =
+          new Search(
+              station.agenda, links, tree, shape, member -> !ruledOut.contains(member.name()));
     }
-    int tried =
-        (int) Math.min(candidates.size(), (long) FIRST_WAVE << Math.min(wave, MAX_CANDIDATES / 2));
-    Member best = firstToAnswer(candidates.subList(0, tried));
     Tree.Uplink backup = tree.backup();
-    if (best == null && station.agenda.due(wavedUs + waveUs)) {
-      wavedUs = station.nowUs();
-      knock(candidates, (long) FIRST_WAVE << Math.min(wave++, MAX_CANDIDATES / 2));
-    }
-    if (best != null && (backup == null || !backup.link.name().equals(best.name()))) {
-      tree.attach(links.to(best.contact()), new Place(List.of(best.rank()), false));
+    Member best = search.poll(backup == null ? null : backup.link);
+    if (best != null
+        && !tree.isParent(links.to(best.contact()))
+        && (backup == null || !backup.link.name().equals(best.name()))) {
+      attach(best);
       if (parent == null) {
         tree.promote();
       }
@@ -140,52 +125,30 @@ public final class Repair {
         && backup.place.sure()
         && backup.place.root() <= tree.place().root()) {
       tree.promote();
-    } else if (parent == null
-        && (candidates.isEmpty() || station.agenda.due(troubleUs + patienceUs(candidates)))) {
+    } else if (parent == null && search.isExhausted()) {
       tree.endSearch();
     }
   }
 
-  /** If the cut runs through our own site, one member of another cannot stand for the rest. */
-  private List<Member> betters() {
-    return shape == null
-        ? List.of()
-        : new ArrayList<>(shape.betters(thorough ? MAX_CANDIDATES : 1, MAX_CANDIDATES));
-  }
-
-  /** Nobody need be waited for if all have left or been given up. */
-  private long patienceUs(List<Member> members) {
-    for (Member member : members) {
-      if (!ruledOut.contains(member.name()) && !links.to(member.contact()).isDown()) {
-        return WAVES * waveUs + (thorough ? roundTripUs * 3 / 2 : roundTripUs);
-      }
+  /** The first to answer was taken, and a better one may have been only a little later. */
+  private void reconsider(Search lasting, Link parent) {
+    station.agenda.soon();
+    if (parent == troubled) {
+      search = null;
+      tree.dropBackup();
+      return;
     }
-    return 0;
-  }
-
-  private void knock(List<Member> members, long count) {
-    for (Member member : members.subList(0, (int) Math.min(count, members.size()))) {
-      if (!ruledOut.contains(member.name())) {
-        links.to(member.contact()).knock();
-      }
+    Member best = lasting.poll(parent);
+    if (best != null
+        && !best.name().equals(parent.name())
+        && best.rank() < tree.place().path().get(tree.place().path().size() - 2)) {
+      attach(best);
+      tree.promote();
     }
   }
 
-  private @Nullable Member firstToAnswer(List<Member> members) {
-    for (Member member : members) {
-      Link link = links.to(member.contact());
-      // An old answer says little once links have begun to fail, and a wrong choice costs a
-      // verdict.
-      long sinceUs =
-          tree.isBackup(link) ? troubleUs : Math.max(troubleUs, station.nowUs() - FRESH_US);
-      if (link.answeredSince(sinceUs)
-          && !link.isDoubted()
-          && !tree.isParent(link)
-          && !ruledOut.contains(member.name())) {
-        return member;
-      }
-    }
-    return null;
+  private void attach(Member member) {
+    tree.attach(links.to(member.contact()), new Place(List.of(member.rank()), false));
   }
 
   /** T6: moves to the ideal parent, if it is in the same view and tree. */
@@ -215,7 +178,7 @@ public final class Repair {
       }
       if (moving && link.isLively()) {
         moving = false;
-        tree.attach(link, new Place(List.of(ideal.rank()), false));
+        attach(ideal);
       }
     }
   }

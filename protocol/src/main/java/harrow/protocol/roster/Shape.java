@@ -17,6 +17,7 @@ public final class Shape {
   private static final int FLAT_SITE = 31;
   private static final int SITE_FAN = 12;
   private static final int NEAR_HEIRS = 4;
+  private static final int FEW = 16;
 
   /** Up to this many sites hang straight from the root. */
   private static final int WIDEST_STAR = 20;
@@ -110,8 +111,15 @@ public final class Shape {
     return betters.subList(0, Math.min(limit, betters.size()));
   }
 
-  public int size() {
-    return size;
+  /** Whether, of two that answer, the one tried later is nearer the root of whoever is left. */
+  public boolean prefers(Member later, Member earlier) {
+    boolean local = sites.size() > 1 && Rank.sameSite(me.rank(), earlier.rank());
+    return !local && later.rank() < earlier.rank() && !parents().contains(earlier);
+  }
+
+  /** Whether trying everyone costs less than guessing whom to try. */
+  public boolean isSmall() {
+    return size <= FEW;
   }
 
   /** Those who would hang from this member if all better ones were gone. */
