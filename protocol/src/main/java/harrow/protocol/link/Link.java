@@ -289,6 +289,7 @@ public final class Link {
       boolean returns = line.isRetired(peerBoot);
       line.retire(boot);
       transmitter.forgetStamp();
+      detector.forget();
       highestEpoch = Math.max(highestEpoch, epoch);
       reset(returns ? highestEpoch + 1 : 0);
     }
@@ -405,6 +406,7 @@ public final class Link {
   }
 
   void abandon() {
+    detector.forget();
     reset(isInUse() ? epoch + 1 : epoch);
   }
 
@@ -415,7 +417,6 @@ public final class Link {
     inbound = new Inbound();
     overflowed = false;
     backlogged = false;
-    detector.forget();
     if (used) {
       agenda.urgent();
       links.stir();

@@ -288,13 +288,13 @@ final class Seat {
       BitSet silent = succession.old().roster().everyone();
       silent.andNot(succession.departed());
       lost = succession.old().roster().select(silent);
+      lost.removeIf(member -> view.roster().indexOf(member.name()) >= 0);
     }
     shape = new Shape(view.roster(), view.me());
     repair.reshape(shape);
     scout.update(view.roster(), view.roster().get(view.me()), lost);
     muster.dismiss();
-    coordinator.viewInstalled(
-        lost.stream().anyMatch(member -> view.roster().indexOf(member.name()) < 0));
+    coordinator.viewInstalled(!lost.isEmpty());
     farewells.onInstalled(succession);
   }
 

@@ -32,6 +32,8 @@ public final class Merge {
   private @Nullable Offer offer;
   private @Nullable Link nudger;
   private long nudgedUs;
+  private @Nullable Link unsure;
+  private long unsureUs;
   private @Nullable Link askedAgain;
   private long askedAgainUs = LONG_AGO;
   private long sightedUs = LONG_AGO;
@@ -68,31 +70,42 @@ public final class Merge {
       if (!follow) {
         onSighted(new Sighted(group, link.contact()));
       }
+    } else if (isBetter(theirs, false)) {
+      unsure = link;
+      unsureUs = station.nowUs();
     }
   }
 
   /** T9: someone has lost the root. If we still reach it, we offer ourselves as the way there. */
   public void onNudge(Link link) {
     Link parent = tree.parentLink();
-    if (parent != null && parent != link) {
-      parent.suspect();
+    if (parent != link && (parent != null || tree.isSearching())) {
+      if (parent != null) {
+        parent.suspect();
+      }
       nudger = link;
       nudgedUs = station.nowUs();
     }
   }
 
   private void answerNudge(Link link) {
-    Link parent = tree.parentLink();
-    if (parent == null
-        || tree.place().path().size() > 2
-        || station.nowUs() - nudgedUs > OFFER_LIFE_US) {
+    Tree.Uplink parent = tree.parent();
+    if (tree.isRoot()
+        || tree.child(link) != null
+        || station.nowUs() - nudgedUs > OFFER_LIFE_US + tree.roundTripUs()) {
       nudger = null;
-    } else if (parent.hasEchoed(nudgedUs)) {
+    } else if (parent != null && tree.place().path().size() <= 2 && hasEndured(parent)) {
       new Hello(group, tree.place(), true).sendTo(link);
       nudger = null;
     } else {
       station.agenda.soon();
     }
+  }
+
+  /** Whether that edge has been seen to work since the trouble began: one just made has. */
+  private boolean hasEndured(Tree.Uplink parent) {
+    return tree.place().sure()
+        && (parent.link.hasEchoed(nudgedUs) || parent.sinceUs > nudgedUs - OFFER_LIFE_US);
   }
 
   public void onSighted(Sighted sighted) {
@@ -114,6 +127,10 @@ public final class Merge {
   public void poll() {
     if (nudger != null) {
       answerNudge(nudger);
+    }
+    if (unsure != null && station.agenda.due(unsureUs + SIGHTING_GAP_US)) {
+      greet(unsure);
+      unsure = null;
     }
     if (offer == null) {
       return;

@@ -10,7 +10,7 @@ package harrow.protocol.station;
 public final class Agenda {
   public static final long MS = 1_000;
   public static final long SECOND = 1_000 * MS;
-  public static final long TICK_US = 14 * MS;
+  public static final long TICK_US = 10 * MS;
 
   /** A time after any that will be seen, with room to add to it. */
   public static final long NEVER = Long.MAX_VALUE / 4;
