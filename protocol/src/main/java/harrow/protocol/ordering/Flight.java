@@ -7,6 +7,9 @@ package harrow.protocol.ordering;
 final class Flight {
   private static final int FIRST_LIMIT = 32;
 
+  /** Lateness may be the network's, and fewer than this would leave a long link idle. */
+  private static final int MIN_LIMIT = 4;
+
   private int limit = FIRST_LIMIT;
 
   boolean admits(int onTheirWay) {
@@ -16,7 +19,7 @@ final class Flight {
   /** One of so many has come back. A late one is not replaced, and a prompt one is twice. */
   void returned(int onTheirWay, boolean late) {
     if (late) {
-      limit = Math.max(1, Math.min(limit, onTheirWay) - 1);
+      limit = Math.max(MIN_LIMIT, Math.min(limit, onTheirWay) - 1);
     } else if (2 * onTheirWay >= limit) {
       limit++;
     }
