@@ -256,7 +256,8 @@ final class Rekey {
       flush.handOver(views.id());
       installed.accept(views.install(ready.view, ready.origin, ready.cause));
       for (Tree.Child child : tree.children()) {
-        child.led &= child.answered == flush.attempt();
+        // A lead that went out during the fetch named the old view, and must be put right.
+        child.led &= child.answered == flush.attempt() && child.toldView == views.id();
       }
       if (rollCall != null) {
         views.end();
@@ -308,6 +309,7 @@ final class Rekey {
       if (child.answered == current.attempt()) {
 
         child.report = Report.awaiting(group, view.id(), current.sizeBelow(child.link));
+        child.toldView = view.id();
         view.followers().expect(child.link);
       } else if (child.report != null
           && child.report.view() == view.id()

@@ -61,6 +61,9 @@ public final class Tree {
     /** The attempt that it has answered over this edge, unless it has reported since. */
     public long answered;
 
+    /** The view that it takes us to be in, from a lead or an install. */
+    public long toldView;
+
     /** Whether it has been told all that is new. */
     public boolean led;
 
@@ -207,6 +210,7 @@ public final class Tree {
     for (Child child : children) {
       if (!child.led) {
         child.led = true;
+        child.toldView = view;
         new Lead(group, place, view, open, held, route, (int) spanUs, capacity).sendTo(child.link);
       }
     }

@@ -1,0 +1,58 @@
+package harrow.security.mesh;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Result;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RollCallFrame.Tail;
+import harrow.protocol.frame.StreamFrame;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A head has passed an install on, and is still fetching the end of the old view (V7). */
+class SlowFetchTest {
+  private final Mesh mesh = new Mesh(1);
+
+  @Test
+  void newsOfTheTreeMeanwhileDoesNotStrandItsChild() {
+    List<Host> hosts =
+        IntStream.range(0, 4)
+            .mapToObj(i -> mesh.start(mesh.enrol("n" + i, GROUP), "site-" + i / 2).join(GROUP))
+            .sorted(Comparator.comparingLong(Host::rank))
+            .toList();
+    Host root = hosts.get(0);
+    Host head = hosts.get(2);
+    Host child = hosts.get(3);
+    mesh.awaitView(10 * SECOND, hosts);
+    mesh.runFor(10 * SECOND);
+
+    Implant implant = new Implant(head);
+    List<Frame> frames = new ArrayList<>();
+    implant.record(frames, frame -> !(frame instanceof StreamFrame || frame instanceof Tail));
+    root.send(GROUP, "to be fetched");
+    mesh.runFor(50 * MS);
+    hosts.get(1).leave(GROUP);
+    mesh.await(2 * SECOND, "a fetch", () -> frames.stream().anyMatch(Tail.class::isInstance));
+
+    // A fade has the head tell its child that it is unsure of its way, and then that it is sure.
+    mesh.split(List.of(root));
+    mesh.runFor(500 * MS);
+    mesh.heal();
+    mesh.runFor(300 * MS);
+    implant.tamper((_, frame) -> List.of(frame));
+    frames.stream().filter(Tail.class::isInstance).forEach(tail -> implant.hear(root, tail));
+    mesh.awaitView(SECOND, List.of(root, head, child));
+
+    child.send(GROUP, "after");
+    mesh.runFor(SECOND);
+    assertThat(child.heard())
+        .containsExactly(root.name() + ": to be fetched", child.name() + ": after");
+    assertThat(child.results()).singleElement().isInstanceOf(Result.Stable.class);
+  }
+}
