@@ -112,6 +112,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
   record Lead(
       String group,
       Place place,
+      Contact root,
       long view,
       boolean open,
       long held,
@@ -124,6 +125,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
     @Override
     public void write(Writer out) {
       place.write(out);
+      root.write(out);
       out.id(view).flag(open).number(held).number(route).number(spanUs).number(capacity);
     }
 
@@ -131,6 +133,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
       return new Lead(
           group,
           Place.read(in),
+          Contact.read(in),
           in.id(),
           in.flag(),
           in.number(),

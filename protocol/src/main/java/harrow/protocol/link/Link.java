@@ -201,6 +201,10 @@ public final class Link {
     }
   }
 
+  public boolean wasKnockedSince(long timeUs) {
+    return knockedUs >= timeUs;
+  }
+
   /** Knocks again at once, where waiting to see if the last was lost would cost too much. */
   public void insist() {
     knockedUs = LONG_AGO;

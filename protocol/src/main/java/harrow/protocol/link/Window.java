@@ -16,6 +16,7 @@ final class Window {
   private static final int MIN_BURST_BYTES = 10 * SEGMENT;
   static final long QUEUE_FORMING_US = 60 * MS;
   private static final long QUEUE_STANDING_US = 600 * MS;
+  private static final long CALM_US = 2000 * MS;
   private static final double HEAVY_LOSS = 0.2;
   private static final double LOSS_MEMORY = 1 / 64.0;
 
@@ -45,7 +46,7 @@ final class Window {
     } else if (2 * inFlightBytes > bytes) {
       // Past that point it grows by a quarter in a round trip, or by two segments if that is more.
       int growth =
-          bytes < doublesUpToBytes
+          bytes < doublesUpToBytes || nowUs - shrunkUs > CALM_US + 4 * roundTrip.floorUs()
               ? segmentBytes
               : Math.max(segmentBytes / 4, 2 * SEGMENT * segmentBytes / bytes);
       bytes = Math.min(MAX_BYTES, bytes + growth);
@@ -66,8 +67,9 @@ final class Window {
     // A link that is not using its window did not cause the queue, and would gain nothing.
     if (nowUs - shrunkUs > roundTrip.smoothedUs() && 4 * inFlightBytes > bytes) {
       shrunkUs = nowUs;
-      doublesUpToBytes = bytes * 7 / 10;
-      bytes = Math.max(thrifty ? MIN_BYTES : 2 * SEGMENT, doublesUpToBytes);
+      bytes = Math.max(thrifty ? MIN_BYTES : 2 * SEGMENT, bytes * 7 / 10);
+      // Loss without a queue says nothing of what the way will carry once it has passed.
+      doublesUpToBytes = isQueueing() ? bytes : doublesUpToBytes;
     }
   }
 

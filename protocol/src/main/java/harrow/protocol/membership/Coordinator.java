@@ -148,7 +148,11 @@ final class Coordinator {
       return Cause.LEAVE;
     }
     return switch (summary.need()) {
-      case NONE -> null;
+      // A tree can turn over without losing anyone, and messages only travel towards its root.
+      case NONE ->
+          view.isSequencer() || summary.covered().cardinality() < view.roster().size()
+              ? null
+              : Cause.RETRY;
       case MERGE ->
           hasGathered(size >= staying + expected || agenda.nowUs() - splitUs < AFTER_SPLIT_US)
               ? Cause.MERGE

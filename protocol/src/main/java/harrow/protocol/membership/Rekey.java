@@ -107,8 +107,8 @@ final class Rekey {
         call.attempt() != lastAttempt && call.depth() < Place.MAX_DEPTH && !(onDoubt && tentative);
     Link parent = tree.parentLink();
     boolean standsIn = tree.isBackup(from) && parent != null && parent.isDoubted();
-    if (fresh && standsIn && !onDoubt) {
-      // The backup has had its verdict, so we need not wait for ours.
+    // A backup that calls in earnest has had its verdict, so we need not wait for ours.
+    if (fresh && (standsIn ? !onDoubt : tree.isShortcut(from))) {
       tree.promote();
     }
     if (fresh && (standsIn || tree.isParent(from))) {

@@ -1,5 +1,7 @@
 package harrow.protocol.membership;
 
+import static harrow.protocol.station.Agenda.MS;
+
 import harrow.protocol.frame.StreamFrame.Ack;
 import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Report;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Sums up a member's subtree for its parents: whom it covers, what they hold, what they need. */
 final class Reporter {
   private static final BitSet NOBODY = new BitSet();
+  private static final long INSTALL_US = 1500 * MS;
 
   private final String group;
   private final Tree tree;
@@ -30,16 +33,7 @@ final class Reporter {
     for (Tree.Child child : tree.children()) {
       Report report = child.report;
       size += report == null ? 1 : report.size();
-      // One that is listed and reports another view is most likely about to install this one.
-      boolean installing = view != null && !view.isSettled() && view.lists(child.link);
-      if (report != null) {
-        need =
-            greater(
-                need,
-                report.view() == views.id() || (installing && report.need() == Need.NONE)
-                    ? report.need()
-                    : greater(report.need(), Need.MERGE));
-      }
+      need = greater(need, needOf(child, view));
     }
     size = Math.min(size, Roster.MAX_MEMBERS);
     return view == null
@@ -53,6 +47,20 @@ final class Reporter {
             views.departed(),
             size,
             need);
+  }
+
+  private Need needOf(Tree.Child child, @Nullable View view) {
+    Report report = child.report;
+    if (report != null && report.view() == views.id()) {
+      return report.need();
+    }
+    Need said = report == null ? Need.NONE : report.need();
+    if (view == null || view.isSettled() || !view.lists(child.link)) {
+      return report == null ? Need.NONE : greater(said, Need.MERGE);
+    }
+    // It is listed, and most likely about to install this view by another branch.
+    boolean overdue = view.ageUs() > INSTALL_US + 3 * tree.roundTripUs();
+    return said == Need.NONE && !overdue ? said : greater(said, Need.MERGE);
   }
 
   /** Tells a parent what has changed. An acknowledgement never runs ahead of its report (O4). */

@@ -308,6 +308,10 @@ public final class View {
         + (numbering == null ? 0 : numbering.waitingWeight());
   }
 
+  public long ageUs() {
+    return station.nowUs() - bornUs;
+  }
+
   public long delivered() {
     return delivered;
   }

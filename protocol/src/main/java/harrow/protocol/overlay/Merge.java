@@ -102,10 +102,15 @@ public final class Merge {
     }
   }
 
-  /** Whether that edge has been seen to work since the trouble began: one just made has. */
+  /**
+   * Whether that edge has been seen to work since the trouble began: on a long way, one just made
+   * will do.
+   */
   private boolean hasEndured(Tree.Uplink parent) {
     return tree.place().sure()
-        && (parent.link.hasEchoed(nudgedUs) || parent.sinceUs > nudgedUs - OFFER_LIFE_US);
+        && (parent.link.hasEchoed(nudgedUs)
+            || (parent.link.floorUs() >= Link.VERY_FAR_US
+                && parent.sinceUs > nudgedUs - OFFER_LIFE_US));
   }
 
   public void onSighted(Sighted sighted) {

@@ -26,13 +26,17 @@ public final class Repair {
   private static final long FIRST_MOVE_RETRY_US = 500 * MS;
   private static final long MAX_MOVE_RETRY_US = 30 * SECOND;
   private static final long MOVE_PATIENCE_US = 2 * SECOND;
+  private static final long SHORTCUT_RETRY_US = 10 * SECOND;
 
   private final Station station;
   private final Links links;
   private final Tree tree;
+  private final Standbys standbys;
   private @Nullable Shape shape;
 
   private @Nullable Member ideal;
+  private @Nullable Link shortcut;
+  private long shortcutUs;
   private boolean moving;
   private long moveKnockUs = LONG_AGO;
   private long moveRetryUs = FIRST_MOVE_RETRY_US;
@@ -45,11 +49,13 @@ public final class Repair {
     this.station = station;
     this.links = links;
     this.tree = tree;
+    standbys = new Standbys(station, links);
   }
 
   /** A new view has brought a new roster. */
   public void reshape(Shape newShape) {
     shape = newShape;
+    standbys.reshape(newShape);
     search = null;
     ruledOut.clear();
     List<Member> parents = newShape.parents();
@@ -90,6 +96,10 @@ public final class Repair {
       }
       if (parent != null) {
         improve(parent, parent.view == view ? view : 0);
+        if (!inRollCall) {
+          cutShort(parent);
+          standbys.poll(parent.link);
+        }
       }
     }
   }
@@ -151,20 +161,42 @@ public final class Repair {
     tree.attach(links.to(member.contact()), new Place(List.of(member.rank()), false));
   }
 
+  private boolean isShortcut(Tree.Uplink backup) {
+    return backup.link == shortcut && backup.sinceUs == shortcutUs;
+  }
+
+  /** T10: on long ways, a chain of makeshift parents would make a roll call miss the deadline. */
+  private void cutShort(Tree.Uplink parent) {
+    if (tree.backup() == null
+        && tree.parent() == parent
+        && tree.place().sure()
+        && tree.place().path().size() > 2
+        && parent.link.floorUs() >= Link.VERY_FAR_US
+        && !(ideal != null && ideal.name().equals(parent.link.name()))
+        && links.hasRoomFor(tree.root())) {
+      Link root = links.to(tree.root());
+      if (tree.uplink(root) == null
+          && (root != shortcut || station.nowUs() - shortcutUs > SHORTCUT_RETRY_US)) {
+        shortcut = root;
+        shortcutUs = station.nowUs();
+        tree.attach(root, new Place(List.of(tree.place().root()), false));
+      }
+    }
+  }
+
   /** T6: moves to the ideal parent, if it is in the same view and tree. */
   private void improve(Tree.Uplink parent, long view) {
     Tree.Uplink backup = tree.backup();
     if (backup != null) {
       Lead lead = backup.lead;
       if (lead != null
-          && view != 0
-          && lead.open()
+          && (isShortcut(backup) || (view != 0 && lead.open() && lead.view() == view))
           && !backup.declined
-          && lead.view() == view
           && lead.place().sure()
           && lead.place().root() == tree.place().root()) {
         tree.promote();
-      } else if (view == 0 || station.agenda.due(backup.sinceUs + MOVE_PATIENCE_US)) {
+      } else if ((view == 0 && !isShortcut(backup))
+          || station.agenda.due(backup.sinceUs + MOVE_PATIENCE_US)) {
         tree.dropBackup();
       }
     } else if (view != 0 && ideal != null && !ideal.name().equals(parent.link.name())) {

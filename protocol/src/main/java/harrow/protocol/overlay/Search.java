@@ -111,7 +111,9 @@ final class Search {
         Link link = links.to(member.contact());
         if (wave == 1 && isLongWay() && (i < FIRST_WAVE || link.hasSession())) {
           link.insist();
-        } else {
+        } else if (!isLongWay()
+            || link.hasSession()
+            || !link.wasKnockedSince(agenda.nowUs() - roundTripUs)) {
           link.knock();
         }
       }

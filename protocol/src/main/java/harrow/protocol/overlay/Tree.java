@@ -8,6 +8,7 @@ import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Link;
+import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.List;
@@ -211,10 +212,27 @@ public final class Tree {
       if (!child.led) {
         child.led = true;
         child.toldView = view;
-        new Lead(group, place, view, open, held, route, (int) spanUs, capacity).sendTo(child.link);
+        new Lead(group, place, root(), view, open, held, route, (int) spanUs, capacity)
+            .sendTo(child.link);
       }
     }
     return changed;
+  }
+
+  /** As far as we know: a parent that has not yet spoken is taken for it. */
+  Contact root() {
+    if (parent == null) {
+      return station.contact();
+    }
+    return parent.lead == null ? parent.link.contact() : parent.lead.root();
+  }
+
+  /** Whether the backup is on a shorter way to the same root. */
+  public boolean isShortcut(Link link) {
+    return backup != null
+        && backup.link == link
+        && backup.place.root() == place.root()
+        && backup.place.path().size() + 1 < place.path().size();
   }
 
   private boolean isSure() {
