@@ -153,7 +153,7 @@ public final class View {
    * @param parent null unless it is in this view
    */
   public void poll(@Nullable Link parent, long roundTripUs) {
-    if (resubmitting || (pending.isStuck() && (parent == null || parent.isDrained()))) {
+    if (resubmitting || ((parent == null || parent.room() > 0) && pending.isStuck())) {
       resubmitting = false;
       upward.dropFrom(me);
       pending.unordered().forEach(this::submit);
