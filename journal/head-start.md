@@ -23,7 +23,7 @@ fold. Clients see nothing else. Idle links get no head start.
 
 **The trap.** A member may reopen its view only on an explicit dismissal. If it did so on merely losing
 the caller, the attempt could still be decided with it listed, and a leaver could be told that it had
-stopped sending. The Spin model does not cover dismissal; the hunt does.
+stopped sending. The Spin model finds that mistake, as `CARRYING_ON_UNDISMISSED`.
 
 **What failed.** On `satellite` the early call passed a head before a crashed head's orphans had attached
 to it. The root then waited 2 s for members that could no longer be included, and a split took 5.16 s.

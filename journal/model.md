@@ -22,4 +22,10 @@ either (4.4 million, 7 s). Acknowledgements together with two attempts are not c
 the instant that it could be given, for every position at once, with no sender and no history in the
 state.
 
+**Dismissals and deferred answers** came later. A call is not marked as made on a doubt: a root may dismiss any
+that it has not decided, which again allows more. The two-attempt scope grew to 15.9 million states, and to 11.9 million
+(37 s) once the answers to a dismissed call were forgotten. The checks that existed say nothing of sending, which is
+what V12 reopens, so it has one of its own, `stoppedSending`. I had expected a sequencer that numbers again after a
+dismissal to break a promise. It does not.
+
 Spin found no failure of the rules as stated.
