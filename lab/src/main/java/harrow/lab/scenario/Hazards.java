@@ -9,6 +9,10 @@ package harrow.lab.scenario;
  * @param stallUs a stall lasts up to this long
  * @param coldUs for this long after it starts, a node is slow
  * @param coldStepUs a cold node is busy for up to this long after each batch of work
+ * @param freezeEveryUs the mean time between freezes of a machine's network; 0 for none
+ * @param freezeUs a freeze holds all packets to and from other machines for up to this long
+ * @param packetUs what each packet, sent or received, costs the one core of a machine
+ * @param leadUs time 0 comes no sooner than this after the start, as it does on many machines
  */
 public record Hazards(
     int nodesEach,
@@ -16,11 +20,15 @@ public record Hazards(
     long stallEveryUs,
     long stallUs,
     long coldUs,
-    long coldStepUs) {
-  public static final Hazards NONE = new Hazards(1, 0, 0, 0, 0, 0);
+    long coldStepUs,
+    long freezeEveryUs,
+    long freezeUs,
+    long packetUs,
+    long leadUs) {
+  public static final Hazards NONE = new Hazards(1, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   /** Whether any delay is asked for, which only the simulator can apply. */
   public boolean delays() {
-    return firstPacketUs > 0 || stallEveryUs > 0 || coldUs > 0;
+    return firstPacketUs > 0 || stallEveryUs > 0 || coldUs > 0 || freezeEveryUs > 0 || packetUs > 0;
   }
 }

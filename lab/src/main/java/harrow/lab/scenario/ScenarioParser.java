@@ -196,6 +196,10 @@ public final class ScenarioParser {
         machines.time("stall_every_s", 0),
         machines.time("stall_ms", 0),
         machines.time("cold_s", 0),
-        machines.time("cold_step_ms", 0));
+        machines.time("cold_step_ms", 0),
+        machines.time("freeze_every_s", 0),
+        machines.time("freeze_ms", 0),
+        machines.time("packet_ms", 0),
+        machines.time("lead_s", 0));
   }
 }

@@ -32,6 +32,11 @@ final class Life {
     }
   }
 
+  /** How many datagrams the next cycle will read. */
+  int waiting() {
+    return received.size();
+  }
+
   /** Returns when to run again if no input comes. */
   long cycle(long nowUs) {
     while (!received.isEmpty()) {

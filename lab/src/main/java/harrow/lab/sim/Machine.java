@@ -8,7 +8,8 @@ import java.util.SplittableRandom;
 
 /**
  * One node's experience of its machine's {@link Hazards}. The nodes of a machine draw the same
- * stalls. Each pays for first packets by itself, which is harsher than sharing a neighbour table.
+ * stalls and freezes. Each pays for first packets by itself, which is harsher than sharing a
+ * neighbour table.
  */
 final class Machine {
   private static final long FORGOTTEN_US = 30_000_000;
@@ -17,18 +18,23 @@ final class Machine {
 
   final int index;
   private final Hazards hazards;
-  private final SplittableRandom stalls;
+  private final Core core;
+  private final Spells stalls;
+  private final Spells freezes;
   private final SplittableRandom luck;
   private final Map<Integer, Contact> contacts = new HashMap<>();
-  private long stallStartUs;
-  private long stallEndUs;
   private long warmUs;
   private long busyUntilUs;
 
-  Machine(Plan plan, int node) {
+  Machine(Plan plan, int node, Core core) {
+    this.core = core;
     index = plan.machineOf(node);
     hazards = plan.scenario().hazards();
-    stalls = plan.dice().stream("stalls", index);
+    stalls =
+        new Spells(plan.dice().stream("stalls", index), hazards.stallEveryUs(), hazards.stallUs());
+    freezes =
+        new Spells(
+            plan.dice().stream("freezes", index), hazards.freezeEveryUs(), hazards.freezeUs());
     luck = plan.dice().stream("hazards", node);
   }
 
@@ -38,14 +44,12 @@ final class Machine {
 
   /** The earliest time, from now on, at which the node gets the processor. */
   long freeUs(long nowUs) {
-    while (hazards.stallEveryUs() > 0 && stallEndUs <= nowUs) {
-      stallStartUs =
-          stallEndUs
-              + 1
-              + (long) (-StrictMath.log(1 - stalls.nextDouble()) * hazards.stallEveryUs());
-      stallEndUs = stallStartUs + stalls.nextLong(hazards.stallUs() + 1);
-    }
-    return Math.max(Math.max(nowUs, busyUntilUs), stallStartUs <= nowUs ? stallEndUs : 0);
+    return Math.max(Math.max(core.freeUs(), busyUntilUs), stalls.overUs(nowUs));
+  }
+
+  /** The node has sent or read this many packets. */
+  void handled(long nowUs, int packets) {
+    core.spend(nowUs, packets * hazards.packetUs());
   }
 
   void worked(long nowUs) {
@@ -57,8 +61,13 @@ final class Machine {
   /** When a packet for another machine can leave. */
   long clearedUs(long nowUs, int other) {
     return hazards.firstPacketUs() == 0 || other == index
-        ? nowUs
-        : contact(nowUs, other, hazards.firstPacketUs());
+        ? thawedUs(nowUs, other)
+        : Math.max(thawedUs(nowUs, other), contact(nowUs, other, hazards.firstPacketUs()));
+  }
+
+  /** When this machine's network next lets a packet pass, to or from another. */
+  long thawedUs(long nowUs, int other) {
+    return other == index ? nowUs : freezes.overUs(nowUs);
   }
 
   void heardFrom(long nowUs, int other) {

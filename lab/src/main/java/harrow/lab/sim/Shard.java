@@ -1,7 +1,9 @@
 package harrow.lab.sim;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 
 /**
@@ -27,11 +29,17 @@ final class Shard {
   private final PriorityQueue<Task> agenda = new PriorityQueue<>();
   private final List<Export> exports = new ArrayList<>();
   private final List<Task> imports = new ArrayList<>();
+  private final Map<Integer, Core> cores = new HashMap<>();
   private long added;
   private long nowUs;
 
   long nowUs() {
     return nowUs;
+  }
+
+  /** Threads share nothing, so a machine that is dealt to two shards has a core in each. */
+  Core core(int machine) {
+    return cores.computeIfAbsent(machine, _ -> new Core());
   }
 
   void at(long atUs, Runnable action) {

@@ -46,13 +46,13 @@ final class SimNode {
   /** When the next cycle is wanted. An alarm that rings before that only sets another. */
   private long dueUs = Long.MAX_VALUE;
 
-  SimNode(World world, int index, Identity identity, Shard shard) {
+  SimNode(World world, int index, Identity identity, Shard shard, Core core) {
     this.world = world;
     this.index = index;
     this.identity = identity;
     this.shard = shard;
     this.address = Addresses.of(index);
-    this.machine = new Machine(world.plan(), index);
+    this.machine = new Machine(world.plan(), index, core);
     this.luck = world.plan().dice().stream("packets", index);
   }
 
@@ -151,6 +151,7 @@ final class SimNode {
     if (freeUs > nowUs) {
       return freeUs;
     }
+    machine.handled(nowUs, running.waiting());
     long nextUs;
     try {
       nextUs = running.cycle(nowUs);
@@ -198,6 +199,7 @@ final class SimNode {
 
     @Override
     public void transmit(Address to, byte[] datagram, int length) {
+      machine.handled(shard.nowUs(), 1);
       meter.count(shard.nowUs(), length);
       world.wires().carry(SimNode.this, to, datagram, length);
     }

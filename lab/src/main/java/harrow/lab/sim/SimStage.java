@@ -36,9 +36,14 @@ final class SimStage implements Stage {
     CertificateAuthority authority = CertificateAuthority.create(entropy);
     for (Plan.Node node : plan.nodes()) {
       Shard shard = shards.get(sharding.shardOfNode()[node.index()]);
+      Core core = shard.core(plan.machineOf(node.index()));
       nodes.add(
           new SimNode(
-              world, node.index(), authority.issue(node.name(), List.of("*"), entropy), shard));
+              world,
+              node.index(),
+              authority.issue(node.name(), List.of("*"), entropy),
+              shard,
+              core));
     }
   }
 

@@ -35,11 +35,13 @@ public final class Simulation {
   private final Director director;
   private final ForkJoinPool pool;
   private final Progress progress;
+  private final long leadUs;
   private long nowUs;
 
   private Simulation(Plan plan, Rig rig, ForkJoinPool pool, Progress progress) {
     this.stage = new SimStage(plan, rig);
     this.director = stage.director;
+    this.leadUs = plan.scenario().hazards().leadUs();
     this.pool = pool;
     this.progress = progress;
   }
@@ -70,7 +72,7 @@ public final class Simulation {
         window(Math.min(checkUs, nowUs + stage.lookaheadUs));
       }
       progress.reached(true, nowUs);
-      if (director.unformed().isEmpty()) {
+      if (nowUs >= leadUs && director.unformed().isEmpty()) {
         return !stage.failed();
       }
     }

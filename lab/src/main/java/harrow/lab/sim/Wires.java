@@ -51,7 +51,9 @@ final class Wires {
     @Override
     void run() {
       OptionalLong passedUs =
-          inside ? OptionalLong.of(atUs) : pass(entering, to, atUs, bytes.length);
+          inside
+              ? OptionalLong.of(to.machine.thawedUs(atUs, from.machine.index))
+              : pass(entering, to, atUs, bytes.length);
       inside = true;
       if (passedUs.isPresent() && passedUs.getAsLong() > atUs) {
         to.shard.add(passedUs.getAsLong(), this);

@@ -90,6 +90,19 @@ class NetworkTest {
   }
 
   @Test
+  void aFrozenNetworkHoldsPacketsUpAndLosesNone() {
+    run("machines = {freeze_every_s = 4, freeze_ms = 1000}", 1);
+    assertThat(took(0, 20).getMax()).isBetween(300_000L, 2_000_000L);
+    assertThat(took(5, 15).getCount()).isEqualTo(1000);
+  }
+
+  @Test
+  void packetsTakeTheirTimeOnTheCore() {
+    run("machines = {packet_ms = 25}", 1);
+    assertThat(took(5, 15).getCount()).isBetween(390L, 410L);
+  }
+
+  @Test
   void threadsChangeNothing() {
     String weather =
         "link = [{between = ['*', '*'], rtt_ms = 8, jitter_ms = 30, duplicate_percent = 20, reorder_percent = 20}]";
