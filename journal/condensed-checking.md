@@ -21,6 +21,11 @@ names the place.
 A hash does not say *which* messages were delivered, and that is needed for "refused never left" and "only in the sending view".
 One client's messages keep their order, so the first serial, the last and the count from each sender say it.
 
+**Faults in the key.** Six planted faults were seen only by the attacker. One, a member dropped after its leaf was folded in,
+leaves a trace with clients, and is now counted as an eviction. For the other five we considered having nodes report their
+blinded leaves. That would catch the reused leaf alone, on the word of the faulty node, so it was not built. A test shows instead
+that their runs and the sound one give clients the same records.
+
 **Confirmation needs the truth while the run is on.** Whether a `partial` confirms a message decides whether it is sent again,
 so the application must know the group's sides at once. The steps follow from the seed, so every director works them out for
 itself. It judges by node and not by incarnation. If a view lists an incarnation that crashed *and was restarted* before the

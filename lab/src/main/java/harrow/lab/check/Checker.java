@@ -39,6 +39,7 @@ public final class Checker {
     Outcomes.check(evidence);
     checkFormed(evidence);
     Deadlines.check(evidence, findings);
+    findings.evictions += Evictions.count(evidence);
     Waits.measure(evidence, findings);
     findings.add(Lanes.of(evidence));
     if (evidence.history.epochs().getFirst().disturbed()) {

@@ -34,6 +34,7 @@ public final class Findings {
   long resent;
   long deliveries;
   long needlessViews;
+  long evictions;
   Spread waits = new Spread();
   Spread calmWaits = new Spread();
   Spread calmDeliveries = new Spread();
@@ -63,6 +64,7 @@ public final class Findings {
     resent += other.resent;
     deliveries += other.deliveries;
     needlessViews += other.needlessViews;
+    evictions += other.evictions;
     waits.addAll(other.waits);
     calmWaits.addAll(other.calmWaits);
     calmDeliveries.addAll(other.calmDeliveries);

@@ -98,6 +98,7 @@ public record Verdict(Report report, Timeline timeline) {
                     seconds(run, each.atUs()),
                     each.text()))
             .toList(),
+        found.evictions,
         events,
         Report.MeanMax.of(
             measured.nodes().stream().mapToDouble(node -> node.packetsSent() / seconds(run))),

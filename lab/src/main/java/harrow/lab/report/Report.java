@@ -76,11 +76,14 @@ public record Report(
    *
    * @param formedS from the start of the nodes until time 0
    * @param violations the first few of each promise, in words
+   * @param evictions views that left out a member of the one before, which had been within reach
+   *     for 10 s
    * @param counters the nodes' own counters after time 0, summed
    */
   public record Detail(
       double formedS,
       List<String> violations,
+      long evictions,
       List<Aftermath> events,
       MeanMax packetsPerS,
       MeanMax kbitS,

@@ -58,13 +58,14 @@ public final class ReportTable {
         report.deliveries());
     Report.Rekey rekey = report.rekey();
     line(
-        "rekey     DH %.1f (max %.0f), signature checks max %.0f, packets %.1f (max %.0f); %d needless views",
+        "rekey     DH %.1f (max %.0f), signature checks max %.0f, packets %.1f (max %.0f); %d needless views, %d evictions",
         rekey.dhMean(),
         rekey.dhMax(),
         rekey.signatureChecksMax(),
         rekey.packetsMean(),
         rekey.packetsMax(),
-        report.needlessViews());
+        report.needlessViews(),
+        detail.evictions());
     line(
         "a node    %.0f packets/s (max %.0f), %.0f kbit/s (max %.0f), %.0f peers (max %.0f)",
         detail.packetsPerS().mean(),

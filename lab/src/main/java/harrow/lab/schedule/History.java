@@ -48,7 +48,12 @@ public final class History {
 
   /** Whether two nodes have been {@link Epoch#together} ever since this time. */
   public boolean togetherSince(int node, int other, long sinceUs) {
-    for (int i = indexAt(sinceUs); i < epochs.size(); i++) {
+    return together(node, other, sinceUs, Long.MAX_VALUE);
+  }
+
+  /** The same, between two times. */
+  public boolean together(int node, int other, long sinceUs, long untilUs) {
+    for (int i = indexAt(sinceUs); i <= indexAt(untilUs); i++) {
       if (!epochs.get(i).together(node, other)) {
         return false;
       }

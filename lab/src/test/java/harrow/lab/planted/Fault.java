@@ -12,7 +12,7 @@ enum Fault {
       new Edit(
           "protocol.keytree.Fold",
           "Secret.random(entropy)",
-          "Hoard.kept(counters, () -> Secret.random(entropy)).copy()")),
+          "Hoard.kept(counters, Secret.random(entropy)::copy).copy()")),
 
   /** After a leave, the new key is a hash of the last one. Every key still has an id of its own. */
   REKEY_HASHES_THE_OLD_KEY(
@@ -35,7 +35,7 @@ enum Fault {
 
   /** After a leave, the first child to answer stays in the key but is struck from the list. */
   MEMBER_DROPPED_AFTER_ITS_FOLD(
-      List.of(Flaw.OUTSIDER_READS),
+      List.of(Flaw.OUTSIDER_READS, Symptom.EVICTION),
       new Edit(
           "protocol.membership.RollCall",
           "tally.add(holdings.get(i), members.get(i));",
@@ -104,6 +104,11 @@ enum Fault {
   SHARED_NONCES(
       List.of(Flaw.NONCE_USED_TWICE), new Edit("crypto.Aead", "putInt(0, lane)", "putInt(0, 0)"));
 
+  /** What the checker counts without holding it to be a broken promise. */
+  enum Symptom {
+    EVICTION
+  }
+
   /** Promises that the checker must find broken, and flaws that the attacker must find. */
   final List<Enum<?>> exposedBy;
 
@@ -112,6 +117,10 @@ enum Fault {
   Fault(List<Enum<?>> exposedBy, Edit... edits) {
     this.exposedBy = exposedBy;
     this.edits = List.of(edits);
+  }
+
+  boolean showsToClients() {
+    return !exposedBy.stream().allMatch(Flaw.class::isInstance);
   }
 
   Variant plant() {

@@ -3,6 +3,7 @@ package harrow.lab.planted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import harrow.lab.attacker.Audit;
 import harrow.lab.attacker.Contributions;
 import harrow.lab.attacker.Transcript;
@@ -17,7 +18,10 @@ import harrow.lab.report.Measurements;
 import harrow.lab.report.Report;
 import harrow.lab.scenario.ScenarioParser;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -41,18 +45,29 @@ class PlantedFaultsTest {
       """;
 
   private static final int MACHINES = 4;
+  private static final Pattern ID = Pattern.compile("[0-9a-f]{32}");
+  private static final Plan PLAN = Plan.of(ScenarioParser.parse(SCENARIO), 1);
+  private static final Transcript SOUND_TRANSCRIPT = new Transcript();
+  private static final Recording SOUND = Variant.of(List.of()).run(PLAN, SOUND_TRANSCRIPT);
 
   @Test
   void nothingIsFoundWithoutAFault() {
-    assertThat(findings(Variant.of(List.of()))).isEmpty();
+    assertThat(findings(SOUND, SOUND_TRANSCRIPT)).isEmpty();
   }
 
   @ParameterizedTest
   @EnumSource
   void isCaught(Fault fault) {
-    assertThat(findings(fault.plant()))
+    Transcript transcript = new Transcript();
+    Recording run = fault.plant().run(PLAN, transcript);
+
+    assertThat(findings(run, transcript))
         .containsAll(fault.exposedBy)
         .doesNotContain(Promise.NODE_FAILURE);
+    // What only the attacker finds, no checker of clients' records could have found.
+    assertThat(asClientsSawIt(run).equals(asClientsSawIt(SOUND)))
+        .as("clients saw what they see without the fault")
+        .isEqualTo(!fault.showsToClients());
   }
 
   @Test
@@ -67,9 +82,7 @@ class PlantedFaultsTest {
   }
 
   /** The broken promises are those found by checking in the many-machine form. */
-  private static List<Enum<?>> findings(Variant variant) {
-    Transcript transcript = new Transcript();
-    Recording run = variant.run(Plan.of(ScenarioParser.parse(SCENARIO), 1), transcript);
+  private static List<Enum<?>> findings(Recording run, Transcript transcript) {
     Report whole = report(run, new Checker(run).judgeAll());
     Report shared = report(run, SharedChecking.judge(run, MACHINES));
     assertThat(shared.violations()).as("checked in parts").isEqualTo(whole.violations());
@@ -80,7 +93,17 @@ class PlantedFaultsTest {
         found.add(promise);
       }
     }
+    if (shared.detail().evictions() > 0) {
+      found.add(Fault.Symptom.EVICTION);
+    }
     return found;
+  }
+
+  /** Every record, to the microsecond, with the ids of views and keys numbered as they appear. */
+  private static String asClientsSawIt(Recording run) {
+    Map<String, Integer> numbers = new HashMap<>();
+    return ID.matcher(new ObjectMapper().valueToTree(run.seats()).toString())
+        .replaceAll(id -> "#" + numbers.computeIfAbsent(id.group(), _ -> numbers.size()));
   }
 
   private static Report report(Recording run, Findings findings) {
