@@ -114,6 +114,9 @@ public final class HostsRun {
 
   private Performance.Result perform(NodeCommand command, Path logs) throws IOException {
     Path temporary = Path.of(System.getenv().getOrDefault("TMPDIR", "/tmp"));
+    if (RunClock.nowUs() < -Rehearsal.LONGEST_US) {
+      Rehearsal.hold(command, hosts.endpoints().get(hosts.firstNode(self)), temporary, TICK_US);
+    }
     Path scratch = Files.createTempDirectory(temporary, "harrow-lab");
     List<Integer> local = hosts.nodesOf(self).boxed().toList();
     Setting setting =

@@ -46,7 +46,7 @@ final class Reader implements AutoCloseable {
 
   private void run() throws IOException {
     try (selector) {
-      long dialUs = 0;
+      long dialUs = Long.MIN_VALUE;
       while (running) {
         selector.select(dialling.isEmpty() ? 0 : DIAL_EVERY_MS);
         long startUs = RunClock.nowUs();
