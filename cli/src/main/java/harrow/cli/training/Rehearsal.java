@@ -16,6 +16,12 @@ import java.util.List;
  */
 public final class Rehearsal {
   private static final int NODES = 4;
+
+  /**
+   * Enough for the path of a message to be compiled, so that every node compiles it at its start.
+   */
+  private static final int ROUNDS = 40;
+
   private static final String TEXT = "'text':'" + "a line ".repeat(30) + "'";
   private static final String DATA = "'data':'" + "AAAA".repeat(1000) + "'";
 
@@ -43,7 +49,7 @@ public final class Rehearsal {
     for (Actor actor : cast) {
       actor.say("{'op':'join','group':'stage'}");
     }
-    for (int round = 0; round < 3; round++) {
+    for (int round = 0; round < ROUNDS; round++) {
       for (Actor actor : cast) {
         actor.converse(NODES, round == 0 ? DATA : TEXT);
       }
