@@ -10,6 +10,7 @@ import harrow.protocol.station.Station;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,8 @@ final class Backbone {
 
   private final Station station;
   private final Neighbours neighbours;
+  private final Census census = new Census();
+  private final IntConsumer counted;
   private final long me;
   private final Set<Link> children = new LinkedHashSet<>();
   private final LinkedHashMap<Long, Long> lastPulseOfDead = new LinkedHashMap<>();
@@ -41,7 +44,8 @@ final class Backbone {
   private long announcedUs = LONG_AGO;
   private long gossipUs = LONG_AGO;
 
-  Backbone(Station station, Neighbours neighbours) {
+  Backbone(Station station, Neighbours neighbours, IntConsumer counted) {
+    this.counted = counted;
     this.station = station;
     this.neighbours = neighbours;
     me = station.entropy.nextLong();
@@ -56,9 +60,17 @@ final class Backbone {
     } else {
       children.remove(from);
     }
+    if (beacon.toParent() && beacon.root() == root) {
+      census.count(from, beacon.nodes());
+    } else {
+      census.forget(from);
+    }
     boolean newer = beacon.root() == root && beacon.pulse() > pulse && root != me;
     if (newer && from == parent) {
-      takePulse(beacon.pulse());
+      takePulse(beacon.pulse(), beacon.nodes());
+      if (census.hasNews()) {
+        tell(from);
+      }
     } else if (beacon.root() < root
         ? beacon.pulse() > lastPulseOfDead.getOrDefault(beacon.root(), -1L)
         : newer && isStale()) {
@@ -73,17 +85,21 @@ final class Backbone {
     Link former = parent;
     parent = from;
     moved = true;
-    mustAnnounce |= beacon.root() != root;
+    if (beacon.root() != root) {
+      mustAnnounce = true;
+      census.restart();
+    }
     root = beacon.root();
     children.remove(from);
-    takePulse(beacon.pulse());
+    takePulse(beacon.pulse(), beacon.nodes());
     tell(from);
     if (former != null && former != from && !former.isDown()) {
       tell(former);
     }
   }
 
-  private void takePulse(long newPulse) {
+  private void takePulse(long newPulse, int nodes) {
+    counted.accept(census.pulse(nodes));
     pulse = newPulse;
     pulsedUs = station.nowUs();
     solicited = false;
@@ -96,6 +112,7 @@ final class Backbone {
 
   void onReset(Link link) {
     children.remove(link);
+    census.forget(link);
     if (link == parent) {
       // Anyone with a newer pulse will do, the same peer included.
       parent = null;
@@ -113,7 +130,7 @@ final class Backbone {
   boolean poll() {
     if (root == me) {
       if (station.agenda.due(pulsedUs + PULSE_US)) {
-        takePulse(++myPulse);
+        takePulse(++myPulse, census.subtree());
       }
     } else if (station.agenda.due(pulsedUs + DEAD_US)) {
       buryRoot();
@@ -146,11 +163,13 @@ final class Backbone {
     parent = null;
     moved = true;
     mustAnnounce = true;
-    takePulse(++myPulse);
+    census.restart();
+    takePulse(++myPulse, census.subtree());
   }
 
   private void tell(Link link) {
-    new Beacon(root, pulse, link == parent).sendTo(link);
+    boolean up = link == parent;
+    new Beacon(root, pulse, up, up ? census.report() : census.total()).sendTo(link);
   }
 
   @Nullable Link parent() {

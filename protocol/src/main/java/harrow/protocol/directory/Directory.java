@@ -59,7 +59,7 @@ public final class Directory {
     this.station = station;
     this.introduce = introduce;
     neighbours = new Neighbours(station, links, peers);
-    backbone = new Backbone(station, neighbours);
+    backbone = new Backbone(station, neighbours, links::networkHas);
   }
 
   /** Says, at each poll, whether this node heads a tree of the group. */

@@ -101,7 +101,7 @@ public final class Codec {
       case 1 -> Ordered.read(in);
       case 2 -> new Ack(in.id(), in.number());
       case 3 -> new Preamble(in.address(), in.list(Preamble.MAX_REVOCATIONS, Reader::blob));
-      case 4 -> new Beacon(in.id(), in.number(), in.flag());
+      case 4 -> new Beacon(in.id(), in.number(), in.flag(), in.upTo(Integer.MAX_VALUE));
       case 5 -> new Claim(in.text(), Contact.read(in), in.flag());
       case 6 -> new Referral(in.text(), in.text(), in.list(Referral.MAX_RIVALS, Contact::read));
       case 7 -> Hello.read(in.text(), in);

@@ -24,11 +24,14 @@ public sealed interface NodeFrame extends Frame {
     }
   }
 
-  /** The backbone's root as I know it, its latest pulse, and whether you are my way to it. */
-  record Beacon(long root, long pulse, boolean toParent) implements NodeFrame {
+  /**
+   * The backbone's root as I know it, its latest pulse, and whether you are my way to it. If you
+   * are, the nodes are those of my subtree; if not, those of the whole backbone.
+   */
+  record Beacon(long root, long pulse, boolean toParent, int nodes) implements NodeFrame {
     @Override
     public void write(Writer out) {
-      out.id(root).number(pulse).flag(toParent);
+      out.id(root).number(pulse).flag(toParent).number(nodes);
     }
   }
 

@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.TICK_US;
 
+import harrow.protocol.station.Pressure;
 import java.util.Arrays;
 
 /**
@@ -32,10 +33,17 @@ final class Detector {
   private static final long SOFT_PROBE_US = 280 * MS;
 
   private static final long NEAR_HEARTBEAT_US = 300 * MS;
+  private static final long PATIENT_HEARTBEAT_US = 1000 * MS;
   private static final long BUSY_GAP_US = 120 * MS;
   private static final long QUIET_GAP_US = 600 * MS;
   private static final long ALERT_US = 1000 * MS;
   private static final long ALERT_HEARTBEAT_US = 400 * MS;
+
+  /** A node that is short of time is a little late for every poll, and yet hears and probes. */
+  private static final long LITTLE_LATE_US = 200 * MS;
+
+  private static final long MAX_LITTLE_EXCUSES_US = 300 * MS;
+  private static final long MAX_EXCUSES_US = 1000 * MS;
   private static final int BY_CHANCE = 2;
   private static final int MAX_QUESTIONS = 512;
 
@@ -46,6 +54,8 @@ final class Detector {
   private long[] askedUs = new long[4];
   private int unanswered;
   private long lastAskedUs = LONG_AGO;
+  private int pressure;
+  private long excusedUs;
   private long answeredUs = LONG_AGO;
 
   private long suspectedUs = LONG_AGO - 1;
@@ -83,6 +93,7 @@ final class Detector {
     unanswered -= settled;
     System.arraycopy(askedUs, settled, askedUs, 0, unanswered);
     answeredUs = nowUs;
+    excusedUs = 0;
   }
 
   void carriedMessages(long nowUs) {
@@ -100,6 +111,11 @@ final class Detector {
     return nowUs < thriftUntilUs;
   }
 
+  /** That of whichever end is shorter of time. */
+  void pressure(int level) {
+    pressure = level;
+  }
+
   void suspect(long nowUs) {
     suspectedUs = nowUs;
   }
@@ -110,12 +126,18 @@ final class Detector {
 
   /** We were not running for this long, so the silence may be our own. */
   void excuse(long pausedUs, long nowUs) {
+    long limitUs = pausedUs < LITTLE_LATE_US ? MAX_LITTLE_EXCUSES_US : MAX_EXCUSES_US;
+    if (unanswered == 0 || excusedUs >= limitUs) {
+      return;
+    }
+    excusedUs += pausedUs;
     for (int i = 0; i < unanswered; i++) {
       askedUs[i] = Math.min(nowUs, askedUs[i] + pausedUs);
     }
   }
 
   void forget() {
+    excusedUs = 0;
     unanswered = 0;
   }
 
@@ -141,7 +163,7 @@ final class Detector {
           + Math.min(2 * SOFT_PROBE_US, replyUs() << Math.min(BY_CHANCE, unanswered / 2));
     }
     boolean busy = messageGapUs < BUSY_GAP_US && nowUs - lastMessageUs < QUIET_GAP_US;
-    long busyUs = isThrifty(nowUs) ? THRIFTY_PROBE_US : BUSY_PROBE_US;
+    long busyUs = isThrifty(nowUs) ? THRIFTY_PROBE_US : BUSY_PROBE_US + restUs();
     if (unanswered == 0) {
       return busy
           ? Math.max(lastAskedUs, answeredUs - roundTrip.smoothedUs()) + busyUs
@@ -172,7 +194,7 @@ final class Detector {
     long gapUs = roundTrip.isFar() ? Math.max(messageGapUs, idleUs()) : 0;
     long wantedUs = answeredUs < alertUntilUs ? Math.min(gapUs / 4, BUSY_PROBE_US) : gapUs / 4;
     return Math.clamp(
-        Math.max(wantedUs, roundTrip.queueingUs() / 2),
+        Math.max(wantedUs, Math.max(roundTrip.queueingUs(), restUs()) / 2),
         FASTEST_PACE_US,
         roundTrip.isVeryFar() ? SLOWEST_FAR_PACE_US : SLOWEST_PACE_US);
   }
@@ -197,6 +219,10 @@ final class Detector {
         !roundTrip.isFar()
             ? NEAR_HEARTBEAT_US
             : Math.clamp(2000 * MS - 3 * floorUs, 250 * MS, 1600 * MS);
+    if (stalls.expectedUs(floorUs, pressure) > 2 * FADE_US) {
+      // What a large network spends on patience, it makes up by asking sooner.
+      periodUs = Math.min(periodUs, PATIENT_HEARTBEAT_US);
+    }
     if (answeredUs < alertUntilUs) {
       periodUs = Math.min(periodUs, ALERT_HEARTBEAT_US);
     }
@@ -205,19 +231,28 @@ final class Detector {
   }
 
   private long replyUs() {
-    return roundTrip.longUs() + Link.ACK_DELAY_US + 2 * TICK_US;
+    return roundTrip.longUs() + Link.ACK_DELAY_US + 2 * TICK_US + restUs();
+  }
+
+  /** What the longer ticks of both ends may add to an answer's way (L14). */
+  private long restUs() {
+    return 2 * Pressure.restUs(pressure);
   }
 
   long doubtAtUs() {
-    return silentSinceUs() + DOUBT_US;
+    return silentSinceUs() + (1 + pressure) * DOUBT_US;
   }
 
   long verdictAtUs(boolean watched) {
     // A fade can swallow a packet at either end of its way, hence the half round trip.
     return silentSinceUs()
         + (watched
-            ? roundTrip.smoothedUs() / 2 + Math.max(FADE_US + marginUs(), stalls.patienceUs())
+            ? roundTrip.smoothedUs() / 2 + Math.max(FADE_US + marginUs(), patienceUs() - excusedUs)
             : UNWATCHED_PATIENCE_US);
+  }
+
+  private long patienceUs() {
+    return Math.max(stalls.patienceUs(), stalls.expectedUs(roundTrip.floorUs(), pressure));
   }
 
   private long silentSinceUs() {

@@ -8,6 +8,7 @@ import harrow.protocol.wire.Writer;
  *
  * @param probe the sender wants an answer at once
  * @param lazy the sender would rather wait for an answer than have it cost a packet
+ * @param pressure how short of processor time the sender is (L14)
  * @param stamp the sender's clock, in units that wrap
  * @param echo the newest stamp that the sender has heard, or {@link #NONE}
  * @param held how long it has had that stamp, in the same units
@@ -19,6 +20,7 @@ import harrow.protocol.wire.Writer;
 record Header(
     boolean probe,
     boolean lazy,
+    int pressure,
     long epoch,
     int stamp,
     int echo,
@@ -44,6 +46,7 @@ record Header(
   private static final int SEGMENT = 8;
   private static final int SPARE = 16;
   private static final int LAZY = 32;
+  private static final int PRESSURE_SHIFT = 6;
 
   static int stampAt(long timeUs) {
     return (int) Math.floorDiv(timeUs, STAMP_UNIT_US) & STAMP_MASK;
@@ -64,6 +67,7 @@ record Header(
     out.u8(
         (probe ? PROBE : 0)
             | (lazy ? LAZY : 0)
+            | pressure << PRESSURE_SHIFT
             | (echo != NONE ? ECHO : 0)
             | (beyond.length > 0 ? BEYOND : 0)
             | (segment != NONE ? SEGMENT : 0)
@@ -97,6 +101,7 @@ record Header(
     return new Header(
         (flags & PROBE) != 0,
         (flags & LAZY) != 0,
+        flags >> PRESSURE_SHIFT,
         epoch,
         stamp,
         echo,

@@ -10,6 +10,7 @@ import harrow.protocol.api.Status;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
+import harrow.protocol.station.Pressure;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import java.util.List;
@@ -62,6 +63,7 @@ public final class Link {
   private long acknowledgeAtUs = NEVER;
   private long knockedUs = LONG_AGO;
   private long segmentUs = LONG_AGO;
+  private int peerPressure;
   private boolean knocking;
   private boolean probeNow;
   private long watchUntilUs = LONG_AGO;
@@ -319,6 +321,7 @@ public final class Link {
     if (header.epoch() > epoch) {
       reset(header.epoch());
     }
+    peerPressure = header.pressure();
     long seenSentUs = takeStamps(nowUs, header);
     if (header.probe()) {
       acknowledgeBy(nowUs);
@@ -340,7 +343,9 @@ public final class Link {
           in.position() + header.spareBytes(),
           in.remaining() - header.spareBytes());
       acknowledgeBy(
-          inbound.hasGap() ? nowUs : nowUs + (header.lazy() ? LAZY_ACK_DELAY_US : ACK_DELAY_US));
+          inbound.hasGap()
+              ? nowUs
+              : nowUs + (header.lazy() ? LAZY_ACK_DELAY_US : ACK_DELAY_US + restUs()));
       for (Reader frame = inbound.nextFrame(); frame != null; frame = inbound.nextFrame()) {
         links.listener.onFrame(this, frame);
       }
@@ -436,6 +441,7 @@ public final class Link {
     }
     watched = nowUs < watchUntilUs;
     window.thrifty(detector.isThrifty(nowUs));
+    detector.pressure(Math.max(peerPressure, agenda.pressure()));
     transmitter.lazy(!watched && detector.isThrifty(nowUs));
     Session session = line.current();
     boolean wanted = watched || !outbound.isIdle();
@@ -445,7 +451,9 @@ public final class Link {
       line.dialIfInDoubt(nowUs, contact);
     }
     Transmitter.Streams streams = new Transmitter.Streams(epoch, outbound, inbound);
-    boolean sent = session != null && transmitter.sendSegments(session, streams, probe);
+    boolean gathering = !probe && isGathering();
+    boolean sent =
+        session != null && !gathering && transmitter.sendSegments(session, streams, probe);
     segmentUs = sent ? nowUs : segmentUs;
     boolean bare = !sent && (probe || acknowledgeAtUs <= nowUs);
     if (session != null && bare) {
@@ -463,13 +471,26 @@ public final class Link {
       links.stir();
       agenda.soon();
     }
-    backlogged = outbound.queuedBytes() >= BACKLOG_BYTES;
+    backlogged = !gathering && outbound.queuedBytes() >= BACKLOG_BYTES;
     agenda.wakeAt(acknowledgeAtUs);
     if (wanted) {
       agenda.wakeAt(Math.min(probeAtUs(), detector.verdictAtUs(watched)));
       agenda.due(detector.doubtAtUs());
     }
     return wanted || acknowledgeAtUs != NEVER;
+  }
+
+  /** L14: a peer that is short of time is sent fewer and fuller packets. */
+  private boolean isGathering() {
+    return peerPressure > 0
+        && acknowledgeAtUs > agenda.nowUs()
+        && outbound.isReady()
+        && outbound.canWait()
+        && !agenda.due(segmentUs + Agenda.TICK_US + restUs());
+  }
+
+  private long restUs() {
+    return Pressure.restUs(peerPressure);
   }
 
   private long probeAtUs() {

@@ -175,6 +175,11 @@ public final class Links {
     }
   }
 
+  /** L13: the more nodes there are, the longer the stalls that some of them will have. */
+  public void networkHas(int nodes) {
+    stalls.expectAmong(nodes);
+  }
+
   /** Hangs up on every peer whose credential has been revoked. */
   public void expelRevoked() {
     for (Link link : List.copyOf(all())) {

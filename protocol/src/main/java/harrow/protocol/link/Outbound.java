@@ -228,6 +228,11 @@ final class Outbound {
     return urgentQueued > 0 || (!inFlight.isEmpty() && inFlight.element().number <= lastUrgent);
   }
 
+  /** Whether what is queued is less than a packet's worth, and none of it urgent. */
+  boolean canWait() {
+    return urgentQueued == 0 && queuedBytes < MAX_SEGMENT_BYTES;
+  }
+
   boolean isIdle() {
     return queue.isEmpty() && inFlight.isEmpty();
   }

@@ -111,6 +111,7 @@ final class Transmitter {
     new Header(
             probe,
             lazy,
+            agenda.pressure(),
             streams.epoch(),
             Header.stampAt(nowUs),
             echo ? peerStamp : Header.NONE,

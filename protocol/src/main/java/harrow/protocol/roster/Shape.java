@@ -14,8 +14,17 @@ import java.util.Set;
  * member's coming or going moves almost nobody else.
  */
 public final class Shape {
-  private static final int FLAT_SITE = 31;
-  private static final int SITE_FAN = 12;
+  /**
+   * A site's best members forward for all of its groups, so none may have many children in each.
+   */
+  private static final int FLAT_SITE = 12;
+
+  private static final int SITE_FAN = 7;
+
+  /** Without labels the whole group looks like one site, and each level may cost a long way. */
+  private static final int FLAT_UNLABELLED = 31;
+
+  private static final int UNLABELLED_FAN = 12;
   private static final int NEAR_HEIRS = 4;
   private static final int FEW = 16;
 
@@ -61,10 +70,16 @@ public final class Shape {
 
   private List<Member> parentsInSite() {
     List<Member> site = sites.get(mySite);
-    int fan = site.size() <= FLAT_SITE ? FLAT_SITE : SITE_FAN;
-    List<Member> level = levelAbove(site, myPlace, fan);
+    List<Member> level = levelAbove(site, myPlace, fanAmong(site.size()));
     level.sort(Comparator.comparingLong(other -> Rank.affinity(me.rank(), other.rank())));
     return level;
+  }
+
+  private int fanAmong(int members) {
+    if (me.contact().site().isEmpty()) {
+      return members <= FLAT_UNLABELLED ? FLAT_UNLABELLED : UNLABELLED_FAN;
+    }
+    return members <= FLAT_SITE ? FLAT_SITE : SITE_FAN;
   }
 
   private List<Member> parentsBetweenSites() {
@@ -128,7 +143,7 @@ public final class Shape {
     List<Member> heirs =
         new ArrayList<>(
             heads.subList(mySite + 1, Math.min(heads.size(), mySite + 1 + 2 * WIDEST_STAR)));
-    int nearby = sites.size() == 1 ? SITE_FAN : NEAR_HEIRS;
+    int nearby = sites.size() == 1 ? UNLABELLED_FAN : NEAR_HEIRS;
     heirs.addAll(site.subList(myPlace + 1, Math.min(site.size(), myPlace + 1 + nearby)));
     return heirs;
   }

@@ -23,19 +23,27 @@ public final class Agenda {
 
   private static final long PACKET_US = 400;
 
+  private final Pressure pressure;
   private long nowUs;
   private long nextTickUs = LONG_AGO;
   private long ticksSpentUntilUs = LONG_AGO;
   private long askedUs;
+  private long overdueUs;
   private long outputUs = NEVER;
 
   public Agenda(long nowUs) {
     this.nowUs = nowUs;
     askedUs = nowUs;
+    pressure = new Pressure(nowUs);
   }
 
   public long nowUs() {
     return nowUs;
+  }
+
+  /** From 0 to {@link Pressure#MAX_LEVEL} (L14). */
+  public int pressure() {
+    return pressure.level();
   }
 
   /** Whether that time has come. If it has not, there will be a poll when it does. */
@@ -68,7 +76,7 @@ public final class Agenda {
 
   /** A node that sends very many packets in a poll rests longer, and so sends fuller ones. */
   public void restAfter(long packets) {
-    long extraUs = Math.clamp(packets * PACKET_US - TICK_US, 0, TICK_US);
+    long extraUs = Math.clamp(packets * PACKET_US - tickUs(), 0, TICK_US);
     ticksSpentUntilUs += extraUs;
     nextTickUs = Math.max(nextTickUs, ticksSpentUntilUs);
     askedUs = Math.max(askedUs, nextTickUs);
@@ -98,6 +106,7 @@ public final class Agenda {
   public long moveTo(long timeUs) {
     long lateUs = timeUs - Math.max(wakeUs(), nowUs);
     nowUs = Math.max(nowUs, timeUs);
+    overdueUs += Math.max(0, lateUs);
     return Math.max(0, lateUs);
   }
 
@@ -106,11 +115,17 @@ public final class Agenda {
     if (wakeUs() > nowUs) {
       return false;
     }
+    pressure.polled(nowUs, overdueUs);
+    overdueUs = 0;
     long spentUs = Math.clamp(ticksSpentUntilUs, nowUs - SPARE_TICKS * TICK_US, nowUs);
-    ticksSpentUntilUs = spentUs + TICK_US;
+    ticksSpentUntilUs = spentUs + tickUs();
     nextTickUs = Math.max(ticksSpentUntilUs, nowUs + MS);
     askedUs = NEVER;
     return true;
+  }
+
+  private long tickUs() {
+    return TICK_US + Pressure.restUs(pressure.level());
   }
 
   public long wakeUs() {
