@@ -1,5 +1,6 @@
 package harrow.protocol.overlay;
 
+import org.jspecify.annotations.Nullable;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
@@ -35,9 +36,9 @@ public final class Scout {
   private static final int MAX_BETTERS = 128;
 
   /** So few that trying them all costs less than guessing. */
-  private static final int FEW = 24;
+  static final int FEW = 24;
 
-  private static final long CHANCE_US = 2 * SECOND;
+  
   private static final long GREETING_GAP_US = 300 * MS;
 
   /** Rounds slow down fourfold when nothing has changed for this long. */
@@ -53,7 +54,7 @@ public final class Scout {
   private int unswept;
   private List<Member> sought = List.of();
   private List<Member> targets = List.of();
-  private int viewSize;
+  private @Nullable Chances chances;
   private int turn;
   private long changedUs;
   private long roundUs = LONG_AGO;
@@ -96,10 +97,10 @@ public final class Scout {
         thorough && !lost.isEmpty()
             ? SWEEPS * targets.size()
             : Math.min(unswept, SWEEPS * targets.size());
-    viewSize = roster.size();
+    chances = new Chances(station, roster, me, sought);
     turn = 0;
     changedUs = station.nowUs();
-    chanceUs = changedUs + station.pick((int) CHANCE_US);
+    chanceUs = changedUs + station.pick((int) chances.gapUs());
   }
 
   /** The betters in order of preference; then, if there are few, the rest as ways round. */
@@ -141,12 +142,11 @@ public final class Scout {
       station.agenda.wakeAt(roundUs + sloth * ROUND_US);
       round();
     }
-    if (station.agenda.due(chanceUs)) {
-      chanceUs = station.nowUs() + sloth * CHANCE_US / (viewSize + sought.size() <= FEW ? 4 : 1);
-      // Between them, a view's members try each missing one about once in the period.
-      int choice = station.pick(Math.max(viewSize, sought.size()));
-      if (choice < sought.size()) {
-        seek(sought.get(choice));
+    if (chances != null && station.agenda.due(chanceUs)) {
+      chanceUs = station.nowUs() + sloth * chances.gapUs();
+      Member member = chances.next();
+      if (member != null && sought.contains(member)) {
+        seek(member);
       }
     }
   }
