@@ -25,6 +25,7 @@ import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.membership.Group;
+import harrow.protocol.overlay.Lookout;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Revocations;
 import harrow.protocol.station.Station;
@@ -68,6 +69,7 @@ public final class Engine implements Protocol {
   private final Settings settings;
   private final Station station;
   private final Links links;
+  private final Lookout lookout;
   private final Directory directory;
   private final List<Group> groups = new ArrayList<>();
 
@@ -89,6 +91,7 @@ public final class Engine implements Protocol {
     memory.revocations().forEach(station.revocations::offer);
     station.revocations.saved();
     links = new Links(station, new Dispatch());
+    lookout = new Lookout(station, links);
     Set<Address> peers = new LinkedHashSet<>(settings.seeds);
     peers.addAll(memory.peers().subList(0, Math.min(PEERS_REMEMBERED, memory.peers().size())));
     peers.remove(settings.listen);
@@ -353,6 +356,7 @@ public final class Engine implements Protocol {
       switch (frame) {
         case NodeFrame.Preamble preamble -> onPreamble(preamble);
         case NodeFrame.Beacon beacon -> directory.onBeacon(link, beacon);
+        case NodeFrame.Warning warning -> lookout.onWarning(link, warning);
         case NodeFrame.Claim claim -> directory.onClaim(link, claim);
         case NodeFrame.Referral referral -> directory.onReferral(referral);
       }
@@ -382,6 +386,11 @@ public final class Engine implements Protocol {
     public void onAnswer(Link link) {
       directory.onAnswer(link);
       groups.forEach(group -> group.onAnswer(link));
+    }
+
+    @Override
+    public void onDoubt(Link link) {
+      lookout.onDoubt(link);
     }
 
     @Override

@@ -24,6 +24,7 @@ final class Backbone {
   private static final long DEAD_US = 4500 * MS;
   private static final long ANNOUNCE_GAP_US = 200 * MS;
   private static final long GOSSIP_US = 3 * SECOND;
+  private static final int GOSSIPS_NEEDED = 32;
   private static final int DEAD_ROOTS_REMEMBERED = 32;
 
   private final Station station;
@@ -43,6 +44,7 @@ final class Backbone {
   private boolean moved;
   private long announcedUs = LONG_AGO;
   private long gossipUs = LONG_AGO;
+  private long calmGossipUs = GOSSIP_US;
 
   Backbone(Station station, Neighbours neighbours, IntConsumer counted) {
     this.counted = counted;
@@ -99,7 +101,10 @@ final class Backbone {
   }
 
   private void takePulse(long newPulse, int nodes) {
-    counted.accept(census.pulse(nodes));
+    int all = census.pulse(nodes);
+    counted.accept(all);
+    // The more nodes gossip, the less each needs to for a heal to be noticed as soon.
+    calmGossipUs = GOSSIP_US * Math.clamp(all / GOSSIPS_NEEDED, 1, 3);
     pulse = newPulse;
     pulsedUs = station.nowUs();
     solicited = false;
@@ -145,7 +150,7 @@ final class Backbone {
       neighbours.forEachNear(this::tell);
     }
     boolean unsettled = root == me || solicited || station.nowUs() - announcedUs < GOSSIP_US;
-    if (station.agenda.due(gossipUs + (unsettled ? GOSSIP_US / 4 : GOSSIP_US))) {
+    if (station.agenda.due(gossipUs + (unsettled ? GOSSIP_US / 4 : calmGossipUs))) {
       gossipUs = station.nowUs();
       neighbours.tryNext(this::tell);
     }

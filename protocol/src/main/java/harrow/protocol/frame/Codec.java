@@ -6,6 +6,7 @@ import harrow.protocol.frame.NodeFrame.Beacon;
 import harrow.protocol.frame.NodeFrame.Claim;
 import harrow.protocol.frame.NodeFrame.Preamble;
 import harrow.protocol.frame.NodeFrame.Referral;
+import harrow.protocol.frame.NodeFrame.Warning;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Decline;
@@ -68,7 +69,8 @@ public final class Codec {
           Released.class,
           Dismiss.class,
           Shared.class,
-          Want.class);
+          Want.class,
+          Warning.class);
 
   private static final Map<Class<?>, Integer> TYPES = new IdentityHashMap<>();
 
@@ -124,6 +126,7 @@ public final class Codec {
       case 24 -> new Dismiss(in.text(), in.id());
       case 25 -> Shared.read(in);
       case 26 -> new Want(in.id(), in.number(), in.number());
+      case 27 -> new Warning(in.text());
       default -> throw new MalformedException("unknown frame");
     };
   }

@@ -35,6 +35,14 @@ public sealed interface NodeFrame extends Frame {
     }
   }
 
+  /** Within a site: my link to that other site is in doubt, so look to yours. */
+  record Warning(String site) implements NodeFrame {
+    @Override
+    public void write(Writer out) {
+      out.text(site);
+    }
+  }
+
   /** Up the backbone: this node heads a tree of that group. One that insists goes all the way. */
   record Claim(String group, Contact claimant, boolean insist) implements NodeFrame {
     @Override

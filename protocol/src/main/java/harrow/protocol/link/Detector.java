@@ -22,6 +22,7 @@ final class Detector {
   private static final long SLACK_US = Link.ACK_DELAY_US + 2 * TICK_US;
 
   private static final int PROBES_AFTER_FADE = 3;
+  private static final long LONGEST_ROUND_TRIP_US = 650 * MS;
   private static final long DOUBT_US = 150 * MS;
   private static final long UNWATCHED_PATIENCE_US = 2000 * MS;
   private static final long FASTEST_PACE_US = 16 * MS;
@@ -61,6 +62,8 @@ final class Detector {
   private long suspectedUs = LONG_AGO - 1;
   private long alertUntilUs = LONG_AGO;
   private long thriftUntilUs = LONG_AGO;
+  private long heardUs = LONG_AGO;
+  private long resumedUs = LONG_AGO;
   private long lastMessageUs = LONG_AGO;
   private long messageGapUs = QUIET_GAP_US;
 
@@ -156,6 +159,11 @@ final class Detector {
         : wantedUs;
   }
 
+  /** When to ask after a segment that was sent too close to an echoed packet to be called lost. */
+  long settleAtUs(long sentUs) {
+    return unanswered > 0 ? NEVER : sentUs + replyUs();
+  }
+
   private long wantedProbeUs(long nowUs, boolean watched) {
     if (!watched) {
       return lastAskedUs
@@ -219,6 +227,9 @@ final class Detector {
         !roundTrip.isFar()
             ? NEAR_HEARTBEAT_US
             : Math.clamp(2000 * MS - 3 * floorUs, 250 * MS, 1600 * MS);
+    if (pacer.isShared()) {
+      periodUs = roundTrip.isFar() && !roundTrip.isVeryFar() ? periodUs * 4 / 3 : periodUs;
+    }
     if (stalls.expectedUs(floorUs, pressure) > 2 * FADE_US) {
       // What a large network spends on patience, it makes up by asking sooner.
       periodUs = Math.min(periodUs, PATIENT_HEARTBEAT_US);
@@ -231,7 +242,12 @@ final class Detector {
   }
 
   private long replyUs() {
-    return roundTrip.longUs() + Link.ACK_DELAY_US + 2 * TICK_US + restUs();
+    // A queue that other links have met is ahead of this one too, and probes would only add to it.
+    long wayUs =
+        roundTrip.isFar()
+            ? Math.max(roundTrip.longUs(), roundTrip.floorUs() + pacer.queueUs())
+            : roundTrip.longUs();
+    return wayUs + Link.ACK_DELAY_US + 2 * TICK_US + restUs();
   }
 
   /** What the longer ticks of both ends may add to an answer's way (L14). */
@@ -247,8 +263,24 @@ final class Detector {
     // A fade can swallow a packet at either end of its way, hence the half round trip.
     return silentSinceUs()
         + (watched
-            ? roundTrip.smoothedUs() / 2 + Math.max(FADE_US + marginUs(), patienceUs() - excusedUs)
+            ? roundTrip.smoothedUs() / 2
+                + Math.max(FADE_US + marginUs(), patienceUs() - excusedUs)
+                + graceUs()
             : UNWATCHED_PATIENCE_US);
+  }
+
+  /**
+   * A peer that is heard again after a silence may have come back by a slower route. If the link is
+   * one-way, the deaf end gives it up in the usual time, and says so.
+   */
+  private long graceUs() {
+    boolean backAgain = unanswered > BY_CHANCE && resumedUs > silentSinceUs();
+    return backAgain ? Math.max(0, LONGEST_ROUND_TRIP_US - roundTrip.smoothedUs()) : 0;
+  }
+
+  void heard(long nowUs) {
+    resumedUs = nowUs - heardUs > DOUBT_US ? nowUs : resumedUs;
+    heardUs = nowUs;
   }
 
   private long patienceUs() {

@@ -253,6 +253,10 @@ public final class Link {
     return !outbound.isUnused() || !inbound.isUnused();
   }
 
+  public boolean isWatched() {
+    return watched;
+  }
+
   public boolean isDown() {
     return down;
   }
@@ -318,6 +322,7 @@ public final class Link {
     Reader in = new Reader(packet, offset, length);
     Header header = Header.read(in);
     line.heard(nowUs, session);
+    detector.heard(nowUs);
     if (header.epoch() > epoch) {
       reset(header.epoch());
     }
@@ -371,8 +376,7 @@ public final class Link {
       roundTrip.sampleWayBack(nowUs, nowUs - Header.timeOf(header.stamp(), nowUs));
       answered(sentUs);
       if (isFar()) {
-        links.pacer.echoed(
-            window.isQueueing(), roundTrip.queuedOutwardsUs() > Window.QUEUE_FORMING_US);
+        links.pacer.echoed(roundTrip);
       }
     }
     return sentUs;
@@ -401,6 +405,9 @@ public final class Link {
   /** Gives the link up if its time has come. It runs before the groups are polled. */
   void judge() {
     if (doubted || (watched && isDoubted())) {
+      if (!doubted && isFar()) {
+        links.listener.onDoubt(this);
+      }
       doubted = isDoubted();
       links.stir();
     }
@@ -494,7 +501,9 @@ public final class Link {
   }
 
   private long probeAtUs() {
-    return detector.probeAtUs(agenda.nowUs(), watched);
+    return Math.min(
+        detector.probeAtUs(agenda.nowUs(), watched),
+        detector.settleAtUs(outbound.unsettledSinceUs()));
   }
 
   void excuse(long pausedUs) {

@@ -37,6 +37,9 @@ public final class Links {
     /** A link that was new, down or knocked on has answered. */
     void onAnswer(Link link);
 
+    /** A watched link to somewhere far has come into doubt. */
+    void onDoubt(Link link);
+
     /** The frame that goes before all others in a stream. */
     byte[] preamble(Link link);
   }
@@ -125,6 +128,10 @@ public final class Links {
   public boolean isLively(String name) {
     Link link = byName.get(name);
     return link != null && link.isLively();
+  }
+
+  public List<Link> watched() {
+    return active.stream().filter(Link::isWatched).toList();
   }
 
   public Collection<Link> all() {
@@ -284,6 +291,10 @@ public final class Links {
     all()
         .removeIf(link ->
             link.credential() == null && !link.active && nowUs - link.usedUs() > IDLE_HINT_US);
+    pacer.watching(
+        station.contact().site().isEmpty()
+            ? 0
+            : (int) watched().stream().filter(Link::isFar).count());
     unproved = 0;
     for (Link link : all()) {
       unproved += link.credential() == null ? 1 : 0;

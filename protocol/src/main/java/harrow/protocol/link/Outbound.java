@@ -1,6 +1,7 @@
 package harrow.protocol.link;
 
 import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.session.Session;
 import harrow.protocol.wire.Writer;
@@ -231,6 +232,16 @@ final class Outbound {
   /** Whether what is queued is less than a packet's worth, and none of it urgent. */
   boolean canWait() {
     return urgentQueued == 0 && queuedBytes < MAX_SEGMENT_BYTES;
+  }
+
+  /** When a segment was last sent of which the peer has yet to say whether it arrived. */
+  long unsettledSinceUs() {
+    for (Segment segment : inFlight) {
+      if (!segment.held && !segment.lost) {
+        return segment.sentUs;
+      }
+    }
+    return NEVER;
   }
 
   boolean isIdle() {

@@ -18,6 +18,7 @@ final class Pacer {
   private static final long OVERFLOW_MEMORY_US = 4 * SECOND;
   private static final long STRAIN_MEMORY_US = 10 * SECOND;
   private static final long CAPACITY_MEMORY_US = 20 * SECOND;
+  private static final long LONGEST_QUEUE_US = 300 * MS;
   private static final double MIN_RATE = 12_000;
   private static final double NO_LIMIT = 1e9;
 
@@ -31,6 +32,7 @@ final class Pacer {
   private static final double OVERFLOW = 0.1;
 
   private static final int MIN_LOSSES = 3;
+  private static final int MANY_LINKS = 12;
 
   private final Agenda agenda;
   private final Bucket all = new Bucket();
@@ -44,6 +46,8 @@ final class Pacer {
 
   private long periodUs;
   private long arrivedBytes;
+  private int watched;
+  private long queueUs;
   private int arrivals;
   private int losses;
   private int echoes;
@@ -58,10 +62,11 @@ final class Pacer {
     periodUs = agenda.nowUs() - BURST_US;
   }
 
-  void echoed(boolean queueing, boolean onTheWayOut) {
+  void echoed(RoundTrip way) {
     echoes++;
-    queuedEchoes += onTheWayOut ? 1 : 0;
-    if (queueing) {
+    queuedEchoes += way.queuedOutwardsUs() > Window.QUEUE_FORMING_US ? 1 : 0;
+    queueUs += (Math.min(way.latestQueueUs(), LONGEST_QUEUE_US) - queueUs) / 4;
+    if (way.queueingUs() > Window.QUEUE_FORMING_US) {
       queuedUs = agenda.nowUs();
     }
   }
@@ -143,6 +148,20 @@ final class Pacer {
 
   boolean hasOverflowed() {
     return agenda.nowUs() - overflowedUs < 2 * PERIOD_US;
+  }
+
+  void watching(int farLinks) {
+    watched = farLinks;
+  }
+
+  /** Whether so many far links are watched that a cut will soon be noticed on one of them (L15). */
+  boolean isShared() {
+    return watched >= MANY_LINKS;
+  }
+
+  /** The queue that the last few packets on far links have met, if any has lately been long. */
+  long queueUs() {
+    return isCrowded() ? queueUs * 3 / 2 : 0;
   }
 
   double capacity() {

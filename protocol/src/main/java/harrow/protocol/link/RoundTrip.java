@@ -11,14 +11,17 @@ final class RoundTrip {
 
   private static final long MAX_RISE_US = 150 * MS;
 
-  private final Floor floor = new Floor();
-  private final Floor wayBack = new Floor();
+  private Floor floor = new Floor();
+  private Floor wayBack = new Floor();
+  private long measuredUs;
+  private long slowRouteUs;
   private boolean measured;
   private long smoothedUs = ASSUMED_US;
   private long variationUs;
   private long latestUs;
 
   void sample(long nowUs, long sampleUs) {
+    followRoute(nowUs, sampleUs);
     // A pause at either end looks like one huge round trip, and must not slow the next verdict.
     latestUs =
         Math.clamp(sampleUs, 0, measured ? Math.min(MAX_US, longUs() + MAX_RISE_US) : MAX_US);
@@ -33,12 +36,30 @@ final class RoundTrip {
     smoothedUs += (latestUs - smoothedUs) / (latestUs < smoothedUs / 2 ? 2 : 8);
   }
 
+  /** A link that flips between two routes is soon recognised on the slower, which is no queue. */
+  private void followRoute(long nowUs, long sampleUs) {
+    if (!measured) {
+      measuredUs = nowUs;
+    } else if (isVeryFar() && 2 * sampleUs < floor.us() && nowUs - measuredUs > SECOND) {
+      slowRouteUs = floor.us();
+    } else if (2 * floor.us() < slowRouteUs && Math.abs(sampleUs - slowRouteUs) < slowRouteUs / 4) {
+      measured = false;
+      floor = new Floor();
+      wayBack = new Floor();
+      slowRouteUs = 0;
+    }
+  }
+
   /**
    * Takes the time from the peer's sending of the packet last sampled until now. The clocks differ,
    * so only its changes mean anything, and it wraps with the stamps.
    */
   void sampleWayBack(long nowUs, long backUs) {
     wayBack.sample(nowUs, backUs);
+  }
+
+  long latestQueueUs() {
+    return latestUs - floor.us();
   }
 
   /** How long the packet last echoed was queued on its way out. */

@@ -1,5 +1,7 @@
 package harrow.protocol.membership;
 
+import static harrow.protocol.station.Agenda.MS;
+
 import harrow.protocol.api.Counter;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame;
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class Seat {
   /** How many members below a doubted child are woken. The best of them will gather the rest. */
   private static final int GRANDCHILDREN_SUMMONED = 2;
+
+  private static final long FIRST_REPORT_US = 100 * MS;
 
   private final Station station;
   private final Links links;
@@ -384,7 +388,9 @@ final class Seat {
     Tree.Uplink backup = tree.backup();
     if (parent != null && !rekey.isUnderWay()) {
       Report summary = reporter.summary();
-      Reporter.tell(parent, summary);
+      if (!isPremature(parent, summary)) {
+        Reporter.tell(parent, summary);
+      }
       if (backup != null) {
         Reporter.tell(backup, summary);
       }
@@ -392,6 +398,17 @@ final class Seat {
       // The parent forgets our report when it installs, so the next must be sent whatever it says.
       parent.reported = null;
     }
+  }
+
+  /** The first report of a view is of no use to a far parent until the whole site is in it. */
+  private boolean isPremature(Tree.Uplink parent, Report summary) {
+    View view = views.current();
+    return view != null
+        && parent.reported == null
+        && parent.link.isFar()
+        && summary.need() == TreeFrame.Need.NONE
+        && view.followers().areExpected()
+        && !station.agenda.due(station.nowUs() - view.ageUs() + FIRST_REPORT_US);
   }
 
   /** A whole poll, if nothing has happened but that messages or acknowledgements have come. */

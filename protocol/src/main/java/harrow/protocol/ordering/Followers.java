@@ -87,6 +87,16 @@ public final class Followers {
     }
   }
 
+  /** Whether a child that was sent the install has yet to report. */
+  public boolean areExpected() {
+    for (Follower follower : followers) {
+      if (follower.covered.isEmpty() && !follower.link.isFar()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether anyone is spoken for by that child alone. */
   public boolean dependsOn(Link link) {
     BitSet only = coveredBy(link);

@@ -1,6 +1,5 @@
 package harrow.protocol.overlay;
 
-import java.util.Collections;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 
@@ -8,6 +7,7 @@ import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +73,8 @@ final class Chances {
       return null;
     }
     List<Member> site = wholeSites.get(turn++ % wholeSites.size());
-    return station.pick(HEAD_ODDS) == 0 ? site.get(station.pick(site.size())) : Collections.min(site);
+    return station.pick(HEAD_ODDS) == 0
+        ? site.get(station.pick(site.size()))
+        : Collections.min(site);
   }
 }

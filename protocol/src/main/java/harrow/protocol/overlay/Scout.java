@@ -1,6 +1,5 @@
 package harrow.protocol.overlay;
 
-import org.jspecify.annotations.Nullable;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
@@ -14,6 +13,7 @@ import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for members that have gone missing, so that a heal is noticed (T7). A root tries its lost
@@ -38,7 +38,6 @@ public final class Scout {
   /** So few that trying them all costs less than guessing. */
   static final int FEW = 24;
 
-  
   private static final long GREETING_GAP_US = 300 * MS;
 
   /** Rounds slow down fourfold when nothing has changed for this long. */

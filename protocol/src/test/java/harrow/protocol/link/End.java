@@ -103,6 +103,9 @@ final class End implements Network.Host, Links.Listener, Effects {
   public void onAnswer(Link from) {}
 
   @Override
+  public void onDoubt(Link from) {}
+
+  @Override
   public byte[] preamble(Link to) {
     return frame(PREAMBLE, 0);
   }
