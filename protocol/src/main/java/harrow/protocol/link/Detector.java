@@ -182,7 +182,11 @@ final class Detector {
   }
 
   private long softProbeUs() {
-    return roundTrip.isVeryFar() && pacer.hasRoomToSpare() ? SOFT_PROBE_US / 2 : SOFT_PROBE_US;
+    if (roundTrip.isVeryFar()) {
+      return pacer.hasRoomToSpare() ? SOFT_PROBE_US / 2 : SOFT_PROBE_US;
+    }
+    // Probes closer together than a queue lets them be answered would never stop.
+    return unanswered > BY_CHANCE ? SOFT_PROBE_US : Math.max(SOFT_PROBE_US, replyUs());
   }
 
   /** Probes are dense where they decide something: the first few, and those after a fade. */
@@ -260,13 +264,21 @@ final class Detector {
   }
 
   long verdictAtUs(boolean watched) {
-    // A fade can swallow a packet at either end of its way, hence the half round trip.
+
     return silentSinceUs()
         + (watched
-            ? roundTrip.smoothedUs() / 2
-                + Math.max(FADE_US + marginUs(), patienceUs() - excusedUs)
-                + graceUs()
+            ? wayBackUs() + Math.max(FADE_US + marginUs(), patienceUs() - excusedUs) + graceUs()
             : UNWATCHED_PATIENCE_US);
+  }
+
+  /**
+   * A fade also swallows the answers to what was sent half a round trip before it. A busy peer
+   * makes up for those unasked, as soon as the fade is over.
+   */
+  private long wayBackUs() {
+    boolean peerIsBusy =
+        messageGapUs < BUSY_GAP_US / 2 && idleUs() < BUSY_GAP_US && thriftUntilUs < lastAskedUs;
+    return peerIsBusy ? 0 : roundTrip.smoothedUs() / 2;
   }
 
   /**
