@@ -19,7 +19,7 @@ final class Detector {
   private static final long FADE_US = 500 * MS;
 
   /** Time for the peer's delayed acknowledgement before a fade, and for the ticks at both ends. */
-  private static final long SLACK_US = Link.ACK_DELAY_US + 2 * TICK_US;
+  private static final long SLACK_US = Cadence.ACK_DELAY_US + 2 * TICK_US;
 
   private static final int PROBES_AFTER_FADE = 3;
   private static final long LONGEST_ROUND_TRIP_US = 650 * MS;
@@ -167,7 +167,7 @@ final class Detector {
   private long wantedProbeUs(long nowUs, boolean watched) {
     if (!watched) {
       return lastAskedUs
-          + (isThrifty(nowUs) ? Link.LAZY_ACK_DELAY_US : 0)
+          + (isThrifty(nowUs) ? Cadence.LAZY_ACK_DELAY_US : 0)
           + Math.min(2 * SOFT_PROBE_US, replyUs() << Math.min(BY_CHANCE, unanswered / 2));
     }
     boolean busy = messageGapUs < BUSY_GAP_US && nowUs - lastMessageUs < QUIET_GAP_US;
@@ -251,7 +251,7 @@ final class Detector {
         roundTrip.isFar()
             ? Math.max(roundTrip.longUs(), roundTrip.floorUs() + pacer.queueUs())
             : roundTrip.longUs();
-    return wayUs + Link.ACK_DELAY_US + 2 * TICK_US + restUs();
+    return wayUs + Cadence.ACK_DELAY_US + 2 * TICK_US + restUs();
   }
 
   /** What the longer ticks of both ends may add to an answer's way (L14). */

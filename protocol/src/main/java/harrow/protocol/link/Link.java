@@ -10,8 +10,6 @@ import harrow.protocol.api.Status;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
-import harrow.protocol.station.Pressure;
-import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,16 +27,7 @@ public final class Link {
   /** Beyond this round trip, a few more or less decide whether the deadlines are met. */
   public static final long VERY_FAR_US = 260 * MS;
 
-  static final long ACK_DELAY_US = 24 * MS;
-  static final long LAZY_ACK_DELAY_US = 200 * MS;
-
-  /** Overflow resets the link. The groups' own windows keep honest traffic well below it. */
-  private static final long MAX_QUEUED_BYTES = 12 << 20;
-
-  static final int BACKLOG_BYTES = 2 << 10;
   private static final int MAX_COPIES_BYTES = 128 << 10;
-  private static final long CHATTER_GAP_US = 100 * MS;
-
   private static final long KNOCK_GAP_US = 40 * MS;
   private static final long MAX_KNOCK_GAP_US = 240 * MS;
   private static final long WATCH_US = 1500 * MS;
@@ -51,27 +40,25 @@ public final class Link {
   private final Window window;
   private final Detector detector;
   private final Transmitter transmitter;
-  private Outbound outbound;
-  private Inbound inbound = new Inbound();
+  private final Cadence cadence;
+  private Stream stream;
   private Contact contact;
   private @Nullable Credential credential;
   private long boot;
-  private long epoch;
+
   private long highestEpoch;
 
   private long echoedSentUs = LONG_AGO;
-  private long acknowledgeAtUs = NEVER;
+
   private long knockedUs = LONG_AGO;
-  private long segmentUs = LONG_AGO;
-  private int peerPressure;
+
   private boolean knocking;
   private boolean probeNow;
   private long watchUntilUs = LONG_AGO;
   private boolean doubted;
   private boolean watched;
   private boolean down;
-  private boolean overflowed;
-  private boolean backlogged;
+
   boolean active;
 
   Link(Links links, Contact contact) {
@@ -80,7 +67,8 @@ public final class Link {
     agenda = links.station.agenda;
     line = new Line(links.sessions);
     window = new Window(roundTrip, links.pacer);
-    outbound = new Outbound(roundTrip, window);
+    cadence = new Cadence(agenda);
+    stream = new Stream(0, roundTrip, window);
     detector =
         new Detector(
             roundTrip,
@@ -92,15 +80,10 @@ public final class Link {
 
   /** Queues a frame, whose array may be shared and is never changed. */
   public void send(byte[] frame, Urgency urgency) {
-    if (outbound.isUnused()) {
-      outbound.add(links.listener.preamble(this), Urgency.ROUTINE);
+    if (stream.outbound.isUnused()) {
+      stream.add(links.listener.preamble(this), Urgency.ROUTINE);
     }
-    if (outbound.queuedBytes() > MAX_QUEUED_BYTES) {
-      overflowed = true;
-    }
-    if (!overflowed) {
-      outbound.add(frame, urgency);
-    }
+    stream.add(frame, urgency);
     if (urgency == Urgency.MESSAGES) {
       carriedMessages();
     }
@@ -119,10 +102,7 @@ public final class Link {
   public void push() {
     Session session = line.current();
     boolean worthIt = detector.carriesMessages() && !(isFar() && links.pacer.isCrowded());
-    if (session != null
-        && worthIt
-        && transmitter.sendSegments(
-            session, new Transmitter.Streams(epoch, outbound, inbound), false)) {
+    if (session != null && worthIt && transmitter.sendSegments(session, stream, false)) {
       detector.asked(agenda.nowUs());
     }
   }
@@ -149,12 +129,12 @@ public final class Link {
    * log, where it does not stand in the way of a view change, and is dropped if the child moves.
    */
   public int room() {
-    return backlogged ? 0 : Math.min(links.pacer.portion(roundTrip), window.bytes());
+    return stream.isBacklogged() ? 0 : Math.min(links.pacer.portion(roundTrip), window.bytes());
   }
 
   /** Whether it is not so far behind that a copy for it had better be dropped. */
   public boolean isKeepingUp() {
-    return outbound.queuedBytes() < Math.max(MAX_COPIES_BYTES, window.bytes());
+    return stream.outbound.queuedBytes() < Math.max(MAX_COPIES_BYTES, window.bytes());
   }
 
   /** L12: for a while, bytes are dearer on this link than time. */
@@ -168,8 +148,8 @@ public final class Link {
   /** Whether a small frame that a later one would supersede is worth sending now. */
   public boolean mayChatter() {
     return !detector.isThrifty(agenda.nowUs())
-        || outbound.queuedBytes() > 0
-        || agenda.due(segmentUs + CHATTER_GAP_US);
+        || stream.outbound.queuedBytes() > 0
+        || cadence.hasRestedFromChatter();
   }
 
   public boolean isFar() {
@@ -183,7 +163,7 @@ public final class Link {
 
   /** Whether all that was sent has arrived. */
   public boolean isDrained() {
-    return outbound.isIdle();
+    return stream.outbound.isIdle();
   }
 
   /** Keeps the link under close watch for a while. Whoever needs it must keep asking. */
@@ -250,7 +230,7 @@ public final class Link {
 
   /** Whether a stream has begun in either direction since the last reset. */
   public boolean isInUse() {
-    return !outbound.isUnused() || !inbound.isUnused();
+    return stream.isInUse();
   }
 
   public boolean isWatched() {
@@ -300,7 +280,7 @@ public final class Link {
       line.retire(boot);
       transmitter.forgetStamp();
       detector.forget();
-      highestEpoch = Math.max(highestEpoch, epoch);
+      highestEpoch = Math.max(highestEpoch, stream.epoch);
       reset(returns ? highestEpoch + 1 : 0);
     }
     boot = peerBoot;
@@ -323,35 +303,28 @@ public final class Link {
     Header header = Header.read(in);
     line.heard(nowUs, session);
     detector.heard(nowUs);
-    if (header.epoch() > epoch) {
+    if (header.epoch() > stream.epoch) {
       reset(header.epoch());
     }
-    peerPressure = header.pressure();
+    cadence.heard(header);
     long seenSentUs = takeStamps(nowUs, header);
     if (header.probe()) {
-      acknowledgeBy(nowUs);
+      acknowledgeWithin(0);
     }
-    if (header.epoch() < epoch) {
-      acknowledgeBy(nowUs + ACK_DELAY_US);
+    if (header.epoch() < stream.epoch) {
+      acknowledgeWithin(Cadence.ACK_DELAY_US);
       return;
     }
-    outbound.acknowledge(nowUs, header, seenSentUs);
-    if (outbound.isReady()) {
+    stream.outbound.acknowledge(nowUs, header, seenSentUs);
+    if (stream.outbound.isReady()) {
       agenda.soon();
     }
-    if (header.segment() != Header.NONE || header.spare() != Header.NONE) {
-      MalformedException.require(header.spareBytes() <= in.remaining(), "cut short");
-      inbound.add(header.spare(), packet, in.position(), header.spareBytes());
-      inbound.add(
-          header.segment(),
-          packet,
-          in.position() + header.spareBytes(),
-          in.remaining() - header.spareBytes());
-      acknowledgeBy(
-          inbound.hasGap()
-              ? nowUs
-              : nowUs + (header.lazy() ? LAZY_ACK_DELAY_US : ACK_DELAY_US + restUs()));
-      for (Reader frame = inbound.nextFrame(); frame != null; frame = inbound.nextFrame()) {
+    if (stream.take(header, packet, in)) {
+      acknowledgeWithin(stream.inbound.hasGap() ? 0 : cadence.delayUs(header));
+      Inbound inbound = stream.inbound;
+      for (Reader frame = inbound.nextFrame();
+          frame != null && inbound == stream.inbound;
+          frame = inbound.nextFrame()) {
         links.listener.onFrame(this, frame);
       }
     }
@@ -396,10 +369,9 @@ public final class Link {
     }
   }
 
-  private void acknowledgeBy(long timeUs) {
-    acknowledgeAtUs = Math.min(acknowledgeAtUs, timeUs);
+  private void acknowledgeWithin(long delayUs) {
+    cadence.acknowledgeWithin(delayUs);
     links.activate(this);
-    agenda.wakeAt(acknowledgeAtUs);
   }
 
   /** Gives the link up if its time has come. It runs before the groups are polled. */
@@ -411,7 +383,7 @@ public final class Link {
       doubted = isDoubted();
       links.stir();
     }
-    if (agenda.due(detector.verdictAtUs(watched)) || overflowed) {
+    if (agenda.due(detector.verdictAtUs(watched)) || stream.hasOverflowed()) {
       if (watched) {
         links.gaveUp(this);
       }
@@ -423,16 +395,12 @@ public final class Link {
 
   void abandon() {
     detector.forget();
-    reset(isInUse() ? epoch + 1 : epoch);
+    reset(isInUse() ? stream.epoch + 1 : stream.epoch);
   }
 
   private void reset(long newEpoch) {
     boolean used = isInUse();
-    epoch = newEpoch;
-    outbound = new Outbound(roundTrip, window);
-    inbound = new Inbound();
-    overflowed = false;
-    backlogged = false;
+    stream = new Stream(newEpoch, roundTrip, window);
     if (used) {
       agenda.urgent();
       links.stir();
@@ -448,62 +416,45 @@ public final class Link {
     }
     watched = nowUs < watchUntilUs;
     window.thrifty(detector.isThrifty(nowUs));
-    detector.pressure(Math.max(peerPressure, agenda.pressure()));
+    detector.pressure(cadence.pressure());
     transmitter.lazy(!watched && detector.isThrifty(nowUs));
     Session session = line.current();
-    boolean wanted = watched || !outbound.isIdle();
+    boolean wanted = watched || !stream.outbound.isIdle();
     boolean probe = probeNow || (wanted && probeAtUs() <= nowUs);
     probeNow = false;
     if (probe) {
       line.dialIfInDoubt(nowUs, contact);
     }
-    Transmitter.Streams streams = new Transmitter.Streams(epoch, outbound, inbound);
-    boolean gathering = !probe && isGathering();
+
+    boolean gathering = !probe && cadence.isGathering(stream.outbound);
     boolean sent =
-        session != null && !gathering && transmitter.sendSegments(session, streams, probe);
-    segmentUs = sent ? nowUs : segmentUs;
-    boolean bare = !sent && (probe || acknowledgeAtUs <= nowUs);
+        session != null && !gathering && transmitter.sendSegments(session, stream, probe);
+
+    boolean bare = !sent && (probe || cadence.mustAcknowledge());
     if (session != null && bare) {
-      transmitter.transmit(session, streams, probe, probe ? outbound.overdue(nowUs) : null);
+      transmitter.transmit(session, stream, probe, probe ? stream.outbound.overdue(nowUs) : null);
     }
     if (!wanted) {
       detector.forget();
     } else if (probe || sent) {
       detector.asked(nowUs);
     }
-    if (session == null || sent || bare) {
-      acknowledgeAtUs = NEVER;
-    }
-    if (backlogged && outbound.queuedBytes() < BACKLOG_BYTES) {
+    boolean owing = cadence.flushed(sent, session == null || sent || bare);
+    if (stream.reviewBacklog(gathering)) {
       links.stir();
       agenda.soon();
     }
-    backlogged = !gathering && outbound.queuedBytes() >= BACKLOG_BYTES;
-    agenda.wakeAt(acknowledgeAtUs);
     if (wanted) {
       agenda.wakeAt(Math.min(probeAtUs(), detector.verdictAtUs(watched)));
       agenda.due(detector.doubtAtUs());
     }
-    return wanted || acknowledgeAtUs != NEVER;
-  }
-
-  /** L14: a peer that is short of time is sent fewer and fuller packets. */
-  private boolean isGathering() {
-    return peerPressure > 0
-        && acknowledgeAtUs > agenda.nowUs()
-        && outbound.isReady()
-        && outbound.canWait()
-        && !agenda.due(segmentUs + Agenda.TICK_US + restUs());
-  }
-
-  private long restUs() {
-    return Pressure.restUs(peerPressure);
+    return wanted || owing;
   }
 
   private long probeAtUs() {
     return Math.min(
         detector.probeAtUs(agenda.nowUs(), watched),
-        detector.settleAtUs(outbound.unsettledSinceUs()));
+        detector.settleAtUs(stream.outbound.unsettledSinceUs()));
   }
 
   void excuse(long pausedUs) {

@@ -116,7 +116,7 @@ final class Outbound {
       if (segment.urgency == Urgency.URGENT
           && !segment.held
           && !segment.lost
-          && nowUs - segment.sentUs > roundTrip.longUs() + Link.ACK_DELAY_US) {
+          && nowUs - segment.sentUs > roundTrip.longUs() + Cadence.ACK_DELAY_US) {
         segment.sentBefore = true;
         segment.sentUs = nowUs;
         return segment;

@@ -183,10 +183,10 @@ final class Pacer {
   /** How much a link should be given at a time, so that what is urgent finds no long queue. */
   int portion(RoundTrip way) {
     if (way.isFar() && isFull()) {
-      return Link.BACKLOG_BYTES;
+      return Stream.BACKLOG_BYTES;
     }
     return way.isVeryFar()
-        ? (int) Math.max(Link.BACKLOG_BYTES, RAMP * best * 2 * TICK_US / SECOND)
+        ? (int) Math.max(Stream.BACKLOG_BYTES, RAMP * best * 2 * TICK_US / SECOND)
         : Integer.MAX_VALUE;
   }
 

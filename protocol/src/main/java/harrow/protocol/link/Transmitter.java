@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a link's packets: which segments go in them, and the echo of the peer's clock (L2). */
 final class Transmitter {
-  /** The two halves of a link's stream in one epoch. */
-  record Streams(long epoch, Outbound outbound, Inbound inbound) {}
-
   private static final long ECHO_LIFE_US = 60 * SECOND;
   static final int PACKET_OVERHEAD_BYTES = 72;
 
@@ -56,8 +53,8 @@ final class Transmitter {
   }
 
   /** Sends the segments that window and pacer allow, and returns whether there were any. */
-  boolean sendSegments(Session session, Streams streams, boolean probe) {
-    Outbound outbound = streams.outbound();
+  boolean sendSegments(Session session, Stream stream, boolean probe) {
+    Outbound outbound = stream.outbound;
     long sentBytes = 0;
     while (sentBytes < window.burstBytes()
         && outbound.isReady()
@@ -71,7 +68,7 @@ final class Transmitter {
       if (segment == null) {
         break;
       }
-      transmit(session, streams, probe, segment);
+      transmit(session, stream, probe, segment);
       sentBytes += segment.bytes.length;
       if (roundTrip.isFar()) {
         links.pacer.spend(roundTrip, segment.bytes.length + PACKET_OVERHEAD_BYTES);
@@ -98,26 +95,25 @@ final class Transmitter {
         && !detector.isThrifty(agenda.nowUs());
   }
 
-  void transmit(
-      Session session, Streams streams, boolean probe, Outbound.@Nullable Segment segment) {
+  void transmit(Session session, Stream stream, boolean probe, Outbound.@Nullable Segment segment) {
     long nowUs = agenda.nowUs();
     boolean echo = hasStampToEcho(nowUs);
     int room =
         Outbound.MAX_SEGMENT_BYTES
             - Header.MAX_SPARE_BYTES
             - (segment == null ? 0 : segment.bytes.length);
-    Outbound.Segment spare = wantsSpares() ? streams.outbound().spare(nowUs, room) : null;
+    Outbound.Segment spare = wantsSpares() ? stream.outbound.spare(nowUs, room) : null;
     Writer out = links.scratch.clear();
     new Header(
             probe,
             lazy,
             agenda.pressure(),
-            streams.epoch(),
+            stream.epoch,
             Header.stampAt(nowUs),
             echo ? peerStamp : Header.NONE,
             echo ? (int) ((nowUs - peerStampUs) / Header.STAMP_UNIT_US) : 0,
-            streams.inbound().expected(),
-            streams.inbound().heldBeyond(),
+            stream.inbound.expected(),
+            stream.inbound.heldBeyond(),
             segment == null ? Header.NONE : segment.number,
             spare == null ? Header.NONE : spare.number,
             spare == null ? 0 : spare.bytes.length)

@@ -8,6 +8,7 @@ import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Agenda;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -15,15 +16,46 @@ import org.jspecify.annotations.Nullable;
 final class Reporter {
   private static final BitSet NOBODY = new BitSet();
   private static final long INSTALL_US = 1500 * MS;
+  private static final long FIRST_REPORT_US = 100 * MS;
 
+  private final Agenda agenda;
   private final String group;
   private final Tree tree;
   private final Views views;
 
-  Reporter(String group, Tree tree, Views views) {
+  Reporter(Agenda agenda, String group, Tree tree, Views views) {
+    this.agenda = agenda;
     this.group = group;
     this.tree = tree;
     this.views = views;
+  }
+
+  void poll(boolean inRollCall) {
+    Tree.Uplink parent = tree.parent();
+    Tree.Uplink backup = tree.backup();
+    if (parent != null && !inRollCall) {
+      Report summary = summary();
+      if (!isPremature(parent, summary)) {
+        tell(parent, summary);
+      }
+      if (backup != null) {
+        tell(backup, summary);
+      }
+    } else if (parent != null) {
+      // The parent forgets our report when it installs, so the next must be sent whatever it says.
+      parent.reported = null;
+    }
+  }
+
+  /** The first report of a view is of no use to a far parent until the whole site is in it. */
+  private boolean isPremature(Tree.Uplink parent, Report summary) {
+    View view = views.current();
+    return view != null
+        && parent.reported == null
+        && parent.link.isFar()
+        && summary.need() == Need.NONE
+        && view.followers().areExpected()
+        && !agenda.due(agenda.nowUs() - view.ageUs() + FIRST_REPORT_US);
   }
 
   Report summary() {

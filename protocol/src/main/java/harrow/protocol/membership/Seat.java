@@ -1,7 +1,5 @@
 package harrow.protocol.membership;
 
-import static harrow.protocol.station.Agenda.MS;
-
 import harrow.protocol.api.Counter;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame;
@@ -31,10 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A member's seat in its group: where the tree, the views and the roll calls are tied together. */
 final class Seat {
-  /** How many members below a doubted child are woken. The best of them will gather the rest. */
-  private static final int GRANDCHILDREN_SUMMONED = 2;
-
-  private static final long FIRST_REPORT_US = 100 * MS;
 
   private final Station station;
   private final Links links;
@@ -46,14 +40,14 @@ final class Seat {
   private final Repair repair;
   private final Merge merge;
   private final Scout scout;
-  private final Muster muster;
+  private final Orphans orphans;
   private final Sharing sharing;
   private final Rekey rekey;
   private final Reporter reporter;
   private final Coordinator coordinator;
   private final HeadStart headStart;
   private final Farewells farewells;
-  private @Nullable Shape shape;
+
   private long satedView;
   private @Nullable Member me;
 
@@ -74,10 +68,11 @@ final class Seat {
     repair = new Repair(station, links, tree);
     merge = new Merge(station, links, group, tree);
     scout = new Scout(station, links, tree, merge);
-    muster = new Muster(station, links, group);
+    Muster muster = new Muster(station, links, group);
+    orphans = new Orphans(tree, views, repair, merge, muster);
     sharing = new Sharing(station.agenda, links);
     rekey = new Rekey(station, group, tree, views, sharing, this::me, this::onInstalled);
-    reporter = new Reporter(group, tree, views);
+    reporter = new Reporter(station.agenda, group, tree, views);
     coordinator = new Coordinator(station.agenda, tree, muster, knowsPeers);
     headStart = new HeadStart(station.agenda, tree, repair, rekey, coordinator);
     farewells = new Farewells(views);
@@ -129,7 +124,7 @@ final class Seat {
         rekey.childAdded(from);
       }
       case TreeFrame.Detach _ -> dropChild(from);
-      case TreeFrame.Nudge _ -> onNudge(from);
+      case TreeFrame.Nudge _ -> orphans.onNudge(from);
       case Lead lead -> onLead(from, lead);
       case Report report -> onReport(from, report);
       case Alarm alarm -> {
@@ -159,18 +154,6 @@ final class Seat {
       return null;
     }
     return view;
-  }
-
-  private void onNudge(Link from) {
-    merge.onNudge(from);
-    View view = views.current();
-    int place = view == null ? -1 : view.roster().indexOf(from.name());
-    if (view != null && place >= 0 && place < view.me()) {
-      repair.suggest(view.roster().get(place));
-      if (tree.isRoot()) {
-        merge.join(from, view.roster().get(place).rank());
-      }
-    }
   }
 
   private void onLead(Link from, Lead lead) {
@@ -294,10 +277,10 @@ final class Seat {
       lost = succession.old().roster().select(silent);
       lost.removeIf(member -> view.roster().indexOf(member.name()) >= 0);
     }
-    shape = new Shape(view.roster(), view.me());
+    Shape shape = new Shape(view.roster(), view.me());
     repair.reshape(shape);
     scout.update(view.roster(), view.roster().get(view.me()), lost);
-    muster.dismiss();
+    orphans.reshape(shape);
     coordinator.viewInstalled(!lost.isEmpty());
     farewells.onInstalled(succession);
   }
@@ -330,7 +313,7 @@ final class Seat {
       merge.poll();
     }
     scout.poll();
-    summonOrphans();
+    orphans.summon();
     if (tree.isRoot() && !rekey.isUnderWay()) {
       Cause cause = coordinator.poll(views.current(), reporter.summary(), scout.expected());
       if (cause != null) {
@@ -344,28 +327,6 @@ final class Seat {
     if (open != null && !rekey.isUnderWay()) {
       headStart.consider(open);
     }
-  }
-
-  private void summonOrphans() {
-    View view = views.current();
-    if (view == null || shape == null) {
-      return;
-    }
-    if (repair.findsNobody()) {
-      for (Member heir : shape.heirs()) {
-        if (!view.followers().covered().get(view.roster().indexOf(heir))) {
-          muster.summon(heir);
-        }
-      }
-    }
-    for (Tree.Child child : tree.children()) {
-      if (child.link.isDoubted()) {
-        List<Member> below = view.roster().select(view.followers().coveredBy(child.link));
-        below.removeIf(member -> member.name().equals(child.link.name()));
-        below.subList(0, Math.min(GRANDCHILDREN_SUMMONED, below.size())).forEach(muster::summon);
-      }
-    }
-    muster.poll();
   }
 
   /** The second half of a poll: passes on messages, acknowledgements and news of the tree. */
@@ -385,30 +346,7 @@ final class Seat {
       view.resubmit();
     }
     passMessages();
-    Tree.Uplink backup = tree.backup();
-    if (parent != null && !rekey.isUnderWay()) {
-      Report summary = reporter.summary();
-      if (!isPremature(parent, summary)) {
-        Reporter.tell(parent, summary);
-      }
-      if (backup != null) {
-        Reporter.tell(backup, summary);
-      }
-    } else if (parent != null) {
-      // The parent forgets our report when it installs, so the next must be sent whatever it says.
-      parent.reported = null;
-    }
-  }
-
-  /** The first report of a view is of no use to a far parent until the whole site is in it. */
-  private boolean isPremature(Tree.Uplink parent, Report summary) {
-    View view = views.current();
-    return view != null
-        && parent.reported == null
-        && parent.link.isFar()
-        && summary.need() == TreeFrame.Need.NONE
-        && view.followers().areExpected()
-        && !station.agenda.due(station.nowUs() - view.ageUs() + FIRST_REPORT_US);
+    reporter.poll(rekey.isUnderWay());
   }
 
   /** A whole poll, if nothing has happened but that messages or acknowledgements have come. */
