@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class Rekey {
   private static final long FETCH_PATIENCE_US = 2 * SECOND;
 
+  /** The same once the next call has come, since the whole group then waits for the fetch. */
+  private static final long CALLED_PATIENCE_US = SECOND / 2;
+
   /** A view whose key we hold, waiting for the last messages of the old one. */
   private record Next(View view, Origin origin, Cause cause, long untilUs) {}
 
@@ -153,7 +156,10 @@ final class Rekey {
     } else {
       views.end();
     }
-    if (view != null && next == null) {
+    if (next != null) {
+      long untilUs = station.nowUs() + CALLED_PATIENCE_US + tree.roundTripUs() * 3 / 2;
+      next = new Next(next.view, next.origin, next.cause, Math.min(next.untilUs, untilUs));
+    } else if (view != null) {
       view.resume();
     }
     List<Link> children = new ArrayList<>();
@@ -197,6 +203,10 @@ final class Rekey {
   /** Whether this member has called the roll on a doubt, and must confirm or dismiss it. */
   boolean awaitsVerdict() {
     return tentative && rollCall != null && rollCall.caller() == null;
+  }
+
+  boolean hasFoldedIn(Link child) {
+    return rollCall != null && rollCall.sizeBelow(child) > 0;
   }
 
   void childAdded(Link child) {

@@ -24,7 +24,9 @@ import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Shape;
 import harrow.protocol.station.Station;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A member's seat in its group: where the tree, the views and the roll calls are tied together. */
@@ -47,6 +49,11 @@ final class Seat {
   private final Coordinator coordinator;
   private final HeadStart headStart;
   private final Farewells farewells;
+
+  /**
+   * Children that were given up after they had answered, and so will be listed all the same (V4).
+   */
+  private final Set<Link> lostOnceFolded = new HashSet<>();
 
   private long satedView;
   private @Nullable Member me;
@@ -195,6 +202,9 @@ final class Seat {
   /** The link has failed, which is a verdict on whoever hung by it. */
   void onReset(Link link) {
     View view = newest();
+    if (rekey.hasFoldedIn(link)) {
+      lostOnceFolded.add(link);
+    }
     if (view != null && view.lists(link) && (tree.isParent(link) || tree.child(link) != null)) {
       BitSet lost = view.followers().coveredBy(link);
       lost.set(view.roster().indexOf(link.name()));
@@ -283,6 +293,16 @@ final class Seat {
     orphans.reshape(shape);
     coordinator.viewInstalled(!lost.isEmpty());
     farewells.onInstalled(succession);
+    BitSet doomed = new BitSet();
+    for (Link link : lostOnceFolded) {
+      if (view.lists(link) && tree.child(link) == null) {
+        doomed.set(view.roster().indexOf(link.name()));
+      }
+    }
+    lostOnceFolded.clear();
+    if (!doomed.isEmpty()) {
+      raise(new Alarm(group, view.id(), doomed));
+    }
   }
 
   /**

@@ -35,6 +35,7 @@ public final class Shape {
   private static final int SHARED_FAN = 6;
 
   private final Member me;
+  private final List<Member> members;
   private final List<List<Member>> sites = new ArrayList<>();
   private final List<Member> heads = new ArrayList<>();
   private final int size;
@@ -44,6 +45,7 @@ public final class Shape {
   public Shape(Roster roster, int myIndex) {
     me = roster.get(myIndex);
     size = roster.size();
+    members = roster.members();
     int start = 0;
     int site = 0;
     int place = 0;
@@ -139,6 +141,10 @@ public final class Shape {
 
   /** Those who would hang from this member if all better ones were gone. */
   public List<Member> heirs() {
+    if (isSmall()) {
+      // Any of them may also be the only way round a cut.
+      return members.subList(members.indexOf(me) + 1, size);
+    }
     List<Member> site = sites.get(mySite);
     List<Member> heirs =
         new ArrayList<>(
