@@ -79,3 +79,6 @@ A failure that moves from seed to seed means that even 25% is at the edge of wha
 
 The scenario has since been put back to its 60 messages a second, at which it fails. Loads in the first table are
 of that file; elsewhere in this entry the scenario without a load means 36 a second, and `--load 1.67` means 60.
+
+
+Narrowing has since been replaced by [couriers](couriers.md), which carry the full rate. "Shipped" and "the hybrid" above mean narrowing.
