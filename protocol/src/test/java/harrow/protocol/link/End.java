@@ -27,6 +27,8 @@ final class End implements Network.Host, Links.Listener, Effects {
   /** The number of the frame that begins every stream. */
   static final int PREAMBLE = 0;
 
+  private static final int LARGE_BYTES = 1000;
+
   final Contact contact;
   final List<Integer> heard = new ArrayList<>();
   private final Network network;
@@ -35,6 +37,7 @@ final class End implements Network.Host, Links.Listener, Effects {
   private final Contact peer;
   private final List<byte[]> withheld = new ArrayList<>();
   private int stillToPass = Integer.MAX_VALUE;
+  private int largeToLose;
 
   End(Network network, Identity identity, Contact contact, Contact peer, long seed) {
     this.network = network;
@@ -53,6 +56,11 @@ final class End implements Network.Host, Links.Listener, Effects {
   /** Lets so many more datagrams go, and keeps the rest until {@link #release}. */
   void withholdAfter(int datagrams) {
     stillToPass = datagrams;
+  }
+
+  /** Loses the next few datagrams that carry a large segment, and no probe or acknowledgement. */
+  void loseLarge(int datagrams) {
+    largeToLose = datagrams;
   }
 
   void release() {
@@ -113,7 +121,9 @@ final class End implements Network.Host, Links.Listener, Effects {
   @Override
   public void transmit(Address to, byte[] datagram, int length) {
     assertThat(length).isLessThanOrEqualTo(Protocol.MAX_DATAGRAM_BYTES);
-    if (stillToPass-- > 0) {
+    if (length >= LARGE_BYTES && largeToLose > 0) {
+      largeToLose--;
+    } else if (stillToPass-- > 0) {
       network.transmit(contact.address(), to, datagram, length);
     } else {
       withheld.add(Arrays.copyOf(datagram, length));

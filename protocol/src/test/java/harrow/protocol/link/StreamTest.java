@@ -52,6 +52,24 @@ class StreamTest {
     assertThat(pair.ann.count(Counter.RETRANSMISSIONS)).isZero();
   }
 
+  /**
+   * The answer to the second segment's repair settles every question, yet the first one's left too
+   * shortly before it to be called lost. The next heartbeat is more than a second away.
+   */
+  @ParameterizedTest(name = "round trip {0} ms")
+  @ValueSource(ints = {80, 120})
+  void aLostRepairIsAskedAfterWithinAFewRoundTrips(int roundTripMs) {
+    Pair pair = new Pair(1, new Weather(roundTripMs * MS / 2, 0, 0, 0));
+    pair.ann.send(1, 10);
+    pair.network.run(5 * SECOND);
+    pair.ann.loseLarge(3);
+    pair.ann.send(2, 2 * Outbound.MAX_SEGMENT_BYTES - 50);
+    pair.network.run(8 * roundTripMs * MS);
+
+    assertThat(pair.bob.heard).containsExactly(PREAMBLE, 1, 2);
+    assertThat(pair.ann.count(Counter.RETRANSMISSIONS)).isEqualTo(3);
+  }
+
   @Test
   void aLongCutDropsWhatWasUnderWayAndNeedsNoNewStart() {
     Pair pair = new Pair(1, CLEAR);

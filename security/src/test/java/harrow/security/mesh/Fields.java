@@ -15,7 +15,7 @@ public final class Fields {
   }
 
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
-  static <T> T named(Object owner, String name) {
+  public static <T> T named(Object owner, String name) {
     return (T) read(owner, field -> field.getName().equals(name));
   }
 

@@ -1,0 +1,173 @@
+package harrow.security.attack;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Result;
+import harrow.protocol.frame.Entry;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.StreamFrame.Ack;
+import harrow.protocol.frame.StreamFrame.Ordered;
+import harrow.protocol.frame.StreamFrame.Shared;
+import harrow.protocol.frame.StreamFrame.Want;
+import harrow.protocol.frame.TreeFrame.Report;
+import harrow.protocol.roster.Roster;
+import harrow.security.mesh.Host;
+import harrow.security.mesh.Implant;
+import harrow.security.mesh.Mesh;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** O10: only a parent can make a courier of a member, and only a child can ask it for messages. */
+class CourierTest {
+  private static final long LARGEST = (1L << 56) - 1;
+
+  private final Mesh mesh = new Mesh(7);
+  private final List<Host> members = mesh.group("ana", "bo", "cy", "di");
+  private final Host root = members.get(0);
+  private final Host victim = members.get(1);
+  private final Host sibling = members.get(2);
+  private final Implant inRoot = new Implant(root);
+  private final Implant inVictim = new Implant(victim);
+  private final Implant inSibling = new Implant(sibling);
+  private final long view = inRoot.view(GROUP).id();
+  private final List<Frame> sentToSibling = new ArrayList<>();
+
+  CourierTest() {
+    mesh.runFor(SECOND);
+    inSibling.record(sentToSibling, _ -> true);
+  }
+
+  @Test
+  void aRunIsPassedOnForAParentAndForNobodyElse() {
+    Ordered run = new Ordered(view, 1, 0, List.of());
+    // The victim's own place is among them, and many that the roster does not have.
+    Shared shared = new Shared(run, places(Shared.MAX_ONWARD));
+    inSibling.say(victim, shared);
+    mesh.runFor(SECOND);
+    assertThat(sentToSibling).doesNotContain(run);
+
+    inRoot.say(victim, shared);
+    mesh.runFor(SECOND);
+    assertThat(sentToSibling).containsOnlyOnce(run);
+    assertStillWorks();
+  }
+
+  @Test
+  void aParentCannotAskForAnyNumberOfCopies() {
+    Ordered run = new Ordered(view, 1, 0, List.of());
+    inRoot.say(victim, new Shared(run, places(Roster.MAX_MEMBERS)));
+    mesh.runFor(SECOND);
+    assertThat(sentToSibling).doesNotContain(run);
+    assertThat(victim.count(Counter.FRAMES_REJECTED)).isOne();
+  }
+
+  @Test
+  void aSiblingsWordMakesNothingStable() {
+    new Implant(members.getLast()).record(new ArrayList<>(), frame -> !(frame instanceof Ordered));
+    victim.send(GROUP, "one member lacks this");
+    mesh.runFor(100 * MS);
+    Ordered lie = new Ordered(view, 2, 1, List.of());
+    inSibling.say(victim, lie);
+    inSibling.say(victim, new Shared(lie, new BitSet()));
+    mesh.runFor(500 * MS);
+
+    assertThat(victim.heard()).hasSize(1);
+    assertThat(victim.results()).isEmpty();
+  }
+
+  @Test
+  void runsFromFarAheadAreKeptOnlyUpToABound() {
+    List<Entry> junk = List.of(new Entry(0, 1, new byte[Payload.MAX_BYTES]));
+    for (long first = LARGEST - 200; first <= LARGEST; first++) {
+      inVictim.hear(sibling, new Shared(new Ordered(view, first, 0, junk), new BitSet()));
+    }
+    assertThat(inVictim.view(GROUP).weight()).isLessThan(5 << 20);
+    mesh.runFor(5 * SECOND);
+    assertStillWorks();
+  }
+
+  @Test
+  void aWantIsAnsweredForAChildAndForNobodyElse() {
+    keepOneMessageInTheLogs();
+    inSibling.say(victim, new Want(view, 0, 1));
+    mesh.runFor(500 * MS);
+    assertThat(copiesSentToSibling()).isZero();
+
+    inSibling.say(root, new Want(view, 0, 1));
+    mesh.runFor(500 * MS);
+    assertThat(copiesSentToSibling()).isOne();
+  }
+
+  @Test
+  void aFloodOfWantsIsNotRemembered() {
+    keepOneMessageInTheLogs();
+    for (int i = 0; i < 10_000; i++) {
+      inRoot.hear(sibling, new Want(view, 0, 1));
+    }
+    mesh.runFor(SECOND);
+    assertThat(copiesSentToSibling()).isBetween(1L, 256L);
+  }
+
+  @Test
+  void wantsForWhatIsGoneOrNeverWasDrawNothing() {
+    root.send(GROUP, "stable, and so forgotten");
+    mesh.runFor(SECOND);
+    sentToSibling.clear();
+    members.forEach(Host::forgetEvents);
+    for (long after : List.of(0L, 1L, 2L, LARGEST)) {
+      for (long upTo : List.of(0L, 1L, 2L, LARGEST)) {
+        inSibling.say(root, new Want(view, after, upTo));
+      }
+    }
+    mesh.runFor(SECOND);
+    assertThat(copiesSentToSibling()).isZero();
+    assertStillWorks();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whoIsNotInTheViewCanNeitherDealNorAsk(Intruder kind) {
+    Siege siege = new Siege(kind);
+    long id = siege.view.id();
+    Ordered run = new Ordered(id, 1, 1, List.of(Siege.forgeryUnder(siege.view)));
+    siege.sayToAll(List.of(new Shared(run, places(4)), new Want(id, 0, LARGEST)));
+    siege.assertUndisturbed();
+  }
+
+  private void keepOneMessageInTheLogs() {
+    inRoot.record(new ArrayList<>(), frame -> !(frame instanceof Ack || frame instanceof Report));
+    root.send(GROUP, "never stable");
+    mesh.runFor(100 * MS);
+    sentToSibling.clear();
+  }
+
+  private long copiesSentToSibling() {
+    return sentToSibling.stream()
+        .filter(frame -> frame instanceof Ordered run && !run.entries().isEmpty())
+        .count();
+  }
+
+  private void assertStillWorks() {
+    victim.send(GROUP, "after");
+    mesh.runFor(SECOND);
+    for (Host member : members) {
+      assertThat(member.heard()).containsExactly(victim + ": after");
+    }
+    assertThat(victim.results()).singleElement().isInstanceOf(Result.Stable.class);
+  }
+
+  private static BitSet places(int count) {
+    BitSet places = new BitSet();
+    places.set(0, count);
+    return places;
+  }
+}
