@@ -65,7 +65,8 @@ class BarsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"first-split", "satellite", "rough-links", "starved-relief"})
+  @ValueSource(
+      strings = {"first-split", "satellite", "rough-links", "starved-relief", "thin-uplinks"})
   void keepsEveryPromise(String scenario) throws IOException {
     run(scenario, 1);
   }
