@@ -26,7 +26,7 @@ is 25 times slower. On a machine without libsodium, try `HARROW_JAVA_OPTS="-XX:T
 **Wrong guesses.** Writing JSON was expected to dominate; it is 7% of a node. The profile is flat, with no
 Java method above 2% and a quarter in the kernel. A node wakes about 300 times a second among many other
 processes, so the likely cost is cold caches. Huge pages seemed to confirm that and were switched on, but
-the gain did not repeat and the first pauses grew, so they are off again. Resting up to 10 ms between cycles
+the gain did not repeat and the first pauses grew, so they were off again, until [a test with more nodes](processor-time.md). Resting up to 10 ms between cycles
 saved 13% in both of two runs. It is not done, because it would add that much to every hop of a view change.
 
 **One jar and an ahead-of-time cache.** The build merges all jars into one without Bouncy Castle's signature,
