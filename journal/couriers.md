@@ -5,8 +5,8 @@ Two failures showed that to be wrong.
 
 - `thin-uplinks`, where one copy fills 41% of 500 kbit/s, missed 3,585 of 5,380 messages. A tree in which
   a site feeds two others needs 82% before headers, and no tree does better without becoming a chain.
-- `satellite` missed its 5 s on 2 seeds of 40. In the one traced, a burst after a view change had
-  narrowed the tree to three slow hops for ten minutes, and a roll call crosses the tree three times:
+- `satellite` missed its 5 s on 2 seeds of 40. In the one traced, the tree had
+  narrowed to three slow hops, which it kept for ten minutes, and a roll call crosses the tree three times:
   2.9 s at 600 ms. Spreading the messages had been paid for by the control path.
 
 **The choice.** The tree stays a star. When its uplink overflows, a parent deals the order out among its

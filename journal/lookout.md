@@ -1,7 +1,7 @@
 # One silent link speaks for a site, and what a storm is made of
 
 **The problem.** An idle link learns of a cut at its next heartbeat, up to 1.6 s late, though a busy link beside it knows at once. On
-`relief-300` the slowest split took 2.9 s on `sim` against 0.8 s for most. `quiet-radio` sat on both its limits: 5 s and 50 kbit/s.
+`relief-300` the slowest split took 2.9 s on `sim` at a tenth of the load, and 1.5 s with real processes at full load. `quiet-radio` sat on both its limits: 5 s and 50 kbit/s.
 
 **The choice** (L15). A node that doubts a far link probes its other links to that site and warns its own site. A warning only
 brings a probe forward, so a false one costs three packets. In exchange, heartbeats are a third slower where many links are watched.
@@ -24,7 +24,7 @@ Two old faults were behind it.
 - More than half the bytes of the storm were probes and their answers. A link was probed every 280 ms while anything was unanswered,
   so once a queue made the round trip longer than that, every link probed for ever, which kept the queue.
 
-**The margin is still thin.** The busiest site heads about a quarter of the groups, and its uplink is full for three seconds at a split.
+**The margin is still thin.** The busiest site's uplink is full for three seconds at a split.
 
 ## The half round trip
 
