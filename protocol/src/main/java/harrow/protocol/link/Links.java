@@ -54,6 +54,7 @@ public final class Links {
   private static final long SITE_MEMORY_US = 10 * SECOND;
 
   private static final int MAX_STRANGERS = 64;
+  private static final int LARGE_NETWORK = 512;
 
   /** Beyond this many links that no handshake has proved, hearsay about new names is dropped. */
   private static final int MAX_UNPROVED = 1024;
@@ -75,6 +76,7 @@ public final class Links {
   private final LinkedHashMap<Address, Status.Reach> strangers = new LinkedHashMap<>();
 
   private long dialsSpentUntilUs = LONG_AGO;
+  private boolean networkLarge;
   private boolean stirred;
   private long sweptUs = LONG_AGO;
   private int unproved;
@@ -185,6 +187,11 @@ public final class Links {
   /** L13: the more nodes there are, the longer the stalls that some of them will have. */
   public void networkHas(int nodes) {
     stalls.expectAmong(nodes);
+    networkLarge = nodes > (networkLarge ? LARGE_NETWORK * 3 / 4 : LARGE_NETWORK);
+  }
+
+  public boolean isNetworkLarge() {
+    return networkLarge;
   }
 
   /** Hangs up on every peer whose credential has been revoked. */

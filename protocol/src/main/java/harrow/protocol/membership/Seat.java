@@ -55,6 +55,7 @@ final class Seat {
    */
   private final Set<Link> lostOnceFolded = new HashSet<>();
 
+  private boolean shapedForLarge;
   private long satedView;
   private @Nullable Member me;
 
@@ -287,10 +288,9 @@ final class Seat {
       lost = succession.old().roster().select(silent);
       lost.removeIf(member -> view.roster().indexOf(member.name()) >= 0);
     }
-    Shape shape = new Shape(view.roster(), view.me());
-    repair.reshape(shape);
+    reshape(view);
     scout.update(view.roster(), view.roster().get(view.me()), lost);
-    orphans.reshape(shape);
+
     coordinator.viewInstalled(!lost.isEmpty());
     farewells.onInstalled(succession);
     BitSet doomed = new BitSet();
@@ -303,6 +303,13 @@ final class Seat {
     if (!doomed.isEmpty()) {
       raise(new Alarm(group, view.id(), doomed));
     }
+  }
+
+  private void reshape(View view) {
+    shapedForLarge = links.isNetworkLarge();
+    Shape shape = new Shape(view.roster(), view.me(), shapedForLarge);
+    repair.reshape(shape);
+    orphans.reshape(shape);
   }
 
   /**
@@ -323,6 +330,9 @@ final class Seat {
   /** The first half of a poll: mends the tree and changes the view. */
   void steer() {
     View open = views.open();
+    if (open != null && shapedForLarge != links.isNetworkLarge() && tree.place().sure()) {
+      reshape(open);
+    }
     repair.poll(open == null ? 0 : open.id(), rekey.isUnderWay());
     View view = views.current();
     if (view != null && rekey.awaitsVerdict()) {

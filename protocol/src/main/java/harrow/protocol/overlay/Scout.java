@@ -109,7 +109,8 @@ public final class Scout {
     Roster whole = Roster.of(all);
     int place = whole.indexOf(me);
     List<Member> chosen =
-        new ArrayList<>(new Shape(whole, place).betters(MAX_BETTERS, MAX_BETTERS));
+        new ArrayList<>(
+            new Shape(whole, place, links.isNetworkLarge()).betters(MAX_BETTERS, MAX_BETTERS));
     if (!chosen.isEmpty() && sought.size() <= FEW) {
       chosen.addAll(whole.members().subList(place + 1, whole.size()));
     }

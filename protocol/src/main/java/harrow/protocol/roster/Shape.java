@@ -15,16 +15,17 @@ import java.util.Set;
  */
 public final class Shape {
   /**
-   * A site's best members forward for all of its groups, so none may have many children in each.
+   * A site's best members forward for all of its groups. In a large network some of them have slow
+   * machines, so none may have many children in each.
    */
-  private static final int FLAT_SITE = 12;
+  private static final int FLAT_NARROW = 12;
 
-  private static final int SITE_FAN = 7;
+  private static final int NARROW_FAN = 7;
 
-  /** Without labels the whole group looks like one site, and each level may cost a long way. */
-  private static final int FLAT_UNLABELLED = 31;
+  /** Otherwise a hop saved matters more. Without labels, each level may even cost a long way. */
+  private static final int FLAT_SITE = 31;
 
-  private static final int UNLABELLED_FAN = 12;
+  private static final int SITE_FAN = 12;
   private static final int NEAR_HEIRS = 4;
   private static final int FEW = 16;
 
@@ -38,11 +39,13 @@ public final class Shape {
   private final List<Member> members;
   private final List<List<Member>> sites = new ArrayList<>();
   private final List<Member> heads = new ArrayList<>();
+  private final boolean largeNetwork;
   private final int size;
   private final int mySite;
   private final int myPlace;
 
-  public Shape(Roster roster, int myIndex) {
+  public Shape(Roster roster, int myIndex, boolean largeNetwork) {
+    this.largeNetwork = largeNetwork;
     me = roster.get(myIndex);
     size = roster.size();
     members = roster.members();
@@ -78,10 +81,10 @@ public final class Shape {
   }
 
   private int fanAmong(int members) {
-    if (me.contact().site().isEmpty()) {
-      return members <= FLAT_UNLABELLED ? FLAT_UNLABELLED : UNLABELLED_FAN;
+    if (!largeNetwork || me.contact().site().isEmpty()) {
+      return members <= FLAT_SITE ? FLAT_SITE : SITE_FAN;
     }
-    return members <= FLAT_SITE ? FLAT_SITE : SITE_FAN;
+    return members <= FLAT_NARROW ? FLAT_NARROW : NARROW_FAN;
   }
 
   private List<Member> parentsBetweenSites() {
@@ -149,7 +152,7 @@ public final class Shape {
     List<Member> heirs =
         new ArrayList<>(
             heads.subList(mySite + 1, Math.min(heads.size(), mySite + 1 + 2 * WIDEST_STAR)));
-    int nearby = sites.size() == 1 ? UNLABELLED_FAN : NEAR_HEIRS;
+    int nearby = sites.size() == 1 ? SITE_FAN : NEAR_HEIRS;
     heirs.addAll(site.subList(myPlace + 1, Math.min(site.size(), myPlace + 1 + nearby)));
     return heirs;
   }

@@ -1,5 +1,6 @@
 package harrow.protocol.station;
 
+import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 
@@ -21,11 +22,19 @@ public final class Pressure {
   private static final int EASY_PERCENT = 4;
   private static final long EASING_US = 4 * SECOND;
 
+  /** The same for a node that has not been late at all, unless easing has lately proved wrong. */
+  private static final long QUICK_EASING_US = 900 * MS;
+
+  private static final long REGRET_US = 30 * SECOND;
+
   private int level;
   private long spanStartUs;
   private long lateUs;
   private boolean wasPressed;
   private long easySinceUs;
+  private long punctualSinceUs;
+  private long easedUs = LONG_AGO;
+  private long relapsedUs = LONG_AGO;
 
   Pressure(long nowUs) {
     spanStartUs = nowUs;
@@ -46,13 +55,15 @@ public final class Pressure {
     boolean pressed = percent >= PRESSED_PERCENT;
     // One span alone may have held a pause, or the work of a view change.
     if (pressed && wasPressed) {
+      relapsedUs = nowUs - easedUs < EASING_US ? nowUs : relapsedUs;
       level = Math.min(MAX_LEVEL, level + (percent >= SWAMPED_PERCENT ? 2 : 1));
     }
-    if (percent >= EASY_PERCENT) {
-      easySinceUs = nowUs;
-    } else if (nowUs - easySinceUs >= EASING_US) {
-      easySinceUs = nowUs;
-      level = Math.max(0, level - 1);
+    easySinceUs = percent >= EASY_PERCENT ? nowUs : easySinceUs;
+    punctualSinceUs = percent > 1 || nowUs - relapsedUs < REGRET_US ? nowUs : punctualSinceUs;
+    if (level > 0
+        && (nowUs - easySinceUs >= EASING_US || nowUs - punctualSinceUs >= QUICK_EASING_US)) {
+      easySinceUs = punctualSinceUs = easedUs = nowUs;
+      level--;
     }
     wasPressed = pressed;
     spanStartUs = nowUs;
