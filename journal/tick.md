@@ -23,3 +23,5 @@ own work on rosters, which is linear in the group, in code that is seldom run. I
 **Afterwards**, on a quiet and faster machine, 14 ms gave a p99 of 668 and 707 at 0.039 cores. That is no better than
 the 529 to 790 that 8 ms gave on other hosts, and there it leaves processor time unused. The two were never run
 alternately on one machine until [later](processor-time.md), which led to 10 ms.
+
+The tick is now 10 ms, after [a comparison on one machine](processor-time.md).
