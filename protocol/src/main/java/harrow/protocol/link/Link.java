@@ -30,6 +30,10 @@ public final class Link {
   private static final int MAX_COPIES_BYTES = 128 << 10;
   private static final long KNOCK_GAP_US = 40 * MS;
   private static final long MAX_KNOCK_GAP_US = 240 * MS;
+
+  /** Groups share a knock that is this recent. It is less than it takes to doubt a link. */
+  private static final long SAME_KNOCK_US = 130 * MS;
+
   private static final long WATCH_US = 1500 * MS;
   private static final long LIVELY_US = 2 * SECOND;
 
@@ -49,6 +53,7 @@ public final class Link {
   private long highestEpoch;
 
   private long echoedSentUs = LONG_AGO;
+  private long shookHandsUs = LONG_AGO;
 
   private long knockedUs = LONG_AGO;
 
@@ -224,6 +229,14 @@ public final class Link {
     return echoedSentUs >= sentUs;
   }
 
+  /**
+   * Whether a knock made at about that time, or later, was answered. Just any answer will not do:
+   * over a one-way cut, a peer still echoes what it heard before the cut.
+   */
+  public boolean hasAnsweredKnock(long sentUs) {
+    return answeredSince(sentUs) && Math.max(echoedSentUs, shookHandsUs) >= sentUs - SAME_KNOCK_US;
+  }
+
   public boolean isLively() {
     return answeredSince(agenda.nowUs() - LIVELY_US) && !isDoubted();
   }
@@ -292,6 +305,7 @@ public final class Link {
     }
     knocking = true;
     if (session.initiator()) {
+      shookHandsUs = agenda.nowUs() - roundTripUs;
       check();
       answered(agenda.nowUs());
     }

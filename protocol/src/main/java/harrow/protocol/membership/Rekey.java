@@ -106,8 +106,9 @@ final class Rekey {
 
   private void onCall(Link from, Call call) {
     boolean onDoubt = call.cause() == Cause.DOUBT;
-    boolean fresh =
-        call.attempt() != lastAttempt && call.depth() < Place.MAX_DEPTH && !(onDoubt && tentative);
+    // One doubt does not displace another, unless whoever brought the first has moved on.
+    boolean rival = onDoubt && tentative && (rollCall == null || rollCall.caller() != from);
+    boolean fresh = call.attempt() != lastAttempt && call.depth() < Place.MAX_DEPTH && !rival;
     Link parent = tree.parentLink();
     boolean standsIn = tree.isBackup(from) && parent != null && parent.isDoubted();
     // A backup that calls in earnest has had its verdict, so we need not wait for ours.

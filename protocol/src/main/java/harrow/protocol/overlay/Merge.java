@@ -57,7 +57,9 @@ public final class Merge {
 
   public void onHello(Link link, Hello hello) {
     Place theirs = hello.place();
-    if (theirs.root() > tree.place().root()) {
+    // A link that is down may be one-way. If it is not, the reply will show that.
+    if (theirs.root() > tree.place().root()
+        || (link.isDown() && isBetter(theirs, hello.follow()))) {
       greet(link);
     } else if (isBetter(theirs, hello.follow()) && theirs.sure()) {
       boolean follow =

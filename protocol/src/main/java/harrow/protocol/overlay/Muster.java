@@ -65,7 +65,7 @@ public final class Muster {
     summonses.removeIf(
         summons -> station.nowUs() - summons.atUs > LIFE_US + 3 * summons.link.roundTripUs());
     for (Summons summons : summonses) {
-      if (summons.answeredUs == LONG_AGO && summons.link.answeredSince(summons.atUs)) {
+      if (summons.answeredUs == LONG_AGO && summons.link.hasAnsweredKnock(summons.atUs)) {
         summons.answeredUs = station.nowUs();
         new Nudge(group).sendTo(summons.link);
       } else if (summons.answeredUs == LONG_AGO

@@ -124,7 +124,10 @@ final class Search {
     Link link = links.to(member.contact());
     // An old answer says little once links have begun to fail, and a wrong choice costs a verdict.
     long sinceUs = link == chosen ? startUs : Math.max(startUs, agenda.nowUs() - FRESH_US);
-    return link.answeredSince(sinceUs) && !link.isDoubted() && isEligible.test(member);
+    return link.answeredSince(sinceUs)
+        && link.hasAnsweredKnock(startUs)
+        && !link.isDoubted()
+        && isEligible.test(member);
   }
 
   private boolean isLongWay() {
