@@ -9,6 +9,7 @@ from .traffic import LARGEST
 SPLIT_S = 5.4
 HEAL_S = 10.4
 LONGEST_FLOOD = 100
+HOARDERS = 12  # at 4 MiB each, they would pass the 40 MiB that a node holds for all its clients
 DISKS = ("kept", "old", "empty")
 EPISODES = "revoke storm crash pause split one_way bridged leave stall terminate storm storm".split()
 
@@ -61,6 +62,21 @@ class Faults:
         """In the smallest group, which can bear a flood that reaches the 4 MiB bound."""
         node = self._random.choice([node for node in self._nodes.values() if "pair" in node.groups])
         await self._stall(node, 5, flood_per_s=100)
+
+    async def hoard(self):
+        """Only by name. More readers of one node stall in turn, each on other messages, and share its memory."""
+        node = self._random.choice([node for node in self._nodes.values() if "pair" in node.groups])
+        hoarders = []
+        for _ in range(HOARDERS):
+            hoarders.append(await node.attach())
+            await sleep(0.2)
+            hoarders[-1].stall()
+            await gather(sleep(2.3), self._flood("pair", 100, 1))
+        for client in hoarders:
+            client.read_again()
+        await sleep(SPLIT_S)
+        for client in hoarders:
+            client.close()
 
     async def revoke(self):
         """Handed to one side of a split. Then the device returns, beside nodes that have forgotten."""
