@@ -46,20 +46,29 @@ slip in merging these changes made every node under pressure throw.
 | pressure (L14) | 0 | 84% | 3,100 |
 | **pressure, and flat up to 12, then 7** | 0 | 83% | 1,851 |
 
+Pressure at first eased by a step in 4 s. Since a view change can raise it on a healthy machine, it now eases in 0.9 s on a node
+that is never late, unless easing has lately proved wrong.
+
 **Wrong guesses.** That the head was the trouble: a narrower tree moved the work to more machines, added up to 16% to the mean packets,
 and some of those machines were slow. And that several heads for a site would do it: in a model of the trees, which gave the
 measured packets to within 4%, three heads added a quarter to the mean and took 2% off the busiest machine.
 
 The narrower tree is kept for its bytes, which no tick saves. In that model of `relief-4000`, the nodes that send over 20 Mbit/s fall from 48
 to 4. It costs `relief-300` a hop: on the simulator at a tenth of the load, the calm median went from 221 to 234 ms and the wait's p99 from 513 to 557.
+So in the end it applies only to networks of over 512 nodes.
 
 ## The first second of traffic
 
 Four nodes and the lab all compiled the path of a message at time 0, on one core. The first second's p99 was 2.7 s, and that alone
-broke the bar on calm waits. Nodes now compile at their start what the training run compiled, which made it 1.2 s. The lab rehearses,
+broke the bar on calm waits. Nodes now compile at their start what the training run compiled, which made it 1.2 s;
+they do so only on one or two cores, since on a large machine it made `relief-300` slower. The lab rehearses,
 which halved its own share of that second.
 
 ## Cold paths
 
 These were expected to be the worst, and at 300 machines were no trouble. A long verdict helps: the search for a new parent begins
 at the first doubt, and so has over a second for its first packets.
+
+## The result
+
+[The full size](../docs/scale.md) met every bar at the first try. Its slowest probe inside a site took 1,174 ms, and nobody was put out.
