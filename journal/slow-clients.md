@@ -40,3 +40,13 @@ The price is paid by a healthy client beside them: 1% of its sends, made 100 at 
 A pipe into `socat` closes its input at once, which looks the same as a client that has gone. Leaving there
 and then would refuse the send that is still held for the first view. So the end of input waits up to 5 s,
 and only for a client that is owed an outcome or has events unsent.
+
+## A reader beside those that stopped
+
+The price named above was not the whole of it. The outside check stalled twelve clients in turn, and from the tenth on a client that
+never stopped reading was put out as `slow`. Its allowance had shrunk to less than one burst, and the protocol delivered a burst
+whole, whatever the node could hold.
+
+A reserve for proven readers, or a gentler curve, would only have moved the number from ten to about twenty. Instead the protocol now asks
+before each delivery whether there is room, and otherwise leaves the message in the view's log, which has its own bound (O11). A small
+allowance then costs speed and no longer a place. Messages that are fetched at a change of view are still handed over at once.

@@ -35,10 +35,15 @@ public final class Node {
         UdpPort udp = UdpPort.bind(settings.listen(), selector)) {
       Switchboard switchboard =
           new Switchboard(
-              events ->
+              listeners ->
                   engine(
                       settings,
-                      new World(udp, state, settings.peers(), events.andThen(log::record)),
+                      new World(
+                          udp,
+                          state,
+                          settings.peers(),
+                          listeners.andThen(log::record),
+                          listeners.hasRoom()),
                       clock.nowUs()),
               state::flush);
       for (String group : settings.groups()) {

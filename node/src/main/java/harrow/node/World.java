@@ -8,10 +8,16 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Where the protocol's effects go. */
-record World(UdpPort udp, StateDirectory state, List<Address> seeds, Consumer<Event> events)
+record World(
+    UdpPort udp,
+    StateDirectory state,
+    List<Address> seeds,
+    Consumer<Event> events,
+    Predicate<String> room)
     implements Effects {
   @Override
   public void transmit(Address to, byte[] datagram, int length) {
@@ -21,6 +27,11 @@ record World(UdpPort udp, StateDirectory state, List<Address> seeds, Consumer<Ev
   @Override
   public void emit(Event event) {
     events.accept(event);
+  }
+
+  @Override
+  public boolean hasRoom(String group) {
+    return room.test(group);
   }
 
   /** Keeps the peers that a person named as well, since the next start may not name them. */

@@ -31,6 +31,15 @@ final class Audience {
     return sessions.stream().anyMatch(session -> session.pace.holdingUp());
   }
 
+  boolean hasRoom() {
+    for (int i = 0; i < sessions.size(); i++) {
+      if (!sessions.get(i).hasRoom()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   void attach(Session session) {
     sessions.add(session);
     if (view != null) {

@@ -48,6 +48,13 @@ final class Seat {
     return (phase == Phase.TAKEN && audience.has(session)) || waiting.contains(session);
   }
 
+  /**
+   * A client without room is waited for until its {@link Pace} puts it out, which ends in a leave.
+   */
+  boolean hasRoom() {
+    return phase != Phase.TAKEN || audience.hasRoom();
+  }
+
   boolean isIdle() {
     return phase == Phase.VACANT && waiting.isEmpty();
   }

@@ -11,12 +11,22 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Connects a node's clients to its protocol. One thread drives it: any number of requests, and of
  * datagrams to {@link #protocol}, then {@link #advance} in place of the protocol's own.
  */
 public final class Switchboard {
+  /** Where the protocol's events go, and whether a group's clients can take another. */
+  public record Listeners(Consumer<Event> events, Predicate<String> hasRoom)
+      implements Consumer<Event> {
+    @Override
+    public void accept(Event event) {
+      events.accept(event);
+    }
+  }
+
   private static final String STOPPING = "the node is stopping";
 
   private final Map<String, Seat> seats = new LinkedHashMap<>();
@@ -35,7 +45,7 @@ public final class Switchboard {
    *
    * @param start makes the protocol, given where its events must go
    */
-  public Switchboard(Function<Consumer<Event>, Protocol> start) {
+  public Switchboard(Function<Listeners, Protocol> start) {
     this(start, () -> true);
   }
 
@@ -44,9 +54,9 @@ public final class Switchboard {
    *
    * @param saved waits until what the protocol asked to remember is on disk, and says whether it is
    */
-  public Switchboard(Function<Consumer<Event>, Protocol> start, BooleanSupplier saved) {
+  public Switchboard(Function<Listeners, Protocol> start, BooleanSupplier saved) {
     this.saved = saved;
-    protocol = start.apply(this::hear);
+    protocol = start.apply(new Listeners(this::hear, this::hasRoom));
   }
 
   public Protocol protocol() {
@@ -166,6 +176,11 @@ public final class Switchboard {
     if (seat.hear(event)) {
       tendSoon();
     }
+  }
+
+  private boolean hasRoom(String group) {
+    Seat seat = seats.get(group);
+    return seat == null || seat.hasRoom();
   }
 
   private long judgePaces(long nowUs) {

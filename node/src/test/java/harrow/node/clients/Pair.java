@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
 /** Two whole nodes, a millisecond apart, on a clock that the test turns. */
 final class Pair {
@@ -109,7 +108,7 @@ final class Pair {
         events -> new Engine(settings, Memory.EMPTY, entropy, wire(host, events), nowUs));
   }
 
-  private Effects wire(int host, Consumer<Event> events) {
+  private Effects wire(int host, Switchboard.Listeners events) {
     return new Effects() {
       @Override
       public void transmit(Address to, byte[] datagram, int length) {
@@ -123,6 +122,11 @@ final class Pair {
       @Override
       public void emit(Event event) {
         events.accept(event);
+      }
+
+      @Override
+      public boolean hasRoom(String group) {
+        return events.hasRoom().test(group);
       }
 
       @Override

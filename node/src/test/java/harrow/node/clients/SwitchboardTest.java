@@ -105,6 +105,18 @@ class SwitchboardTest {
   }
 
   @Test
+  void aClientWithoutRoomIsWaitedForIfItReadsInTime() {
+    ana.backlogBytes = Pace.LIMIT_BYTES;
+    bo.send("r");
+    pair.runFor(1_000_000);
+    assertThat(ana.all(Notice.Message.class)).isEmpty();
+    ana.backlogBytes = 0;
+    pair.runUntil(() -> !bo.session.awaitsOutcomes());
+    assertThat(ana.all(Notice.Message.class)).hasSize(1);
+    assertThat(ana.all(Notice.Left.class)).isEmpty();
+  }
+
+  @Test
   void aClientIsOwedNoMoreOutcomesThanItsBufferCouldTake() {
     String ref = "r".repeat(1024);
     for (int i = 0; i < 8000; i++) {

@@ -7,6 +7,14 @@ public interface Effects {
 
   void emit(Event event);
 
+  /**
+   * Whether the group's next message or view can be taken now. While it cannot, they wait and the
+   * group is held up, so this must not stay false for long.
+   */
+  default boolean hasRoom(String group) {
+    return true;
+  }
+
   /** Asks that this replace what is kept for the next start. Losing it costs only time. */
   void remember(Memory memory);
 }

@@ -260,7 +260,9 @@ final class Rekey {
     Next ready = next;
     if (flush.reach(views.id())) {
       View old = views.current();
-      if (old != null && !old.catchUp(ready.origin.holding().cut())) {
+      if (old != null
+          && !(old.catchUp(ready.origin.holding().cut()) && station.effects.hasRoom(group))) {
+        station.agenda.soon();
         return;
       }
       next = null;

@@ -240,42 +240,52 @@ public final class View {
   }
 
   private void deliver() {
-    if (delivering && envelopes.areSigned()) {
+    if (delivering) {
       catchUp(log.end());
-    } else if (delivering) {
-      deliverUpTo(log.end());
     }
   }
 
-  /** O11: delivers signed messages as the quota allows, and returns whether that was all. */
+  /** O11: delivers as far as the quota and the readers allow, and returns whether that was all. */
   public boolean catchUp(long position) {
     long reach = Math.min(position, log.end());
-    if (!envelopes.areSigned() || delivered > reach) {
-      return true;
+    long allowed =
+        envelopes.areSigned() && delivered < reach
+            ? delivered + station.checks.take(reach - delivered)
+            : reach;
+    while (delivered < allowed && station.effects.hasRoom(group)) {
+      deliverNext();
     }
-    deliverUpTo(delivered + station.checks.take(reach - delivered));
+    acknowledge();
     if (delivered < reach) {
       station.agenda.soon();
     }
-    return delivered == reach;
+    return delivered >= reach;
   }
 
   public void deliverUpTo(long position) {
     while (delivered < position) {
-      Entry entry = log.get(++delivered);
-      Optional<Payload> payload = envelopes.open(entry);
-      if (payload.isEmpty()) {
-        station.counters.count(Counter.FRAMES_REJECTED);
-        continue;
-      }
-      station.counters.count(Counter.MESSAGES_DELIVERED);
-      station.effects.emit(
-          new Event.Message(
-              group, label, ++seq, roster.get(entry.sender()).toString(), payload.get()));
-      if (entry.sender() == me) {
-        pending.ordered(entry.counter(), delivered, seq);
-      }
+      deliverNext();
     }
+    acknowledge();
+  }
+
+  private void deliverNext() {
+    Entry entry = log.get(++delivered);
+    Optional<Payload> payload = envelopes.open(entry);
+    if (payload.isEmpty()) {
+      station.counters.count(Counter.FRAMES_REJECTED);
+      return;
+    }
+    station.counters.count(Counter.MESSAGES_DELIVERED);
+    station.effects.emit(
+        new Event.Message(
+            group, label, ++seq, roster.get(entry.sender()).toString(), payload.get()));
+    if (entry.sender() == me) {
+      pending.ordered(entry.counter(), delivered, seq);
+    }
+  }
+
+  private void acknowledge() {
     if (!throttled) {
       acknowledgedByMe = delivered;
     }
