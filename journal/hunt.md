@@ -1,7 +1,7 @@
 # What the second hunt found
 
 Seeds 1 to 20,000 failed 34 times at 3f2df0b and fail 7 times at fa82234. No run broke a promise of safety. Besides
-[couriers](couriers.md) and [the work at 600 ms](long-ways.md), it took these. Each seed is in `scenarios/regressions/`.
+[couriers](couriers.md) and [the work at 600 ms](long-ways.md), it took these. Each seed but 3520 is in `scenarios/regressions/`.
 
 | seeds | what was wrong | the change |
 | --- | --- | --- |
@@ -16,5 +16,8 @@ Seeds 1 to 20,000 failed 34 times at 3f2df0b and fail 7 times at fa82234. No run
 the one before had passed. So a regression that passes shows less than the count over all 20,000 does, and the count is what
 was watched. Seeds 1 to 20,000 were also the ones fixed against; no other range was run.
 
-**Left failing:** [seven](../docs/protocol.md#where-the-deadlines-are-missed). One of them, 12787, could be passed by a longer verdict
+The last two fixes showed it again. At b12b84e five fail: four of the seven pass with nothing done about them, 15255 is new, and 3520
+fails once more, so it went back to `scenarios/known-failures/`. There a call waits behind megabytes of messages on one link.
+
+**Left failing:** [those five](../docs/protocol.md#where-the-deadlines-are-missed). One of them, 12787, could be passed by a longer verdict
 on links between sites whose round trip is very short. That would fit the seed and not the problem, so it was not done.

@@ -31,3 +31,16 @@ the root of its tree, and every send waited for ever in a view that looked healt
 that is not the sequencer now calls the roll (V1). The flaw was older than the change that exposed it.
 
 What is still missed is listed in [the protocol](../docs/protocol.md#where-the-deadlines-are-missed).
+
+## One-way cuts
+
+The outside check then saw 5.29 s after a one-way cut through every site. The scenario format cannot say that, so the hunt had never
+tried it. With `scatter` made one-way by hand, every one of 12 runs was late, by a second at the median.
+
+The side that still hears goes on getting echoes of what it sent before the cut, and took them for answers: a search hung from a member that
+could not hear it, and a root waited 2.4 s for orphans of the other side. An answer must now echo the knock. Two smaller faults lay behind
+that: a greeting over a link that is down was acted on, and a member kept to a dead tentative call when its own parent brought another.
+Afterwards none of 40 runs was late, and the slowest split was 4.4 s. `regressions/one-way-satellite.toml` was late on 5 seeds of 6 before
+and on none after.
+
+**It was not the whole of it.** The outside check's same run, repeated, had one other split of 5.64 s. That one was not traced.
