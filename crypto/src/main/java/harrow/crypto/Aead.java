@@ -14,11 +14,18 @@ public final class Aead {
   public static final int TAG_BYTES = 16;
 
   private final ByteBuffer nonce = ByteBuffer.allocate(Integer.BYTES + Long.BYTES);
+  private final long origin;
   private Suite.@Nullable Gcm gcm;
 
   /** Copies the key; the caller still erases its own. */
   public Aead(Secret key) {
     gcm = Suite.ACTIVE.aes256Gcm(key.bytes());
+    origin = key.origin();
+  }
+
+  /** The {@link Secret#mark} that the key inherited, or 0 if none. */
+  public long origin() {
+    return origin;
   }
 
   /** Writes {@code len + TAG_BYTES} bytes. */

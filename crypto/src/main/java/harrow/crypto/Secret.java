@@ -2,6 +2,7 @@ package harrow.crypto;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -11,6 +12,7 @@ public final class Secret {
 
   private final byte[] bytes;
   private boolean erased;
+  private long origin;
 
   /** Takes the array over. */
   Secret(byte[] bytes) {
@@ -33,7 +35,16 @@ public final class Secret {
 
   /** An independent secret for each label and context: HMAC-SHA256 keyed with this one. */
   public Secret derive(String label, byte[]... context) {
-    return new Secret(Suite.ACTIVE.hmacSha256(bytes(), Hash.frame("derive " + label, context)));
+    return heir(Suite.ACTIVE.hmacSha256(bytes(), Hash.frame("derive " + label, context)));
+  }
+
+  /**
+   * Gives this secret a public mark, a fingerprint, which all that is then derived or copied from
+   * it inherits. So a cipher can say where its key came from, whatever the code between them does.
+   */
+  public long mark() {
+    origin = ByteBuffer.wrap(fingerprint("harrow mark")).getLong();
+    return origin;
   }
 
   /** A public value that commits to this secret and reveals nothing of it or of what it derives. */
@@ -65,13 +76,23 @@ public final class Secret {
   }
 
   public Secret copy() {
-    return of(bytes());
+    return heir(bytes().clone());
   }
 
   /** Overwrites the bytes. Erasing twice is harmless. */
   public void erase() {
     Arrays.fill(bytes, (byte) 0);
     erased = true;
+  }
+
+  long origin() {
+    return origin;
+  }
+
+  private Secret heir(byte[] itsBytes) {
+    Secret heir = new Secret(itsBytes);
+    heir.origin = origin;
+    return heir;
   }
 
   byte[] bytes() {

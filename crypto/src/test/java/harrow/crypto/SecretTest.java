@@ -62,6 +62,16 @@ class SecretTest {
   }
 
   @Test
+  void aMarkPassesToWhatIsDerivedOrCopiedAndToNothingElse() {
+    assertThat(new Aead(secret.derive("a")).origin()).isZero();
+    long mark = secret.mark();
+
+    assertThat(mark).isNotZero().isNotEqualTo(secret.derive("a").mark());
+    assertThat(new Aead(secret.derive("a").copy().derive("b")).origin()).isEqualTo(mark);
+    assertThat(new Aead(Secret.of(secret.fingerprint("a"))).origin()).isZero();
+  }
+
+  @Test
   void aCipherOutlivesItsSecretAndBindsLaneAndCounter() {
     Aead aead = new Aead(secret);
     Aead same = new Aead(secret);

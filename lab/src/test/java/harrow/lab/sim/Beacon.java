@@ -47,7 +47,7 @@ final class Beacon implements Protocol {
 
   @Override
   public void join(long nowUs, String group) {
-    effects.emit(new Event.View(group, me, me, List.of(me), List.of(me), me, "alone"));
+    effects.emit(new Event.View(group, me, me, List.of(me), List.of(me), me, null, "alone"));
   }
 
   @Override

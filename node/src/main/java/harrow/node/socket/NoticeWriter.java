@@ -2,17 +2,20 @@ package harrow.node.socket;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import harrow.node.clients.Notice;
+import harrow.protocol.api.Audit;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Status;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 
 /** Writes events as JSON lines. The same notice always gives the same bytes. */
 public final class NoticeWriter {
   private static final int PROTOCOL = 1;
+  private static final HexFormat HEX = HexFormat.of();
 
   private final JsonGenerator json;
   private final MessageWriter messages;
@@ -80,6 +83,30 @@ public final class NoticeWriter {
     strings("moved_with", view.movedWith());
     json.writeStringField("key_id", view.keyId());
     json.writeNumberField("next_seq", nextSeq);
+    if (view.audit() != null) {
+      audit(view.audit());
+    }
+  }
+
+  private void audit(Audit audit) throws IOException {
+    Audit.Place place = audit.place();
+    json.writeObjectFieldStart("audit");
+    hex("leaf", place.leaf());
+    hex("subtree", place.subtree());
+    hex("parent", place.parent());
+    json.writeArrayFieldStart("children");
+    for (long child : place.children()) {
+      json.writeString(HEX.toHexDigits(child));
+    }
+    json.writeEndArray();
+    hex("top", place.top());
+    hex("origin", audit.origin());
+    hex("specimen", audit.specimen());
+    json.writeEndObject();
+  }
+
+  private void hex(String name, long value) throws IOException {
+    json.writeStringField(name, HEX.toHexDigits(value));
   }
 
   private void left(Notice.Left left) throws IOException {

@@ -1,6 +1,7 @@
 package harrow.protocol.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the protocol tells the applications of a group. Members are written NAME/INCARNATION. */
 public sealed interface Event {
@@ -14,6 +15,7 @@ public sealed interface Event {
       List<String> members,
       List<String> movedWith,
       String keyId,
+      @Nullable Audit audit,
       String cause)
       implements Event {}
 

@@ -2,6 +2,7 @@ package harrow.protocol.keytree;
 
 import harrow.crypto.Entropy;
 import harrow.crypto.Secret;
+import harrow.protocol.api.Audit;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Counters;
 import java.nio.ByteBuffer;
@@ -24,6 +25,7 @@ public final class Fold {
   private final byte[] blindedLeaf;
   private final List<Exchange> exchanges = new ArrayList<>();
   private final Set<ByteBuffer> childKeys = new HashSet<>();
+  private final List<Long> folded = new ArrayList<>();
   private @Nullable ShareTree shares;
   private @Nullable Secret subtree;
   private byte @Nullable [] blindedSubtree;
@@ -46,8 +48,12 @@ public final class Fold {
       return OptionalInt.empty();
     }
     Optional<Exchange> exchange = exchange(leaf, childKey, blindedLeaf, childKey);
-    exchange.ifPresent(exchanges::add);
-    return exchange.isPresent() ? OptionalInt.of(exchanges.size() - 1) : OptionalInt.empty();
+    if (exchange.isEmpty()) {
+      return OptionalInt.empty();
+    }
+    exchanges.add(exchange.get());
+    folded.add(head(childKey));
+    return OptionalInt.of(exchanges.size() - 1);
   }
 
   /** The blinded key of this member's subtree. No child can be added after this. */
@@ -80,7 +86,8 @@ public final class Fold {
       }
       secret = above.get();
     }
-    ViewKey key = new ViewKey(secret.derive("harrow view", context, terms));
+    Audit.Place place = place(steps, secret.mark());
+    ViewKey key = new ViewKey(secret.derive("harrow view", context, terms), place);
     secret.erase();
     return Optional.of(key);
   }
@@ -94,6 +101,16 @@ public final class Fold {
     if (subtree != null) {
       subtree.erase();
     }
+  }
+
+  private Audit.Place place(List<Step> steps, long top) {
+    long answered = steps.isEmpty() ? 0 : head(blinded());
+    long parent = steps.isEmpty() ? 0 : head(steps.getFirst().parentKey());
+    return new Audit.Place(head(blindedLeaf), answered, parent, List.copyOf(folded), top);
+  }
+
+  private static long head(byte[] blinded) {
+    return ByteBuffer.wrap(blinded).getLong();
   }
 
   private Optional<Secret> climb(Secret secret, byte[] blinded, Step step) {

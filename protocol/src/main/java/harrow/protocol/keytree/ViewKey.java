@@ -2,8 +2,11 @@ package harrow.protocol.keytree;
 
 import harrow.crypto.Aead;
 import harrow.crypto.Secret;
+import harrow.protocol.api.Audit;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What is kept of a view's key: the cipher for its messages, and two one-way names for it (K5). */
 public final class ViewKey {
@@ -13,9 +16,12 @@ public final class ViewKey {
   private final byte[] commitment;
   private final String keyId;
   private final Aead cipher;
+  private final Audit.@Nullable Place place;
   private long sealed;
 
-  ViewKey(Secret key) {
+  /** A key without a place in the tree has no audit. */
+  ViewKey(Secret key, Audit.@Nullable Place place) {
+    this.place = place;
     commitment = key.fingerprint("harrow commitment");
     keyId = HexFormat.of().formatHex(key.fingerprint("harrow key id"), 0, KEY_ID_BYTES);
     Secret messages = key.derive("harrow messages");
@@ -38,9 +44,20 @@ public final class ViewKey {
   }
 
   public byte[] seal(int myPlace, byte[] plain) {
+    return seal(myPlace, ++sealed, plain);
+  }
+
+  private byte[] seal(int myPlace, long counter, byte[] plain) {
     byte[] out = new byte[plain.length + Aead.TAG_BYTES];
-    cipher.seal(myPlace, ++sealed, NOTHING, 0, 0, plain, 0, plain.length, out, 0);
+    cipher.seal(myPlace, counter, NOTHING, 0, 0, plain, 0, plain.length, out, 0);
     return out;
+  }
+
+  /** K6. The specimen takes the counter 0, under which no message is sealed or accepted. */
+  public @Nullable Audit audit(int myPlace) {
+    return place == null
+        ? null
+        : new Audit(place, cipher.origin(), ByteBuffer.wrap(seal(myPlace, 0, NOTHING)).getLong());
   }
 
   public Optional<byte[]> open(int sender, long counter, byte[] in) {

@@ -174,6 +174,7 @@ final class Views {
             labels,
             movers.size() == labels.size() ? labels : Roster.labels(movers),
             next.keyId(),
+            next.audit(),
             (cause == Cause.DOUBT ? Cause.LOSS : cause).name().toLowerCase(Locale.ROOT)));
     next.throttle(throttled);
     next.resume();

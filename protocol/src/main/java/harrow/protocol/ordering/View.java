@@ -3,6 +3,7 @@ package harrow.protocol.ordering;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.api.Audit;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
@@ -336,6 +337,10 @@ public final class View {
 
   public String keyId() {
     return key.keyId();
+  }
+
+  public @Nullable Audit audit() {
+    return key.audit(me);
   }
 
   public Roster roster() {

@@ -48,7 +48,7 @@ final class Climber {
   }
 
   ViewKey key(byte[] terms) {
-    return new ViewKey(secret.derive("harrow view", context, terms));
+    return new ViewKey(secret.derive("harrow view", context, terms), null);
   }
 
   void erase() {
