@@ -31,6 +31,7 @@ class HostsIT {
     assertThat(report.at("/not_applied")).isEmpty();
     assertThat(report.at("/messages/missed").asLong()).isZero();
     assertThat(report.at("/deliveries").asLong()).isGreaterThan(2000);
+    assertThat(report.at("/detail/audited_views").asLong()).isPositive();
     assertThat(Harrow.events(report)).hasSize(5).endsWith("lose the machine of valley.2");
     assertThat(report.at("/detail/events/0/split_ms/judged").asInt()).isEqualTo(2);
     assertThat(report.at("/detail/events/4").toString()).contains("\"judged\":1");

@@ -34,6 +34,7 @@ public final class Checker {
     Evidence evidence = new Evidence(run, group, seats, rosters, findings.violations);
     seats.forEach(seat -> findings.violations.addAll(seat.violations()));
     Keys.check(evidence);
+    KeyAudits.check(evidence, findings);
     Order.check(evidence);
     Provenance.check(evidence);
     Outcomes.check(evidence);

@@ -35,6 +35,8 @@ public final class Findings {
   long deliveries;
   long needlessViews;
   long evictions;
+  long auditedViews;
+  long unaudited;
   Spread waits = new Spread();
   Spread calmWaits = new Spread();
   Spread calmDeliveries = new Spread();
@@ -65,6 +67,8 @@ public final class Findings {
     deliveries += other.deliveries;
     needlessViews += other.needlessViews;
     evictions += other.evictions;
+    auditedViews += other.auditedViews;
+    unaudited += other.unaudited;
     waits.addAll(other.waits);
     calmWaits.addAll(other.calmWaits);
     calmDeliveries.addAll(other.calmDeliveries);

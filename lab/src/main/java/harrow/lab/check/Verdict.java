@@ -99,6 +99,7 @@ public record Verdict(Report report, Timeline timeline) {
                     each.text()))
             .toList(),
         found.evictions,
+        found.auditedViews,
         events,
         Report.MeanMax.of(
             measured.nodes().stream().mapToDouble(node -> node.packetsSent() / seconds(run))),
@@ -166,6 +167,10 @@ public record Verdict(Report report, Timeline timeline) {
       notes.add(
           "The links start out beyond the deadlines' limits, so nothing is judged meanwhile, for "
               + Rosters.some(found.neverAtRest));
+    }
+    if (found.unaudited > 0) {
+      notes.add(
+          found.unaudited + " view events had no audit, so how their keys were made is unchecked");
     }
     return notes;
   }

@@ -11,6 +11,7 @@ import harrow.lab.record.Stamp;
 import harrow.lab.record.ViewNotice;
 import harrow.lab.record.Violations;
 import harrow.lab.schedule.Chronicle;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +33,7 @@ public final class Application {
   private final CalmDeliveries calmDeliveries = new CalmDeliveries();
   private final CounterReadings readings = new CounterReadings();
   private final Violations violations = Violations.none();
+  private final Map<Long, String> groupsByLeaf = new HashMap<>();
   private @Nullable Connection connection;
   private boolean measuring;
   private long statusDueUs = Long.MAX_VALUE;
@@ -55,6 +57,7 @@ public final class Application {
     Seat seat = reading(nowUs, group);
     if (seat != null) {
       seat.view(nowUs, notice);
+      checkLeaf(nowUs, group, notice);
       if (measuring) {
         statusDueUs = Math.min(statusDueUs, nowUs + statusDelayUs);
         askIfDue(nowUs);
@@ -167,6 +170,20 @@ public final class Application {
     seats.values().forEach(seat -> records.accept(seat.finish(reading)));
     return new NodeRecord(
         calmDeliveries.finish(), readings.cost(), readings.totals(), peers, violations);
+  }
+
+  /** Groups are judged apart, so only here can one leaf be seen in two of them. */
+  private void checkLeaf(long nowUs, String group, ViewNotice notice) {
+    if (notice.audit() != null) {
+      String first = groupsByLeaf.computeIfAbsent(notice.audit().leaf(), _ -> group);
+      if (!first.equals(group)) {
+        violations.add(
+            Promise.ONE_KEY,
+            nowUs,
+            "%s: in view %s, %s used a leaf that it had used in %s"
+                .formatted(group, notice.view(), notice.me(), first));
+      }
+    }
   }
 
   private void askIfDue(long nowUs) {

@@ -43,6 +43,7 @@ final class Compactor {
     return new Tenure(
         tenure.view(),
         tenure.keyId(),
+        tenure.audit(),
         names.computeIfAbsent(tenure.members(), same -> same),
         names.computeIfAbsent(tenure.movedWith(), same -> same),
         tenure.cause(),

@@ -6,15 +6,18 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import harrow.lab.direct.Application;
 import harrow.lab.direct.Connection;
+import harrow.lab.record.KeyAudit;
 import harrow.lab.record.Outcome;
 import harrow.lab.record.ViewNotice;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One event of the client API, with its fields in any order. Unknown ones are ignored. */
 final class EventLine {
@@ -39,6 +42,7 @@ final class EventLine {
   private List<String> movedWith = List.of();
   private List<String> missing = List.of();
   private Map<String, Long> counters = Map.of();
+  private @Nullable KeyAudit audit;
 
   /** Reads the object at whose start the parser stands. */
   EventLine(JsonParser json) throws IOException {
@@ -60,6 +64,7 @@ final class EventLine {
         case "members" -> members = strings(json);
         case "moved_with" -> movedWith = strings(json);
         case "key_id" -> keyId = json.getText();
+        case "audit" -> audit = audit(json);
         case "next_seq" -> nextSeq = json.getValueAsLong();
         case "cause" -> cause = json.getText();
         case "confirmed" -> confirmed = json.getValueAsBoolean();
@@ -81,7 +86,9 @@ final class EventLine {
       }
       case "view" ->
           application.view(
-              nowUs, group, new ViewNotice(view, me, members, movedWith, keyId, nextSeq, cause));
+              nowUs,
+              group,
+              new ViewNotice(view, me, members, movedWith, keyId, audit, nextSeq, cause));
       case "rekeying" -> application.rekeying(nowUs, group);
       case "left" -> application.left(nowUs, group, reason, confirmed);
       case "status" -> application.status(counters, peers);
@@ -89,6 +96,36 @@ final class EventLine {
       case "hello" -> application.attached(nowUs, connection);
       default -> {}
     }
+  }
+
+  private static KeyAudit audit(JsonParser json) throws IOException {
+    Map<String, String> fields = new HashMap<>();
+    List<String> children = List.of();
+    for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+      json.nextToken();
+      if (name.equals("children")) {
+        children = strings(json);
+      } else {
+        fields.put(name, json.getText());
+      }
+      json.skipChildren();
+    }
+    return new KeyAudit(
+        hex(fields, "leaf"),
+        hex(fields, "subtree"),
+        hex(fields, "parent"),
+        children.stream().map(HexFormat::fromHexDigitsToLong).toList(),
+        hex(fields, "top"),
+        hex(fields, "origin"),
+        hex(fields, "specimen"));
+  }
+
+  private static long hex(Map<String, String> fields, String name) {
+    String digits = fields.get(name);
+    if (digits == null) {
+      throw new IllegalArgumentException("an audit has no " + name);
+    }
+    return HexFormat.fromHexDigitsToLong(digits);
   }
 
   private static List<String> strings(JsonParser json) throws IOException {

@@ -3,6 +3,7 @@ package harrow.lab.record;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Folds one member's deliveries in one view as they arrive. */
 final class Folding {
@@ -12,6 +13,7 @@ final class Folding {
   long rekeyingUs = SeatRecord.NEVER;
 
   private final String keyId;
+  private final @Nullable KeyAudit audit;
   private final String cause;
   private final Roster movedWith;
   private final ByteArrayOutputStream trail = new ByteArrayOutputStream();
@@ -24,6 +26,7 @@ final class Folding {
   Folding(long nowUs, ViewNotice notice, Rosters rosters) {
     view = notice.view();
     keyId = notice.keyId();
+    audit = notice.audit();
     cause = notice.cause();
     roster = rosters.of(notice.members());
     movedWith = rosters.of(notice.movedWith());
@@ -61,6 +64,7 @@ final class Folding {
     return new SeatRecord.Tenure(
         view,
         keyId,
+        audit,
         roster.members(),
         movedWith.members(),
         cause,

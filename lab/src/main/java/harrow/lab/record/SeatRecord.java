@@ -54,6 +54,7 @@ public record SeatRecord(
   public record Tenure(
       String view,
       String keyId,
+      @Nullable KeyAudit audit,
       List<String> members,
       List<String> movedWith,
       String cause,

@@ -78,12 +78,14 @@ public record Report(
    * @param violations the first few of each promise, in words
    * @param evictions views that left out a member of the one before, which had been within reach
    *     for 10 s
+   * @param auditedViews views whose members' key audits were checked
    * @param counters the nodes' own counters after time 0, summed
    */
   public record Detail(
       double formedS,
       List<String> violations,
       long evictions,
+      long auditedViews,
       List<Aftermath> events,
       MeanMax packetsPerS,
       MeanMax kbitS,

@@ -2,16 +2,19 @@ package harrow.lab.sim;
 
 import harrow.lab.direct.Application;
 import harrow.lab.direct.Connection;
+import harrow.lab.record.KeyAudit;
 import harrow.lab.record.Outcome;
 import harrow.lab.record.ViewNotice;
 import harrow.node.clients.Notice;
 import harrow.node.clients.Outlet;
 import harrow.node.clients.Request;
+import harrow.protocol.api.Audit;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Result;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The connection between a simulated node and its application, with a buffer each way. */
 final class ClientSocket implements Connection, Outlet {
@@ -78,7 +81,14 @@ final class ClientSocket implements Connection, Outlet {
                 nowUs,
                 v.group(),
                 new ViewNotice(
-                    v.view(), v.me(), v.members(), v.movedWith(), v.keyId(), nextSeq, v.cause()));
+                    v.view(),
+                    v.me(),
+                    v.members(),
+                    v.movedWith(),
+                    v.keyId(),
+                    audit(v.audit()),
+                    nextSeq,
+                    v.cause()));
         case Notice.Rekeying(String group) -> application.rekeying(nowUs, group);
         case Notice.Left(String group, String reason, boolean confirmed) ->
             application.left(nowUs, group, reason, confirmed);
@@ -93,6 +103,21 @@ final class ClientSocket implements Connection, Outlet {
   private void request(Request request) {
     requests.add(request);
     wakeNode.run();
+  }
+
+  private static @Nullable KeyAudit audit(@Nullable Audit audit) {
+    if (audit == null) {
+      return null;
+    }
+    Audit.Place at = audit.place();
+    return new KeyAudit(
+        at.leaf(),
+        at.subtree(),
+        at.parent(),
+        at.children(),
+        at.top(),
+        audit.origin(),
+        audit.specimen());
   }
 
   private static Outcome outcome(Result result) {

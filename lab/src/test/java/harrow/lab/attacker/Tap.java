@@ -142,6 +142,11 @@ public final class Tap {
     }
   }
 
+  /** The attacker reads the audits too. */
+  public void published(byte[] audit) {
+    transcript.exposed.addAll(secrets.glimpsedIn(audit));
+  }
+
   /** What is on a disk stays there. */
   public void stored(byte[] bytes) {
     secrets.glimpsedIn(bytes).forEach(secret -> biography.keep(secret, transcript.tick()));

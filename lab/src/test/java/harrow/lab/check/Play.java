@@ -7,6 +7,7 @@ import harrow.lab.direct.Director;
 import harrow.lab.direct.Stage;
 import harrow.lab.network.Network;
 import harrow.lab.plan.Plan;
+import harrow.lab.record.KeyAudit;
 import harrow.lab.record.Outcome;
 import harrow.lab.record.Recording;
 import harrow.lab.record.ViewNotice;
@@ -125,10 +126,29 @@ final class Play implements Stage {
   }
 
   Play install(int node, String view, String key, List<String> members, List<String> movedWith) {
+    return install(node, view, key, members, movedWith, null);
+  }
+
+  /** The first nodes install a view of the first so many, and give these audits. */
+  Play audited(String view, int size, KeyAudit... audits) {
+    List<String> members = members(IntStream.range(0, size).toArray());
+    for (int node = 0; node < audits.length; node++) {
+      install(node, view, "key of " + view, members, members, audits[node]);
+    }
+    return this;
+  }
+
+  private Play install(
+      int node,
+      String view,
+      String key,
+      List<String> members,
+      List<String> movedWith,
+      KeyAudit audit) {
     views[node] = view;
     delivered[node] = 0;
     application(node)
-        .view(nowUs, "g", new ViewNotice(view, me(node), members, movedWith, key, 1, ""));
+        .view(nowUs, "g", new ViewNotice(view, me(node), members, movedWith, key, audit, 1, ""));
     return this;
   }
 

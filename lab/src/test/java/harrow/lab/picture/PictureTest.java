@@ -118,7 +118,7 @@ class PictureTest {
             new Report.Node(null, null, null, 1),
             new Report.Uplink(null, null, null),
             List.of(),
-            new Report.Detail(1, violations, 0, List.of(), spread, spread, spread, Map.of()),
+            new Report.Detail(1, violations, 0, 0, List.of(), spread, spread, spread, Map.of()),
             null);
     Path file = dir.resolve("report.html");
     Picture.write(report, timeline, file);

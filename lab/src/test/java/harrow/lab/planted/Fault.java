@@ -8,7 +8,7 @@ import java.util.List;
 enum Fault {
   /** A node draws one leaf and keeps it, so a leaver reads what is said after it has returned. */
   REUSED_LEAF(
-      List.of(Flaw.LEAF_USED_TWICE, Flaw.OUTSIDER_READS),
+      List.of(Promise.ONE_KEY, Flaw.LEAF_USED_TWICE, Flaw.OUTSIDER_READS),
       new Edit(
           "protocol.keytree.Fold",
           "Secret.random(entropy)",
@@ -16,7 +16,7 @@ enum Fault {
 
   /** After a leave, the new key is a hash of the last one. Every key still has an id of its own. */
   REKEY_HASHES_THE_OLD_KEY(
-      List.of(Flaw.OUTSIDER_READS, Flaw.LEAF_USED_TWICE),
+      List.of(Promise.ONE_KEY, Flaw.OUTSIDER_READS, Flaw.LEAF_USED_TWICE),
       new Edit(
           "protocol.membership.RollCall",
           "new Fold(context, station.entropy, station.counters)",
@@ -35,7 +35,7 @@ enum Fault {
 
   /** After a leave, the first child to answer stays in the key but is struck from the list. */
   MEMBER_DROPPED_AFTER_ITS_FOLD(
-      List.of(Flaw.OUTSIDER_READS, Symptom.EVICTION),
+      List.of(Promise.ONLY_MEMBERS, Flaw.OUTSIDER_READS, Symptom.EVICTION),
       new Edit(
           "protocol.membership.RollCall",
           "tally.add(holdings.get(i), members.get(i));",
@@ -89,7 +89,7 @@ enum Fault {
 
   /** The tree is built, but the key comes from the terms alone. */
   KEY_WITHOUT_LEAVES(
-      List.of(Flaw.NO_LEAF_FROM_A_MEMBER, Flaw.OUTSIDER_READS),
+      List.of(Promise.ONE_KEY, Flaw.NO_LEAF_FROM_A_MEMBER, Flaw.OUTSIDER_READS),
       new Edit(
           "protocol.keytree.Fold",
           "secret.derive(\"harrow view\"",
@@ -97,13 +97,14 @@ enum Fault {
 
   /** Messages are sealed under the commitment, which only the links hide. */
   KEY_ON_THE_WIRE(
-      List.of(Flaw.OUTSIDER_READS),
+      List.of(Promise.ONE_KEY, Flaw.OUTSIDER_READS),
       new Edit(
           "protocol.keytree.ViewKey", "key.derive(\"harrow messages\")", "Secret.of(commitment)")),
 
   /** All senders count their nonces in one lane. */
   SHARED_NONCES(
-      List.of(Flaw.NONCE_USED_TWICE), new Edit("crypto.Aead", "putInt(0, lane)", "putInt(0, 0)"));
+      List.of(Promise.ONLY_MEMBERS, Flaw.NONCE_USED_TWICE),
+      new Edit("crypto.Aead", "putInt(0, lane)", "putInt(0, 0)"));
 
   /** What the checker counts without holding it to be a broken promise. */
   enum Symptom {
@@ -113,15 +114,11 @@ enum Fault {
   /** Promises that the checker must find broken, and flaws that the attacker must find. */
   final List<Enum<?>> exposedBy;
 
-  private final List<Edit> edits;
+  final List<Edit> edits;
 
   Fault(List<Enum<?>> exposedBy, Edit... edits) {
     this.exposedBy = exposedBy;
     this.edits = List.of(edits);
-  }
-
-  boolean showsToClients() {
-    return !exposedBy.stream().allMatch(Flaw.class::isInstance);
   }
 
   Variant plant() {

@@ -8,6 +8,7 @@ import harrow.lab.plan.Plan;
 import harrow.lab.planted.Variant;
 import harrow.lab.record.Recording;
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Audit;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
@@ -15,7 +16,9 @@ import harrow.protocol.api.Protocol;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /** The simulator with a tap on every node. It runs inside a {@link Variant}'s class loader. */
 public final class TappedSimulation implements Variant.Simulator {
@@ -58,6 +61,15 @@ public final class TappedSimulation implements Variant.Simulator {
     }
   }
 
+  private static byte[] bytes(Audit audit) {
+    Audit.Place at = audit.place();
+    ByteBuffer bytes = ByteBuffer.allocate((6 + at.children().size()) * Long.BYTES);
+    LongStream.of(at.leaf(), at.subtree(), at.parent(), at.top(), audit.origin(), audit.specimen())
+        .forEach(bytes::putLong);
+    at.children().forEach(bytes::putLong);
+    return bytes.array();
+  }
+
   private record TappedEffects(Effects real, Tap tap) implements Effects {
     @Override
     public void transmit(Address to, byte[] datagram, int length) {
@@ -68,8 +80,10 @@ public final class TappedSimulation implements Variant.Simulator {
     @Override
     public void emit(Event event) {
       switch (event) {
-        case Event.View view ->
-            tap.installed(view.group(), view.view(), view.keyId(), view.members());
+        case Event.View view -> {
+          tap.installed(view.group(), view.view(), view.keyId(), view.members());
+          tap.published(bytes(view.audit()));
+        }
         case Event.Message message -> tap.delivered(message.view(), message.payload().bytes());
         case Event.Left left -> tap.left(left.group());
         default -> {}
