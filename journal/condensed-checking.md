@@ -23,10 +23,12 @@ names the place.
 A hash does not say *which* messages were delivered, and that is needed for "refused never left" and "only in the sending view".
 One client's messages keep their order, so the first serial, the last and the count from each sender say it.
 
-**Faults in the key.** Six planted faults were seen only by the attacker. One, a member dropped after its leaf was folded in,
-leaves a trace with clients, and is now counted as an eviction. For the other five we considered having nodes report their
-blinded leaves. That would catch the reused leaf alone, on the word of the faulty node, so it was not built. A test shows instead
-that their runs and the sound one give clients the same records.
+**Faults in the key.** Six planted faults were at first seen only by the attacker. We considered having nodes report their blinded
+leaves, thought that it would catch the reused leaf alone, and did not build it. That was too quick: see [the key audit](key-audit.md).
+
+**The end of a run.** Records were closed one after another while the readers went on. At five times the load, two messages were
+`stable` at a sender whose record was still open, and "not delivered" by members whose records had been closed. Outcomes now stop
+everywhere first, and deliveries are read for a second more. Nothing gets longer to be confirmed, and a member that lacks a message is still a violation.
 
 **Confirmation needs the truth while the run is on.** Whether a `partial` confirms a message decides whether it is sent again,
 so the application must know the group's sides at once. The steps follow from the seed, so every director works them out for

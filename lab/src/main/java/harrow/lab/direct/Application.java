@@ -36,6 +36,7 @@ public final class Application {
   private final Map<Long, String> groupsByLeaf = new HashMap<>();
   private @Nullable Connection connection;
   private boolean measuring;
+  private boolean timeIsUp;
   private long statusDueUs = Long.MAX_VALUE;
   private int peers;
 
@@ -86,14 +87,14 @@ public final class Application {
 
   public synchronized void outcome(long nowUs, String group, long ref, Outcome outcome) {
     Seat seat = reading(nowUs, group);
-    if (seat != null && seat.recorder.outcome(nowUs, ref, outcome)) {
+    if (seat != null && !timeIsUp && seat.recorder.outcome(nowUs, ref, outcome)) {
       seat.outbox.outcome(nowUs, ref, outcome);
     }
   }
 
   public synchronized void left(long nowUs, String group, String reason, boolean confirmed) {
     Seat seat = reading(nowUs, group);
-    if (seat != null) {
+    if (seat != null && !timeIsUp) {
       seat.left(nowUs, reason, confirmed);
     }
   }
@@ -163,6 +164,12 @@ public final class Application {
 
   synchronized boolean idle() {
     return seats.values().stream().allMatch(seat -> seat.outbox.idle());
+  }
+
+  /** No send or leave ends after this, but views and deliveries are still recorded. */
+  synchronized void callTime(boolean reading) {
+    timeIsUp = true;
+    seats.values().forEach(seat -> seat.giveUp(reading));
   }
 
   synchronized NodeRecord finish(boolean reading, Consumer<SeatRecord> records) {

@@ -144,18 +144,30 @@ public final class Director {
     return nowUs >= Math.min(overUs, lastUs());
   }
 
+  /**
+   * For a stage whose clients are not all read at one instant. What is not confirmed now is missed,
+   * but until {@link #finish} members may still show that they had what was confirmed.
+   */
+  public void callTime() {
+    applications.forEach((node, application) -> application.callTime(isReading(node)));
+  }
+
   /** Ends the recording. If the run never began, time 0 is taken to be now. */
   public Recording finish(long nowUs) {
-    Situation now = chronicle.now();
     Map<Integer, List<SeatRecord>> seats = new TreeMap<>();
     List<NodeRecord> nodes = new ArrayList<>();
     applications.forEach((node, application) ->
         nodes.add(
             application.finish(
-                !now.paused().get(node) && !now.stalled().get(node),
+                isReading(node),
                 seat -> seats.computeIfAbsent(seat.group(), _ -> new ArrayList<>()).add(seat))));
     return new Recording(
         plan, chronicle, playing == null ? nowUs : playing.zeroUs(), nowUs, seats, nodes);
+  }
+
+  private boolean isReading(int node) {
+    Situation now = chronicle.now();
+    return !now.paused().get(node) && !now.stalled().get(node);
   }
 
   private void tick(long nowUs) {

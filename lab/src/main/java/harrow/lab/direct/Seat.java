@@ -84,8 +84,12 @@ final class Seat {
     end(nowUs, Ending.CRASHED);
   }
 
-  SeatRecord finish(boolean reading) {
+  void giveUp(boolean reading) {
     outbox.close(reading && !recorder.leaving() ? Fate.MISSED : Fate.ABANDONED);
+  }
+
+  SeatRecord finish(boolean reading) {
+    giveUp(reading);
     return recorder.finish(reading, outbox.done());
   }
 

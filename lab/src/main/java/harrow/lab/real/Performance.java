@@ -27,6 +27,9 @@ public final class Performance implements AutoCloseable {
   private static final long FORMING_POLL_US = 200_000;
   private static final int PROGRESS_EVERY_S = 10;
 
+  /** Longer than a delivery has been seen to lie unread, and than machines' clocks differ. */
+  private static final long LAST_READING_US = SECOND_US;
+
   private final Setting setting;
   private final Shaping shaping;
   private final Busiest busiest;
@@ -106,13 +109,14 @@ public final class Performance implements AutoCloseable {
     if (zeroUs == Long.MAX_VALUE) {
       testbed.begin();
     }
+    long endUs = RunClock.nowUs();
+    director.callTime();
+    Map<Integer, Measurements.Node> nodes = testbed.meter().nodes();
+    List<Measurements.Uplink> uplinks = shaping.line().map(DelayLine::uplinks).orElse(List.of());
+    Strain strain = testbed.meter().strain();
+    RunClock.sleepUntil(RunClock.nowUs() + LAST_READING_US);
     Result result =
-        new Result(
-            director.finish(RunClock.nowUs()),
-            testbed.meter().nodes(),
-            shaping.line().map(DelayLine::uplinks).orElse(List.of()),
-            testbed.notApplied(),
-            testbed.meter().strain());
+        new Result(director.finish(endUs), nodes, uplinks, testbed.notApplied(), strain);
     testbed.fleet.close();
     return result;
   }

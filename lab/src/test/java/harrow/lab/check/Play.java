@@ -186,6 +186,11 @@ final class Play implements Stage {
     return leaver;
   }
 
+  Play callTime() {
+    director.callTime();
+    return this;
+  }
+
   Recording recording() {
     return director.finish(nowUs + 1);
   }

@@ -39,6 +39,34 @@ class SafetyTest {
   }
 
   @Test
+  void whatWasStableInTimeMayBeReadAfterItButMustBeRead() {
+    Play play = new Play();
+    Play.Sent message = play.send(0);
+    play.deliver(message, 0)
+        .outcome(message, Outcome.stable("v1", 1))
+        .callTime()
+        .deliver(message, 1);
+
+    assertThat(play.violations())
+        .singleElement()
+        .asString()
+        .startsWith(Promise.STABLE_IS_SAVED.key())
+        .contains("b.0/1")
+        .doesNotContain("a.1/1");
+  }
+
+  @Test
+  void whatIsStableTooLateIsMissed() {
+    Play play = new Play();
+    Play.Sent message = play.send(0);
+    Report report =
+        play.callTime().deliver(message, 0).outcome(message, Outcome.stable("v1", 1)).report();
+
+    assertThat(report.detail().violations()).isEmpty();
+    assertThat(report.messages().missed()).isEqualTo(1);
+  }
+
+  @Test
   void twoKeysForOneView() {
     Play play = new Play();
     List<String> all = play.members(0, 1, 2);
