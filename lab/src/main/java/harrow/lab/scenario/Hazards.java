@@ -24,11 +24,21 @@ public record Hazards(
     long freezeEveryUs,
     long freezeUs,
     long packetUs,
+    Warming warming,
     long leadUs) {
-  public static final Hazards NONE = new Hazards(1, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+  public static final Hazards NONE = new Hazards(1, 0, 0, 0, 0, 0, 0, 0, 0, Warming.NONE, 0);
 
   /** Whether any delay is asked for, which only the simulator can apply. */
   public boolean delays() {
-    return firstPacketUs > 0 || stallEveryUs > 0 || coldUs > 0 || freezeEveryUs > 0 || packetUs > 0;
+    return firstPacketUs > 0
+        || stallEveryUs > 0
+        || coldUs > 0
+        || freezeEveryUs > 0
+        || sharesCores();
+  }
+
+  /** Whether work takes time on a core that a machine's nodes share. */
+  public boolean sharesCores() {
+    return packetUs > 0 || !warming.equals(Warming.NONE);
   }
 }

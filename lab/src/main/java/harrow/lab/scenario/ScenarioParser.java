@@ -200,6 +200,12 @@ public final class ScenarioParser {
         machines.time("freeze_every_s", 0),
         machines.time("freeze_ms", 0),
         machines.time("packet_ms", 0),
+        new Warming(
+            machines.time("jvm_start_ms", 0),
+            machines.time("jvm_compile_ms", 0),
+            machines.time("jvm_first_message_ms", 0),
+            machines.has("jvm_cold_factor") ? machines.number("jvm_cold_factor", 1, 1000) : 1,
+            machines.time("jvm_cold_ms", 0)),
         machines.time("lead_s", 0));
   }
 }

@@ -13,8 +13,6 @@ final class Life {
   private record Received(Address from, byte[] bytes) {}
 
   final ClientSocket socket;
-  boolean paused;
-  boolean stalled;
 
   private final Switchboard board;
   private final Session session;

@@ -19,6 +19,7 @@ final class Machine {
   final int index;
   private final Hazards hazards;
   private final Core core;
+  private final Jvm jvm;
   private final Spells stalls;
   private final Spells freezes;
   private final SplittableRandom luck;
@@ -30,12 +31,35 @@ final class Machine {
     this.core = core;
     index = plan.machineOf(node);
     hazards = plan.scenario().hazards();
+    jvm = new Jvm(hazards.warming());
+    core.host(jvm);
     stalls =
         new Spells(plan.dice().stream("stalls", index), hazards.stallEveryUs(), hazards.stallUs());
     freezes =
         new Spells(
             plan.dice().stream("freezes", index), hazards.freezeEveryUs(), hazards.freezeUs());
     luck = plan.dice().stream("hazards", node);
+  }
+
+  void started(long nowUs) {
+    core.reach(nowUs);
+    jvm.start();
+  }
+
+  void killed(long nowUs) {
+    core.reach(nowUs);
+    jvm.kill();
+  }
+
+  /** The node cannot listen sooner than this from now. It may take longer: ask again then. */
+  long startingUs(long nowUs) {
+    core.reach(nowUs);
+    return jvm.startingUs();
+  }
+
+  void delivered(long nowUs) {
+    core.reach(nowUs);
+    jvm.deliver();
   }
 
   void booted(long nowUs) {
@@ -49,12 +73,18 @@ final class Machine {
 
   /** The node has sent or read this many packets. */
   void handled(long nowUs, int packets) {
-    core.spend(nowUs, packets * hazards.packetUs());
+    core.reach(nowUs);
+    long workUs = jvm.charge(packets * hazards.packetUs());
+    if (core.cold() > 0) {
+      // However idle its siblings, a node gets no more of the core than each cold JVM does.
+      busyUntilUs = Math.max(busyUntilUs, nowUs) + workUs * (1 + core.cold());
+    }
+    core.spend(workUs);
   }
 
   void worked(long nowUs) {
     if (nowUs < warmUs) {
-      busyUntilUs = nowUs + luck.nextLong(hazards.coldStepUs() + 1);
+      busyUntilUs = Math.max(busyUntilUs, nowUs + luck.nextLong(hazards.coldStepUs() + 1));
     }
   }
 

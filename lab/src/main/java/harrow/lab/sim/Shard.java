@@ -37,7 +37,7 @@ final class Shard {
     return nowUs;
   }
 
-  /** Threads share nothing, so a machine that is dealt to two shards has a core in each. */
+  /** Where cores take time, {@link Sharding} keeps each machine in one shard. */
   Core core(int machine) {
     return cores.computeIfAbsent(machine, _ -> new Core());
   }

@@ -5,6 +5,7 @@ import harrow.lab.plan.Plan;
 import harrow.lab.scenario.Link;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -40,9 +41,19 @@ record Sharding(int[] shardOfNode, int shards, long lookaheadUs) {
       }
       shards += parts;
     }
-    return lookaheadUs < MIN_LOOKAHEAD_US || shardOfNode.length <= NODES_EACH
+    return lookaheadUs < MIN_LOOKAHEAD_US
+            || shardOfNode.length <= NODES_EACH
+            || dividesACore(plan, shardOfNode)
         ? new Sharding(new int[shardOfNode.length], 1, MAX_LOOKAHEAD_US)
         : new Sharding(shardOfNode, shards, lookaheadUs);
+  }
+
+  /** Threads share nothing, so a machine in two shards would have a core in each. */
+  private static boolean dividesACore(Plan plan, int[] shardOfNode) {
+    return plan.scenario().hazards().sharesCores()
+        && IntStream.range(1, shardOfNode.length)
+            .filter(node -> plan.machineOf(node) == plan.machineOf(node - 1))
+            .anyMatch(node -> shardOfNode[node] != shardOfNode[node - 1]);
   }
 
   /** Later entries win, so whatever is in force has the round trips of one of these. */

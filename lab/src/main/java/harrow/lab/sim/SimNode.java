@@ -40,6 +40,12 @@ final class SimNode {
   private @Nullable Life life;
   private int lives;
 
+  /** The process exists, but does not listen yet. */
+  private boolean starting;
+
+  private boolean paused;
+  private boolean stalled;
+
   /** The times of this node's wake-ups in the shard's agenda, earliest first. */
   private final ArrayDeque<Long> alarmsUs = new ArrayDeque<>();
 
@@ -68,6 +74,25 @@ final class SimNode {
           case STALE -> diskAtZero;
           case EMPTY -> Memory.EMPTY;
         };
+    paused = false;
+    stalled = false;
+    starting = true;
+    machine.started(shard.nowUs());
+    runBy(finishStarting(shard.nowUs()));
+  }
+
+  /** Returns when to try again. */
+  private long finishStarting(long nowUs) {
+    long leftUs = machine.startingUs(nowUs);
+    if (leftUs > 0) {
+      return nowUs + Math.max(leftUs, WAKE_US);
+    }
+    starting = false;
+    listen();
+    return Long.MAX_VALUE;
+  }
+
+  private void listen() {
     Plan.Node node = world.plan().nodes().get(index);
     Rig.Boot boot =
         new Rig.Boot(
@@ -98,18 +123,20 @@ final class SimNode {
 
   void kill() {
     life = null;
+    starting = false;
+    machine.killed(shard.nowUs());
   }
 
   void pause(boolean paused) {
-    if (life != null) {
-      life.paused = paused;
+    this.paused = paused;
+    if (life != null || starting) {
       wake();
     }
   }
 
   void stall(boolean stalled) {
+    this.stalled = stalled;
     if (life != null) {
-      life.stalled = stalled;
       read(life);
       wake();
     }
@@ -141,9 +168,16 @@ final class SimNode {
     long nextUs = dueUs;
     if (dueUs <= nowUs) {
       dueUs = Long.MAX_VALUE;
-      nextUs = life == null || life.paused ? Long.MAX_VALUE : cycle(life, nowUs);
+      nextUs = paused ? Long.MAX_VALUE : run(nowUs);
     }
     runBy(nextUs);
+  }
+
+  private long run(long nowUs) {
+    if (starting) {
+      return finishStarting(nowUs);
+    }
+    return life == null ? Long.MAX_VALUE : cycle(life, nowUs);
   }
 
   private long cycle(Life running, long nowUs) {
@@ -165,7 +199,7 @@ final class SimNode {
   }
 
   private void read(Life running) {
-    if (!running.stalled) {
+    if (!stalled) {
       running.socket.read(shard.nowUs());
     }
   }
@@ -206,6 +240,9 @@ final class SimNode {
 
     @Override
     public void emit(Event event) {
+      if (event instanceof Event.Message) {
+        machine.delivered(shard.nowUs());
+      }
       events.accept(event);
     }
 
