@@ -21,7 +21,7 @@ others used.
 **Many machines.** The schedule and the traffic follow from the seed, so only two things need agreeing: who is `busiest`, and
 which machines are lost. Both go through machine 0, over connections opened before time 0. A heartbeat each second from a
 thousand machines would have been a thousand packets a second on machine 0's one core, so machines probe two fixed peers
-instead, and machine 0 hears only of silence.
+instead, and machine 0 hears only of silence. That left machine 0 as the one whose loss lost the run, so machine 1 now hears all the same, and stands in.
 
 A loss is not fed into the schedule, because draws skip nodes that are down, and machines learn of it at different times.
 It is laid over the steps instead: at once for the applications, and at its true time for the judges.

@@ -37,7 +37,8 @@ final class RealOptions {
   @Option(
       names = "--index",
       paramLabel = "N",
-      description = "For hosts: this machine's line in that file, from 0. Machine 0 reports.")
+      description =
+          "For hosts: this machine's line in that file, from 0. Machine 0 reports, or else 1.")
   private @Nullable Integer index;
 
   @Option(

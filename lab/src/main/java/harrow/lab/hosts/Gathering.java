@@ -13,8 +13,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Machine 0's gathering at the end: every machine's summary, then every group's judgement. If a
- * machine is lost meanwhile, the groups that depended on it are judged again without it.
+ * The leading hub's gathering at the end: every machine's summary, then every group's judgement. If
+ * a machine is lost meanwhile, the groups that depended on it are judged again without it.
  */
 final class Gathering {
   private static final long SUMMARY_PATIENCE_US = 45_000_000;
@@ -41,11 +41,19 @@ final class Gathering {
     local.plan().groups().forEach(group -> unjudged.add(group.index()));
   }
 
-  void gather() throws InterruptedException {
+  /**
+   * The hubs number their rounds apart, so that records of the one are not taken for the other's.
+   */
+  static int callerOf(Note.Roll roll) {
+    return roll.round() / ROUNDS;
+  }
+
+  void gather(int self) throws InterruptedException {
     await(IntStream.range(0, hosts.count()).boxed().toList(), SUMMARY_PATIENCE_US);
     for (int round = 0; round < ROUNDS && !unjudged.isEmpty(); round++) {
       lostUs.putAll(hub.lostUs());
-      Note.Roll roll = new Note.Roll(round, Map.copyOf(lostUs), List.copyOf(unjudged));
+      Note.Roll roll =
+          new Note.Roll(self * ROUNDS + round, Map.copyOf(lostUs), List.copyOf(unjudged));
       Set<Integer> judges = new Docket(hosts, local, roll).groupsByJudge().keySet();
       progress.accept(
           "checking %d groups on %d machines".formatted(unjudged.size(), judges.size()));

@@ -32,7 +32,7 @@ public final class HostsRun {
   /** What every machine must be given alike. Time 0 is the start plus the lead. */
   public record Terms(Hosts hosts, Instant start, Duration lead, Supply supply) {}
 
-  /** Takes the verdict, on machine 0. */
+  /** Takes the verdict, on machine 0, or on machine 1 if that is lost. */
   public interface Publisher {
     void publish(Verdict verdict) throws IOException;
   }
@@ -40,8 +40,11 @@ public final class HostsRun {
   /** Coarse, because on one core every waking of the lab is taken from the nodes. */
   private static final long TICK_US = 10_000;
 
-  /** Leaves time for the counts to reach machine 0, and for their ranking to come back. */
+  /** Leaves time for the counts to reach the hubs, and for their ranking to come back. */
   private static final long BUSIEST_LEAD_US = 1_500_000;
+
+  /** Time for a hub to tell every machine that the run is over. */
+  private static final Duration FAREWELL = Duration.ofSeconds(20);
 
   private final Terms terms;
   private final Hosts hosts;
@@ -53,7 +56,7 @@ public final class HostsRun {
   private final Judge judge;
   private final Optional<Hub> hub;
   private final Closeable door;
-  private final Spoke spoke;
+  private final Allegiance hubs;
   private final Violations unformed = Violations.none();
   private long formedUs;
 
@@ -74,21 +77,25 @@ public final class HostsRun {
     String run = digest(terms);
     busiest = new Busiest(hosts.plan());
     judge = new Judge(hosts, self);
-    hub = self == 0 ? Optional.of(new Hub(hosts, run, zeroUs, progress)) : Optional.empty();
+    hub =
+        self <= Hub.DEPUTY
+            ? Optional.of(new Hub(hosts, self, busiest, run, zeroUs, progress))
+            : Optional.empty();
     door = Door.open(hosts, self, judge, hub);
-    spoke = new Spoke(hosts, self, run, zeroUs, busiest);
+    hubs = new Allegiance(hosts, self, busiest);
+    hubs.connect(run, zeroUs);
   }
 
-  /** Returns whether the whole run kept every promise, once machine 0 has published. */
+  /** Returns whether the whole run kept every promise, once the report is written. */
   public boolean run(NodeCommand command, Path logs, Publisher publisher)
       throws IOException, InterruptedException {
-    Probes probes = new Probes(hosts, self, zeroUs, endUs, spoke::tell);
+    Probes probes = new Probes(hosts, self, zeroUs, endUs, hubs::tell);
     Performance.Result result = perform(command, logs);
     Recording local = result.recording().endingAt(endUs);
     Findings ofNodes = new Findings();
     local.nodes().forEach(ofNodes::add);
     ofNodes.add(unformed);
-    spoke.tell(
+    hubs.tell(
         new Note.Finished(
             new Summary(
                 List.copyOf(result.nodes().values()),
@@ -96,20 +103,37 @@ public final class HostsRun {
                 result.notApplied(),
                 result.strain(),
                 formedUs,
-                spoke.clockAheadUs(),
+                hubs.clockAheadUs(),
                 probes.paths())));
     result.strain().notes().forEach(progress);
-    Optional<Thread> gathering =
-        hub.map(own -> Threads.start("gathering", () -> conclude(own, local, publisher)));
-    Note note = spoke.nextEnding();
-    for (; note instanceof Note.Roll roll; note = spoke.nextEnding()) {
-      judge.sit(new Docket(hosts, local, roll)).ifPresent(spoke::tell);
+    if (self == Hub.DEPUTY) {
+      hub.orElseThrow().watchTheChief(endUs);
     }
-    if (gathering.isPresent()) {
-      gathering.get().join();
-    }
+    boolean passed = shareTheChecking(local, publisher);
+    hub.ifPresent(Hub::close);
     door.close();
-    return note instanceof Note.Over(boolean passed) && passed;
+    return passed;
+  }
+
+  private boolean shareTheChecking(Recording local, Publisher publisher)
+      throws InterruptedException {
+    Thread gathering = null;
+    while (true) {
+      if (gathering == null && hubs.leads()) {
+        gathering = Threads.start("gathering", () -> conclude(hub.orElseThrow(), local, publisher));
+      }
+      Note note = hubs.nextEnding();
+      if (note instanceof Note.Roll roll) {
+        judge
+            .sit(new Docket(hosts, local, roll), hubs::hasEnding)
+            .ifPresent(judged -> hubs.answer(roll, judged));
+      } else if (note instanceof Note.Over(boolean passed)) {
+        if (gathering != null) {
+          gathering.join(FAREWELL);
+        }
+        return passed;
+      }
+    }
   }
 
   private Performance.Result perform(NodeCommand command, Path logs) throws IOException {
@@ -137,9 +161,9 @@ public final class HostsRun {
           zeroUs,
           BUSIEST_LEAD_US,
           (question, askedUs, bytes) -> {
-            // Machine 0 always reports, since the first report is what opens a ranking.
-            if (self == 0 || !bytes.isEmpty()) {
-              spoke.tell(new Note.Bytes(question, askedUs, bytes));
+            // A hub's machine always reports, since the first report is what opens a ranking.
+            if (hub.isPresent() || !bytes.isEmpty()) {
+              hubs.tell(new Note.Bytes(question, askedUs, bytes));
             }
           });
       performance.play(nowUs -> noteLosses(director, nowUs));
@@ -150,7 +174,7 @@ public final class HostsRun {
   /** From now on the applications treat these nodes as crashed. Judges use the true time. */
   private void noteLosses(Director director, long nowUs) {
     BitSet nodes = new BitSet();
-    spoke.takeLost().forEach(machine -> hosts.nodesOf(machine).forEach(nodes::set));
+    hubs.takeLost().forEach(machine -> hosts.nodesOf(machine).forEach(nodes::set));
     if (!nodes.isEmpty()) {
       director.chronicle().lose(zeroUs, nowUs, nodes);
     }
@@ -159,7 +183,7 @@ public final class HostsRun {
   private void conclude(Hub own, Recording local, Publisher publisher)
       throws IOException, InterruptedException {
     Gathering gathering = new Gathering(hosts, own, local, progress);
-    gathering.gather();
+    gathering.gather(self);
     Violations unjudged = Violations.none();
     for (int group : gathering.unjudged) {
       String name = hosts.plan().groups().get(group).name();
@@ -175,6 +199,7 @@ public final class HostsRun {
             survey.measurements(),
             survey.machines());
     publisher.publish(verdict);
+    own.close();
     own.announce(new Note.Over(verdict.report().passed()));
   }
 

@@ -17,22 +17,33 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Where measurements meet, on machine 0. Every machine keeps one quiet connection to it, so that
- * nothing has to speak to a new peer while the run is on.
+ * Where measurements meet. There are two, so that either machine can be lost. Every machine keeps
+ * one quiet connection to each, so that nothing has to speak to a new peer while the run is on.
  */
 final class Hub {
   /** A note for the end of the run. */
   record Filed(int machine, Note note) {}
 
+  static final int CHIEF = 0;
+  static final int DEPUTY = 1;
+
   /** How long before its event a ranking is closed, so that it arrives in time. */
   private static final long RANKING_LEAD_US = 800_000;
+
+  /** The deputy speaks up this long before it, if it has heard no ranking from the chief. */
+  private static final long DEPUTY_LEAD_US = 300_000;
 
   /** More than can have gone down or left between the measuring and the event. */
   private static final int RANKING_LENGTH = 32;
 
   private static final long ANSWER_US = 4_000_000;
 
+  /** Four of a spoke's pings. */
+  private static final long UNHEARD_US = 40_000_000;
+
   private final Hosts hosts;
+  private final int self;
+  private final Busiest busiest;
   private final String run;
   private final long zeroUs;
   private final Consumer<String> progress;
@@ -46,7 +57,9 @@ final class Hub {
 
   private volatile boolean over;
 
-  Hub(Hosts hosts, String run, long zeroUs, Consumer<String> progress) {
+  Hub(Hosts hosts, int self, Busiest busiest, String run, long zeroUs, Consumer<String> progress) {
+    this.self = self;
+    this.busiest = busiest;
     this.hosts = hosts;
     this.run = run;
     this.zeroUs = zeroUs;
@@ -86,6 +99,16 @@ final class Hub {
     }
   }
 
+  /** For the deputy, once the probes have ended: nobody else would miss the chief now. */
+  void watchTheChief(long endUs) {
+    long dueUs = Math.max(endUs, heardUs.getOrDefault(CHIEF, endUs)) + UNHEARD_US;
+    if (RunClock.nowUs() < dueUs) {
+      later(dueUs, () -> watchTheChief(endUs));
+    } else {
+      lose(CHIEF, endUs, "it has fallen silent");
+    }
+  }
+
   Map<Integer, Long> lostUs() {
     return new TreeMap<>(lostUs);
   }
@@ -94,16 +117,30 @@ final class Hub {
     return Optional.ofNullable(filed.poll(waitUs, TimeUnit.MICROSECONDS));
   }
 
+  /** From now on a machine that goes has only finished. */
+  void close() {
+    over = true;
+  }
+
   void announce(Note note) {
-    over |= note instanceof Note.Over;
     send(List.copyOf(channels.keySet()), note);
   }
 
   private synchronized void tally(Note.Bytes bytes) {
     if (!tallies.containsKey(bytes.question())) {
-      later(bytes.askedUs() - RANKING_LEAD_US, () -> announce(ranking(bytes.question())));
+      later(bytes.askedUs() - RANKING_LEAD_US, () -> rank(bytes.question(), bytes.askedUs()));
     }
     tallies.computeIfAbsent(bytes.question(), _ -> new HashMap<>()).putAll(bytes.byNode());
+  }
+
+  private void rank(int question, long askedUs) {
+    Note.Ranking ranking = ranking(question);
+    if (self == DEPUTY) {
+      RunClock.sleepUntil(askedUs - DEPUTY_LEAD_US);
+    }
+    if (busiest.ranked(question, ranking.nodes())) {
+      announce(ranking);
+    }
   }
 
   private synchronized Note.Ranking ranking(int question) {
@@ -119,7 +156,10 @@ final class Hub {
         askedUs + ANSWER_US,
         () -> {
           if (heardUs.getOrDefault(silent.machine(), Long.MIN_VALUE) < askedUs) {
-            lose(silent.machine(), silent.sinceUs(), "it answers neither probes nor machine 0");
+            lose(
+                silent.machine(),
+                silent.sinceUs(),
+                "it answers neither probes nor machine " + self);
           }
         });
   }

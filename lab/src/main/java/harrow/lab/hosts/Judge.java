@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * One machine's share of the checking, once the nodes have stopped: it posts its records of each
@@ -44,11 +45,13 @@ final class Judge {
     lastReceivedUs = RunClock.nowUs();
   }
 
-  /** Empty if this machine judges nothing in this round. */
-  Optional<Note.Judged> sit(Docket docket) {
+  /**
+   * Empty if this machine judges nothing in this round. It waits no longer once there is another.
+   */
+  Optional<Note.Judged> sit(Docket docket, BooleanSupplier superseded) {
     docket.groupsByJudge().forEach((judge, groups) -> post(docket, judge, groups));
     return Optional.ofNullable(docket.groupsByJudge().get(self))
-        .map(groups -> judge(docket, groups));
+        .map(groups -> judge(docket, groups, await(docket, groups, superseded)));
   }
 
   private void post(Docket docket, int judge, List<Integer> groups) {
@@ -80,8 +83,7 @@ final class Judge {
     }
   }
 
-  private Note.Judged judge(Docket docket, List<Integer> groups) {
-    Set<Integer> unheard = await(docket, groups);
+  private Note.Judged judge(Docket docket, List<Integer> groups, Set<Integer> unheard) {
     Checker checker = new Checker(docket.run());
     Findings findings = new Findings();
     List<Integer> judged = new ArrayList<>();
@@ -101,11 +103,13 @@ final class Judge {
     return new Note.Judged(judged, unheard, findings);
   }
 
-  private Set<Integer> await(Docket docket, List<Integer> groups) {
+  private Set<Integer> await(Docket docket, List<Integer> groups, BooleanSupplier superseded) {
     Set<Integer> unheard = new TreeSet<>();
     groups.forEach(group -> unheard.addAll(docket.witnesses(group)));
     lastReceivedUs = RunClock.nowUs();
-    while (!unheard.isEmpty() && RunClock.nowUs() < lastReceivedUs + PATIENCE_US) {
+    while (!unheard.isEmpty()
+        && !superseded.getAsBoolean()
+        && RunClock.nowUs() < lastReceivedUs + PATIENCE_US) {
       RunClock.sleepUntil(RunClock.nowUs() + POLL_US);
       unheard.removeIf(machine -> received.containsKey(new Parcel(docket.round(), machine)));
     }

@@ -25,7 +25,7 @@ sealed interface Note {
   /** A machine has answered no probe since this time. */
   record Silent(int machine, long sinceUs) implements Note {}
 
-  /** Nor does it answer machine 0. */
+  /** Nor does it answer the hub. */
   record Lost(int machine) implements Note {}
 
   record Finished(Summary summary) implements Note {}

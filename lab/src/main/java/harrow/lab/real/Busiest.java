@@ -52,8 +52,9 @@ public final class Busiest {
         .toList();
   }
 
-  public void ranked(int question, List<Integer> ranking) {
-    rankings.get(question).complete(ranking);
+  /** The first ranking stands. Returns whether this is it. */
+  public boolean ranked(int question, List<Integer> ranking) {
+    return rankings.get(question).complete(ranking);
   }
 
   /** Makes whoever waits for a ranking, now or later, fail. */
