@@ -76,20 +76,19 @@ public final class Tree {
   /** Nobody is waited for as if further away than this: the deadlines could not be met anyway. */
   private static final long MAX_ROUND_TRIP_US = 800 * MS;
 
-  private static final long SPAN_STEP_US = 20 * MS;
-
   private final Station station;
   private final String group;
   private final long rank;
 
   private final List<Child> children = new ArrayList<>();
+  private final Span span = new Span();
   private @Nullable Uplink parent;
   private @Nullable Uplink backup;
   private Place place;
   private boolean searching;
   private boolean rerouted;
   private long route;
-  private long spanUs;
+
   private long capacity;
 
   public Tree(Station station, String group, long rank) {
@@ -143,7 +142,7 @@ public final class Tree {
     uplink.view = lead.view();
     if (uplink == parent) {
       rerouted |= !sameRoute;
-      spanUs = lead.spanUs();
+      span.adopt(lead.spanUs());
 
       replace();
     }
@@ -178,7 +177,7 @@ public final class Tree {
    * @return whether the way to the root has changed since the last poll
    */
   public boolean poll(long view, boolean open, long held, long capacityNow) {
-    long longestUs = 0;
+    long longestUs = parent == null || parent.lead == null ? 0 : parent.lead.spanUs();
     if (parent != null) {
       parent.link.watch();
       if (parent.view != view) {
@@ -195,14 +194,10 @@ public final class Tree {
       }
       longestUs = Math.max(longestUs, child.link.floorUs());
     }
-    boolean wider = longestUs > spanUs + spanUs / 2 + SPAN_STEP_US;
-    if (wider) {
-      spanUs = longestUs;
-    }
-
+    boolean respanned = span.follow(station.nowUs(), longestUs, open && isSure());
     boolean reversed = (capacity == 0) != (capacityNow == 0);
     capacity = capacityNow;
-    if (wider || reversed || rerouted || place.sure() != isSure()) {
+    if (respanned || reversed || rerouted || place.sure() != isSure()) {
       replace();
     }
     boolean changed = rerouted;
@@ -212,7 +207,7 @@ public final class Tree {
       if (!child.led) {
         child.led = true;
         child.toldView = view;
-        new Lead(group, place, root(), view, open, held, route, (int) spanUs, capacity)
+        new Lead(group, place, root(), view, open, held, route, (int) span.us(), capacity)
             .sendTo(child.link);
       }
     }
@@ -324,12 +319,12 @@ public final class Tree {
 
   /** The longest round trip known in the tree, queues aside. */
   public long spanUs() {
-    return spanUs;
+    return span.us();
   }
 
   /** The round trip to reckon with: that of the slowest edge known in the tree. */
   public long roundTripUs() {
-    long slowestUs = Math.max(spanUs, parent == null ? 0 : parent.link.roundTripUs());
+    long slowestUs = Math.max(span.us(), parent == null ? 0 : parent.link.roundTripUs());
     for (Child child : children) {
       slowestUs = Math.max(slowestUs, child.link.roundTripUs());
     }
