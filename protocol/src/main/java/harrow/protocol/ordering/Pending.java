@@ -12,8 +12,11 @@ import java.util.List;
 
 /** This member's messages in one view that have gone out and have no outcome yet (O6). */
 public final class Pending {
-  /** All senders' windows add up to about this, which bounds every member's log. */
+  /** All senders' windows add up to about this, which bounds what waits to be numbered. */
   private static final int GROUP_WINDOW = 4 << 20;
+
+  /** The most that all senders together can earn beyond their windows. */
+  private static final int ROOMY_LOG = 1 << 20;
 
   private static final int MIN_WINDOW = 32 << 10;
   private static final int MAX_WINDOW = 1 << 20;
@@ -30,15 +33,18 @@ public final class Pending {
   private final Station station;
   private final String group;
   private final String view;
+  private final Log log;
   private final int window;
   private final boolean signed;
   private final Flight flight = new Flight();
   private final ArrayDeque<Unordered> unordered = new ArrayDeque<>(2);
   private final ArrayDeque<Ordered> ordered = new ArrayDeque<>(2);
   private int weight;
+  private int unorderedWeight;
   private long progressUs;
 
-  Pending(Station station, String group, String view, int members, boolean signed) {
+  Pending(Station station, String group, String view, Log log, int members, boolean signed) {
+    this.log = log;
     this.station = station;
     this.group = group;
     this.view = view;
@@ -47,7 +53,10 @@ public final class Pending {
   }
 
   boolean hasRoom() {
-    return weight < window
+    // What has been numbered earns as much again, so that a busy sender is not held to its share.
+    int earned = log.weight() < ROOMY_LOG ? weight - unorderedWeight : 0;
+    return weight < MAX_WINDOW
+        && unorderedWeight < window + earned
         && (!signed || flight.admits(unordered.size()))
         && (unordered.isEmpty() || station.nowUs() - unordered.element().sentUs < SLOW_US);
   }
@@ -62,6 +71,7 @@ public final class Pending {
     }
     unordered.add(new Unordered(token, entry, station.nowUs()));
     weight += entry.weight();
+    unorderedWeight += entry.weight();
   }
 
   void ordered(long counter, long position, long seq) {
@@ -71,6 +81,7 @@ public final class Pending {
         flight.returned(unordered.size(), station.nowUs() - first.sentUs >= SLOW_US);
       }
       unordered.remove();
+      unorderedWeight -= first.entry.weight();
       ordered.add(new Ordered(first.token, first.entry.weight(), position, seq));
       progressUs = station.nowUs();
     }

@@ -19,7 +19,7 @@ final class Sequencer {
   private static final int MAX_BACKLOG_WEIGHT = 4 << 20;
 
   /** Overflow is dropped, and its senders try again. */
-  private static final int MAX_WAITING_WEIGHT = 4 << 20;
+  private static final int MAX_WAITING_WEIGHT = 5 << 20;
 
   private static final long SAMPLE_US = 100 * MS;
 

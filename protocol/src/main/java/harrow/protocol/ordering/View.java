@@ -84,7 +84,7 @@ public final class View {
     label = HexFormat.of().formatHex(key.commitment(), 0, 2 * Long.BYTES);
     envelopes = new Envelopes(station.identity, key, roster, me);
     followers = new Followers(station.agenda, id, me, roster);
-    pending = new Pending(station, group, label, roster.size(), envelopes.areSigned());
+    pending = new Pending(station, group, label, log, roster.size(), envelopes.areSigned());
     bornUs = station.nowUs();
     numbering = this.sequencer ? new Sequencer(log, roster.size(), bornUs) : null;
   }
@@ -156,7 +156,7 @@ public final class View {
   public void poll(@Nullable Link parent, long roundTripUs) {
     if (resubmitting || ((parent == null || parent.room() > 0) && pending.isStuck())) {
       resubmitting = false;
-      upward.dropFrom(me);
+
       pending.unordered().forEach(this::submit);
     }
     if (parent != null && sharing.capacity() > 0 && parent.isFar()) {
