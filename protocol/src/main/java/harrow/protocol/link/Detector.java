@@ -114,9 +114,11 @@ final class Detector {
     return nowUs < thriftUntilUs;
   }
 
-  /** That of whichever end is shorter of time. */
-  void pressure(int level) {
-    pressure = level;
+  /**
+   * That of whichever end is shorter of time. The work that a silence causes does not prolong it.
+   */
+  void pressure(int level, long nowUs) {
+    pressure = level > pressure && doubtAtUs() <= nowUs ? pressure : level;
   }
 
   void suspect(long nowUs) {
@@ -130,13 +132,19 @@ final class Detector {
   /** We were not running for this long, so the silence may be our own. */
   void excuse(long pausedUs, long nowUs) {
     long limitUs = pausedUs < LITTLE_LATE_US ? MAX_LITTLE_EXCUSES_US : MAX_EXCUSES_US;
-    if (unanswered == 0 || excusedUs >= limitUs) {
+    // A short delay matters if it holds up the probes that would show a fade to have ended.
+    boolean harmless = pausedUs < LITTLE_LATE_US && pressure == 0 && !isDeciding(nowUs);
+    if (unanswered == 0 || excusedUs >= limitUs || harmless) {
       return;
     }
     excusedUs += pausedUs;
     for (int i = 0; i < unanswered; i++) {
       askedUs[i] = Math.min(nowUs, askedUs[i] + pausedUs);
     }
+  }
+
+  private boolean isDeciding(long nowUs) {
+    return nowUs + roundTrip.longUs() > verdictAtUs(true) - marginUs();
   }
 
   void forget() {
@@ -265,10 +273,11 @@ final class Detector {
 
   long verdictAtUs(boolean watched) {
 
-    return silentSinceUs()
-        + (watched
-            ? wayBackUs() + Math.max(FADE_US + marginUs(), patienceUs() - excusedUs) + graceUs()
-            : UNWATCHED_PATIENCE_US);
+    if (!watched) {
+      return silentSinceUs() + UNWATCHED_PATIENCE_US;
+    }
+    long patienceUs = Math.max(FADE_US + marginUs(), patienceUs() - excusedUs);
+    return Math.max(silentSinceUs() + wayBackUs() + patienceUs + graceUs(), slowReturnUs());
   }
 
   /**
@@ -279,6 +288,14 @@ final class Detector {
     boolean peerIsBusy =
         messageGapUs < BUSY_GAP_US / 2 && idleUs() < BUSY_GAP_US && thriftUntilUs < lastAskedUs;
     return peerIsBusy ? 0 : roundTrip.smoothedUs() / 2;
+  }
+
+  /** A fade may end on the slowest of routes. That is waited for, unless many messages wait too. */
+  private long slowReturnUs() {
+    boolean pressing = messageGapUs < BUSY_GAP_US && idleUs() < 2 * BUSY_GAP_US;
+    return pressing
+        ? LONG_AGO
+        : Math.min(heardUs, silentSinceUs()) + FADE_US + LONGEST_ROUND_TRIP_US / 2 + SLACK_US;
   }
 
   /**

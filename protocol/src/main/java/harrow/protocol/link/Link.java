@@ -359,8 +359,10 @@ public final class Link {
           && (!isFar() || (detector.carriesMessages() && links.pacer.hasRoomToSpare()))) {
         links.stalls.echoCameLate(nowUs - sentUs - heldUs - roundTrip.longUs());
       }
-      roundTrip.sample(nowUs, nowUs - sentUs - heldUs);
-      roundTrip.sampleWayBack(nowUs, nowUs - Header.timeOf(header.stamp(), nowUs));
+      long backUs = nowUs - Header.timeOf(header.stamp(), nowUs);
+      if (roundTrip.echoed(nowUs, nowUs - sentUs - heldUs, backUs, links.pacer.isKnownToBeThin())) {
+        window.rerouted();
+      }
       answered(sentUs);
       if (isFar()) {
         links.pacer.echoed(roundTrip);
@@ -430,7 +432,7 @@ public final class Link {
     }
     watched = nowUs < watchUntilUs;
     window.thrifty(detector.isThrifty(nowUs));
-    detector.pressure(cadence.pressure());
+    detector.pressure(cadence.pressure(), nowUs);
     transmitter.lazy(!watched && detector.isThrifty(nowUs));
     Session session = line.current();
     boolean wanted = watched || !stream.outbound.isIdle();

@@ -16,6 +16,7 @@ final class Pacer {
   private static final long BURST_US = 40 * MS;
   private static final long CROWDED_US = 700 * MS;
   private static final long OVERFLOW_MEMORY_US = 4 * SECOND;
+  private static final long PROBATION_US = 2 * SECOND;
   private static final long STRAIN_MEMORY_US = 10 * SECOND;
   private static final long CAPACITY_MEMORY_US = 20 * SECOND;
   private static final long LONGEST_QUEUE_US = 300 * MS;
@@ -56,6 +57,7 @@ final class Pacer {
   private long queuedUs = LONG_AGO;
   private long strainedUs = LONG_AGO;
   private long overflowedUs = LONG_AGO;
+  private long firstOverflowUs = LONG_AGO;
 
   Pacer(Agenda agenda) {
     this.agenda = agenda;
@@ -136,6 +138,7 @@ final class Pacer {
 
   /** The losses that follow a cut in the rate were caused before it, and call for no other. */
   private void slowDown(long nowUs, double carriedPerSecond) {
+    firstOverflowUs = nowUs - overflowedUs > CAPACITY_MEMORY_US ? nowUs : firstOverflowUs;
     overflowedUs = nowUs;
     capacity = carriedPerSecond;
     if (nowUs - slowedUs > 2 * PERIOD_US + PERIOD_US / 2) {
@@ -144,6 +147,20 @@ final class Pacer {
       bytesPerSecond =
           Math.max(MIN_RATE, Math.max(floor, Math.min(0.85 * bytesPerSecond, capacity)));
     }
+  }
+
+  /** A queue has proved to be none. A limit that was found only just now rested on it. */
+  void reconsider() {
+    if (agenda.nowUs() - firstOverflowUs < PROBATION_US) {
+      bytesPerSecond = capacity = NO_LIMIT;
+      overflowedUs = firstOverflowUs = LONG_AGO;
+    }
+  }
+
+  /** Whether the uplink has overflowed lately, and not for the first time just now. */
+  boolean isKnownToBeThin() {
+    return agenda.nowUs() - overflowedUs < CAPACITY_MEMORY_US
+        && agenda.nowUs() - firstOverflowUs >= PROBATION_US;
   }
 
   boolean hasOverflowed() {

@@ -13,6 +13,7 @@ final class RoundTrip {
 
   private Floor floor = new Floor();
   private Floor wayBack = new Floor();
+  private Route route = new Route();
   private long measuredUs;
   private long slowRouteUs;
   private boolean measured;
@@ -43,19 +44,35 @@ final class RoundTrip {
     } else if (isVeryFar() && 2 * sampleUs < floor.us() && nowUs - measuredUs > SECOND) {
       slowRouteUs = floor.us();
     } else if (2 * floor.us() < slowRouteUs && Math.abs(sampleUs - slowRouteUs) < slowRouteUs / 4) {
-      measured = false;
-      floor = new Floor();
-      wayBack = new Floor();
-      slowRouteUs = 0;
+      startAfresh();
     }
   }
 
+  private void startAfresh() {
+    measured = false;
+    floor = new Floor();
+    wayBack = new Floor();
+    route = new Route();
+    slowRouteUs = 0;
+  }
+
   /**
-   * Takes the time from the peer's sending of the packet last sampled until now. The clocks differ,
-   * so only its changes mean anything, and it wraps with the stamps.
+   * Takes a round trip, and the time from the peer's sending of its echo until now. The clocks
+   * differ, so only the changes of that mean anything, and it wraps with the stamps.
+   *
+   * @return whether the route has turned out to be slower than was thought
    */
-  void sampleWayBack(long nowUs, long backUs) {
+  boolean echoed(long nowUs, long sampleUs, long backUs, boolean queuesLikely) {
+    boolean slower =
+        measured
+            && route.hasLengthened(nowUs, sampleUs - floor.us(), backUs - wayBack.us())
+            && !queuesLikely;
+    if (slower) {
+      startAfresh();
+    }
+    sample(nowUs, sampleUs);
     wayBack.sample(nowUs, backUs);
+    return slower;
   }
 
   long latestQueueUs() {

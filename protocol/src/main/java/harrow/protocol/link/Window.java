@@ -12,6 +12,7 @@ import static harrow.protocol.station.Agenda.TICK_US;
 final class Window {
   private static final int SEGMENT = Outbound.MAX_SEGMENT_BYTES;
   private static final int MIN_BYTES = SEGMENT / 2;
+  private static final int FIRST_BYTES = 24 * SEGMENT;
   private static final int MAX_BYTES = Outbound.MAX_IN_FLIGHT * SEGMENT;
   private static final int MIN_BURST_BYTES = 10 * SEGMENT;
   static final long QUEUE_FORMING_US = 60 * MS;
@@ -22,7 +23,7 @@ final class Window {
 
   private final RoundTrip roundTrip;
   private final Pacer pacer;
-  private int bytes = 24 * SEGMENT;
+  private int bytes = FIRST_BYTES;
   private int doublesUpToBytes = MAX_BYTES;
   private boolean thrifty;
   private double loss;
@@ -81,6 +82,15 @@ final class Window {
   void startAfresh() {
     bytes = Math.min(bytes, 2 * SEGMENT);
     doublesUpToBytes = MAX_BYTES;
+  }
+
+  /**
+   * L16: what was taken for a queue was a longer way, so the caution that it taught is unlearned.
+   */
+  void rerouted() {
+    bytes = thrifty ? bytes : Math.max(bytes, FIRST_BYTES);
+    doublesUpToBytes = MAX_BYTES;
+    pacer.reconsider();
   }
 
   boolean isQueueing() {

@@ -1,0 +1,42 @@
+package harrow.protocol.link;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+
+/**
+ * Tells a slower route from a queue (L16). A queue rises and falls, and is seldom the same both
+ * ways. A longer way is as much longer out as back, and as steady as the link was before.
+ */
+final class Route {
+  private static final long STEADY_US = 600 * MS;
+  private static final int STEADY_SAMPLES = 4;
+  private static final long TOLERANCE_US = 6 * MS;
+
+  private long toleranceUs = TOLERANCE_US;
+  private long sinceUs = NEVER;
+  private long leastUs;
+  private long mostUs;
+  private int samples;
+
+  /**
+   * Takes how far a round trip was above the floor, and how much of that was on the way back.
+   * Returns whether the floor is that of a route which is gone.
+   */
+  boolean hasLengthened(long nowUs, long excessUs, long backUs) {
+    if (excessUs < Window.QUEUE_FORMING_US) {
+      toleranceUs += (TOLERANCE_US + 2 * Math.max(0, excessUs) - toleranceUs) / 8;
+    }
+    if (excessUs < Window.QUEUE_FORMING_US || Math.abs(2 * backUs - excessUs) > toleranceUs) {
+      sinceUs = NEVER;
+      return false;
+    }
+    leastUs = Math.min(leastUs, excessUs);
+    mostUs = Math.max(mostUs, excessUs);
+    if (sinceUs == NEVER || mostUs - leastUs > toleranceUs) {
+      sinceUs = nowUs;
+      leastUs = mostUs = excessUs;
+      samples = 0;
+    }
+    return ++samples >= STEADY_SAMPLES && nowUs - sinceUs >= STEADY_US;
+  }
+}
