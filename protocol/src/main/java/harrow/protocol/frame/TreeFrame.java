@@ -96,8 +96,13 @@ public sealed interface TreeFrame extends Frame.ForGroup {
   /** I am no longer your child. */
   record Detach(String group) implements TreeFrame {}
 
-  /** Check your parent: we may have lost the same node. */
-  record Nudge(String group) implements TreeFrame {}
+  /** Check your parent: we may have lost the same node. One that is stranded has found no other. */
+  record Nudge(String group, boolean stranded) implements TreeFrame {
+    @Override
+    public void write(Writer out) {
+      out.flag(stranded);
+    }
+  }
 
   /**
    * From parent to child, on attaching and whenever the way to the root changes.

@@ -2,6 +2,7 @@ package harrow.protocol.membership;
 
 import harrow.protocol.link.Link;
 import harrow.protocol.ordering.View;
+import harrow.protocol.overlay.Detours;
 import harrow.protocol.overlay.Merge;
 import harrow.protocol.overlay.Muster;
 import harrow.protocol.overlay.Repair;
@@ -21,9 +22,11 @@ final class Orphans {
   private final Repair repair;
   private final Merge merge;
   private final Muster muster;
+  private final Detours detours;
   private @Nullable Shape shape;
 
-  Orphans(Tree tree, Views views, Repair repair, Merge merge, Muster muster) {
+  Orphans(Tree tree, Views views, Repair repair, Merge merge, Muster muster, Detours detours) {
+    this.detours = detours;
     this.tree = tree;
     this.views = views;
     this.repair = repair;
@@ -55,11 +58,11 @@ final class Orphans {
         below.subList(0, Math.min(GRANDCHILDREN_SUMMONED, below.size())).forEach(muster::summon);
       }
     }
-    muster.poll();
+    muster.poll(repair.findsNobody() || tree.isRoot());
   }
 
-  void onNudge(Link from) {
-    merge.onNudge(from);
+  void onNudge(Link from, boolean stranded) {
+    detours.onNudge(from, stranded);
     View view = views.current();
     int place = view == null ? -1 : view.roster().indexOf(from.name());
     if (view != null && place >= 0 && place < view.me()) {

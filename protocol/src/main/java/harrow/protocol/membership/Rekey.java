@@ -19,6 +19,7 @@ import harrow.protocol.link.Link;
 import harrow.protocol.ordering.Log;
 import harrow.protocol.ordering.Sharing;
 import harrow.protocol.ordering.View;
+import harrow.protocol.overlay.Detours;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Station;
@@ -47,6 +48,7 @@ final class Rekey {
   private final Tree tree;
   private final Views views;
   private final Sharing sharing;
+  private final Detours detours;
   private final Supplier<Member> me;
   private final Consumer<Views.Succession> installed;
   private @Nullable RollCall rollCall;
@@ -69,6 +71,7 @@ final class Rekey {
       Tree tree,
       Views views,
       Sharing sharing,
+      Detours detours,
       Supplier<Member> me,
       Consumer<Views.Succession> installed) {
     this.station = station;
@@ -76,6 +79,7 @@ final class Rekey {
     this.tree = tree;
     this.views = views;
     this.sharing = sharing;
+    this.detours = detours;
     this.me = me;
     this.installed = installed;
   }
@@ -247,7 +251,7 @@ final class Rekey {
 
   private void answer(RollCall current, Link caller) {
     View view = views.current();
-    if (view == null || !view.awaitsCouriers()) {
+    if ((view == null || !view.awaitsCouriers()) && !detours.areAwaited()) {
       current.answer(caller, me.get(), views.pause());
     }
   }

@@ -14,6 +14,7 @@ import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.ordering.Sharing;
 import harrow.protocol.ordering.View;
+import harrow.protocol.overlay.Detours;
 import harrow.protocol.overlay.Merge;
 import harrow.protocol.overlay.Muster;
 import harrow.protocol.overlay.Repair;
@@ -42,6 +43,7 @@ final class Seat {
   private final Repair repair;
   private final Merge merge;
   private final Scout scout;
+  private final Detours detours;
   private final Orphans orphans;
   private final Sharing sharing;
   private final Rekey rekey;
@@ -77,9 +79,10 @@ final class Seat {
     merge = new Merge(station, links, group, tree);
     scout = new Scout(station, links, tree, merge);
     Muster muster = new Muster(station, links, group);
-    orphans = new Orphans(tree, views, repair, merge, muster);
+    detours = new Detours(station.agenda, group, tree);
+    orphans = new Orphans(tree, views, repair, merge, muster, detours);
     sharing = new Sharing(station.agenda, links);
-    rekey = new Rekey(station, group, tree, views, sharing, this::me, this::onInstalled);
+    rekey = new Rekey(station, group, tree, views, sharing, detours, this::me, this::onInstalled);
     reporter = new Reporter(station.agenda, group, tree, views);
     coordinator = new Coordinator(station.agenda, tree, muster, knowsPeers);
     headStart = new HeadStart(station.agenda, tree, repair, rekey, coordinator);
@@ -104,9 +107,8 @@ final class Seat {
     switch (frame) {
       case TreeFrame treeFrame -> receive(from, treeFrame);
       case RollCallFrame rollCallFrame -> rekey.receive(from, rollCallFrame);
-      case LeaveFrame.Gone
-              gone -> { // Its last acknowledgement may have come in the same packet, and still
-        // counts.
+      case LeaveFrame.Gone gone -> {
+        // Its last acknowledgement may have come in the same packet, and still counts.
         pass();
         repair.ruleOut(from);
         cut(from);
@@ -132,7 +134,7 @@ final class Seat {
         rekey.childAdded(from);
       }
       case TreeFrame.Detach _ -> dropChild(from);
-      case TreeFrame.Nudge _ -> orphans.onNudge(from);
+      case TreeFrame.Nudge nudge -> orphans.onNudge(from, nudge.stranded());
       case Lead lead -> onLead(from, lead);
       case Report report -> onReport(from, report);
       case Alarm alarm -> {
@@ -339,6 +341,7 @@ final class Seat {
       headStart.resolve(view);
     }
     rekey.advance();
+    detours.poll();
     if (!rekey.isUnderWay()) {
       merge.poll();
     }

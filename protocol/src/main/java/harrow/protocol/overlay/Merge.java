@@ -30,8 +30,7 @@ public final class Merge {
   private final String group;
   private final Tree tree;
   private @Nullable Offer offer;
-  private @Nullable Link nudger;
-  private long nudgedUs;
+
   private @Nullable Link unsure;
   private long unsureUs;
   private @Nullable Link askedAgain;
@@ -78,43 +77,6 @@ public final class Merge {
     }
   }
 
-  /** T9: someone has lost the root. If we still reach it, we offer ourselves as the way there. */
-  public void onNudge(Link link) {
-    Link parent = tree.parentLink();
-    if (parent != link && (parent != null || tree.isSearching())) {
-      if (parent != null) {
-        parent.suspect();
-      }
-      nudger = link;
-      nudgedUs = station.nowUs();
-    }
-  }
-
-  private void answerNudge(Link link) {
-    Tree.Uplink parent = tree.parent();
-    if (tree.isRoot()
-        || tree.child(link) != null
-        || station.nowUs() - nudgedUs > OFFER_LIFE_US + tree.roundTripUs()) {
-      nudger = null;
-    } else if (parent != null && tree.place().path().size() <= 2 && hasEndured(parent)) {
-      new Hello(group, tree.place(), true).sendTo(link);
-      nudger = null;
-    } else {
-      station.agenda.soon();
-    }
-  }
-
-  /**
-   * Whether that edge has been seen to work since the trouble began: on a long way, one just made
-   * will do.
-   */
-  private boolean hasEndured(Tree.Uplink parent) {
-    return tree.place().sure()
-        && (parent.link.hasEchoed(nudgedUs)
-            || (parent.link.floorUs() >= Link.VERY_FAR_US
-                && parent.sinceUs > nudgedUs - OFFER_LIFE_US));
-  }
-
   public void onSighted(Sighted sighted) {
     Link parent = tree.parentLink();
     boolean ourselves = sighted.contact().name().equals(station.contact().name());
@@ -132,9 +94,7 @@ public final class Merge {
 
   /** Not called during a roll call, which would be lost by a move. */
   public void poll() {
-    if (nudger != null) {
-      answerNudge(nudger);
-    }
+
     if (unsure != null && station.agenda.due(unsureUs + SIGHTING_GAP_US)) {
       greet(unsure);
       unsure = null;

@@ -1,0 +1,129 @@
+package harrow.protocol.overlay;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.frame.TreeFrame.Hello;
+import harrow.protocol.link.Link;
+import harrow.protocol.roster.Rank;
+import harrow.protocol.station.Agenda;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Offers this member as the way round, to those who have lost a root that it reaches (T9). */
+public final class Detours {
+  private static final long LIFE_US = SECOND;
+  private static final long SLACK_US = 60 * MS;
+
+  /** Overflow forgets the oldest. */
+  private static final int MAX_NUDGES = 4;
+
+  private static final class Nudged {
+    final Link link;
+    final long rank;
+    final boolean stranded;
+    final long atUs;
+    long invitedUs = NEVER;
+
+    Nudged(Link link, long rank, boolean stranded, long atUs) {
+      this.link = link;
+      this.rank = rank;
+      this.stranded = stranded;
+      this.atUs = atUs;
+    }
+  }
+
+  private final Agenda agenda;
+  private final String group;
+  private final Tree tree;
+  private final List<Nudged> nudges = new ArrayList<>(0);
+
+  public Detours(Agenda agenda, String group, Tree tree) {
+    this.agenda = agenda;
+    this.group = group;
+    this.tree = tree;
+  }
+
+  /** One that is stranded has found no way of its own. */
+  public void onNudge(Link link, boolean stranded) {
+    Link parent = tree.parentLink();
+    if (parent == link || (parent == null && !tree.isSearching())) {
+      return;
+    }
+    if (parent != null) {
+      parent.suspect();
+    }
+    nudges.removeIf(each -> each.link == link || (!each.stranded && each.invitedUs == NEVER));
+    if (nudges.size() == MAX_NUDGES) {
+      nudges.removeFirst();
+    }
+    nudges.add(new Nudged(link, Rank.of(group, link.contact()), stranded, agenda.nowUs()));
+  }
+
+  public void poll() {
+    offer(false);
+  }
+
+  /**
+   * Whether a member that has been called should put off its answer. On a long way, one that comes
+   * just too late for a roll call would miss the deadline in the next.
+   */
+  public boolean areAwaited() {
+    offer(true);
+    for (Nudged nudged : nudges) {
+      if (nudged.stranded
+          && nudged.invitedUs != NEVER
+          && nudged.link.floorUs() >= Link.VERY_FAR_US
+          && !agenda.due(nudged.invitedUs + nudged.link.roundTripUs() + SLACK_US)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A call shows that the way to the root works. */
+  private void offer(boolean called) {
+    if (nudges.isEmpty()) {
+      return;
+    }
+    nudges.removeIf(this::isOver);
+    for (Nudged nudged : nudges) {
+      if (nudged.invitedUs != NEVER) {
+        continue;
+      }
+      if (canLead(nudged) && ((called && nudged.stranded) || hasEndured(nudged.atUs))) {
+        nudged.invitedUs = agenda.nowUs();
+        new Hello(group, tree.place(), true).sendTo(nudged.link);
+      } else {
+        agenda.soon();
+      }
+    }
+  }
+
+  private boolean isOver(Nudged nudged) {
+    long sinceUs = nudged.invitedUs == NEVER ? nudged.atUs : nudged.invitedUs;
+    return tree.isRoot()
+        || tree.child(nudged.link) != null
+        || tree.uplink(nudged.link) != null
+        || agenda.nowUs() - sinceUs > LIFE_US + tree.roundTripUs();
+  }
+
+  private boolean canLead(Nudged nudged) {
+    return tree.parent() != null
+        && tree.place().path().size() <= 2
+        && tree.place().sure()
+        && tree.place().canCarry(nudged.rank);
+  }
+
+  /**
+   * Whether the edge to the parent has been seen to work since the trouble began: on a long way,
+   * one just made will do.
+   */
+  private boolean hasEndured(long sinceUs) {
+    Tree.Uplink parent = tree.parent();
+    return parent != null
+        && (parent.link.hasEchoed(sinceUs)
+            || (parent.link.floorUs() >= Link.VERY_FAR_US && parent.sinceUs > sinceUs - LIFE_US));
+  }
+}
