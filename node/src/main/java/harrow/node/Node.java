@@ -3,6 +3,7 @@ package harrow.node;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.node.clients.Switchboard;
+import harrow.node.drill.Drill;
 import harrow.node.metrics.MetricsServer;
 import harrow.node.settings.Settings;
 import harrow.node.socket.ClientSocket;
@@ -58,6 +59,9 @@ public final class Node {
               ("ready node=" + settings.identity().name())
                   + (" listen=" + settings.listen())
                   + (" socket=" + settings.socket()));
+          if (Boolean.getBoolean("harrow.drill")) {
+            Thread.ofPlatform().name("drill").daemon().start(Drill::run);
+          }
           serve(loop);
         }
       }
