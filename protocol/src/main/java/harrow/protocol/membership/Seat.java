@@ -309,7 +309,11 @@ final class Seat {
 
   private void reshape(View view) {
     shapedForLarge = links.isNetworkLarge();
-    Shape shape = new Shape(view.roster(), view.me(), shapedForLarge);
+    Shape shape =
+        new Shape(
+            view.roster(),
+            view.me(),
+            new Shape.Terrain(shapedForLarge, tree.spanUs() >= Link.VERY_FAR_US));
     repair.reshape(shape);
     orphans.reshape(shape);
   }

@@ -110,7 +110,8 @@ public final class Scout {
     int place = whole.indexOf(me);
     List<Member> chosen =
         new ArrayList<>(
-            new Shape(whole, place, links.isNetworkLarge()).betters(MAX_BETTERS, MAX_BETTERS));
+            new Shape(whole, place, new Shape.Terrain(links.isNetworkLarge(), false))
+                .betters(MAX_BETTERS, MAX_BETTERS));
     if (!chosen.isEmpty() && sought.size() <= FEW) {
       chosen.addAll(whole.members().subList(place + 1, whole.size()));
     }

@@ -14,6 +14,9 @@ import java.util.Set;
  * member's coming or going moves almost nobody else.
  */
 public final class Shape {
+  /** What is known of the network. */
+  public record Terrain(boolean large, boolean longWays) {}
+
   /**
    * A site's best members forward for all of its groups. In a large network some of them have slow
    * machines, so none may have many children in each.
@@ -26,6 +29,10 @@ public final class Shape {
   private static final int FLAT_SITE = 31;
 
   private static final int SITE_FAN = 12;
+
+  /** Where each level may cost a view change a second. */
+  private static final int FLAT_UNLABELLED = 128;
+
   private static final int NEAR_HEIRS = 4;
   private static final int FEW = 16;
 
@@ -39,13 +46,13 @@ public final class Shape {
   private final List<Member> members;
   private final List<List<Member>> sites = new ArrayList<>();
   private final List<Member> heads = new ArrayList<>();
-  private final boolean largeNetwork;
+  private final Terrain terrain;
   private final int size;
   private final int mySite;
   private final int myPlace;
 
-  public Shape(Roster roster, int myIndex, boolean largeNetwork) {
-    this.largeNetwork = largeNetwork;
+  public Shape(Roster roster, int myIndex, Terrain terrain) {
+    this.terrain = terrain;
     me = roster.get(myIndex);
     size = roster.size();
     members = roster.members();
@@ -81,7 +88,11 @@ public final class Shape {
   }
 
   private int fanAmong(int members) {
-    if (!largeNetwork || me.contact().site().isEmpty()) {
+    boolean labelled = !me.contact().site().isEmpty();
+    if (!labelled && terrain.longWays && members <= FLAT_UNLABELLED) {
+      return FLAT_UNLABELLED;
+    }
+    if (!terrain.large || !labelled) {
       return members <= FLAT_SITE ? FLAT_SITE : SITE_FAN;
     }
     return members <= FLAT_NARROW ? FLAT_NARROW : NARROW_FAN;
