@@ -33,6 +33,7 @@ final class Detector {
   private static final long THRIFT_US = 3000 * MS;
   private static final long SOFT_PROBE_US = 280 * MS;
 
+  private static final long JAM_PROBE_US = 600 * MS;
   private static final long NEAR_HEARTBEAT_US = 300 * MS;
   private static final long PATIENT_HEARTBEAT_US = 1000 * MS;
   private static final long BUSY_GAP_US = 120 * MS;
@@ -153,6 +154,9 @@ final class Detector {
   }
 
   long probeAtUs(long nowUs, boolean watched) {
+    if (isInJam()) {
+      return Math.max(wantedProbeUs(nowUs, watched), lastAskedUs + JAM_PROBE_US);
+    }
     boolean overdue = unanswered > 1 && lastAskedUs >= askedUs[0] + replyUs();
     if (watched
         && unanswered > 0
@@ -229,7 +233,12 @@ final class Detector {
   }
 
   private long marginUs() {
-    return SLACK_US + PROBES_AFTER_FADE * paceUs();
+    return SLACK_US + PROBES_AFTER_FADE * (isInJam() ? JAM_PROBE_US : paceUs());
+  }
+
+  /** L17: probes that a jam drops bring more probes, and searches, which would keep it up. */
+  private boolean isInJam() {
+    return roundTrip.isFar() && pacer.isJammed() && !carriesMessages();
   }
 
   /** The longer the way, the less of the deadline can be spent on not noticing. */

@@ -181,7 +181,7 @@ public final class Link {
   public void knock() {
     long gapUs =
         knocking ? Math.min(MAX_KNOCK_GAP_US, roundTrip.longUs() + KNOCK_GAP_US) : KNOCK_GAP_US;
-    if (agenda.nowUs() - knockedUs >= gapUs && links.mayKnock(line.current() == null)) {
+    if (agenda.nowUs() - knockedUs >= gapUs && links.mayKnock(line.current() == null, isFar())) {
       knockedUs = agenda.nowUs();
       knocking = true;
       check();

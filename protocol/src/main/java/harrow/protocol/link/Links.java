@@ -44,10 +44,6 @@ public final class Links {
     byte[] preamble(Link link);
   }
 
-  /** Searches may begin this many handshakes at once, and then one each {@link #DIAL_GAP_US}. */
-  private static final int DIAL_BURST = 96;
-
-  private static final long DIAL_GAP_US = 8 * MS;
   private static final long IDLE_SESSION_US = 600 * SECOND;
   private static final long IDLE_HINT_US = 60 * SECOND;
   private static final long SWEEP_US = SECOND;
@@ -75,7 +71,12 @@ public final class Links {
   /** Addresses that were dialled or refused and have proved no name. Overflow drops the oldest. */
   private final LinkedHashMap<Address, Status.Reach> strangers = new LinkedHashMap<>();
 
-  private long dialsSpentUntilUs = LONG_AGO;
+  /** The handshakes that searches may begin. */
+  private final Allowance dials = new Allowance(96, 8 * MS);
+
+  /** Knocks that a jam drops bring more searches, whose knocks would keep it up for good (L17). */
+  private final Allowance jammedKnocks = new Allowance(16, Integer.getInteger("kg", 100) * MS);
+
   private boolean networkLarge;
   private boolean stirred;
   private long sweptUs = LONG_AGO;
@@ -279,15 +280,9 @@ public final class Links {
     }
   }
 
-  boolean mayKnock(boolean needsHandshake) {
-    if (needsHandshake) {
-      long spentUs = Math.max(dialsSpentUntilUs, station.nowUs() - DIAL_BURST * DIAL_GAP_US);
-      if (spentUs >= station.nowUs()) {
-        return false;
-      }
-      dialsSpentUntilUs = spentUs + DIAL_GAP_US;
-    }
-    return true;
+  boolean mayKnock(boolean needsHandshake, boolean far) {
+    return (!(far && pacer.isJammed()) || jammedKnocks.take(station.nowUs()))
+        && (!needsHandshake || dials.take(station.nowUs()));
   }
 
   private void sweep() {

@@ -17,6 +17,7 @@ final class Pacer {
   private static final long CROWDED_US = 700 * MS;
   private static final long OVERFLOW_MEMORY_US = 4 * SECOND;
   private static final long PROBATION_US = 2 * SECOND;
+  private static final long JAM_US = Integer.getInteger("jam", 3) * SECOND;
   private static final long STRAIN_MEMORY_US = 10 * SECOND;
   private static final long CAPACITY_MEMORY_US = 20 * SECOND;
   private static final long LONGEST_QUEUE_US = 300 * MS;
@@ -55,6 +56,7 @@ final class Pacer {
   private int queuedEchoes;
   private long limitedUs = LONG_AGO;
   private long queuedUs = LONG_AGO;
+  private long queuesSinceUs = LONG_AGO;
   private long strainedUs = LONG_AGO;
   private long overflowedUs = LONG_AGO;
   private long firstOverflowUs = LONG_AGO;
@@ -69,6 +71,7 @@ final class Pacer {
     queuedEchoes += way.queuedOutwardsUs() > Window.QUEUE_FORMING_US ? 1 : 0;
     queueUs += (Math.min(way.latestQueueUs(), LONGEST_QUEUE_US) - queueUs) / 4;
     if (way.queueingUs() > Window.QUEUE_FORMING_US) {
+      queuesSinceUs = agenda.nowUs() - queuedUs < CROWDED_US ? queuesSinceUs : agenda.nowUs();
       queuedUs = agenda.nowUs();
     }
   }
@@ -210,6 +213,11 @@ final class Pacer {
   /** Whether there is any sign of a queue, so that what is not needed should not be sent. */
   boolean isCrowded() {
     return agenda.nowUs() - Math.max(queuedUs, limitedUs) < CROWDED_US;
+  }
+
+  /** Whether queues have stood for longer than any view change keeps them. */
+  boolean isJammed() {
+    return agenda.nowUs() - queuedUs < CROWDED_US && queuedUs - queuesSinceUs > JAM_US;
   }
 
   /** Whether we have more to send than the uplink has lately shown that it takes. */
