@@ -180,6 +180,10 @@ public sealed interface TreeFrame extends Frame.ForGroup {
       return new Report(group, view, 0, 0, new BitSet(), new BitSet(), size, Need.NONE);
     }
 
+    public Report acknowledging(long position) {
+      return new Report(group, view, held, position, covered, departed, size, need);
+    }
+
     public boolean saysTheSameAs(Report other) {
       return view == other.view
           && size == other.size

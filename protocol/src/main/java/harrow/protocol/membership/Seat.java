@@ -149,8 +149,17 @@ final class Seat {
     View view = viewFor(from, frame.view());
     if (view != null && view.id() != satedView) {
       view.receive(from, frame, tree.uplink(from) != null);
+    } else if (view == null && frame instanceof StreamFrame.Ack ack) {
+      keepEarly(tree.child(from), ack);
     }
     return view != null;
+  }
+
+  /** A child may install a view before we do, and it never repeats an acknowledgement. */
+  private static void keepEarly(Tree.@Nullable Child child, StreamFrame.Ack ack) {
+    if (child != null && child.report != null && child.report.view() == ack.view()) {
+      child.report = child.report.acknowledging(ack.acknowledged());
+    }
   }
 
   /** The view of that id, if we have it and it lists the peer. Nobody else is heard on it. */
