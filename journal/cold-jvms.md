@@ -34,5 +34,25 @@ amount, however long the compiler is kept waiting.
 | 12 nodes, all four of a core | 2,818, 1,260 | 789, 313 | 1,719, 4,928 | 1,668, 2,373 |
 | `shared-cores`, all four of a core | 2,912, 2,138 | 1,060, 1,557 | 13,559, 9,779 | 4,326, 4,205 |
 
-These are single runs, and in the last real one only the four were held to one core. The model is right to within a factor of about two,
+These are single runs, the first model had somewhat lower costs, and in the last real one only the four were held to one core. The model is right to within a factor of about two,
 either way. It charges only for packets, so a real node's key agreements and deliveries are in that price.
+
+The measurements are from before [the drill](warm-start.md), which a one-core node skips. One run after it, on a quieter machine, showed the same
+start but only 0.4 s of compiling. The scenario keeps the dearer costs.
+
+## What it found
+
+**A view that stopped for good.** In `cold-jvms`, 4,405 messages of one group were missed while every member looked healthy. A child had
+installed the view by another branch and moved to a parent so starved that its own install was two seconds late. The parent kept the child's report,
+but dropped its acknowledgements, which named an unknown view. The child never repeats one, and the sequencer's backlog was full, so no
+new message came to cause another. Early acknowledgements are now kept. The same history then went on, and `EarlyAckTest` fails without the fix.
+96 smaller scenarios with cold JVMs did not show it.
+
+| at 4097238, with cold JVMs | violations | missed | slowest split, heal, ms | wait p99, ms |
+| --- | --- | --- | --- | --- |
+| `frozen-machines` | 0 | 0 | 2,070, 2,191 | 1,553 |
+| `shared-cores` | 0 | 0 | 2,108, 1,179 | 4,704 |
+| `cold-jvms` | **1** | 0 | **7,122**, 8,209 | 6,179 |
+
+**Still open.** `cold-jvms` cuts a convoy off while all 60 nodes of a valley are cold, and one split of 115 then misses its 5 s. The cause was not
+traced. The last two also send at full load from the moment that the groups form, while the compilers still run; the runs on real machines wait a minute or two.

@@ -64,6 +64,8 @@ broke the bar on calm waits. Nodes now compile at their start what the training 
 they do so only on one or two cores, since on a large machine it made `relief-300` slower. The lab rehearses,
 which halved its own share of that second.
 
+The simulator had no cold JVMs then. [It has now](cold-jvms.md).
+
 ## Cold paths
 
 These were expected to be the worst, and at 300 machines were no trouble. A long verdict helps: the search for a new parent begins
