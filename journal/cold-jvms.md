@@ -37,7 +37,7 @@ amount, however long the compiler is kept waiting.
 These are single runs, the first model had somewhat lower costs, and in the last real one only the four were held to one core. The model is right to within a factor of about two,
 either way. It charges only for packets, so a real node's key agreements and deliveries are in that price.
 
-The measurements are from before [the drill](warm-start.md), which a one-core node skips. One run after it, on a quieter machine, showed the same
+The measurements are from before the node's drill, which a one-core node skips. One run after it, on a quieter machine, showed the same
 start but only 0.4 s of compiling. The scenario keeps the dearer costs.
 
 ## What it found
