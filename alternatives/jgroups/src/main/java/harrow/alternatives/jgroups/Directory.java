@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import harrow.lab.netns.Addresses;
 import harrow.lab.plan.Plan;
 import harrow.lab.real.Endpoint;
+import harrow.lab.scenario.Scenario;
 import harrow.lab.scenario.ScenarioParser;
 import java.io.IOException;
 import java.io.Reader;
@@ -30,9 +31,10 @@ final class Directory {
     addresses = words("addresses");
   }
 
-  /** Prints the directory of a scenario file. */
+  /** Prints the directory of a scenario file, with the seed that follows it if there is one. */
   public static void main(String[] args) throws IOException {
-    Plan plan = Plan.of(ScenarioParser.read(Path.of(args[0])), 1);
+    Scenario scenario = ScenarioParser.read(Path.of(args[0]));
+    Plan plan = Plan.of(args.length > 1 ? scenario.withSeed(Long.parseLong(args[1])) : scenario, 1);
     Properties entries = new Properties();
     entries.put("names", line(plan.nodes().stream().map(Plan.Node::name)));
     entries.put("addresses", line(Addresses.of(plan).stream().map(Endpoint::toString)));

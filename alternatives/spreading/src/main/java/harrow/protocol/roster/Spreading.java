@@ -4,22 +4,30 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** A shape between sites that depends on their number alone, in place of T2 and T10. */
-enum Spreading {
+/** A way between sites that takes no notice of the uplinks, in place of T2 and O10. */
+public enum Spreading {
   /** Every site hangs from the root: one slow hop, but the root's uplink carries every copy. */
   STAR,
 
   /** The root feeds about the square root of the sites, and each of those as many again. */
-  SHARED;
+  SHARED,
+
+  /** The shipped tree, in which a parent always deals the order out among its far children. */
+  COURIERS;
 
   static final String PROPERTY = "harrow.spreading";
 
-  static Spreading chosen() {
+  public static Spreading chosen() {
     return switch (System.getProperty(PROPERTY, "")) {
       case "star" -> STAR;
       case "shared" -> SHARED;
-      default -> throw new IllegalStateException(PROPERTY + " must be star or shared");
+      case "couriers" -> COURIERS;
+      default -> throw new IllegalStateException(PROPERTY + " must be star, shared or couriers");
     };
+  }
+
+  public boolean hasCouriers() {
+    return this == COURIERS;
   }
 
   /** The ideal parent of the head at that place, and its understudies. The root is at place 0. */
@@ -34,10 +42,7 @@ enum Spreading {
   }
 
   private int fan(int otherSites) {
-    return switch (this) {
-      case STAR -> otherSites;
-      // The least fan for which fan + fan * fan reaches them all.
-      case SHARED -> (int) Math.ceil((Math.sqrt(1 + 4.0 * otherSites) - 1) / 2);
-    };
+    // Shared, it is the least for which fan + fan * fan reaches them all.
+    return this == STAR ? otherSites : (int) Math.ceil((Math.sqrt(1 + 4.0 * otherSites) - 1) / 2);
   }
 }

@@ -44,7 +44,7 @@ class SpreadingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"star", "shared"})
+  @ValueSource(strings = {"star", "shared", "couriers"})
   void keepsEveryPromiseInFirstSplit(String design) throws IOException {
     Report report = run(design);
     assertThat(report.detail().violations()).isEmpty();
