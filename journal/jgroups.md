@@ -29,3 +29,31 @@ of each message through 1 Mbit/s, which some four messages a second would fill.
 
 **Outcomes.** The truthful outcome for a JGroups send is `partial` with everyone else missing, but the lab resends those for
 ever. So the adapter says `stable`, and the table leaves out everything that rests on it.
+
+## Tuning it again on a quiet machine
+
+All of the above was on a machine shared with other work. These trials came before the present figures: seed 1, one run each, with the lab at 0866cc3
+(`lan-300` at 1356345). The first two ran side by side, and so did the next two. Times are in ms.
+
+```sh
+alternatives/jgroups/compare measure /tmp/trial --systems jgroups --seeds 1 --scenario NAME --tuning TUNING
+```
+
+| scenario, tuning | split p50 / max | heal p50 / max | delivery p50 / p99 | packets/s | cores | MB | machine busy | remarks |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `relief-60`, `relief-optimised-fixed-key` | 3,066 / 3,679 | 1,350 / 4,882 | 97 / 634 | 999 | 0.193 | 178 | 92% | |
+| `relief-60`, `relief-quick-fixed-key` | 1,786 / 2,110 | 1,763 / 4,171 | 99 / 398 | 1,867 | 0.246 | 94 | 92% | 4 needless views |
+| `relief-60`, `relief` | 3,648 / never | never | 93 / 3,283 | 957 | 0.212 | 95 | 49% | 45 missed deadlines, 12,400 missed messages, 110 needless views |
+| `satellite`, `satellite-fixed-key` | | | | | | 77 | 51% | the group of 100 never formed; the other five did |
+| `relief-300`, `wide-fixed-key` | | | | | | 192 | 100% | none of 45 groups formed; the delay line lost 312,726 packets |
+| `rekey-300`, `crowd` | | | | | | 100 | 65% | never formed; the delay line lost 2.5 million packets |
+| `rekey-300`, `crowd-fixed-key` | 1,426 / 1,942 | 1,872 / 2,904 | 1,184 / 2,870 | 304 | 0.058 | 82 | 58% | the delay line lost 2.4 million packets |
+| `lan-300`, `crowd` | 3,709 / 4,346 | 4,915 / 5,102 | 61 / 185 | 446 | 0.087 | 142 | 84% | |
+
+In the `rekey-300` rows the `crowd` tunings still had the slower timers of `wide-fixed-key`.
+
+- **The quick tuning is the one compared**, since time is what is sought. Against the slower one it takes 1.3 s off a split, and sends nearly twice the packets.
+- **The optimising compiler did not help.** It took 0.193 cores, where the same timers had taken 0.199 without it, on the shared machine.
+- **Changing keys under loss is not cured by a quiet machine.** The groups formed this time, and then failed at the faults. So the key stays fixed in `relief-60`.
+- **`rekey-300` measured the lab.** Its one site has one thread of the delay line, which Harrow's 28,000 packets a second fit and JGroups' 90,000 do not.
+  The `lan` scenarios have no delay, so their packets stay on loopback.

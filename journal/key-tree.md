@@ -19,47 +19,65 @@ code. Neither binds an exchange to its two public keys, which spares them a blin
 
 ```sh
 alternatives/key-tree/harrow level-by-level lab run scenarios/rekey-300.toml --on sim --out /tmp/levels
-alternatives/key-tree/compare      # the table below
+alternatives/compare /tmp/designs rekey-75 rekey-300 rekey-1200 relief-300 cascade merge-storm satellite rough-links \
+  quiet-radio thin-uplinks --designs shipped level-by-level binary-fold      # the table below, with more columns
 ```
 
 ## Measured
 
-On sim at eff7b90, the worst of seeds 1 to 3 for each figure; `cascade` and `relief-300` at `--load 0.1`. DH counts
-blindings too. Computing takes no simulated time, so exchanges show in the counts and not in the times.
+On sim at 1356345 (with the alternatives as they came with this table), at full load; a cell is seeds 1 / 2 / 3, times are in ms, and a bold figure misses a bar. No run missed a
+message. DH counts blindings too. Computing takes no simulated time, so exchanges show in the counts and not in the times.
 
-| scenario | key tree | split_ms.max | heal_ms.max | wait_ms.p99 | rekey.dh_mean | rekey.dh_max | rekey.packets_mean | violations.total |
+| scenario | key tree | wait p99 | split max | heal max | DH mean | DH max | packets a view | violations |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| rekey-75 | shipped | 24 | 80 | 64 | 4.8 | 13 | 4.2 | 0 |
-| rekey-75 | level-by-level | 50 | 107 | 65 | 8.4 | 12 | 7.4 | 0 |
-| rekey-75 | binary-fold | 24 | 80 | 64 | 12.2 | 27 | 4.2 | 0 |
-| rekey-300 | shipped | 46 | 89 | 90 | 6.2 | 20 | 4.6 | 0 |
-| rekey-300 | level-by-level | 87 | 119 | 91 | 10.5 | 16 | 7.4 | 0 |
-| rekey-300 | binary-fold | 46 | 89 | 90 | 15.8 | 43 | 4.6 | 0 |
-| satellite | shipped | 4,499 | 6,155 | 8,640 | 5.9 | 38 | 8.8 | 0 |
-| satellite | level-by-level | 7,519 | 14,946 | 13,747 | 8.0 | 34 | 12.3 | 10 |
-| satellite | binary-fold | 5,707 | 5,740 | 7,008 | 9.9 | 63 | 8.2 | 1 |
-| cascade | shipped | - | 372 | 1,305 | 5.0 | 35 | 4.7 | 0 |
-| cascade | level-by-level | - | 885 | 2,990 | 10.7 | 31 | 9.1 | 0 |
-| cascade | binary-fold | - | 360 | 1,386 | 20.1 | 77 | 4.7 | 0 |
-| relief-300 | shipped | 3,291 | 1,018 | 686 | 5.0 | 329 | 4.6 | 0 |
-| relief-300 | level-by-level | 3,080 | 1,482 | 938 | 9.3 | 189 | 8.0 | 0 |
-| relief-300 | binary-fold | 3,448 | 910 | 662 | 16.4 | 781 | 4.6 | 0 |
+| rekey-75 | shipped | 63 / 61 / 64 | 24 / 26 / 21 | 68 / 61 / 65 | 4.8 / 4.8 / 4.8 | 13 / 13 / 13 | 4.2 / 4.2 / 4.2 | 0 / 0 / 0 |
+| rekey-75 | level-by-level | 64 / 62 / 64 | 50 / 49 / 54 | 101 / 96 / 97 | 8.3 / 8.3 / 8.4 | 12 / 12 / 12 | 7.3 / 7.3 / 7.4 | 0 / 0 / 0 |
+| rekey-75 | binary-fold | 63 / 61 / 64 | 24 / 26 / 21 | 68 / 61 / 65 | 12.3 / 12.3 / 12.2 | 28 / 27 / 27 | 4.2 / 4.2 / 4.2 | 0 / 0 / 0 |
+| rekey-300 | shipped | 88 / 84 / 88 | 41 / 49 / 52 | 78 / 75 / 82 | 6.2 / 6.2 / 6.2 | 20 / 19 / 19 | 4.5 / 4.5 / 4.4 | 0 / 0 / 0 |
+| rekey-300 | level-by-level | 93 / 90 / 95 | 78 / 80 / 77 | 115 / 116 / 111 | 10.5 / 10.5 / 10.5 | 16 / 15 / 16 | 7.4 / 7.7 / 7.3 | 0 / 0 / 0 |
+| rekey-300 | binary-fold | 88 / 84 / 88 | 41 / 49 / 52 | 78 / 75 / 82 | 15.8 / 15.8 / 15.8 | **42 / 41 / 41** | 4.5 / 4.6 / 4.4 | 0 / 0 / 0 |
+| rekey-1200 | shipped | 120 / 134 / 120 | 44 / 58 / 75 | 117 / 122 / 124 | 8.2 / 8.2 / 8.3 | 22 / 22 / 22 | 5.2 / 5.1 / 5.1 | 0 / 0 / 0 |
+| rekey-1200 | level-by-level | 126 / 128 / 124 | 91 / 115 / 130 | 160 / 160 / 170 | 12.8 / 12.8 / 12.8 | 19 / 19 / 19 | 7.9 / 7.9 / 8.0 | 0 / 0 / 0 |
+| rekey-1200 | binary-fold | 119 / 134 / 120 | 49 / 58 / 75 | 113 / 122 / 124 | 17.2 / 17.4 / 17.4 | 49 / 49 / 49 | 5.3 / 5.1 / 5.1 | 0 / 0 / 0 |
+| relief-300 | shipped | 500 / 455 / 463 | 1,001 / 1,004 / 988 | 960 / 897 / 848 | 5.0 / 4.9 / 5.0 | 418 / 388 / 425 | 4.3 / 4.6 / 4.7 | 0 / 0 / 0 |
+| relief-300 | level-by-level | 814 / 706 / 721 | 1,272 / 1,275 / 1,208 | 1,462 / 1,252 / 1,268 | 9.3 / 9.1 / 9.1 | 203 / 158 / 133 | 7.4 / 7.8 / 7.8 | 0 / 0 / 0 |
+| relief-300 | binary-fold | 493 / 457 / 458 | 926 / 995 / 972 | 867 / 878 / 900 | 16.3 / 15.5 / 15.5 | 777 / 681 / 793 | 4.5 / 4.7 / 4.7 | 0 / 0 / 0 |
+| cascade | shipped | 1,089 / 984 / 1,035 | - | 358 / 232 / 230 | 4.9 / 4.9 / 5.0 | 35 / 35 / 36 | 4.5 / 4.6 / 4.7 | 0 / 0 / 0 |
+| cascade | level-by-level | 2,622 / 2,830 / 3,315 | - | 824 / 716 / 695 | 10.6 / 10.4 / 10.7 | 29 / 27 / 29 | 9.0 / 8.5 / 9.2 | 0 / 0 / 0 |
+| cascade | binary-fold | 1,262 / 1,057 / 1,100 | - | 376 / 228 / 232 | 19.9 / 20.0 / 19.9 | 66 / 66 / 72 | 4.6 / 4.6 / 4.8 | 0 / 0 / 0 |
+| merge-storm | shipped | 1,664 / 1,827 / 1,626 | 3,572 / 3,276 / 3,244 | 4,318 / 4,372 / 3,951 | 6.4 / 6.3 / 6.1 | 161 / 102 / 115 | 9.9 / 10.8 / 10.6 | 0 / 0 / 0 |
+| merge-storm | level-by-level | 2,958 / 2,800 / 2,307 | 3,578 / 3,404 / 3,131 | **5,604 / 9,062 / 5,847** | 7.2 / 7.0 / 7.0 | 74 / 69 / 67 | 12.9 / 13.7 / 13.0 | 0 / 0 / 0 |
+| merge-storm | binary-fold | 1,677 / 1,714 / 1,750 | 3,518 / 3,290 / 3,360 | 4,305 / **5,158** / 4,508 | 9.1 / 8.4 / 8.9 | 270 / 173 / 198 | 10.3 / 10.8 / 10.2 | 0 / 0 / 0 |
+| satellite | shipped | 4,851 / 6,042 / 4,426 | 3,776 / 3,077 / 3,001 | 4,632 / 3,904 / 3,296 | 5.4 / 5.5 / 5.4 | 49 / 45 / 37 | 9.8 / 10.4 / 10.3 | 0 / 0 / 0 |
+| satellite | level-by-level | 7,034 / 8,845 / 8,781 | **5,794 / 5,903 / 5,916** | 6,986 / 7,789 / 6,386 | 8.0 / 8.1 / 7.9 | 40 / 29 / 38 | 13.7 / 14.6 / 15.2 | **3 / 2 / 2** |
+| satellite | binary-fold | 5,261 / 6,019 / 4,816 | 4,790 / 3,046 / 3,718 | 4,270 / 3,857 / 3,584 | 10.7 / 10.4 / 10.4 | 98 / 73 / 75 | 9.6 / 10.3 / 10.1 | 0 / 0 / 0 |
+| rough-links | shipped | 940 / 1,018 / 879 | 1,652 / 2,874 / 1,112 | 1,773 / 1,303 / 1,561 | 4.9 / 4.9 / 4.6 | 62 / 87 / 60 | 8.8 / 9.3 / 9.1 | 0 / 0 / 0 |
+| rough-links | level-by-level | 1,512 / 1,547 / 1,281 | 1,543 / 3,130 / 1,661 | 2,060 / 2,139 / 2,086 | 7.8 / 7.8 / 7.6 | 40 / 51 / 32 | 13.9 / 14.3 / 14.5 | 0 / 0 / 0 |
+| rough-links | binary-fold | 963 / 1,021 / 884 | 1,183 / 2,583 / 1,111 | 2,234 / 1,234 / 1,261 | 11.6 / 11.1 / 11.6 | 128 / 184 / 124 | 8.6 / 8.9 / 8.9 | 0 / 0 / 0 |
+| quiet-radio | shipped | 2,694 / 2,411 / 1,560 | 3,838 / 3,975 / 4,806 | 4,320 / 3,768 / 3,202 | 4.7 / 4.6 / 4.6 | 145 / 98 / 98 | 4.7 / 4.7 / 4.7 | 0 / 0 / 0 |
+| quiet-radio | level-by-level | 3,192 / 3,086 / 2,314 | 4,759 / **5,939 / 5,405** | 5,556 / 4,859 / 4,096 | 7.9 / 7.8 / 7.7 | 108 / 88 / 77 | 7.8 / 7.8 / 7.7 | 0 / **1 / 2** |
+| quiet-radio | binary-fold | 2,656 / 2,170 / 1,768 | 4,058 / 4,096 / 4,770 | 4,464 / 3,951 / 3,516 | 10.8 / 10.7 / 10.6 | 193 / 171 / 132 | 4.6 / 5.2 / 4.7 | 0 / 0 / 0 |
+| thin-uplinks | shipped | 6,451 / 9,274 / 5,811 | 1,698 / 1,728 / 1,549 | 990 / 1,505 / 1,394 | 4.8 / 6.1 / 5.1 | 19 / 18 / 17 | 5.6 / 10.2 / 6.8 | 0 / 0 / 0 |
+| thin-uplinks | level-by-level | 9,126 / 8,032 / 7,104 | 2,173 / 2,122 / 2,019 | 1,508 / 1,976 / 2,597 | 8.1 / 8.4 / 8.3 | 11 / 14 / 14 | 9.1 / 12.5 / 10.2 | 0 / 0 / 0 |
+| thin-uplinks | binary-fold | 9,965 / 8,602 / 8,378 | 1,771 / 1,824 / 1,493 | 1,024 / 1,573 / 1,445 | 10.4 / 11.5 / 10.8 | 30 / 34 / 34 | 5.1 / 11.4 / 7.3 | 0 / 0 / 0 |
 
-`cascade` has no judged split. In `relief-300` a node is in many groups, and a view is charged with all the node's work
+`cascade` has no judged split. Where a node is in many groups, a view is charged with all the node's work
 since its previous one, so `dh_max` says little there.
 
-With the fan-out cut to 7 in `Shape`, as first planned (by hand; not kept), the binary fold gave on `rekey-300` a split of
+At eff7b90, with the fan-out cut to 7 in `Shape`, as first planned (by hand; not kept), the binary fold gave on `rekey-300` a split of
 35 ms and DH of 14.3, at most 36; on `satellite`, 4,831, 5,090 and 6,682 ms, and DH of 8.8, at most 61, with no violation.
 
 ## Why the shipped one
 
-Level by level doubles the time of a polite leave and the wait in `cascade`, sends more packets everywhere, and breaks the
-deadlines by satellite. It also needs its members after they have answered: one lost during the build fails the attempt, where
+It was chosen at eff7b90, and is still the best overall.
+
+Level by level about doubles the time of a polite leave, adds half to the wait p99 of `relief-300`, nearly triples that of `cascade`, sends
+more packets for a view everywhere, and breaks the deadlines by satellite and by radio. It also needs its members after they have answered: one lost during the build fails the attempt, where
 a fold just goes on. It wins one thing, a lower worst case of exchanges (16 against 20 at 300 members), since no parent pays for
 each child; its mean is higher.
 
 The binary fold has the shipped tree's rounds, and the same times wherever no packet is lost. Their differences in time
-elsewhere go both ways, and three seeds cannot tell them from chance. It does up to four times the exchanges, and misses the bar of 32
+elsewhere go both ways (on `relief-300` the wait p99 differs by at most 7 ms), and three seeds cannot tell them from chance. It does up to four times the exchanges, and misses the bar of 32
 at 300 members, even on a narrow tree.
 
 **Wrong guesses.** An arithmetic prototype had put the binary fold's worst case at 21 with fan-out 7; on the real tree, counting
