@@ -32,7 +32,7 @@ ever. So the adapter says `stable`, and the table leaves out everything that res
 
 ## Tuning it again on a quiet machine
 
-All of the above was on a machine shared with other work. These trials came before the present figures: seed 1, one run each, with the lab at 0866cc3
+All of the above was on a machine shared with other work; 0866cc3 has its figures and reports. These trials came before the present figures: seed 1, one run each, with the lab at 0866cc3
 (`lan-300` at 1356345). The first two ran side by side, and so did the next two. Times are in ms.
 
 ```sh
