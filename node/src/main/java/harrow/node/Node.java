@@ -1,5 +1,7 @@
 package harrow.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.node.clients.Switchboard;
@@ -15,6 +17,8 @@ import harrow.protocol.api.Memory;
 import harrow.protocol.api.Protocol;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.nio.channels.Selector;
 import java.util.concurrent.CompletableFuture;
 
@@ -59,9 +63,7 @@ public final class Node {
               ("ready node=" + settings.identity().name())
                   + (" listen=" + settings.listen())
                   + (" socket=" + settings.socket()));
-          if (Boolean.getBoolean("harrow.drill")) {
-            Thread.ofPlatform().name("drill").daemon().start(Drill::run);
-          }
+          warmUp();
           serve(loop);
         }
       }
@@ -83,6 +85,14 @@ public final class Node {
             settings.peers(),
             settings.signedGroups());
     return new Engine(own, memory, Entropy.system(), world, nowUs);
+  }
+
+  /** The launcher asks for it where there are cores to spare. */
+  private static void warmUp() {
+    if (Boolean.getBoolean("harrow.drill")) {
+      Log lost = new Log(new PrintStream(OutputStream.nullOutputStream(), true, UTF_8));
+      Thread.ofPlatform().name("drill").daemon().start(() -> Drill.run(lost::record));
+    }
   }
 
   private static void serve(Loop loop) throws IOException {

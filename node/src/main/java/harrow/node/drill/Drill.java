@@ -7,8 +7,10 @@ import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.protocol.Engine;
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Event;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -37,10 +39,12 @@ public final class Drill {
   private final Ground ground = new Ground();
   private final List<Engine.Settings> settings = new ArrayList<>();
   private final List<Recruit> recruits = new ArrayList<>();
+  private final Consumer<Event> log;
   private long nowUs;
   private int sent;
 
-  private Drill() {
+  private Drill(Consumer<Event> log) {
+    this.log = log;
     CertificateAuthority ca = CertificateAuthority.create(entropy);
     for (int i = 0; i < NODES; i++) {
       Identity identity = ca.issue("recruit." + i, List.of("*"), entropy);
@@ -51,9 +55,9 @@ public final class Drill {
     }
   }
 
-  /** Takes a few tenths of a second. Returns whether every fault and heal led to its views. */
-  public static boolean run() {
-    return new Drill().play();
+  /** Takes about half a second. Returns whether every fault and heal led to its views. */
+  public static boolean run(Consumer<Event> log) {
+    return new Drill(log).play();
   }
 
   private boolean play() {
@@ -105,7 +109,7 @@ public final class Drill {
   }
 
   private Recruit enlist(int index) {
-    return new Recruit(settings.get(index), GROUPS, entropy, ground, nowUs);
+    return new Recruit(settings.get(index), GROUPS, entropy, ground, log, nowUs);
   }
 
   private static Address addressOf(int index) {

@@ -3,7 +3,6 @@ package harrow.node.drill;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harrow.crypto.Entropy;
-import harrow.node.Log;
 import harrow.node.clients.Notice;
 import harrow.node.clients.Outlet;
 import harrow.node.clients.Request;
@@ -20,12 +19,11 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 
-/** One node of the drill, with one client. What it writes to that client and its log is lost. */
+/** One node of the drill, with one client. What it writes to that client is lost. */
 final class Recruit implements Outlet {
   private static final String DATA = "AAAA".repeat(100);
 
@@ -33,14 +31,20 @@ final class Recruit implements Outlet {
   private final List<String> groups;
   private final int[] viewSizes;
   private final Ground ground;
-  private final Log log = new Log(new PrintStream(OutputStream.nullOutputStream(), true, UTF_8));
+  private final Consumer<Event> log;
   private final NoticeWriter writer;
   private final Switchboard board;
   private final Session session;
   private long dueUs;
 
   Recruit(
-      Engine.Settings settings, List<String> groups, Entropy entropy, Ground ground, long nowUs) {
+      Engine.Settings settings,
+      List<String> groups,
+      Entropy entropy,
+      Ground ground,
+      Consumer<Event> log,
+      long nowUs) {
+    this.log = log;
     this.settings = settings;
     this.groups = groups;
     this.ground = ground;
@@ -135,7 +139,7 @@ final class Recruit implements Outlet {
     @Override
     public void emit(Event event) {
       listeners.accept(event);
-      log.record(event);
+      log.accept(event);
     }
 
     @Override

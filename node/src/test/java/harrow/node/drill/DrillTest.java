@@ -7,6 +7,6 @@ import org.junit.jupiter.api.Test;
 class DrillTest {
   @Test
   void everyFaultAndHealLeadsToItsViews() {
-    assertThat(Drill.run()).isTrue();
+    assertThat(Drill.run(_ -> {})).isTrue();
   }
 }
