@@ -301,7 +301,7 @@ final class Detector {
 
   /** A fade may end on the slowest of routes. That is waited for, unless many messages wait too. */
   private long slowReturnUs() {
-    boolean pressing = messageGapUs < BUSY_GAP_US && idleUs() < 2 * BUSY_GAP_US;
+    boolean pressing = messageGapUs < BUSY_GAP_US / 2 && idleUs() < BUSY_GAP_US;
     return pressing
         ? LONG_AGO
         : Math.min(heardUs, silentSinceUs()) + FADE_US + LONGEST_ROUND_TRIP_US / 2 + SLACK_US;

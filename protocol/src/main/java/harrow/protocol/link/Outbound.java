@@ -216,7 +216,7 @@ final class Outbound {
   }
 
   private boolean hasRoom() {
-    return inFlightBytes < window.bytes();
+    return inFlightBytes < (urgentQueued > 0 ? window.urgentBytes() : window.bytes());
   }
 
   /** Whether the next tick would find something to send. */

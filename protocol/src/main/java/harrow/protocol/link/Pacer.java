@@ -33,6 +33,7 @@ final class Pacer {
   /** Loss beside a queue that is heavier than this is not the radio's. */
   private static final double OVERFLOW = 0.1;
 
+  private static final double SPILL = 0.4;
   private static final int MIN_LOSSES = 3;
   private static final int MANY_LINKS = 12;
 
@@ -44,6 +45,7 @@ final class Pacer {
   private double best;
   private double formerPerSecond;
   private boolean wasQueueing;
+  private boolean wasSpilling;
   private long slowedUs = LONG_AGO;
 
   private long periodUs;
@@ -123,6 +125,7 @@ final class Pacer {
       bytesPerSecond = Math.max(MIN_RATE, Math.min(bytesPerSecond * growth, most));
     }
     wasQueueing = queueing;
+    wasSpilling = isSpilling();
     periodUs = nowUs;
     arrivedBytes = 0;
     arrivals = losses = echoes = queuedEchoes = 0;
@@ -134,9 +137,16 @@ final class Pacer {
   }
 
   private boolean isOverflowing() {
-    return (isQueueing() || wasQueueing)
-        && losses >= MIN_LOSSES
-        && losses > OVERFLOW * (losses + arrivals);
+    return ((isQueueing() || wasQueueing) && hasLost(OVERFLOW)) || (wasSpilling && isSpilling());
+  }
+
+  /** Where a site's own links are slow enough to count as far, a majority may never see a queue. */
+  private boolean isSpilling() {
+    return 8 * queuedEchoes > echoes && hasLost(SPILL);
+  }
+
+  private boolean hasLost(double share) {
+    return losses >= MIN_LOSSES && losses > share * (losses + arrivals);
   }
 
   /** The losses that follow a cut in the rate were caused before it, and call for no other. */

@@ -41,8 +41,9 @@ final class RoundTrip {
   private void followRoute(long nowUs, long sampleUs) {
     if (!measured) {
       measuredUs = nowUs;
-    } else if (isVeryFar() && 2 * sampleUs < floor.us() && nowUs - measuredUs > SECOND) {
-      slowRouteUs = floor.us();
+    } else if (isVeryFar() && 3 * sampleUs < 2 * floor.us() && nowUs - measuredUs > SECOND) {
+      // The first to be quicker may have gone out by the old route, and come back by the new.
+      slowRouteUs = Math.max(slowRouteUs, floor.us());
     } else if (2 * floor.us() < slowRouteUs && Math.abs(sampleUs - slowRouteUs) < slowRouteUs / 4) {
       startAfresh();
     }

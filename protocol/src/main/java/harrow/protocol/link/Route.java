@@ -26,13 +26,14 @@ final class Route {
     if (excessUs < Window.QUEUE_FORMING_US) {
       toleranceUs += (TOLERANCE_US + 2 * Math.max(0, excessUs) - toleranceUs) / 8;
     }
-    if (excessUs < Window.QUEUE_FORMING_US || Math.abs(2 * backUs - excessUs) > toleranceUs) {
+    long allowedUs = Math.max(toleranceUs, excessUs / 10);
+    if (excessUs < Window.QUEUE_FORMING_US || Math.abs(2 * backUs - excessUs) > allowedUs) {
       sinceUs = NEVER;
       return false;
     }
     leastUs = Math.min(leastUs, excessUs);
     mostUs = Math.max(mostUs, excessUs);
-    if (sinceUs == NEVER || mostUs - leastUs > toleranceUs) {
+    if (sinceUs == NEVER || mostUs - leastUs > allowedUs) {
       sinceUs = nowUs;
       leastUs = mostUs = excessUs;
       samples = 0;

@@ -106,6 +106,11 @@ final class Window {
     return bytes;
   }
 
+  /** On a long way, a view change cannot wait for the window to grow, unless there is a queue. */
+  int urgentBytes() {
+    return roundTrip.isVeryFar() && !isQueueing() ? Math.max(bytes, FIRST_BYTES) : bytes;
+  }
+
   /** The most to send in one tick: twice an even share of the window. */
   long burstBytes() {
     return Math.max(MIN_BURST_BYTES, 2 * bytes * TICK_US / Math.max(TICK_US, roundTrip.floorUs()));
