@@ -370,6 +370,7 @@ final class Rekey {
 
   private void abandonRollCall() {
     if (rollCall != null) {
+      rollCall.withdraw();
       rollCall.erase();
       rollCall = null;
       tentative = false;

@@ -8,6 +8,7 @@ import harrow.crypto.Credential;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
+import harrow.protocol.frame.RollCallFrame.Decline;
 import harrow.protocol.frame.RollCallFrame.Dismiss;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Install;
@@ -128,6 +129,13 @@ final class RollCall {
   void dismiss() {
     Dismiss dismiss = new Dismiss(call.group(), call.attempt());
     called.forEach(dismiss::sendTo);
+  }
+
+  /** Tells a caller that is still waiting for this member's answer that none will come. */
+  void withdraw() {
+    if (caller != null && !answered && !caller.isDown()) {
+      new Decline(call.group(), call.attempt()).sendTo(caller);
+    }
   }
 
   boolean hasExpired() {

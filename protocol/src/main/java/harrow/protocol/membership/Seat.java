@@ -57,7 +57,7 @@ final class Seat {
    */
   private final Set<Link> lostOnceFolded = new HashSet<>();
 
-  private boolean shapedForLarge;
+  private Shape.@Nullable Terrain shapedFor;
   private long satedView;
   private @Nullable Member me;
 
@@ -317,14 +317,17 @@ final class Seat {
   }
 
   private void reshape(View view) {
-    shapedForLarge = links.isNetworkLarge();
-    Shape shape =
-        new Shape(
-            view.roster(),
-            view.me(),
-            new Shape.Terrain(shapedForLarge, tree.spanUs() >= Link.VERY_FAR_US));
+    shapedFor = terrain();
+    Shape shape = new Shape(view.roster(), view.me(), shapedFor);
     repair.reshape(shape);
     orphans.reshape(shape);
+  }
+
+  private Shape.Terrain terrain() {
+    boolean unlabelled = station.contact().site().isEmpty();
+    boolean roomy = sharing.capacity() == 0 && links.hasRoomToSpare();
+    return new Shape.Terrain(
+        links.isNetworkLarge(), unlabelled && roomy && tree.spanUs() >= Link.VERY_FAR_US);
   }
 
   /**
@@ -345,7 +348,7 @@ final class Seat {
   /** The first half of a poll: mends the tree and changes the view. */
   void steer() {
     View open = views.open();
-    if (open != null && shapedForLarge != links.isNetworkLarge() && tree.place().sure()) {
+    if (open != null && !terrain().equals(shapedFor) && tree.place().sure()) {
       reshape(open);
     }
     repair.poll(open == null ? 0 : open.id(), rekey.isUnderWay());

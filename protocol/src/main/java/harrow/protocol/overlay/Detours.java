@@ -118,12 +118,14 @@ public final class Detours {
 
   /**
    * Whether the edge to the parent has been seen to work since the trouble began: on a long way,
-   * one just made will do.
+   * one just accepted will do.
    */
   private boolean hasEndured(long sinceUs) {
     Tree.Uplink parent = tree.parent();
     return parent != null
         && (parent.link.hasEchoed(sinceUs)
-            || (parent.link.floorUs() >= Link.VERY_FAR_US && parent.sinceUs > sinceUs - LIFE_US));
+            || (parent.link.floorUs() >= Link.VERY_FAR_US
+                && parent.lead != null
+                && parent.sinceUs > sinceUs - LIFE_US));
   }
 }

@@ -14,8 +14,12 @@ import java.util.Set;
  * member's coming or going moves almost nobody else.
  */
 public final class Shape {
-  /** What is known of the network. */
-  public record Terrain(boolean large, boolean longWays) {}
+  /**
+   * What is known of the network.
+   *
+   * @param dearLevels any edge may be a long way, and uplinks have room for many copies
+   */
+  public record Terrain(boolean large, boolean dearLevels) {}
 
   /**
    * A site's best members forward for all of its groups. In a large network some of them have slow
@@ -88,11 +92,10 @@ public final class Shape {
   }
 
   private int fanAmong(int members) {
-    boolean labelled = !me.contact().site().isEmpty();
-    if (!labelled && terrain.longWays && members <= FLAT_UNLABELLED) {
+    if (terrain.dearLevels && members <= FLAT_UNLABELLED) {
       return FLAT_UNLABELLED;
     }
-    if (!terrain.large || !labelled) {
+    if (!terrain.large || me.contact().site().isEmpty()) {
       return members <= FLAT_SITE ? FLAT_SITE : SITE_FAN;
     }
     return members <= FLAT_NARROW ? FLAT_NARROW : NARROW_FAN;
