@@ -68,6 +68,21 @@ final class Flush {
     }
   }
 
+  /**
+   * Serves the branches that are bound to ask, since on a long way asking costs a second. Those of
+   * our own view are not: they have been sent its messages all along.
+   */
+  void anticipate(long myView) {
+    for (RollCall.Branch branch : branches) {
+      for (Holding held : branch.holdings()) {
+        Source source = byView.get(held.view());
+        if (held.view() != myView && source != null && held.cut() < source.holding.cut()) {
+          onFetch(branch.link(), new Fetch(group, attempt, held.view(), source.holding.floor()));
+        }
+      }
+    }
+  }
+
   long attempt() {
     return attempt;
   }

@@ -346,6 +346,7 @@ final class Rekey {
     flush =
         new Flush(
             group, current, terms.origins(), views.id(), old == null ? new Log(0) : old.log());
+    flush.anticipate(views.id());
     next =
         new Next(
             view,
