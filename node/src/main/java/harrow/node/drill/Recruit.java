@@ -22,6 +22,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** One node of the drill, with one client. What it writes to that client is lost. */
 final class Recruit implements Outlet {
