@@ -47,6 +47,8 @@ class UsurperTest {
     siege.hand.record(siege.sentToIntruder, _ -> false);
     // The others must not follow it, so that their view goes on.
     siege.implants.get(siege.root()).record(siege.frames, frame -> !(frame instanceof Hello));
+    // The victim gave this link up, and follows nobody over it until it has been seen to work.
+    say(new Absent(GROUP));
     say(new Hello(GROUP, new Place(List.of(0L), true), true));
     say(new Call(GROUP, ATTEMPT, Cause.MERGE, 1, List.of()));
   }
