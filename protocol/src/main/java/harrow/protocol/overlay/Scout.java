@@ -33,6 +33,9 @@ public final class Scout {
 
   private static final int SWEPT_PER_ROUND = 40;
 
+  /** For so long after a sign of a heal, which may have been cut short, many are tried at once. */
+  private static final long HEALING_US = 3 * SECOND;
+
   private static final int MAX_BETTERS = 128;
 
   /** So few that trying them all costs less than guessing. */
@@ -56,6 +59,7 @@ public final class Scout {
   private @Nullable Chances chances;
   private int turn;
   private long changedUs;
+  private long healingUs = LONG_AGO;
   private long roundUs = LONG_AGO;
   private long chanceUs;
 
@@ -69,15 +73,15 @@ public final class Scout {
   /** A view was installed, without the members that were lost. */
   public void update(Roster roster, Member me, List<Member> lost) {
     for (Member member : lost) {
-      if (roster.indexOf(member) < 0) {
-        missing.put(member.name(), member);
-      }
+      missing.put(member.name(), member);
     }
+    int wereMissing = missing.size();
     missing
         .values()
         .removeIf(member ->
             roster.indexOf(member.name()) >= 0
                 || station.revocations.covers(member.name(), member.generation()));
+    healingUs = missing.size() < wereMissing ? station.nowUs() : healingUs;
     while (missing.size() >= MAX_MISSING) {
       missing.pollFirstEntry();
     }
@@ -134,7 +138,11 @@ public final class Scout {
 
   public void poll() {
     // Under another root than the view's, a merge is already on its way.
-    if (sought.isEmpty() || tree.place().root() < root) {
+    if (tree.place().root() < root) {
+      healingUs = station.nowUs();
+      return;
+    }
+    if (sought.isEmpty()) {
       return;
     }
     int sloth = station.nowUs() - changedUs > EAGER_US ? 4 : 1;
@@ -159,6 +167,13 @@ public final class Scout {
       }
     }
     seek(targets.getFirst());
+    if (station.nowUs() - healingUs < HEALING_US) {
+      for (Member member : targets.subList(0, Math.min(SWEPT_PER_ROUND, targets.size()))) {
+        if (links.to(member.contact()).hasSession()) {
+          seek(member);
+        }
+      }
+    }
     for (int count = Math.min(SWEPT_PER_ROUND, targets.size()); count > 0 && unswept > 0; count--) {
       seek(targets.get(Math.floorMod(-unswept--, targets.size())));
     }
