@@ -75,7 +75,7 @@ public final class Links {
   private final Allowance dials = new Allowance(96, 8 * MS);
 
   /** Knocks that a jam drops bring more searches, whose knocks would keep it up for good (L17). */
-  private final Allowance jammedKnocks = new Allowance(16, Integer.getInteger("kg", 100) * MS);
+  private final Allowance jammedKnocks = new Allowance(16, 100 * MS);
 
   private boolean networkLarge;
   private boolean stirred;

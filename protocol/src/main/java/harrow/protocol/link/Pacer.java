@@ -17,7 +17,7 @@ final class Pacer {
   private static final long CROWDED_US = 700 * MS;
   private static final long OVERFLOW_MEMORY_US = 4 * SECOND;
   private static final long PROBATION_US = 2 * SECOND;
-  private static final long JAM_US = Integer.getInteger("jam", 3) * SECOND;
+  private static final long JAM_US = 3 * SECOND;
   private static final long STRAIN_MEMORY_US = 10 * SECOND;
   private static final long CAPACITY_MEMORY_US = 20 * SECOND;
   private static final long LONGEST_QUEUE_US = 300 * MS;

@@ -11,11 +11,15 @@ final class RoundTrip {
 
   private static final long MAX_RISE_US = 150 * MS;
 
+  /** What looked like a slower route may have been a queue, and the next would be taken for it. */
+  private static final long ROUTE_MEMORY_US = 30 * SECOND;
+
   private Floor floor = new Floor();
   private Floor wayBack = new Floor();
   private Route route = new Route();
   private long measuredUs;
   private long slowRouteUs;
+  private long leftSlowRouteUs;
   private boolean measured;
   private long smoothedUs = ASSUMED_US;
   private long variationUs;
@@ -44,6 +48,9 @@ final class RoundTrip {
     } else if (isVeryFar() && 3 * sampleUs < 2 * floor.us() && nowUs - measuredUs > SECOND) {
       // The first to be quicker may have gone out by the old route, and come back by the new.
       slowRouteUs = Math.max(slowRouteUs, floor.us());
+      leftSlowRouteUs = nowUs;
+    } else if (nowUs - leftSlowRouteUs > ROUTE_MEMORY_US) {
+      slowRouteUs = 0;
     } else if (2 * floor.us() < slowRouteUs && Math.abs(sampleUs - slowRouteUs) < slowRouteUs / 4) {
       startAfresh();
     }
