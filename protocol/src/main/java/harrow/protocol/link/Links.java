@@ -86,7 +86,7 @@ public final class Links {
   public Links(Station station, Listener listener) {
     this.station = station;
     this.listener = listener;
-    pacer = new Pacer(station.agenda);
+    pacer = new Pacer(station.agenda, !station.contact().site().isEmpty());
     stalls = new Stalls(station.agenda);
     byte[] greeting =
         new Writer(32).id(station.entropy.nextLong()).text(station.contact().site()).toBytes();
@@ -294,9 +294,7 @@ public final class Links {
         .removeIf(link ->
             link.credential() == null && !link.active && nowUs - link.usedUs() > IDLE_HINT_US);
     pacer.watching(
-        station.contact().site().isEmpty()
-            ? 0
-            : (int) watched().stream().filter(Link::isFar).count());
+        (int) watched().stream().filter(Link::isFar).count());
     unproved = 0;
     for (Link link : all()) {
       unproved += link.credential() == null ? 1 : 0;

@@ -28,7 +28,7 @@ final class Pacer {
   private static final double RAMP = 2.5;
 
   private static final double FIRST_RAMP_RATE = 90_000;
-  private static final long RAMP_BURST_US = 120 * MS;
+  private static final double FIRST_UNLABELLED_RATE = 20 * FIRST_RAMP_RATE; private static final long RAMP_BURST_US = 120 * MS;
 
   /** Loss beside a queue that is heavier than this is not the radio's. */
   private static final double OVERFLOW = 0.1;
@@ -37,7 +37,7 @@ final class Pacer {
   private static final int MIN_LOSSES = 3;
   private static final int MANY_LINKS = 12;
 
-  private final Agenda agenda;
+  private final Agenda agenda; private final boolean labelled;
   private final Bucket all = new Bucket();
   private final Bucket veryFar = new Bucket();
   private double bytesPerSecond = NO_LIMIT;
@@ -63,7 +63,7 @@ final class Pacer {
   private long overflowedUs = LONG_AGO;
   private long firstOverflowUs = LONG_AGO;
 
-  Pacer(Agenda agenda) {
+  Pacer(Agenda agenda, boolean labelled) { this.labelled = labelled;
     this.agenda = agenda;
     periodUs = agenda.nowUs() - BURST_US;
   }
@@ -100,8 +100,14 @@ final class Pacer {
       adjust(nowUs);
     }
     all.fill(nowUs, bytesPerSecond, bytesPerSecond * BURST_US / SECOND);
-    double rampPerSecond = Math.max(FIRST_RAMP_RATE, RAMP * best);
+    double rampPerSecond = Math.max(firstRampRate(), RAMP * best);
     veryFar.fill(nowUs, rampPerSecond, rampPerSecond * RAMP_BURST_US / SECOND);
+  }
+
+  /** Without site labels a parent sends to each member itself, and would take seconds to speed up. */
+  private double firstRampRate() {
+    boolean needsMore = !labelled && agenda.nowUs() - overflowedUs > CAPACITY_MEMORY_US;
+    return needsMore ? FIRST_UNLABELLED_RATE : FIRST_RAMP_RATE;
   }
 
   private void adjust(long nowUs) {
@@ -186,7 +192,7 @@ final class Pacer {
 
   /** Whether so many far links are watched that a cut will soon be noticed on one of them (L15). */
   boolean isShared() {
-    return watched >= MANY_LINKS;
+    return labelled && watched >= MANY_LINKS;
   }
 
   /** The queue that the last few packets on far links have met, if any has lately been long. */
