@@ -111,7 +111,7 @@ public final class Codec {
       case 9 -> new Sighted(in.text(), Contact.read(in));
       case 10 -> new Attach(in.text(), in.number());
       case 11 -> new Detach(in.text());
-      case 12 -> new Nudge(in.text(), in.flag());
+      case 12 -> new Nudge(in.text(), in.id());
       case 13 -> Lead.read(in.text(), in);
       case 14 -> Report.read(in.text(), in);
       case 15 -> Alarm.read(in.text(), in);

@@ -96,11 +96,11 @@ public sealed interface TreeFrame extends Frame.ForGroup {
   /** I am no longer your child. */
   record Detach(String group) implements TreeFrame {}
 
-  /** Check your parent: we may have lost the same node. One that is stranded has found no other. */
-  record Nudge(String group, boolean stranded) implements TreeFrame {
+  /** Check your parent: we may have lost the same node. The root is the best that I still reach. */
+  record Nudge(String group, long root) implements TreeFrame {
     @Override
     public void write(Writer out) {
-      out.flag(stranded);
+      out.id(root);
     }
   }
 

@@ -58,11 +58,10 @@ final class Orphans {
         below.subList(0, Math.min(GRANDCHILDREN_SUMMONED, below.size())).forEach(muster::summon);
       }
     }
-    muster.poll(repair.findsNobody() || tree.isRoot());
+    muster.poll(repair.rootInReach());
   }
 
-  void onNudge(Link from, boolean stranded) {
-    detours.onNudge(from, stranded);
+  void onNudge(Link from, long root) { detours.onNudge(from, root);
     View view = views.current();
     int place = view == null ? -1 : view.roster().indexOf(from.name());
     if (view != null && place >= 0 && place < view.me()) {

@@ -134,7 +134,7 @@ final class Seat {
         rekey.childAdded(from);
       }
       case TreeFrame.Detach _ -> dropChild(from);
-      case TreeFrame.Nudge nudge -> orphans.onNudge(from, nudge.stranded());
+      case TreeFrame.Nudge nudge -> orphans.onNudge(from, nudge.root());
       case Lead lead -> onLead(from, lead);
       case Report report -> onReport(from, report);
       case Alarm alarm -> {

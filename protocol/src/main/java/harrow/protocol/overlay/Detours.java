@@ -22,14 +22,14 @@ public final class Detours {
   private static final class Nudged {
     final Link link;
     final long rank;
-    final boolean stranded;
+    final long root;
     final long atUs;
     long invitedUs = NEVER;
 
-    Nudged(Link link, long rank, boolean stranded, long atUs) {
+    Nudged(Link link, long rank, long root, long atUs) {
       this.link = link;
       this.rank = rank;
-      this.stranded = stranded;
+      this.root = root;
       this.atUs = atUs;
     }
   }
@@ -45,8 +45,8 @@ public final class Detours {
     this.tree = tree;
   }
 
-  /** One that is stranded has found no way of its own. */
-  public void onNudge(Link link, boolean stranded) {
+  /** The root is the best that the sender reaches. */
+ public void onNudge(Link link, long root) {
     Link parent = tree.parentLink();
     if (parent == link || (parent == null && !tree.isSearching())) {
       return;
@@ -54,11 +54,11 @@ public final class Detours {
     if (parent != null) {
       parent.suspect();
     }
-    nudges.removeIf(each -> each.link == link || (!each.stranded && each.invitedUs == NEVER));
+    nudges.removeIf(each -> each.link == link || (!isStranded(each) && each.invitedUs == NEVER));
     if (nudges.size() == MAX_NUDGES) {
       nudges.removeFirst();
     }
-    nudges.add(new Nudged(link, Rank.of(group, link.contact()), stranded, agenda.nowUs()));
+    nudges.add(new Nudged(link, Rank.of(group, link.contact()), root, agenda.nowUs()));
   }
 
   public void poll() {
@@ -72,8 +72,7 @@ public final class Detours {
   public boolean areAwaited() {
     offer(true);
     for (Nudged nudged : nudges) {
-      if (nudged.stranded
-          && nudged.invitedUs != NEVER
+      if (isStranded(nudged) && nudged.invitedUs != NEVER
           && nudged.link.floorUs() >= Link.VERY_FAR_US
           && !agenda.due(nudged.invitedUs + nudged.link.roundTripUs() + SLACK_US)) {
         return true;
@@ -92,13 +91,17 @@ public final class Detours {
       if (nudged.invitedUs != NEVER) {
         continue;
       }
-      if (canLead(nudged) && ((called && nudged.stranded) || hasEndured(nudged.atUs))) {
+      if (canLead(nudged) && ((called && isStranded(nudged)) || hasEndured(nudged.atUs))) {
         nudged.invitedUs = agenda.nowUs();
         new Hello(group, tree.place(), true).sendTo(nudged.link);
       } else {
         agenda.soon();
       }
     }
+  }
+
+  private boolean isStranded(Nudged nudged) {
+    return nudged.root > tree.place().root();
   }
 
   private boolean isOver(Nudged nudged) {

@@ -58,8 +58,8 @@ public final class Muster {
     link.knock();
   }
 
-  /** This member is stranded if it has found nobody to hang from. */
-  public void poll(boolean stranded) {
+  /** The root is the best that this member seems to reach. */
+public void poll(long root) {
     if (summonses.isEmpty()) {
       return;
     }
@@ -68,7 +68,7 @@ public final class Muster {
     for (Summons summons : summonses) {
       if (summons.answeredUs == LONG_AGO && summons.link.hasAnsweredKnock(summons.atUs)) {
         summons.answeredUs = station.nowUs();
-        new Nudge(group, stranded).sendTo(summons.link);
+        new Nudge(group, root).sendTo(summons.link);
       } else if (summons.answeredUs == LONG_AGO
           && summons.knocks < KNOCKS
           && station.agenda.due(summons.atUs + summons.knocks * KNOCK_GAP_US)) {

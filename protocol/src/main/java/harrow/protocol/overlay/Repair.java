@@ -113,6 +113,15 @@ public final class Repair {
         && (parent == null || parent.isDoubted());
   }
 
+  /** The rank of the best root that this member seems to reach, which may be its own. */
+  public long rootInReach() {
+    Tree.Uplink backup = tree.backup();
+    if (search != null && backup != null) {
+      return backup.place.root();
+    }
+    return findsNobody() ? tree.rank() : tree.place().root();
+  }
+
   private void replace(Tree.@Nullable Uplink parent) {
     station.agenda.soon();
     if (search == null) {
