@@ -293,8 +293,7 @@ public final class Links {
     all()
         .removeIf(link ->
             link.credential() == null && !link.active && nowUs - link.usedUs() > IDLE_HINT_US);
-    pacer.watching(
-        (int) watched().stream().filter(Link::isFar).count());
+    pacer.watching((int) watched().stream().filter(Link::isFar).count());
     unproved = 0;
     for (Link link : all()) {
       unproved += link.credential() == null ? 1 : 0;

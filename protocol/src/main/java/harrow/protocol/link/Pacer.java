@@ -28,7 +28,8 @@ final class Pacer {
   private static final double RAMP = 2.5;
 
   private static final double FIRST_RAMP_RATE = 90_000;
-  private static final double FIRST_UNLABELLED_RATE = 20 * FIRST_RAMP_RATE; private static final long RAMP_BURST_US = 120 * MS;
+  private static final double FIRST_UNLABELLED_RATE = 20 * FIRST_RAMP_RATE;
+  private static final long RAMP_BURST_US = 120 * MS;
 
   /** Loss beside a queue that is heavier than this is not the radio's. */
   private static final double OVERFLOW = 0.1;
@@ -37,7 +38,8 @@ final class Pacer {
   private static final int MIN_LOSSES = 3;
   private static final int MANY_LINKS = 12;
 
-  private final Agenda agenda; private final boolean labelled;
+  private final Agenda agenda;
+  private final boolean labelled;
   private final Bucket all = new Bucket();
   private final Bucket veryFar = new Bucket();
   private double bytesPerSecond = NO_LIMIT;
@@ -63,7 +65,8 @@ final class Pacer {
   private long overflowedUs = LONG_AGO;
   private long firstOverflowUs = LONG_AGO;
 
-  Pacer(Agenda agenda, boolean labelled) { this.labelled = labelled;
+  Pacer(Agenda agenda, boolean labelled) {
+    this.labelled = labelled;
     this.agenda = agenda;
     periodUs = agenda.nowUs() - BURST_US;
   }
@@ -104,7 +107,9 @@ final class Pacer {
     veryFar.fill(nowUs, rampPerSecond, rampPerSecond * RAMP_BURST_US / SECOND);
   }
 
-  /** Without site labels a parent sends to each member itself, and would take seconds to speed up. */
+  /**
+   * Without site labels a parent sends to each member itself, and would take seconds to speed up.
+   */
   private double firstRampRate() {
     boolean needsMore = !labelled && agenda.nowUs() - overflowedUs > CAPACITY_MEMORY_US;
     return needsMore ? FIRST_UNLABELLED_RATE : FIRST_RAMP_RATE;

@@ -1,5 +1,6 @@
 package harrow.protocol.link;
 
+import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 
@@ -18,6 +19,8 @@ final class RoundTrip {
   private Floor wayBack = new Floor();
   private Route route = new Route();
   private long measuredUs;
+  private long sampledUs;
+  private long overflowedUs = LONG_AGO;
   private long slowRouteUs;
   private long leftSlowRouteUs;
   private boolean measured;
@@ -27,6 +30,7 @@ final class RoundTrip {
 
   void sample(long nowUs, long sampleUs) {
     followRoute(nowUs, sampleUs);
+    sampledUs = nowUs;
     // A pause at either end looks like one huge round trip, and must not slow the next verdict.
     latestUs =
         Math.clamp(sampleUs, 0, measured ? Math.min(MAX_US, longUs() + MAX_RISE_US) : MAX_US);
@@ -92,9 +96,14 @@ final class RoundTrip {
     return measured ? latestUs - floor.us() - wayBack.excessUs() : 0;
   }
 
-  /** Whether the way is too long for a local network, and so may pass through a thin uplink. */
+  /** The way has lost much beside a queue. */
+  void overflowed(long nowUs) {
+    overflowedUs = nowUs;
+  }
+
+  /** Whether the way may pass through a thin uplink: it is too long to be local, or behaves so. */
   boolean isFar() {
-    return floorUs() >= NEAR_US;
+    return floorUs() >= NEAR_US || sampledUs - overflowedUs < ROUTE_MEMORY_US;
   }
 
   boolean isVeryFar() {

@@ -56,6 +56,9 @@ final class Window {
 
   void lost(long nowUs, int inFlightBytes) {
     loss += (1 - loss) * LOSS_MEMORY;
+    if (loss > HEAVY_LOSS / 2 && isQueueing()) {
+      roundTrip.overflowed(nowUs);
+    }
     if (roundTrip.isFar()) {
       pacer.lost();
     }

@@ -61,7 +61,8 @@ final class Orphans {
     muster.poll(repair.rootInReach());
   }
 
-  void onNudge(Link from, long root) { detours.onNudge(from, root);
+  void onNudge(Link from, long root) {
+    detours.onNudge(from, root);
     View view = views.current();
     int place = view == null ? -1 : view.roster().indexOf(from.name());
     if (view != null && place >= 0 && place < view.me()) {

@@ -46,7 +46,7 @@ public final class Detours {
   }
 
   /** The root is the best that the sender reaches. */
- public void onNudge(Link link, long root) {
+  public void onNudge(Link link, long root) {
     Link parent = tree.parentLink();
     if (parent == link || (parent == null && !tree.isSearching())) {
       return;
@@ -72,7 +72,8 @@ public final class Detours {
   public boolean areAwaited() {
     offer(true);
     for (Nudged nudged : nudges) {
-      if (isStranded(nudged) && nudged.invitedUs != NEVER
+      if (isStranded(nudged)
+          && nudged.invitedUs != NEVER
           && nudged.link.floorUs() >= Link.VERY_FAR_US
           && !agenda.due(nudged.invitedUs + nudged.link.roundTripUs() + SLACK_US)) {
         return true;

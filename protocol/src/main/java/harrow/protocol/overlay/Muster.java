@@ -59,7 +59,7 @@ public final class Muster {
   }
 
   /** The root is the best that this member seems to reach. */
-public void poll(long root) {
+  public void poll(long root) {
     if (summonses.isEmpty()) {
       return;
     }
