@@ -24,6 +24,7 @@ import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -40,6 +41,9 @@ final class Rekey {
   /** The same once the next call has come, since the whole group then waits for the fetch. */
   private static final long CALLED_PATIENCE_US = SECOND / 2;
 
+  /** Several times as many as a root can call in the life of one. Overflow forgets the oldest. */
+  private static final int ATTEMPTS_REMEMBERED = 256;
+
   /** A view whose key we hold, waiting for the last messages of the old one. */
   private record Next(View view, Origin origin, Cause cause, long untilUs) {}
 
@@ -55,7 +59,9 @@ final class Rekey {
   private @Nullable Next next;
   private @Nullable Flush flush;
   private boolean sated;
-  private long lastAttempt;
+
+  /** Calls can come again by a slower branch, and a second answer would put a second leaf in. */
+  private final ArrayDeque<Long> taken = new ArrayDeque<>();
 
   /** A new edge to the same node is another: the call was lost with the old one. */
   private Tree.@Nullable Uplink callersEdge;
@@ -112,7 +118,7 @@ final class Rekey {
     boolean onDoubt = call.cause() == Cause.DOUBT;
     // One doubt does not displace another, unless whoever brought the first has moved on.
     boolean rival = onDoubt && tentative && (rollCall == null || rollCall.caller() != from);
-    boolean fresh = call.attempt() != lastAttempt && call.depth() < Place.MAX_DEPTH && !rival;
+    boolean fresh = !taken.contains(call.attempt()) && call.depth() < Place.MAX_DEPTH && !rival;
     Link parent = tree.parentLink();
     boolean standsIn = tree.isBackup(from) && parent != null && parent.isDoubted();
     // A backup that calls in earnest has had its verdict, so we need not wait for ours.
@@ -171,7 +177,10 @@ final class Rekey {
     for (Tree.Child child : tree.children()) {
       children.add(child.link);
     }
-    lastAttempt = call.attempt();
+    taken.add(call.attempt());
+    if (taken.size() > ATTEMPTS_REMEMBERED) {
+      taken.remove();
+    }
     callersEdge = caller == null ? null : tree.uplink(caller);
     rollCall = new RollCall(station, call, caller, views.bases(), children);
   }
