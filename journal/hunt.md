@@ -1,7 +1,7 @@
 # What the second hunt found
 
 Seeds 1 to 20,000 failed 34 times at 3f2df0b and fail 7 times at fa82234. No run broke a promise of safety. Besides
-[couriers](couriers.md) and [the work at 600 ms](long-ways.md), it took these. Each seed but 3520 is in `scenarios/regressions/`.
+[couriers](couriers.md) and [the work at 600 ms](long-ways.md), it took these. Each seed is in `scenarios/regressions/`.
 
 | seeds | what was wrong | the change |
 | --- | --- | --- |
@@ -17,7 +17,24 @@ the one before had passed. So a regression that passes shows less than the count
 was watched. Seeds 1 to 20,000 were also the ones fixed against; no other range was run.
 
 The last two fixes showed it again. At b12b84e five fail: four of the seven pass with nothing done about them, 15255 is new, and 3520
-fails once more, so it went back to `scenarios/known-failures/`. There a call waits behind megabytes of messages on one link.
+fails once more, so for a while it was out of the tests.
 
-**Left failing:** [those five](../docs/protocol.md#where-the-deadlines-are-missed). One of them, 12787, could be passed by a longer verdict
-on links between sites whose round trip is very short. That would fit the seed and not the problem, so it was not done.
+## The third hunt
+
+At b7292d7 none of seeds 1 to 20,000 fails. Where it was cheap, a failing scenario was also run under 32 to 64 other seeds, which tells a cure from a reshuffle.
+
+| seeds | what was wrong | the change | failures under other seeds |
+| --- | --- | --- | --- |
+| 15977 | Two calls came again by a backup, and a member answered one attempt twice. Both its leaves went into the key. It was listed, so nobody gained a key, but [the audit](../docs/key-audit.md) rightly objected. | It remembers the attempts that it has taken (V2). | |
+| 3520, 15255, 4316, 11932 | [A route taken for a queue, and an uplink unseen](routes-and-jams.md). | L16, L10 | 11932: 2 of 45, then 0 |
+| 3411, 14313 | A member that could reach the root only through another was invited, came just too late, and needed a second roll call. | The one who invites waits for it (T9). | 14313: 21 of 32 with a first version, 2 with this |
+| 16623, 18128 | Fetching waited for a window to grow, and for a request at each level. Without labels a root's rate took seconds to rise. | V7, L4, L10, and flat trees (T2). | 18128: 19 of 64, then 7 |
+| 8943 | An invitation rested on a parent that had left. | Only by an edge that has been accepted. | |
+| 12787 | A fade ended on a route 500 ms slower. | Waited for, unless the link is busy (L8). | 4 of 200 |
+| 17037, 18621 | Deep makeshift trees at 600 ms. | **None of their own.** They pass with the changes above, perhaps by chance. | |
+
+For 12787 the threshold is a price. `relief-60`'s wait p99 is 521 if links count as busy at a message every 120 ms, 530 at 60 ms, 560 at 40 and 584 at 30. The seed passes from 60, which was chosen.
+
+For 18128, shortening the time for which deep members admit latecomers made the seed pass and changed nothing under other seeds, so it was not kept.
+
+**These are the seeds that were fixed against.** [The protocol](../docs/protocol.md#where-the-deadlines-are-missed) gives the count for fresh ones.

@@ -53,14 +53,14 @@ waited for their host. All rows but the first and the fifth had the drill, descr
 | 6 ms | 2,182 | 275 / 1,095 | 39,633 | 0.060 | 441 | 1,238 |
 
 10 ms leaves room under the bar of 0.06 cores on a slower host. The simulator gives 495 for that seed and tick,
-so **most of the gap remains**, and its cause is not known.
+so most of the gap remained. Its cause was [found later](span.md).
 
 ## Wrong guess: cold code
 
 I expected that faults were slow because their code was still interpreted. So each node ran a *drill* after its start:
 six engines in memory, through splits, heals and a crash. It removed the slow messages of the first seconds of traffic
 (calm p99 448 and 474 against 1,079 and 696, in a 42 s copy of the scenario). But in all three pairs of runs the
-faults had *more* slow messages, by 2, 9 and 14%, and groups formed 2 to 6 s later. It was not kept.
+faults had *more* slow messages, by 2, 9 and 14%, and groups formed 2 to 6 s later. It was not kept then, [and is now](warm-start.md).
 
 `-XX:+AOTCompileEagerly` shows the same pattern, even in a fault two minutes after the start. I did not find out why.
 These are at 4e980cf, in turn on one machine:
