@@ -1,5 +1,7 @@
 """A small record, written by hand, that keeps every promise. Lines have tags, so that tests can doctor them."""
 
+from checker.audits import NONE
+
 
 class Script:
     def __init__(self):
@@ -28,6 +30,7 @@ class Script:
         for part in parts:
             for client in part:
                 body = {"me": member(client), "members": members, "moved_with": [member(each) for each in part]}
+                body["audit"] = audit(view, member(client), members)
                 self.hear(client, "view", f"{view} {client}", view=view, key_id=f"key {view}", next_seq=1, **body)
 
     def send(self, client, ref, **options):
@@ -50,6 +53,16 @@ class Script:
 def member(client):
     """Client C is the second life of node c."""
     return f"{client.lower()}/{2 if client.isupper() else 1}"
+
+
+def audit(view, me, members):
+    """The first member is the root, and folds in all the others."""
+    root, *others = members
+    if me == root:
+        place = {"subtree": NONE, "parent": NONE, "children": [f"{view} {other}" for other in others]}
+    else:
+        place = {"subtree": f"{view} {me}", "parent": f"{view} {root}", "children": []}
+    return {"leaf": f"{view} {me}", "top": f"top {view}", "origin": f"top {view}", "specimen": me, **place}
 
 
 def record():

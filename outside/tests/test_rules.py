@@ -19,6 +19,10 @@ def change(tag, **fields):
     return lambda lines: (line := find(lines, tag)).get("body", line).update(fields)
 
 
+def misstate(tag, **fields):
+    return lambda lines: find(lines, tag)["body"]["audit"].update(fields)
+
+
 def drop(*tags):
     return lambda lines: [lines.remove(find(lines, tag)) for tag in tags]
 
@@ -63,6 +67,16 @@ DOCTORED = {
     "a joiner with a past": ("restart_is_new", "has a past", change("v6 C", next_seq=4)),
     "a revoked device listed": ("revocation", "known to be", change("v8 a", members=["a/1", "c/2"])),
     "a revocation that stayed put": ("revocation", "never learned", drop("status")),
+    "no audit": ("key_audit", "without an audit", change("v1 b", audit=None)),
+    "a leaf used again": ("key_audit", "leaf recurs", misstate("v3 c", leaf="v1 c/1")),
+    "a tree used again": ("key_audit", "top recurs", misstate("v3 c", top="top v1", origin="top v1")),
+    "a member with another tree": ("key_audit", "different tops", misstate("v1 b", top="x", origin="x")),
+    "a cipher from an old key": ("key_audit", "does not come from", misstate("v3 c", origin="top v1")),
+    "one lane of nonces": ("key_audit", "share a nonce", misstate("v1 b", specimen="a/1")),
+    "a second root": ("key_audit", "several roots", misstate("v1 b", parent=sound.NONE)),
+    "a leaf left out": ("key_audit", "not folded in", misstate("v1 a", children=["v1 b/1"])),
+    "a member dropped after its fold": ("key_audit", "stranger", misstate("v2 a", children=["v2 b/1", "v2 c/1"])),
+    "a tree without a root": ("key_audit", "circle", misstate("v2 a", parent="v2 b/1")),
     "a gap": ("no_gaps", "expected seq 1", drop("m1 b")),
     "a delivery in a later view": ("no_gaps", "expected seq 2", repeat("m3 a", 30, seq=2)),
     "two orders": ("one_order", "one place", change("m1 b", id="m2"), change("m2 b", id="m1")),
