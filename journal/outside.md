@@ -11,5 +11,5 @@ between sites, three of six runs missed the 5 s. So the default has an 80 ms rou
 the checker said so. The first stalls never filled a buffer, because the flood fell mostly to the stalled sender itself.
 
 **A quiet machine did not cure the last miss.** Seed 7 went from 11 late splits to 2 and then 1, the last with the machine nearly idle.
-After the fix for one-way cuts it still had 1, of 5.64 s.
+After the fix for one-way cuts it still had 1, of 5.64 s. At `b7292d7` that group was in time, and the same cut made another late, at 6.25 s.
 `hoard` is outside the deck of episodes, because adding to the deck would change what every seed plays.
