@@ -56,3 +56,5 @@ new message came to cause another. Early acknowledgements are now kept. The same
 
 **Still open.** `cold-jvms` cuts a convoy off while all 60 nodes of a valley are cold, and one split of 115 then misses its 5 s. The cause was not
 traced. The last two also send at full load from the moment that the groups form, while the compilers still run; the runs on real machines wait a minute or two.
+
+**At b7292d7** the same scenario and seed keep every promise: slowest split 3,684 ms, slowest heal 8,620. Nothing was done about that split in particular, so it may be chance.
