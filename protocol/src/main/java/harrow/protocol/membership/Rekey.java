@@ -332,7 +332,7 @@ final class Rekey {
             decision.key(),
             sharing);
     for (Tree.Child child : tree.children()) {
-      if (child.answered == current.attempt()) {
+      if (child.answered == current.attempt() && current.sizeBelow(child.link) > 0) {
 
         child.report = Report.awaiting(group, view.id(), current.sizeBelow(child.link));
         child.toldView = view.id();

@@ -1,6 +1,7 @@
 package harrow.security.mesh;
 
 import harrow.crypto.Aead;
+import harrow.crypto.Entropy;
 import harrow.protocol.Engine;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Entry;
@@ -11,6 +12,7 @@ import harrow.protocol.link.Links;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.membership.Group;
 import harrow.protocol.ordering.View;
+import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import java.lang.reflect.InvocationTargetException;
@@ -89,6 +91,26 @@ public final class Implant {
   /** Hands the engine a frame as if a peer had sent it, however fast. */
   public void hear(Host from, Frame frame) {
     dispatch.onFrame(links.to(from.contact()), body(Codec.encode(frame)));
+  }
+
+  /** Every number that the node draws from now on is this one. Its secrets stay random. */
+  public void loadDice(long number) {
+    Station station = Fields.get(engine, Station.class);
+    Entropy fair = station.entropy;
+    Fields.set(
+        station,
+        Entropy.class,
+        new Entropy() {
+          @Override
+          public void fill(byte[] bytes) {
+            fair.fill(bytes);
+          }
+
+          @Override
+          public long nextLong() {
+            return number;
+          }
+        });
   }
 
   public static ViewKey key(View view) {

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 /** A few whole engines on a clock that the test turns, and a network that the attacker owns. */
 public final class Mesh {
   public static final String GROUP = "ops";
-  private static final long DELAY_US = 5 * MS;
+  private static final long NEAR_US = 5 * MS;
 
   /** An engine that asks this often to run again at one instant will never stop asking. */
   private static final int MAX_STEPS_AT_ONE_INSTANT = 10_000;
@@ -38,10 +38,18 @@ public final class Mesh {
   private final Map<Address, Host> hosts = new LinkedHashMap<>();
   private final Queue<Flight> flights = new ArrayDeque<>();
   private final Set<Address> apart = new HashSet<>();
+  private final Set<Set<Address>> severed = new HashSet<>();
+  private final long delayUs;
   private Consumer<Datagram> eavesdropper = _ -> {};
   private long nowUs;
 
   public Mesh(long seed) {
+    this(seed, NEAR_US);
+  }
+
+  /** Every datagram takes that long. */
+  public Mesh(long seed, long delayUs) {
+    this.delayUs = delayUs;
     entropy = Entropy.seeded(seed);
     ca = CertificateAuthority.create(entropy);
   }
@@ -77,8 +85,14 @@ public final class Mesh {
     side.forEach(host -> apart.add(host.address()));
   }
 
+  /** Cuts the way between these two alone. */
+  public void sever(Host one, Host other) {
+    severed.add(Set.of(one.address(), other.address()));
+  }
+
   public void heal() {
     apart.clear();
+    severed.clear();
   }
 
   /** Sees every datagram as it is sent, whether or not it will arrive. */
@@ -88,12 +102,13 @@ public final class Mesh {
 
   /** Delivers a datagram from any address at all, across any split. */
   public void inject(Datagram datagram) {
-    flights.add(new Flight(nowUs + DELAY_US, datagram));
+    flights.add(new Flight(nowUs + delayUs, datagram));
   }
 
   void carry(Datagram datagram) {
     eavesdropper.accept(datagram);
-    if (apart.contains(datagram.from) == apart.contains(datagram.to)) {
+    if (apart.contains(datagram.from) == apart.contains(datagram.to)
+        && !severed.contains(new HashSet<>(List.of(datagram.from, datagram.to)))) {
       inject(datagram);
     }
   }
