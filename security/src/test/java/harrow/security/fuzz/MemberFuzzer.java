@@ -9,6 +9,7 @@ import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.NodeFrame;
 import harrow.protocol.frame.StreamFrame.Submit;
+import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.ordering.View;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
@@ -20,7 +21,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Nothing that a member sends may crash another. Four live engines at two sites send, leave, split
+ * Nothing that a member sends may crash another. Four live engines, near or far, send, leave, split
  * and restart as the input says, and any of them may lie in any frame.
  */
 public final class MemberFuzzer {
@@ -28,7 +29,17 @@ public final class MemberFuzzer {
   private static final int MAX_MOVES = 48;
   private static final int MAX_LIES_TO_COME = 8;
 
-  private final Mesh mesh = new Mesh(1);
+  /** The longer ways bring in couriers (O10), head starts (V12) and detours (T9). */
+  private record Terrain(long delayUs, int nodesAtASite, boolean thin) {}
+
+  private static final List<Terrain> TERRAINS =
+      List.of(
+          new Terrain(5 * MS, 2, false),
+          new Terrain(20 * MS, 1, true),
+          new Terrain(150 * MS, 1, false));
+
+  private final Terrain terrain;
+  private final Mesh mesh;
   private final Choices choices;
   private final Forger forger;
   private final List<Host> hosts = new ArrayList<>();
@@ -43,9 +54,12 @@ public final class MemberFuzzer {
 
   private MemberFuzzer(Choices choices) {
     this.choices = choices;
+    terrain = choices.oneOf(TERRAINS);
+    mesh = new Mesh(1, terrain.delayUs);
     String signed = choices.below(4) == 3 ? GROUP : "none";
     for (String name : NAMES) {
-      hosts.add(mesh.start(mesh.enrol(name, "ops*"), "site-" + hosts.size() / 2, signed));
+      String site = "site-" + hosts.size() / terrain.nodesAtASite;
+      hosts.add(mesh.start(mesh.enrol(name, "ops*"), site, signed));
     }
     List<Address> addresses = new ArrayList<>(hosts.stream().map(Host::address).toList());
     addresses.add(Address.v4(0, 0));
@@ -59,8 +73,12 @@ public final class MemberFuzzer {
 
   private void infect(Host host) {
     Implant implant = new Implant(host.join(GROUP));
-    implant.tamper((_, frame) -> pass(frame));
+    implant.tamper((_, frame) -> pass(terrain.thin ? onAThinUplink(frame) : frame));
     implants.put(host, implant);
+  }
+
+  private static Frame onAThinUplink(Frame frame) {
+    return frame instanceof Attach attach ? new Attach(attach.group(), 100_000) : frame;
   }
 
   private List<Frame> pass(Frame frame) {
@@ -96,7 +114,8 @@ public final class MemberFuzzer {
     switch (choices.below(16)) {
       case 0, 1 -> mesh.runFor((1 + choices.below(32)) * MS);
       case 2 -> mesh.runFor(choices.below(32) * 100 * MS);
-      case 3, 4 -> host.send(GROUP, "hello");
+      case 3 -> host.send(GROUP, "hello");
+      case 4 -> chatter(host);
       case 5 -> {
         if (host.isIn(GROUP)) {
           host.leave(GROUP);
@@ -113,9 +132,18 @@ public final class MemberFuzzer {
       }
       case 10 -> implant.say(choices.oneOf(hosts), forger.recall());
       case 11 -> implant.say(choices.oneOf(hosts), forger.bend(forger.recall()));
-      case 12, 13 -> implant.say(choices.oneOf(hosts), forger.invent());
+      case 12 -> implant.say(choices.oneOf(hosts), forger.invent());
+      case 13 -> implant.loadDice(choices.below(2));
       case 14 -> sealAnything(host, implant);
       default -> host.revoke(mesh.ca.revoke(choices.oneOf(NAMES)).encode());
+    }
+  }
+
+  /** Enough to make links busy. */
+  private void chatter(Host host) {
+    for (int i = 0; i < 12; i++) {
+      host.send(GROUP, "hello");
+      mesh.runFor(25 * MS);
     }
   }
 
