@@ -20,6 +20,7 @@ final class Departure {
 
   private final Agenda agenda;
   private final Links links;
+  private final View last;
   private final Roster roster;
   private final Gone gone;
   private final BitSet unconfirmed;
@@ -30,6 +31,7 @@ final class Departure {
   Departure(Agenda agenda, Links links, String group, View last, List<Link> neighbours) {
     this.agenda = agenda;
     this.links = links;
+    this.last = last;
     roster = last.roster();
     gone = new Gone(group, roster.get(last.me()).incarnation(), last.id());
     unconfirmed = roster.everyone();
@@ -42,7 +44,7 @@ final class Departure {
   }
 
   void receive(Link from, Frame.ForGroup frame) {
-    int index = roster.indexOf(from.name());
+    int index = last.placeOf(from);
     if (index >= 0 && frame instanceof Released released) {
       if (released.view() == gone.view()) {
         unconfirmed.andNot(released.stopped());

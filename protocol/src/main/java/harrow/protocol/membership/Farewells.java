@@ -65,7 +65,7 @@ final class Farewells {
         .entrySet()
         .removeIf(leaver -> {
           Gone gone = leaver.getValue();
-          int index = view.roster().indexOf(leaver.getKey().name());
+          int index = view.placeOf(leaver.getKey());
           if (index >= 0 && view.roster().get(index).incarnation() == gone.incarnation()) {
             listed.set(index);
             return false;

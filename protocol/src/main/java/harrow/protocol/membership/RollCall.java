@@ -204,9 +204,7 @@ final class RollCall {
 
   private static boolean isProved(Member member, Link peer) {
     Credential credential = peer.credential();
-    return credential != null
-        && member.name().equals(credential.name())
-        && member.generation() == credential.generation();
+    return credential != null && member.holds(credential);
   }
 
   static boolean listsRevoked(Station station, Roster roster) {

@@ -83,7 +83,7 @@ final class Envelopes {
       identity
           .authority()
           .check(in.blob())
-          .filter(credential -> credential.name().equals(roster.get(entry.sender()).name()))
+          .filter(roster.get(entry.sender())::holds)
           .ifPresent(credential -> credentials.put(entry.sender(), credential));
     }
     byte[] signature = signed ? in.blob() : null;

@@ -3,6 +3,7 @@ package harrow.protocol.ordering;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.crypto.Credential;
 import harrow.protocol.api.Audit;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
@@ -356,7 +357,14 @@ public final class View {
   }
 
   public boolean lists(Link link) {
-    return roster.indexOf(link.name()) >= 0;
+    return placeOf(link) >= 0;
+  }
+
+  /** The peer's place, or -1. One that has yet to prove anything is taken by its name (R3). */
+  public int placeOf(Link link) {
+    int place = roster.indexOf(link.name());
+    Credential proved = link.credential();
+    return place < 0 || proved == null || roster.get(place).holds(proved) ? place : -1;
   }
 
   public Log log() {

@@ -1,5 +1,6 @@
 package harrow.protocol.roster;
 
+import harrow.crypto.Credential;
 import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
@@ -56,6 +57,11 @@ public final class Member implements Comparable<Member> {
 
   public boolean wantsSignatures() {
     return wantsSignatures;
+  }
+
+  /** R3: a stolen device and its replacement share a name, and only the generation tells which. */
+  public boolean holds(Credential credential) {
+    return name().equals(credential.name()) && generation == credential.generation();
   }
 
   public long rank() {

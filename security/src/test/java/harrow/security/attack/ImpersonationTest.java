@@ -54,26 +54,21 @@ class ImpersonationTest {
   @Test
   void soIsOneWithTheLiarsOwnCredentialAndSignature() {
     admitOneThatAsksForSignatures();
-    byte[] text = "forged".getBytes(UTF_8);
     View view = hand.view(GROUP);
-    byte[] statement =
-        new Writer(64)
-            .raw(Implant.key(view).commitment())
-            .number(view.roster().indexOf(victim.name()))
-            .number(1)
-            .flag(true)
-            .raw(text)
-            .toBytes();
-    Identity signer = liar.identity();
-    submitAsVictim(
-        1,
-        new Writer(256)
-            .flag(true)
-            .blob(signer.credential().encode())
-            .blob(signer.sign("harrow message", statement))
-            .raw(text)
-            .toBytes());
+    int place = view.roster().indexOf(victim.name());
+    submitAsVictim(1, firstMessage(view, place, liar.identity(), "forged".getBytes(UTF_8)));
+
     assertSkippedByAll(List.of());
+  }
+
+  @Test
+  void butTheSameForgeryPassesWithTheVictimsOwnKey() {
+    admitOneThatAsksForSignatures();
+    View view = hand.view(GROUP);
+    int place = view.roster().indexOf(victim.name());
+    submitAsVictim(1, firstMessage(view, place, victim.identity(), "forged".getBytes(UTF_8)));
+
+    assertThat(root.heard()).containsExactly(victim + ": forged");
   }
 
   @ParameterizedTest
@@ -111,6 +106,24 @@ class ImpersonationTest {
     mesh.runFor(5 * SECOND);
     assertThat(root.all(Event.View.class)).anyMatch(view -> view.members().size() == 4);
     assertThat(wary.all(Event.View.class)).noneMatch(view -> view.members().size() > 1);
+  }
+
+  /** As from that place in the view, with this signer's credential and signature. */
+  static byte[] firstMessage(View view, int place, Identity signer, byte[] text) {
+    byte[] statement =
+        new Writer(64)
+            .raw(Implant.key(view).commitment())
+            .number(place)
+            .number(1)
+            .flag(true)
+            .raw(text)
+            .toBytes();
+    return new Writer(256)
+        .flag(true)
+        .blob(signer.credential().encode())
+        .blob(signer.sign("harrow message", statement))
+        .raw(text)
+        .toBytes();
   }
 
   private void admitOneThatAsksForSignatures() {
