@@ -1,9 +1,6 @@
 package harrow.protocol.link;
 
-import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.MS;
-import static harrow.protocol.station.Agenda.NEVER;
-import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
 import harrow.protocol.api.Status;
@@ -11,12 +8,15 @@ import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Reader;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The way to one other node, shared by all groups. Frames arrive once and in order until the link
  * is reset, which drops all that is under way and is reported at both ends (L1).
+ *
+ * <p>This is the face that the layers above see. Its parts: {@link Peer} and {@link Line} know who
+ * is there, {@link Stream} holds the frames, {@link Dispatcher} sends, {@link Echoes} measures, and
+ * {@link Watch} and {@link Knocker} tell whether it answers.
  */
 public final class Link {
   /** Every frame starts with the length of the rest. */
@@ -28,59 +28,37 @@ public final class Link {
   public static final long VERY_FAR_US = 260 * MS;
 
   private static final int MAX_COPIES_BYTES = 128 << 10;
-  private static final long KNOCK_GAP_US = 40 * MS;
-  private static final long MAX_KNOCK_GAP_US = 240 * MS;
-
-  /** Groups share a knock that is this recent. It is less than it takes to doubt a link. */
-  private static final long SAME_KNOCK_US = 130 * MS;
-
-  private static final long WATCH_US = 1500 * MS;
-  private static final long LIVELY_US = 2 * SECOND;
 
   private final Links links;
   private final Agenda agenda;
+  private final Peer peer;
   private final Line line;
   private final RoundTrip roundTrip = new RoundTrip();
+  private final Knocker knocker = new Knocker(roundTrip);
   private final Window window;
   private final Detector detector;
-  private final Transmitter transmitter;
-  private final Cadence cadence;
+  private final Watch watch;
+  private final Echoes echoes;
+  private final Dispatcher dispatcher;
   private Stream stream;
-  private Contact contact;
-  private @Nullable Credential credential;
-  private long boot;
-
   private long highestEpoch;
+  private boolean wasDoubted;
 
-  private long echoedSentUs = LONG_AGO;
-  private long shookHandsUs = LONG_AGO;
-
-  private long knockedUs = LONG_AGO;
-
-  private boolean knocking;
-  private boolean probeNow;
-  private long watchUntilUs = LONG_AGO;
-  private boolean doubted;
-  private boolean watched;
-  private boolean down;
-
+  /** Whether {@link Links} has it among those that it polls. */
   boolean active;
 
   Link(Links links, Contact contact) {
     this.links = links;
-    this.contact = contact;
     agenda = links.station.agenda;
+    peer = new Peer(contact);
     line = new Line(links.sessions);
     window = new Window(roundTrip, links.pacer);
-    cadence = new Cadence(agenda);
     stream = new Stream(0, roundTrip, window);
-    detector =
-        new Detector(
-            roundTrip,
-            links.stalls,
-            links.pacer,
-            links.station.contact().name().compareTo(contact.name()) > 0);
-    transmitter = new Transmitter(links, roundTrip, window, detector);
+    boolean follows = links.station.contact().name().compareTo(contact.name()) > 0;
+    detector = new Detector(roundTrip, links.stalls, links.pacer, follows);
+    watch = new Watch(agenda, detector);
+    echoes = new Echoes(links, roundTrip, window, detector);
+    dispatcher = new Dispatcher(links, line, roundTrip, window, detector, watch);
   }
 
   /** Queues a frame, whose array may be shared and is never changed. */
@@ -105,10 +83,8 @@ public final class Link {
    * waiting on it and there is room for the smaller packets that this makes.
    */
   public void push() {
-    Session session = line.current();
-    boolean worthIt = detector.carriesMessages() && !(isFar() && links.pacer.isCrowded());
-    if (session != null && worthIt && transmitter.sendSegments(session, stream, false)) {
-      detector.asked(agenda.nowUs());
+    if (detector.carriesMessages() && !(isFar() && links.pacer.isCrowded())) {
+      dispatcher.push(stream);
     }
   }
 
@@ -154,7 +130,7 @@ public final class Link {
   public boolean mayChatter() {
     return !detector.isThrifty(agenda.nowUs())
         || stream.outbound.queuedBytes() > 0
-        || cadence.hasRestedFromChatter();
+        || dispatcher.cadence.hasRestedFromChatter();
   }
 
   public boolean isFar() {
@@ -173,28 +149,25 @@ public final class Link {
 
   /** Keeps the link under close watch for a while. Whoever needs it must keep asking. */
   public void watch() {
-    watchUntilUs = agenda.nowUs() + WATCH_US;
+    watch.renew();
     links.activate(this);
   }
 
   /** Sends one probe, or one dial. The listener hears if it is answered. */
   public void knock() {
-    long gapUs =
-        knocking ? Math.min(MAX_KNOCK_GAP_US, roundTrip.longUs() + KNOCK_GAP_US) : KNOCK_GAP_US;
-    if (agenda.nowUs() - knockedUs >= gapUs && links.mayKnock(line.current() == null, isFar())) {
-      knockedUs = agenda.nowUs();
-      knocking = true;
+    if (knocker.isReady(agenda.nowUs()) && links.mayKnock(!hasSession(), isFar())) {
+      knocker.knocked(agenda.nowUs());
       check();
     }
   }
 
   public boolean wasKnockedSince(long timeUs) {
-    return knockedUs >= timeUs;
+    return knocker.knockedUs() >= timeUs;
   }
 
   /** Knocks again at once, where waiting to see if the last was lost would cost too much. */
   public void insist() {
-    knockedUs = LONG_AGO;
+    knocker.hurry();
     line.hurry();
     knock();
   }
@@ -206,27 +179,27 @@ public final class Link {
   }
 
   private void check() {
-    probeNow = true;
+    dispatcher.probe();
     links.activate(this);
     agenda.output();
   }
 
   public boolean isDoubted() {
-    return detector.doubtAtUs() <= agenda.nowUs();
+    return watch.isDoubted();
   }
 
   /** When the verdict is due, if the link is in doubt and messages are waiting on it. */
   public long pressingVerdictUs() {
-    return isDoubted() && detector.carriesMessages() ? detector.verdictAtUs(true) : NEVER;
+    return watch.pressingVerdictUs();
   }
 
   public boolean answeredSince(long timeUs) {
-    return !down && detector.answeredUs() >= timeUs;
+    return watch.answeredSince(timeUs);
   }
 
   /** Whether the peer has heard something that we sent at that time or later. */
   public boolean hasEchoed(long sentUs) {
-    return echoedSentUs >= sentUs;
+    return echoes.latestUs() >= sentUs;
   }
 
   /**
@@ -234,11 +207,11 @@ public final class Link {
    * over a one-way cut, a peer still echoes what it heard before the cut.
    */
   public boolean hasAnsweredKnock(long sentUs) {
-    return answeredSince(sentUs) && Math.max(echoedSentUs, shookHandsUs) >= sentUs - SAME_KNOCK_US;
+    return answeredSince(sentUs) && knocker.wasHeard(sentUs, echoes.latestUs());
   }
 
   public boolean isLively() {
-    return answeredSince(agenda.nowUs() - LIVELY_US) && !isDoubted();
+    return watch.isLively();
   }
 
   /** Whether a stream has begun in either direction since the last reset. */
@@ -247,11 +220,11 @@ public final class Link {
   }
 
   public boolean isWatched() {
-    return watched;
+    return watch.isOn();
   }
 
   public boolean isDown() {
-    return down;
+    return watch.isDown();
   }
 
   public long roundTripUs() {
@@ -264,48 +237,46 @@ public final class Link {
   }
 
   public Contact contact() {
-    return contact;
+    return peer.contact();
   }
 
   public String name() {
-    return contact.name();
+    return contact().name();
   }
 
   /** Whether the peer has proved a credential that grants the group. */
   public boolean mayJoin(String group) {
-    return credential != null && credential.grants(group);
+    return peer.mayJoin(group);
   }
 
   public @Nullable Credential credential() {
-    return credential;
+    return peer.credential();
   }
 
   void hint(Contact hinted) {
-    if (!answeredSince(agenda.nowUs() - 2 * LIVELY_US)) {
-      contact = hinted;
+    if (watch.hasLostTouch()) {
+      peer.hinted(hinted);
     }
   }
 
   void established(Session session, Contact proved, long peerBoot, long roundTripUs) {
-    if (credential != null && (peerBoot != boot || !credential.equals(session.credential()))) {
+    if (peer.isReplacedBy(session.credential(), peerBoot)) {
       // A dead process's handshake can finish late. The live one, returning, must see a new epoch.
       boolean returns = line.isRetired(peerBoot);
-      line.retire(boot);
-      transmitter.forgetStamp();
+      line.retire(peer.boot());
+      dispatcher.transmitter.forgetStamp();
       detector.forget();
       highestEpoch = Math.max(highestEpoch, stream.epoch);
       reset(returns ? highestEpoch + 1 : 0);
     }
-    boot = peerBoot;
-    contact = proved;
-    credential = session.credential();
+    peer.proved(proved, session.credential(), peerBoot);
     line.heard(agenda.nowUs(), session);
     if (roundTripUs > 0) {
       roundTrip.sample(agenda.nowUs(), roundTripUs);
     }
-    knocking = true;
+    knocker.shookHands();
     if (session.initiator()) {
-      shookHandsUs = agenda.nowUs() - roundTripUs;
+      knocker.dialAnswered(agenda.nowUs() - roundTripUs);
       check();
       answered(agenda.nowUs());
     }
@@ -320,7 +291,7 @@ public final class Link {
     if (header.epoch() > stream.epoch) {
       reset(header.epoch());
     }
-    cadence.heard(header);
+    dispatcher.cadence.heard(header);
     long seenSentUs = takeStamps(nowUs, header);
     if (header.probe()) {
       acknowledgeWithin(0);
@@ -334,7 +305,7 @@ public final class Link {
       agenda.soon();
     }
     if (stream.take(header, packet, in)) {
-      acknowledgeWithin(stream.inbound.hasGap() ? 0 : cadence.delayUs(header));
+      acknowledgeWithin(stream.inbound.hasGap() ? 0 : dispatcher.cadence.delayUs(header));
       Inbound inbound = stream.inbound;
       for (Reader frame = inbound.nextFrame();
           frame != null && inbound == stream.inbound;
@@ -346,26 +317,13 @@ public final class Link {
 
   /** Returns when we sent the newest packet that the peer had seen. */
   private long takeStamps(long nowUs, Header header) {
-    transmitter.heard(nowUs, header.stamp());
-    if (header.echo() == Header.NONE) {
-      return LONG_AGO;
-    }
-    long sentUs = Header.timeOf(header.echo(), nowUs);
-    if (sentUs > echoedSentUs) {
-      echoedSentUs = sentUs;
-      long heldUs = (long) header.held() * Header.STAMP_UNIT_US;
-      if (watched
-          && !down
-          && (!isFar() || (detector.carriesMessages() && links.pacer.hasRoomToSpare()))) {
-        links.stalls.echoCameLate(nowUs - sentUs - heldUs - roundTrip.longUs());
-      }
-      long backUs = nowUs - Header.timeOf(header.stamp(), nowUs);
-      if (roundTrip.echoed(nowUs, nowUs - sentUs - heldUs, backUs, links.pacer.isKnownToBeThin())) {
-        window.rerouted();
-      }
+    dispatcher.transmitter.heard(nowUs, header.stamp());
+    long sentUs = Echoes.sentUs(header, nowUs);
+    if (sentUs > echoes.latestUs()) {
+      echoes.measure(nowUs, header, isWatched() && !isDown());
       answered(sentUs);
       if (isFar()) {
-        links.pacer.echoed(roundTrip);
+        links.pacer.gauge.echoed(roundTrip);
       }
     }
     return sentUs;
@@ -376,9 +334,9 @@ public final class Link {
       agenda.soon();
     }
     detector.answered(agenda.nowUs(), sentUs);
-    if (knocking || down) {
-      knocking = false;
-      down = false;
+    if (knocker.isWaiting() || isDown()) {
+      knocker.answered();
+      watch.revive();
       agenda.soon();
       links.stir();
       links.listener.onAnswer(this);
@@ -386,25 +344,24 @@ public final class Link {
   }
 
   private void acknowledgeWithin(long delayUs) {
-    cadence.acknowledgeWithin(delayUs);
+    dispatcher.cadence.acknowledgeWithin(delayUs);
     links.activate(this);
   }
 
   /** Gives the link up if its time has come. It runs before the groups are polled. */
   void judge() {
-    if (doubted || (watched && isDoubted())) {
-      if (!doubted && isFar()) {
+    if (wasDoubted || (isWatched() && isDoubted())) {
+      if (!wasDoubted && isFar()) {
         links.listener.onDoubt(this);
       }
-      doubted = isDoubted();
+      wasDoubted = isDoubted();
       links.stir();
     }
-    if (agenda.due(detector.verdictAtUs(watched)) || stream.hasOverflowed()) {
-      if (watched) {
+    if (agenda.due(watch.verdictAtUs()) || stream.hasOverflowed()) {
+      if (isWatched()) {
         links.gaveUp(this);
       }
-      down = true;
-      watchUntilUs = LONG_AGO;
+      watch.giveUp();
       abandon();
     }
   }
@@ -426,51 +383,8 @@ public final class Link {
 
   /** Sends what is due, and returns whether the link needs further polls. */
   boolean flush() {
-    long nowUs = agenda.nowUs();
-    if (!watched && nowUs < watchUntilUs) {
-      detector.forget();
-    }
-    watched = nowUs < watchUntilUs;
-    window.thrifty(detector.isThrifty(nowUs));
-    detector.pressure(cadence.pressure(), nowUs);
-    transmitter.lazy(!watched && detector.isThrifty(nowUs));
-    Session session = line.current();
-    boolean wanted = watched || !stream.outbound.isIdle();
-    boolean probe = probeNow || (wanted && probeAtUs() <= nowUs);
-    probeNow = false;
-    if (probe) {
-      line.dialIfInDoubt(nowUs, contact);
-    }
-
-    boolean gathering = !probe && cadence.isGathering(stream.outbound);
-    boolean sent =
-        session != null && !gathering && transmitter.sendSegments(session, stream, probe);
-
-    boolean bare = !sent && (probe || cadence.mustAcknowledge());
-    if (session != null && bare) {
-      transmitter.transmit(session, stream, probe, probe ? stream.outbound.overdue(nowUs) : null);
-    }
-    if (!wanted) {
-      detector.forget();
-    } else if (probe || sent) {
-      detector.asked(nowUs);
-    }
-    boolean owing = cadence.flushed(sent, session == null || sent || bare);
-    if (stream.reviewBacklog(gathering)) {
-      links.stir();
-      agenda.soon();
-    }
-    if (wanted) {
-      agenda.wakeAt(Math.min(probeAtUs(), detector.verdictAtUs(watched)));
-      agenda.due(detector.doubtAtUs());
-    }
-    return wanted || owing;
-  }
-
-  private long probeAtUs() {
-    return Math.min(
-        detector.probeAtUs(agenda.nowUs(), watched),
-        detector.settleAtUs(stream.outbound.unsettledSinceUs()));
+    watch.review();
+    return dispatcher.flush(stream, contact());
   }
 
   void excuse(long pausedUs) {
@@ -482,30 +396,11 @@ public final class Link {
   }
 
   long usedUs() {
-    return Math.max(line.heardUs(), knockedUs);
+    return Math.max(line.heardUs(), knocker.knockedUs());
   }
 
   Status.Peer status() {
-    Status.Reach reach;
-    if (isLively()) {
-      reach = Status.Reach.UP;
-    } else if (down || (knocking && agenda.nowUs() - knockedUs > SECOND)) {
-      reach =
-          agenda.nowUs() - line.heardUs() < 3 * LIVELY_US
-                  && line.heardUs() > detector.answeredUs() + SECOND
-              ? Status.Reach.ONE_WAY
-              : Status.Reach.NO_ANSWER;
-    } else {
-      reach = knocking || detector.isWaiting() ? Status.Reach.PROBING : Status.Reach.IDLE;
-    }
-    List<String> grants = credential == null ? List.of() : credential.grants();
-    return new Status.Peer(
-        name(),
-        contact.site(),
-        contact.address(),
-        reach,
-        credential == null ? 0 : roundTripUs(),
-        grants);
+    return peer.status(watch.reach(knocker, line.heardUs()), roundTripUs());
   }
 
   @Override

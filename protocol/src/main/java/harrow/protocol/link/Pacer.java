@@ -14,13 +14,10 @@ import harrow.protocol.station.Agenda;
 final class Pacer {
   private static final long PERIOD_US = 250 * MS;
   private static final long BURST_US = 40 * MS;
-  private static final long CROWDED_US = 700 * MS;
   private static final long OVERFLOW_MEMORY_US = 4 * SECOND;
   private static final long PROBATION_US = 2 * SECOND;
-  private static final long JAM_US = 3 * SECOND;
   private static final long STRAIN_MEMORY_US = 10 * SECOND;
   private static final long CAPACITY_MEMORY_US = 20 * SECOND;
-  private static final long LONGEST_QUEUE_US = 300 * MS;
   private static final double MIN_RATE = 12_000;
   private static final double NO_LIMIT = 1e9;
 
@@ -31,63 +28,26 @@ final class Pacer {
   private static final double FIRST_UNLABELLED_RATE = 20 * FIRST_RAMP_RATE;
   private static final long RAMP_BURST_US = 120 * MS;
 
-  /** Loss beside a queue that is heavier than this is not the radio's. */
-  private static final double OVERFLOW = 0.1;
-
-  private static final double SPILL = 0.4;
-  private static final int MIN_LOSSES = 3;
   private static final int MANY_LINKS = 12;
 
+  final Gauge gauge;
   private final Agenda agenda;
   private final boolean labelled;
   private final Bucket all = new Bucket();
   private final Bucket veryFar = new Bucket();
   private double bytesPerSecond = NO_LIMIT;
   private double capacity = NO_LIMIT;
-  private double best;
-  private double formerPerSecond;
-  private boolean wasQueueing;
-  private boolean wasSpilling;
   private long slowedUs = LONG_AGO;
-
-  private long periodUs;
-  private long arrivedBytes;
-  private int watched;
-  private long queueUs;
-  private int arrivals;
-  private int losses;
-  private int echoes;
-  private int queuedEchoes;
   private long limitedUs = LONG_AGO;
-  private long queuedUs = LONG_AGO;
-  private long queuesSinceUs = LONG_AGO;
   private long strainedUs = LONG_AGO;
   private long overflowedUs = LONG_AGO;
   private long firstOverflowUs = LONG_AGO;
+  private int watched;
 
   Pacer(Agenda agenda, boolean labelled) {
     this.labelled = labelled;
     this.agenda = agenda;
-    periodUs = agenda.nowUs() - BURST_US;
-  }
-
-  void echoed(RoundTrip way) {
-    echoes++;
-    queuedEchoes += way.queuedOutwardsUs() > Window.QUEUE_FORMING_US ? 1 : 0;
-    queueUs += (Math.min(way.latestQueueUs(), LONGEST_QUEUE_US) - queueUs) / 4;
-    if (way.queueingUs() > Window.QUEUE_FORMING_US) {
-      queuesSinceUs = agenda.nowUs() - queuedUs < CROWDED_US ? queuesSinceUs : agenda.nowUs();
-      queuedUs = agenda.nowUs();
-    }
-  }
-
-  void arrived(int bytes) {
-    arrivals++;
-    arrivedBytes += bytes;
-  }
-
-  void lost() {
-    losses++;
+    gauge = new Gauge(agenda, agenda.nowUs() - BURST_US);
   }
 
   /** Whether spare copies cost nothing but bytes: the uplink has not shown its limit lately. */
@@ -98,12 +58,12 @@ final class Pacer {
   /** Once a poll, before anything is sent. */
   void refill() {
     long nowUs = agenda.nowUs();
-    if (nowUs - periodUs
-        >= (bytesPerSecond == NO_LIMIT && isOverflowing() ? PERIOD_US / 4 : PERIOD_US)) {
-      adjust(nowUs);
+    boolean surprised = bytesPerSecond == NO_LIMIT && gauge.isOverflowing();
+    if (gauge.ageUs() >= (surprised ? PERIOD_US / 4 : PERIOD_US)) {
+      adjust(nowUs, gauge.read());
     }
     all.fill(nowUs, bytesPerSecond, bytesPerSecond * BURST_US / SECOND);
-    double rampPerSecond = Math.max(firstRampRate(), RAMP * best);
+    double rampPerSecond = Math.max(firstRampRate(), RAMP * gauge.bestPerSecond());
     veryFar.fill(nowUs, rampPerSecond, rampPerSecond * RAMP_BURST_US / SECOND);
   }
 
@@ -115,49 +75,22 @@ final class Pacer {
     return needsMore ? FIRST_UNLABELLED_RATE : FIRST_RAMP_RATE;
   }
 
-  private void adjust(long nowUs) {
-    boolean queueing = isQueueing();
-    if (limitedUs >= periodUs || (queueing && queuedEchoes >= MIN_LOSSES)) {
+  private void adjust(long nowUs, Gauge.Reading period) {
+    boolean limited = limitedUs >= period.sinceUs();
+    if (limited || period.strained()) {
       strainedUs = nowUs;
     }
-    double arrivedPerSecond = arrivedBytes * (double) SECOND / (nowUs - periodUs);
-    best =
-        Math.max(
-            (arrivedPerSecond + formerPerSecond) / 2,
-            best * Math.max(0, 1 - (nowUs - periodUs) / (double) OVERFLOW_MEMORY_US));
-    formerPerSecond = arrivedPerSecond;
-    if (isOverflowing()) {
-      slowDown(nowUs, Math.max(best, arrivedPerSecond));
-    } else if (limitedUs >= periodUs) {
+    double best = gauge.bestPerSecond();
+    if (period.overflowing()) {
+      slowDown(nowUs, Math.max(best, period.perSecond()));
+    } else if (limited) {
       boolean wary = nowUs - overflowedUs < OVERFLOW_MEMORY_US;
-      double growth = queueing ? 0.98 : !wary ? 1.5 : bytesPerSecond < capacity ? 1.15 : 1.05;
+      double growth =
+          period.queueing() ? 0.98 : !wary ? 1.5 : bytesPerSecond < capacity ? 1.15 : 1.05;
       double most =
           nowUs - overflowedUs < CAPACITY_MEMORY_US ? 1.5 * Math.max(best, capacity) : NO_LIMIT;
       bytesPerSecond = Math.max(MIN_RATE, Math.min(bytesPerSecond * growth, most));
     }
-    wasQueueing = queueing;
-    wasSpilling = isSpilling();
-    periodUs = nowUs;
-    arrivedBytes = 0;
-    arrivals = losses = echoes = queuedEchoes = 0;
-  }
-
-  /** A queue on a minority of links is at their far ends, and for their windows to deal with. */
-  private boolean isQueueing() {
-    return 2 * queuedEchoes > echoes;
-  }
-
-  private boolean isOverflowing() {
-    return ((isQueueing() || wasQueueing) && hasLost(OVERFLOW)) || (wasSpilling && isSpilling());
-  }
-
-  /** Where a site's own links are slow enough to count as far, a majority may never see a queue. */
-  private boolean isSpilling() {
-    return 8 * queuedEchoes > echoes && hasLost(SPILL);
-  }
-
-  private boolean hasLost(double share) {
-    return losses >= MIN_LOSSES && losses > share * (losses + arrivals);
   }
 
   /** The losses that follow a cut in the rate were caused before it, and call for no other. */
@@ -202,7 +135,7 @@ final class Pacer {
 
   /** The queue that the last few packets on far links have met, if any has lately been long. */
   long queueUs() {
-    return isCrowded() ? queueUs * 3 / 2 : 0;
+    return isCrowded() ? gauge.queueUs() * 3 / 2 : 0;
   }
 
   double capacity() {
@@ -227,23 +160,23 @@ final class Pacer {
       return Stream.BACKLOG_BYTES;
     }
     return way.isVeryFar()
-        ? (int) Math.max(Stream.BACKLOG_BYTES, RAMP * best * 2 * TICK_US / SECOND)
+        ? (int) Math.max(Stream.BACKLOG_BYTES, RAMP * gauge.bestPerSecond() * 2 * TICK_US / SECOND)
         : Integer.MAX_VALUE;
   }
 
   /** Whether there is any sign of a queue, so that what is not needed should not be sent. */
   boolean isCrowded() {
-    return agenda.nowUs() - Math.max(queuedUs, limitedUs) < CROWDED_US;
+    return agenda.nowUs() - Math.max(gauge.queuedUs(), limitedUs) < Gauge.CROWDED_US;
   }
 
   /** Whether queues have stood for longer than any view change keeps them. */
   boolean isJammed() {
-    return agenda.nowUs() - queuedUs < CROWDED_US && queuedUs - queuesSinceUs > JAM_US;
+    return gauge.isJammed();
   }
 
   /** Whether we have more to send than the uplink has lately shown that it takes. */
   boolean isFull() {
     return agenda.nowUs() - limitedUs < PERIOD_US
-        && agenda.nowUs() - Math.max(overflowedUs, queuedUs) < OVERFLOW_MEMORY_US;
+        && agenda.nowUs() - Math.max(overflowedUs, gauge.queuedUs()) < OVERFLOW_MEMORY_US;
   }
 }

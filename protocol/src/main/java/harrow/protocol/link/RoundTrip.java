@@ -12,8 +12,7 @@ final class RoundTrip {
 
   private static final long MAX_RISE_US = 150 * MS;
 
-  /** What looked like a slower route may have been a queue, and the next would be taken for it. */
-  private static final long ROUTE_MEMORY_US = 30 * SECOND;
+  private static final long OVERFLOW_MEMORY_US = 30 * SECOND;
 
   private Floor floor = new Floor();
   private Floor wayBack = new Floor();
@@ -21,15 +20,17 @@ final class RoundTrip {
   private long measuredUs;
   private long sampledUs;
   private long overflowedUs = LONG_AGO;
-  private long slowRouteUs;
-  private long leftSlowRouteUs;
   private boolean measured;
   private long smoothedUs = ASSUMED_US;
   private long variationUs;
   private long latestUs;
 
   void sample(long nowUs, long sampleUs) {
-    followRoute(nowUs, sampleUs);
+    if (!measured) {
+      measuredUs = nowUs;
+    } else if (route.hasFlippedBack(nowUs, sampleUs, floor.us(), measuredUs)) {
+      startAfresh();
+    }
     sampledUs = nowUs;
     // A pause at either end looks like one huge round trip, and must not slow the next verdict.
     latestUs =
@@ -45,27 +46,11 @@ final class RoundTrip {
     smoothedUs += (latestUs - smoothedUs) / (latestUs < smoothedUs / 2 ? 2 : 8);
   }
 
-  /** A link that flips between two routes is soon recognised on the slower, which is no queue. */
-  private void followRoute(long nowUs, long sampleUs) {
-    if (!measured) {
-      measuredUs = nowUs;
-    } else if (isVeryFar() && 3 * sampleUs < 2 * floor.us() && nowUs - measuredUs > SECOND) {
-      // The first to be quicker may have gone out by the old route, and come back by the new.
-      slowRouteUs = Math.max(slowRouteUs, floor.us());
-      leftSlowRouteUs = nowUs;
-    } else if (nowUs - leftSlowRouteUs > ROUTE_MEMORY_US) {
-      slowRouteUs = 0;
-    } else if (2 * floor.us() < slowRouteUs && Math.abs(sampleUs - slowRouteUs) < slowRouteUs / 4) {
-      startAfresh();
-    }
-  }
-
   private void startAfresh() {
     measured = false;
     floor = new Floor();
     wayBack = new Floor();
     route = new Route();
-    slowRouteUs = 0;
   }
 
   /**
@@ -103,7 +88,7 @@ final class RoundTrip {
 
   /** Whether the way may pass through a thin uplink: it is too long to be local, or behaves so. */
   boolean isFar() {
-    return floorUs() >= NEAR_US || sampledUs - overflowedUs < ROUTE_MEMORY_US;
+    return floorUs() >= NEAR_US || sampledUs - overflowedUs < OVERFLOW_MEMORY_US;
   }
 
   boolean isVeryFar() {

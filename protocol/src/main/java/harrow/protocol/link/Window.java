@@ -37,7 +37,7 @@ final class Window {
   void acknowledged(long nowUs, int segmentBytes, int inFlightBytes) {
     loss -= loss * LOSS_MEMORY;
     if (roundTrip.isFar()) {
-      pacer.arrived(segmentBytes + Transmitter.PACKET_OVERHEAD_BYTES);
+      pacer.gauge.arrived(segmentBytes + Transmitter.PACKET_OVERHEAD_BYTES);
     }
     if (roundTrip.queueingUs() > QUEUE_STANDING_US
         || (thrifty && roundTrip.queuedOutwardsUs() > 2 * QUEUE_FORMING_US)) {
@@ -60,7 +60,7 @@ final class Window {
       roundTrip.overflowed(nowUs);
     }
     if (roundTrip.isFar()) {
-      pacer.lost();
+      pacer.gauge.lost();
     }
     if (isQueueing() || loss > HEAVY_LOSS) {
       shrink(nowUs, inFlightBytes);

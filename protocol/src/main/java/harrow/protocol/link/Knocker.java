@@ -1,0 +1,67 @@
+package harrow.protocol.link;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.MS;
+
+/**
+ * A link's knocks: single questions, which a search asks of a peer that nothing may be watching.
+ */
+final class Knocker {
+  private static final long GAP_US = 40 * MS;
+  private static final long MAX_GAP_US = 240 * MS;
+
+  /** Groups share a knock that is this recent. It is less than it takes to doubt a link. */
+  private static final long SAME_KNOCK_US = 130 * MS;
+
+  private final RoundTrip roundTrip;
+  private long knockedUs = LONG_AGO;
+  private long dialledUs = LONG_AGO;
+  private boolean waiting;
+
+  Knocker(RoundTrip roundTrip) {
+    this.roundTrip = roundTrip;
+  }
+
+  /** Whether the last knock has had its chance. */
+  boolean isReady(long nowUs) {
+    long gapUs = waiting ? Math.min(MAX_GAP_US, roundTrip.longUs() + GAP_US) : GAP_US;
+    return nowUs - knockedUs >= gapUs;
+  }
+
+  void knocked(long nowUs) {
+    knockedUs = nowUs;
+    waiting = true;
+  }
+
+  /** Lets the next knock go, however recent the last. */
+  void hurry() {
+    knockedUs = LONG_AGO;
+  }
+
+  /** Whoever began it, a new session's first answer is news. */
+  void shookHands() {
+    waiting = true;
+  }
+
+  /** The peer has answered a dial that we made at that time. */
+  void dialAnswered(long sentUs) {
+    dialledUs = sentUs;
+  }
+
+  void answered() {
+    waiting = false;
+  }
+
+  /** Whether a knock of about that time got through, given the latest that the peer has echoed. */
+  boolean wasHeard(long sentUs, long echoedUs) {
+    return Math.max(echoedUs, dialledUs) >= sentUs - SAME_KNOCK_US;
+  }
+
+  boolean isWaiting() {
+    return waiting;
+  }
+
+  long knockedUs() {
+    return knockedUs;
+  }
+}
