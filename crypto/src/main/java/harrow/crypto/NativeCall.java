@@ -1,33 +1,16 @@
 package harrow.crypto;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 
 /**
  * Calls to short C functions, with their buffers in this thread's scratch memory, which is wiped on
  * closing. Every access from Java is bounds-checked.
- *
- * <p>All calls share one signature of nine words, because linking each further one is slow and
- * copying is not (journal/native-crypto.md). On 64-bit Linux pointers and sizes are words, and a
- * function ignores the arguments that it does not declare.
  */
 final class NativeCall implements AutoCloseable {
   static final long NULL = 0;
-
-  private static final MethodHandle CALL =
-      Linker.nativeLinker()
-          .downcallHandle(
-              FunctionDescriptor.of(
-                  JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG,
-                  JAVA_LONG, JAVA_LONG, JAVA_LONG),
-              Linker.Option.critical(false));
 
   /** Room for any call's keys, nonce, tag and signature. */
   private static final int FIXED_BYTES = 256;
@@ -105,13 +88,7 @@ final class NativeCall implements AutoCloseable {
       long h,
       long i) {
     MemorySegment.copy(stage, 0, scratch, JAVA_BYTE, 0, used);
-    try {
-      return (int) CALL.invokeExact(function, a, b, c, d, e, f, g, h, i);
-    } catch (RuntimeException | Error unchecked) {
-      throw unchecked;
-    } catch (Throwable impossible) {
-      throw new AssertionError(impossible);
-    }
+    return Downcall.invoke(function, a, b, c, d, e, f, g, h, i);
   }
 
   @Override

@@ -1,14 +1,10 @@
 package harrow.node.udp;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
+import harrow.crypto.Downcall;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Protocol;
-import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.DatagramChannel;
@@ -49,15 +45,6 @@ final class BatchReceiver implements Receiver {
   private static final int DATA = 80;
   private static final int SLOT_BYTES = 1536;
 
-  /** The shape of libsodium's calls, which is linked already. A function ignores spare words. */
-  private static final MethodHandle CALL =
-      Linker.nativeLinker()
-          .downcallHandle(
-              FunctionDescriptor.of(
-                  JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG,
-                  JAVA_LONG, JAVA_LONG, JAVA_LONG),
-              Linker.Option.critical(false));
-
   private final MemorySegment recvmmsg = function("recvmmsg");
   private final ByteBuffer memory =
       ByteBuffer.allocateDirect(BATCH * (HEADER_BYTES + SLOT_BYTES)).order(ByteOrder.LITTLE_ENDIAN);
@@ -69,7 +56,7 @@ final class BatchReceiver implements Receiver {
     this.socket = socket;
     // If this is refused, no datagram bears a time, and each counts as just come.
     memory.putInt(0, 1);
-    call(function("setsockopt"), socket, SOL_SOCKET, SO_TIMESTAMP, base, Integer.BYTES);
+    Downcall.invoke(function("setsockopt"), socket, SOL_SOCKET, SO_TIMESTAMP, base, Integer.BYTES);
     for (int i = 0; i < BATCH; i++) {
       int header = i * HEADER_BYTES;
       int slot = slotOf(i);
@@ -99,7 +86,7 @@ final class BatchReceiver implements Receiver {
     int total = 0;
     for (int count = BATCH; count == BATCH && total < max; total += count) {
       // An unconnected socket hears of no errors, so a failure means that nothing is there.
-      count = Math.max(0, call(recvmmsg, socket, base, BATCH, MSG_DONTWAIT, 0));
+      count = Math.max(0, Downcall.invoke(recvmmsg, socket, base, BATCH, MSG_DONTWAIT, 0));
       for (int i = 0; i < count; i++) {
         int header = i * HEADER_BYTES;
         int slot = slotOf(i);
@@ -139,15 +126,5 @@ final class BatchReceiver implements Receiver {
 
   private static MemorySegment function(String name) {
     return Linker.nativeLinker().defaultLookup().findOrThrow(name);
-  }
-
-  private static int call(MemorySegment function, long a, long b, long c, long d, long e) {
-    try {
-      return (int) CALL.invokeExact(function, a, b, c, d, e, 0L, 0L, 0L, 0L);
-    } catch (RuntimeException | Error unchecked) {
-      throw unchecked;
-    } catch (Throwable impossible) {
-      throw new AssertionError(impossible);
-    }
   }
 }
