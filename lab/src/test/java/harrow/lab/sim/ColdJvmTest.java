@@ -65,8 +65,43 @@ class ColdJvmTest {
         .containsExactly(300_000L, 200_000L, 100_000L);
   }
 
+  @Test
+  void aMachineChargesItsCoreForColdPackets() {
+    Machine machine =
+        new Machine(plan(1, "jvm_cold_factor = 3, jvm_cold_ms = 300,"), 0, new Core());
+    machine.started(0);
+
+    machine.handled(0, 1000);
+    assertThat(machine.freeUs(0)).isEqualTo(200_000 + 300_000);
+    machine.handled(1_000_000, 1000);
+    assertThat(machine.freeUs(0)).isEqualTo(1_000_000 + 200_000);
+  }
+
+  @Test
+  void aMachinesFirstDeliverySetsItsCompilerGoing() {
+    Core core = new Core();
+    Machine machine = new Machine(plan(1, "jvm_first_message_ms = 80,"), 0, core);
+    machine.started(0);
+    assertThat(core.cold()).isZero();
+
+    machine.delivered(1_000_000);
+    core.reach(1_079_000);
+    assertThat(core.cold()).isOne();
+    core.reach(1_080_000);
+    assertThat(core.cold()).isZero();
+  }
+
   /** Also demands that every promise was kept. */
   private static Recording run(int nodesEach, String keys) {
+    Simulation.Run run = Simulation.run(plan(nodesEach, keys), Rig.ENGINE);
+    Report report = run.judge().report();
+    assertThat(report.detail().violations()).isEmpty();
+    assertThat(report.messages().missed()).isZero();
+    assertThat(report.healMs().judged()).isPositive();
+    return run.recording();
+  }
+
+  private static Plan plan(int nodesEach, String keys) {
     String scenario =
         """
         name = "cold"
@@ -79,12 +114,6 @@ class ColdJvmTest {
         traffic = [{groups = "*", per_s = 100, bytes = 64}]
         event = [{at_s = 1, do = "crash", nodes = "valley.*", for_s = 6}]
         """;
-    Plan plan = Plan.of(ScenarioParser.parse(scenario.formatted(nodesEach, keys)), 1);
-    Simulation.Run run = Simulation.run(plan, Rig.ENGINE);
-    Report report = run.judge().report();
-    assertThat(report.detail().violations()).isEmpty();
-    assertThat(report.messages().missed()).isZero();
-    assertThat(report.healMs().judged()).isPositive();
-    return run.recording();
+    return Plan.of(ScenarioParser.parse(scenario.formatted(nodesEach, keys)), 1);
   }
 }
