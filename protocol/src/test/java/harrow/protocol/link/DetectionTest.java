@@ -48,7 +48,7 @@ class DetectionTest {
 
   @Test
   void soIsAPause() {
-    disturbOften(() -> pair.network.pause(pair.bob.contact.address()));
+    disturbOften(() -> pair.network.pause(pair.bob.station.contact().address()));
   }
 
   @Test

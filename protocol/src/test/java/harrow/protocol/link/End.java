@@ -2,25 +2,21 @@ package harrow.protocol.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
-import harrow.protocol.api.Effects;
-import harrow.protocol.api.Event;
-import harrow.protocol.api.Memory;
 import harrow.protocol.api.Protocol;
+import harrow.protocol.network.Endpoint;
 import harrow.protocol.network.Network;
 import harrow.protocol.station.Contact;
-import harrow.protocol.station.Station;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** One end of a watched link, with nothing above it. It writes down what arrives. */
-final class End implements Network.Host, Links.Listener, Effects {
+/** An end that sends numbered frames, writes down those that arrive, and can mislay datagrams. */
+final class End extends Endpoint {
   /** Stands among the numbers of the frames heard, where the link was reset. */
   static final int RESET = -1;
 
@@ -29,28 +25,17 @@ final class End implements Network.Host, Links.Listener, Effects {
 
   private static final int LARGE_BYTES = 1000;
 
-  final Contact contact;
   final List<Integer> heard = new ArrayList<>();
-  private final Network network;
-  private final Station station;
-  private final Links links;
-  private final Contact peer;
   private final List<byte[]> withheld = new ArrayList<>();
   private int stillToPass = Integer.MAX_VALUE;
   private int largeToLose;
 
   End(Network network, Identity identity, Contact contact, Contact peer, long seed) {
-    this.network = network;
-    this.contact = contact;
-    station = new Station(identity, contact, Entropy.seeded(seed), this, network.nowUs());
-    links = new Links(station, this);
-    this.peer = peer;
-    network.plug(contact.address(), this);
+    super(network, identity, contact, peer, seed);
   }
 
   void send(int number, int bytes) {
-    moveTo(network.nowUs());
-    links.to(peer).send(frame(number, bytes), number % 5 == 0 ? Urgency.URGENT : Urgency.ROUTINE);
+    link().send(frame(number, bytes), number % 5 == 0 ? Urgency.URGENT : Urgency.ROUTINE);
   }
 
   /** Lets so many more datagrams go, and keeps the rest until {@link #release}. */
@@ -65,33 +50,16 @@ final class End implements Network.Host, Links.Listener, Effects {
 
   void release() {
     for (byte[] datagram : withheld) {
-      network.transmit(contact.address(), peer.address(), datagram, datagram.length);
+      super.transmit(peer.address(), datagram, datagram.length);
     }
   }
 
   boolean isDown() {
-    return links.to(peer).isDown();
+    return link().isDown();
   }
 
   long count(Counter counter) {
     return station.counters.get(counter);
-  }
-
-  @Override
-  public void receive(long nowUs, Address from, byte[] datagram) {
-    moveTo(nowUs);
-    links.receive(from, datagram, datagram.length);
-  }
-
-  @Override
-  public long advance(long nowUs) {
-    moveTo(nowUs);
-    if (station.agenda.beginPoll()) {
-      links.judge();
-      links.to(peer).watch();
-      links.flush();
-    }
-    return station.agenda.wakeUs();
   }
 
   @Override
@@ -108,12 +76,6 @@ final class End implements Network.Host, Links.Listener, Effects {
   }
 
   @Override
-  public void onAnswer(Link from) {}
-
-  @Override
-  public void onDoubt(Link from) {}
-
-  @Override
   public byte[] preamble(Link to) {
     return frame(PREAMBLE, 0);
   }
@@ -124,20 +86,10 @@ final class End implements Network.Host, Links.Listener, Effects {
     if (length >= LARGE_BYTES && largeToLose > 0) {
       largeToLose--;
     } else if (stillToPass-- > 0) {
-      network.transmit(contact.address(), to, datagram, length);
+      super.transmit(to, datagram, length);
     } else {
       withheld.add(Arrays.copyOf(datagram, length));
     }
-  }
-
-  @Override
-  public void emit(Event event) {}
-
-  @Override
-  public void remember(Memory memory) {}
-
-  private void moveTo(long nowUs) {
-    links.excuse(station.agenda.moveTo(nowUs));
   }
 
   private static byte[] frame(int number, int bytes) {

@@ -4,13 +4,9 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.crypto.CertificateAuthority;
-import harrow.crypto.Entropy;
-import harrow.protocol.api.Address;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame.Want;
 import harrow.protocol.network.Network;
-import harrow.protocol.station.Contact;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,26 +16,19 @@ import org.junit.jupiter.api.Test;
 
 /** O10: runs join up whatever way they came, and the parent is asked for just what is missing. */
 class GapsTest {
-  private static final Contact CHILD = new Contact("child", "", Address.v4(1, 7400));
-  private static final Contact PARENT = new Contact("parent", "", Address.v4(2, 7400));
   private static final long VIEW = 7;
   private static final long PATIENCE_US = 500 * MS;
   private static final byte[] SEALED = new byte[1000];
 
-  private final Network network = new Network(1, new Network.Weather(5 * MS, 0, 0, 0));
+  private final Family family = new Family();
+  private final Network network = family.network;
+  private final Family.Member parent = family.parent;
   private final Log log = new Log(0);
-  private final Neighbour parent;
-  private final Gaps gaps;
+  private final Gaps gaps = new Gaps(family.child.station.agenda, log);
   private boolean waiting;
 
   GapsTest() {
-    Entropy entropy = Entropy.seeded(1);
-    CertificateAuthority authority = CertificateAuthority.create(entropy);
-    parent = new Neighbour(network, authority, entropy, PARENT, CHILD);
-    Neighbour child = new Neighbour(network, authority, entropy, CHILD, PARENT);
-    gaps = new Gaps(child.station.agenda, log);
-    child.onPoll = link -> waiting = gaps.ask(VIEW, link, PATIENCE_US);
-    network.run(2 * SECOND);
+    family.child.onPoll = link -> waiting = gaps.ask(VIEW, link, PATIENCE_US);
   }
 
   @Test
