@@ -10,7 +10,7 @@ public final class Log {
   private static final long MAX_WEIGHT = 8 << 20;
 
   /** A frame of entries stops growing here, since a relay can pass on none of it before all. */
-  private static final int BATCH_WEIGHT = 2 << 10;
+  static final int BATCH_WEIGHT = 2 << 10;
 
   private final ArrayList<Entry> entries = new ArrayList<>();
   private long dropped;

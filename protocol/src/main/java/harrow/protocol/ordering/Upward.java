@@ -4,9 +4,7 @@ import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame.Submit;
 import harrow.protocol.link.Link;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Messages on their way through this member to the sequencer. Senders repeat what is dropped. */
@@ -14,53 +12,57 @@ final class Upward {
   /** Overflow is dropped. */
   private static final int MAX_WEIGHT = 2 << 20;
 
-  private final List<Entry> entries = new ArrayList<>();
+  /** While the link keeps up, what comes between two polls goes on as it came. */
+  private final List<Entry> fresh = new ArrayList<>();
 
-  /** For each sender among the entries, the counter of its last. */
-  private final Map<Integer, Long> lastOf = new HashMap<>();
-
-  private int weight;
+  private final Backlog backlog = new Backlog(MAX_WEIGHT);
+  private int freshWeight;
 
   void add(Entry entry) {
-    if (entry.counter() <= lastOf.getOrDefault(entry.sender(), 0L)) {
-      // Its sender has begun to repeat itself, and two lots might not fit.
-      dropFrom(entry.sender());
+    if (freshWeight >= MAX_WEIGHT) {
+      shelveFrom(0);
     }
-    if (weight < MAX_WEIGHT) {
-      lastOf.put(entry.sender(), entry.counter());
-      entries.add(entry);
-      weight += entry.weight();
+    if (backlog.isEmpty()) {
+      fresh.add(entry);
+      freshWeight += entry.weight();
+    } else {
+      backlog.add(entry);
     }
   }
 
   int weight() {
-    return weight;
-  }
-
-  private void dropFrom(int sender) {
-    lastOf.remove(sender);
-    entries.removeIf(entry -> entry.sender() == sender);
-    weight = Entry.weightOf(entries);
+    return freshWeight + backlog.weight();
   }
 
   /** Sends what the link has room for, and returns whether more could follow. */
   boolean send(long view, @Nullable Link parent) {
-    if (entries.isEmpty()) {
+    if (weight() == 0) {
       return false;
     }
-    int sent = parent == null ? entries.size() : 0;
-    for (int room = parent == null ? 0 : parent.room();
-        parent != null && room > 0 && sent < entries.size(); ) {
-      List<Entry> batch = Log.batchOf(entries.subList(sent, entries.size()));
+    if (parent == null) {
+      shelveFrom(fresh.size());
+      backlog.clear();
+      return false;
+    }
+    int room = parent.room();
+    int sent = 0;
+    for (int left = room; left > 0 && (sent < fresh.size() || !backlog.isEmpty()); ) {
+      List<Entry> batch =
+          fresh.isEmpty() ? backlog.takeBatch() : Log.batchOf(fresh.subList(sent, fresh.size()));
       new Submit(view, batch).sendTo(parent);
-      room -= Entry.weightOf(batch);
+      left -= Entry.weightOf(batch);
       sent += batch.size();
     }
-    weight -= Entry.weightOf(entries.subList(0, sent));
-    entries.subList(0, sent).clear();
-    if (entries.isEmpty()) {
-      lastOf.clear();
+    shelveFrom(sent);
+    return room > 0 && !backlog.isEmpty();
+  }
+
+  /** Those before that index are done with, and the rest must wait. */
+  private void shelveFrom(int index) {
+    for (int i = index; i < fresh.size(); i++) {
+      backlog.add(fresh.get(i));
     }
-    return sent > 0 && !entries.isEmpty();
+    fresh.clear();
+    freshWeight = 0;
   }
 }

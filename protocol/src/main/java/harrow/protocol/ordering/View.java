@@ -118,7 +118,6 @@ public final class View {
 
   /** A courier that is behind drops its copy. Whoever misses it asks the parent. */
   private void passOn(StreamFrame.Shared shared) {
-
     byte[] frame = Codec.encode(shared.run());
     for (Member member : roster.select(shared.onward().get(0, roster.size()))) {
       Link link = member == roster.get(me) ? null : sharing.linkTo(member);
@@ -157,7 +156,6 @@ public final class View {
   public void poll(@Nullable Link parent, long roundTripUs) {
     if (resubmitting || ((parent == null || parent.room() > 0) && pending.isStuck())) {
       resubmitting = false;
-
       pending.unordered().forEach(this::submit);
     }
     if (parent != null && sharing.capacity() > 0 && parent.isFar()) {

@@ -1,0 +1,107 @@
+package harrow.protocol.ordering;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.frame.Entry;
+import harrow.protocol.frame.StreamFrame.Submit;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * O2: a sender that moves repeats itself, while its first copies may still be on the old way. Where
+ * the two ways meet, the sequencer must be left able to take everything that came in order.
+ */
+class UpwardTest {
+  private static final long VIEW = 7;
+  private static final int MOVER = 0;
+  private static final int BYSTANDER = 1;
+  private static final byte[] SEALED = new byte[1000];
+
+  private final Family family = new Family();
+  private final Upward upward = new Upward();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateCopyOfAnOldMessageCostsNoNewerOne(boolean behind) {
+    begin(behind);
+    add(MOVER, 1, 9);
+    add(MOVER, 1, 2);
+    assertThat(numbered()).isEqualTo(9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoWaysThatInterleaveCostNothing(boolean behind) {
+    begin(behind);
+    add(MOVER, 1, 4);
+    add(MOVER, 7, 8);
+    add(MOVER, 5, 9);
+    assertThat(numbered()).isEqualTo(9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRepeatMendsWhatLacksItsBeginning(boolean behind) {
+    begin(behind);
+    add(MOVER, 3, 9);
+    add(MOVER, 1, 9);
+    assertThat(numbered()).isEqualTo(9);
+  }
+
+  @Test
+  void whatWaitsIsNotSentTwice() {
+    begin(true);
+    add(MOVER, 1, 900);
+    add(MOVER, 1, 900);
+    assertThat(numbered()).isEqualTo(900);
+    assertThat(heard()).filteredOn(entry -> entry.sender() == MOVER).hasSize(900);
+  }
+
+  @Test
+  void aFullQueueStaysBoundedAndYetTakesAMissingBeginning() {
+    begin(true);
+    add(MOVER, 1001, 5000);
+    add(MOVER, 1, 5000);
+    assertThat(upward.weight()).isBetween(2 << 20, (2 << 20) + 2 * SEALED.length);
+    assertThat(numbered()).isGreaterThan(1500);
+  }
+
+  /** If it is to be behind, gives it more than the link takes, and one poll. */
+  private void begin(boolean behind) {
+    if (behind) {
+      add(BYSTANDER, 1, 200);
+      family.child.onPoll =
+          link -> {
+            upward.send(VIEW, link);
+            family.child.onPoll = _ -> {};
+          };
+      family.network.run(100 * MS);
+      assertThat(upward.weight()).isPositive();
+    }
+  }
+
+  private void add(int sender, long first, long last) {
+    LongStream.rangeClosed(first, last).forEach(n -> upward.add(new Entry(sender, n, SEALED)));
+  }
+
+  /** Sends everything, and returns how many of the mover's messages a sequencer would take. */
+  private long numbered() {
+    family.child.onPoll = link -> upward.send(VIEW, link);
+    family.network.run(5 * SECOND);
+    assertThat(upward.weight()).isZero();
+    Sequencer sequencer = new Sequencer(new Log(0), 2, 0);
+    heard().stream().filter(entry -> entry.sender() == MOVER).forEach(sequencer::submit);
+    return sequencer.waitingWeight() / new Entry(MOVER, 1, SEALED).weight();
+  }
+
+  private List<Entry> heard() {
+    return family.parent.heard.stream()
+        .flatMap(frame -> ((Submit) frame).entries().stream())
+        .toList();
+  }
+}
