@@ -1,7 +1,6 @@
 package harrow.protocol.link;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
-import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
@@ -11,6 +10,7 @@ import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Status;
 import harrow.protocol.session.Session;
 import harrow.protocol.session.Sessions;
+import harrow.protocol.session.TokenBucket;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
@@ -72,10 +72,10 @@ public final class Links {
   private final LinkedHashMap<Address, Status.Reach> strangers = new LinkedHashMap<>();
 
   /** The handshakes that searches may begin. */
-  private final Allowance dials = new Allowance(96, 8 * MS);
+  private final TokenBucket dials = new TokenBucket(96, 125);
 
   /** Knocks that a jam drops bring more searches, whose knocks would keep it up for good (L17). */
-  private final Allowance jammedKnocks = new Allowance(16, 100 * MS);
+  private final TokenBucket jammedKnocks = new TokenBucket(16, 10);
 
   private boolean networkLarge;
   private boolean stirred;
