@@ -5,6 +5,7 @@
  * frame may be late or lost, and any child may be given up though it is alive.
  */
 
+#include "weakenings.pml"
 #include "state.pml"
 #include "promises.pml"
 #include "order.pml"
@@ -17,6 +18,7 @@ end:
   :: number()
   :: receive(LEFT)  :: receive(RIGHT)
   :: report(LEFT)   :: report(RIGHT)
+  :: conclude()
 
   :: callRoll()
   :: takeCall(1, false) :: takeCall(1, true) :: takeCall(2, false) :: takeCall(2, true)

@@ -41,7 +41,7 @@ inline sumUp(m) {
   least = (node[m].view == FIRST -> node[m].delivered : 0);
   for (i : 0 .. MEMBERS - 1) {
     if
-    :: node[i].parent == m && node[i].covered != NOBODY ->
+    :: node[i].parent == m && node[i].covered != NOBODY && COUNTS(i, m) ->
        set = set | node[i].covered;
        least = MIN(least, node[i].acknowledged)
     :: else
@@ -50,34 +50,40 @@ inline sumUp(m) {
 }
 
 /* O4 and O6: what the top of the tree concludes, and would pass down to the senders. */
-inline conclude(top) {
-  sumUp(top);
-  if
-  :: my.view == FIRST &&
-     (set == EVERYONE || (WEAKEN == STABLE_OVER_SURVIVORS && set == SIDE)) ->
-     reach(STABLE_IN_THE_VIEW, least == MESSAGES);
-     reach(STABLE_AFTER_DISMISSAL,
-           least > 0 && terms(1).dismissed && part(1, 2).answered && part(1, 2).movers == ONLY(2) &&
-           part(1, 2).cut == 0);
-     confirm(least, EVERYONE)
-  :: my.view != FIRST && set == current.listed ->
-     /* All have installed this view, which is the movers' acknowledgement up to the cut. */
-     reach(PARTIAL_AFTER_FETCH,
-           current.floor < current.cut && current.movers != EVERYONE);
-     confirm(current.cut, current.movers)
-  :: else
-  fi
+inline conclude() {
+  d_step {
+    REPORTS && my.view != NO_VIEW ->
+    sumUp(me);
+    if
+    :: my.view == FIRST &&
+       (set == EVERYONE || (WEAKEN == STABLE_OVER_SURVIVORS && set == SIDE)) ->
+       reach(STABLE_IN_THE_VIEW, least == MESSAGES);
+       reach(STABLE_AFTER_DISMISSAL,
+             least > 0 && terms(1).dismissed && part(1, 2).answered && part(1, 2).movers == ONLY(2) &&
+             part(1, 2).cut == 0);
+       confirm(least, EVERYONE)
+    :: my.view != FIRST && set == current.listed ->
+       /* All have installed this view, which is the movers' acknowledgement up to the cut. */
+       reach(PARTIAL_AFTER_FETCH,
+             current.floor < current.cut && current.movers != EVERYONE);
+       confirm(current.cut, current.movers)
+    :: else
+    fi
+  }
 }
 
-/* A member hangs from any that outranks it, and moves by reporting to another. */
+/*
+ * A member hangs from any that outranks it, and moves by reporting to another. It may have
+ * installed a view before its parent, which keeps such an early report until it has too.
+ */
 inline report(peer) {
   d_step {
     REPORTS && peer < me && HEARS(peer) &&
-    my.view != NO_VIEW && node[peer].view == my.view ->
+    my.view != NO_VIEW &&
+    (node[peer].view == my.view || (my.view != FIRST && node[peer].attempt == my.view)) ->
     sumUp(me);
     my.parent = peer;
     my.covered = (WEAKEN == ACK_WITHOUT_COVERAGE -> set | my.covered : set);
-    my.acknowledged = least;
-    conclude(peer)
+    my.acknowledged = least
   }
 }

@@ -28,11 +28,11 @@ inline callRoll() {
   }
 }
 
-/* Attempts have no order: a late call displaces a newer one. */
+/* Attempts have no order: a late call displaces a newer one, unless it was answered before (V2). */
 inline takeCall(a, deferring) {
   d_step {
     a <= attempts && a != my.attempt && root[a] != me && cutOff != ONLY(me) &&
-    !part(a, me).answered && (!deferring || HAS_INSTALL) ->
+    (!part(a, me).answered || WEAKEN == ANSWERED_TWICE) && (!deferring || HAS_INSTALL) ->
     begin(a, deferring)
   }
 }
@@ -50,6 +50,7 @@ inline giveUpFetch() {
 
 /* K2, V4: the child's leaves go into our secret, and its names into our list. */
 inline foldChild() {
+  check(oneLeafEach, (mine.listed & child.listed) == NOBODY);
   mine.leaves = mine.leaves | child.leaves;
   if
   :: WEAKEN == DROPPED_MEMBER && node[i].view == NO_VIEW
@@ -184,6 +185,7 @@ inline install() {
     fi;
     my.fetching = 0;
     my.stopped = false;
-    forgetReports()
+    forgetReports();
+    reach(EARLY_REPORT, node[LEFT].parent == me && node[LEFT].covered != NOBODY)
   }
 }

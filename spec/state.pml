@@ -103,11 +103,14 @@ inline forget(answer) {
   answer.listed = NOBODY; answer.leaves = 0; answer.movers = NOBODY; answer.floor = 0; answer.cut = 0
 }
 
-/* Either end has moved on, so the parent no longer speaks for the child. */
+/* A report counts only in the view that it was made in. */
+#define COUNTS(child, m) (node[child].view == node[m].view || WEAKEN == REPORT_OF_ANOTHER_VIEW)
+
+/* Either end has moved on, so the parent no longer speaks for the child, unless it has caught up. */
 inline forgetReports() {
   for (i : 0 .. MEMBERS - 1) {
     if
-    :: i == me || node[i].parent == me ->
+    :: i == me || (node[i].parent == me && !COUNTS(i, me)) ->
        node[i].parent = 0; node[i].covered = NOBODY; node[i].acknowledged = 0
     :: else
     fi

@@ -49,7 +49,9 @@ class ModelIT {
     "ONE_ATTEMPT,  DECIDED_AFTER_DISMISSAL, stoppedSending",
     "ONE_ATTEMPT,  CARRYING_ON_UNDISMISSED, stoppedSending",
     "TWO_ATTEMPTS, DISMISSAL_UNDOES_TWO,    stoppedSending",
-    "TWO_ATTEMPTS, ANSWER_WHILE_FETCHING,   movedTogether"
+    "TWO_ATTEMPTS, ANSWER_WHILE_FETCHING,   movedTogether",
+    "ONE_ATTEMPT,  REPORT_OF_ANOTHER_VIEW,  partialIsSaved",
+    "TWO_ATTEMPTS, ANSWERED_TWICE,          oneLeafEach"
   })
   void aWeakenedRuleBreaksAPromise(Scope scope, String form, String promise) throws Exception {
     assertThat(check(scope, "-DWEAKEN=" + form).output).contains("assertion violated " + promise);
@@ -66,7 +68,8 @@ class ModelIT {
     "TWO_ATTEMPTS, MERGE",
     "ONE_ATTEMPT,  STABLE_AFTER_DISMISSAL",
     "TWO_ATTEMPTS, VIEW_AFTER_DISMISSAL",
-    "TWO_ATTEMPTS, DEFERRED_ANSWER"
+    "TWO_ATTEMPTS, DEFERRED_ANSWER",
+    "ONE_ATTEMPT,  EARLY_REPORT"
   })
   void theModelReaches(Scope scope, String situation) throws Exception {
     assertThat(check(scope, "-DSEEK=" + situation).output)
