@@ -63,6 +63,53 @@ class RevocationIT {
     }
   }
 
+  /** The only way between the two sides is a node that has yet to start. */
+  @Test
+  void itCrossesAHealAndReachesANodeBackFromAnOldDisk() throws Exception {
+    machine = new Machine(directory);
+    Device relay = machine.device("relay");
+    Device ana = machine.device("ana").with("peer", relay.listen).start();
+    Device bo = machine.device("bo").with("peer", relay.listen).start();
+    Device thief = machine.device("thief").with("peer", bo.listen).start();
+    Path memory = bo.state.resolve("memory");
+    try (Line atAna = ana.connect().join();
+        Line atThief = thief.connect().join()) {
+      byte[] old;
+      try (Line atBo = bo.connect().join()) {
+        atAna.awaitMembers(1);
+        atBo.awaitMembers(2);
+        atThief.awaitMembers(2);
+        while (!Files.exists(memory)) {
+          Thread.sleep(100);
+        }
+        old = Files.readAllBytes(memory);
+        revoke("thief", ana);
+        assertThat(status(atBo).path("revoked")).isEmpty();
+
+        relay.start();
+        long healedNs = System.nanoTime();
+        assertThat(atBo.await("view").path("members").toString()).doesNotContain("thief");
+        System.out.printf(
+            "a key without the device %d ms after the heal%n",
+            (System.nanoTime() - healedNs) / 1_000_000);
+        assertThat(atAna.await("view").path("members").toString())
+            .contains("bo/")
+            .doesNotContain("thief");
+      }
+
+      bo.kill();
+      Files.write(memory, old);
+      try (Line atBo = bo.start().connect().join()) {
+        JsonNode view = atBo.await("view");
+        while (!view.path("members").toString().contains("ana/")) {
+          view = atBo.await("view");
+        }
+        assertThat(view.path("members")).hasSize(2);
+        assertThat(status(atBo).path("revoked").toString()).contains("thief");
+      }
+    }
+  }
+
   private void revoke(String name, Device messenger) throws Exception {
     Path ca = directory.resolve("ca");
     CredentialFiles.saveCa(ca, machine.ca());
