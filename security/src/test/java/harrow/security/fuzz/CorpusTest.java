@@ -4,12 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.bridge.MqttFuzzer;
 import harrow.node.socket.SocketFuzzer;
+import harrow.protocol.frame.Codec;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.wire.MalformedException;
+import harrow.protocol.wire.Reader;
+import harrow.security.mesh.Fields;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,5 +41,20 @@ class CorpusTest {
         throw new AssertionError("on the input " + line, e.getCause());
       }
     }
+  }
+
+  /** A new kind of frame fails this until a sound one has been added to the corpus. */
+  @Test
+  void theFrameFuzzerStartsFromEveryKind() throws Exception {
+    Set<Class<?>> reached = new HashSet<>();
+    for (String line : Files.readAllLines(Path.of("corpus", "FrameFuzzer"))) {
+      try {
+        reached.add(
+            Codec.decode(new Reader(Base64.getDecoder().decode(line.split(" ")[0]))).getClass());
+      } catch (MalformedException _) {
+        // Most of a corpus is malformed.
+      }
+    }
+    assertThat(reached).containsAll(Fields.recordsOf(Frame.class));
   }
 }

@@ -2,6 +2,7 @@ package harrow.security.mesh;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -49,6 +50,15 @@ public final class Fields {
     } catch (ReflectiveOperationException e) {
       throw new LinkageError(record.getName(), e);
     }
+  }
+
+  /** The records that a sealed type permits, at any depth. */
+  public static List<Class<?>> recordsOf(Class<?> type) {
+    return type.isSealed()
+        ? Stream.of(type.getPermittedSubclasses())
+            .flatMap(kind -> recordsOf(kind).stream())
+            .toList()
+        : List.of(type);
   }
 
   private static Object read(Object owner, Predicate<Field> wanted) {
