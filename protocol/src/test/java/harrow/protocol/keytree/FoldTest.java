@@ -59,6 +59,22 @@ class FoldTest {
         .isEmpty();
   }
 
+  /** X25519 ignores the top bit, so either copy would seal a second copath under the same key. */
+  @Test
+  void aCopyOfASiblingsKeyIsRefusedOrGetsAnotherExchange() {
+    byte[] context = {};
+    Fold parent = new Fold(context, Entropy.seeded(1), new Counters());
+    Fold child = new Fold(context, Entropy.seeded(2), new Counters());
+    byte[] alias = child.blinded().clone();
+    alias[Step.KEY_BYTES - 1] ^= (byte) 0x80;
+    int slot = parent.add(child.blinded()).orElseThrow();
+
+    assertThat(parent.add(child.blinded().clone())).isEmpty();
+    int other = parent.add(alias).orElseThrow();
+    assertThat(child.key(List.of(parent.stepFor(slot)), TERMS)).isPresent();
+    assertThat(child.key(List.of(parent.stepFor(other)), TERMS)).isEmpty();
+  }
+
   @Test
   void aSwappedCopathIsNoticed() {
     List<Step> steps = tree.steps(4);

@@ -117,6 +117,18 @@ class AttackTest {
   }
 
   @Test
+  void whoHasNotSeenADialCannotUseUpItsAnswers() {
+    byte[] response = bob.hear(1, ann, ann.dial(0, bob)).take();
+    byte[] guess = response.clone();
+    guess[Packets.ANSWER_ECHO] ^= 1;
+    guess[guess.length - 1] ^= 1;
+    for (int i = 0; i < 10; i++) {
+      ann.hear(2, bob, guess);
+    }
+    assertThat(ann.hear(3, bob, response).established).hasSize(1);
+  }
+
+  @Test
   void aForgedRefusalDoesNotEndTheDial() {
     byte[] response = bob.hear(1, ann, ann.dial(0, bob)).take();
     byte[] refusal = Arrays.copyOf(response, Packets.ANSWER_BODY + 1);

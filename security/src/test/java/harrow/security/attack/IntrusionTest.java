@@ -99,11 +99,30 @@ class IntrusionTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {GROUP, Siege.OTHER_GROUP})
+  void aFlawlessAnswerGetsTheKeyOnlyWithTheGrant(String grant) {
+    Siege siege = new Siege(Intruder.UNGRANTED);
+    Stowaway stowaway = new Stowaway(siege.mesh, "kid", grant);
+    stowaway.board(siege.root(), Usurper.entryOf(stowaway.host));
+    siege.members.removeLast().leave(GROUP);
+    siege.mesh.runFor(SECOND);
+
+    assertThat(stowaway.received.stream().anyMatch(Install.class::isInstance))
+        .isEqualTo(grant.equals(GROUP));
+  }
+
+  @ParameterizedTest
   @EnumSource
   void forgedCallsLeavesAndAlarmsChangeNoView(Intruder kind) {
     Siege siege = new Siege(kind);
+    siege.frames.clear();
     siege.sayToAll(ultimatums(siege));
     siege.assertUndisturbed();
+
+    assertThat(siege.frames)
+        .as("no member passes an alarm on as its own")
+        .filteredOn(Alarm.class::isInstance)
+        .hasSizeLessThanOrEqualTo(siege.members.size());
   }
 
   @ParameterizedTest

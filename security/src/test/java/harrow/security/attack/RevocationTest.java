@@ -74,6 +74,7 @@ class RevocationTest {
   void aNodeThatKnowsHoldsItsSendsAtOnce() {
     Host thief = steal(8);
     members.get(4).revoke(revocationOf(thief));
+    assertThat(members.get(4).view(GROUP)).isNull();
     members.get(4).send(GROUP, "secret");
     mesh.runFor(DEADLINE_US);
     assertThat(thief.heard()).isEmpty();
@@ -134,6 +135,21 @@ class RevocationTest {
     mesh.awaitView(10 * SECOND, members);
     mesh.runFor(10 * SECOND);
     members.forEach(member -> assertNeverWith(member, thief));
+  }
+
+  /** A node keeps one statement for each name. */
+  @Test
+  void theLatestCoversEveryEarlierDeviceAndAnEarlierOneDoesNotUndoIt() {
+    Host first = steal(8);
+    byte[] earlier = revocationOf(first);
+    mesh.enrol(first.name(), GROUP);
+    byte[] latest = revocationOf(first);
+    bystander.revoke(latest);
+    mesh.awaitView(DEADLINE_US, members);
+
+    bystander.revoke(earlier);
+    mesh.runFor(SECOND);
+    assertThat(bystander.disk().revocations()).containsExactly(latest);
   }
 
   @Test

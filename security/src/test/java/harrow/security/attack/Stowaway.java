@@ -1,0 +1,59 @@
+package harrow.security.attack;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+
+import harrow.crypto.Secret;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RollCallFrame.Answer;
+import harrow.protocol.frame.RollCallFrame.Call;
+import harrow.protocol.frame.RollCallFrame.Holding;
+import harrow.protocol.frame.RollCallFrame.Party;
+import harrow.protocol.frame.TreeFrame.Attach;
+import harrow.protocol.roster.Delta;
+import harrow.protocol.roster.Member;
+import harrow.security.mesh.Host;
+import harrow.security.mesh.Implant;
+import harrow.security.mesh.Mesh;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** A device that hangs from a member, and answers its calls with a list of its choosing. */
+final class Stowaway {
+  final Host host;
+  final Implant hand;
+  final List<Frame> received = new ArrayList<>();
+  private final Mesh mesh;
+
+  Stowaway(Mesh mesh, String name) {
+    this(mesh, name, GROUP);
+  }
+
+  Stowaway(Mesh mesh, String name, String grant) {
+    this.mesh = mesh;
+    host = mesh.start(mesh.enrol(name, grant), "");
+    hand = new Implant(host);
+    hand.record(received, _ -> false);
+    mesh.runFor(SECOND);
+  }
+
+  void board(Host parent, Member... listed) {
+    hand.tamper((_, frame) -> {
+      received.add(frame);
+      if (frame instanceof Call call) {
+        hand.say(parent, answer(call.attempt(), Secret.random(mesh.entropy).blind(), listed));
+      }
+      return List.of();
+    });
+    hand.say(parent, new Attach(GROUP, 0));
+    mesh.runFor(30 * MS);
+  }
+
+  static Answer answer(long attempt, byte[] blinded, Member... listed) {
+    Holding nothing = new Holding(0, 0, 0, new BitSet());
+    Party party = new Party(nothing, new Delta(0, new BitSet(), List.of(listed)));
+    return new Answer(GROUP, attempt, blinded, List.of(party), List.of());
+  }
+}
