@@ -164,7 +164,6 @@ final class Outbound {
 
   /** L5: a second copy costs less than the round trip that it saves now and then. */
   private boolean deservesEncore(Segment segment) {
-
     return roundTrip.isVeryFar()
         ? segment.urgency.compareTo(Urgency.CONTROL) >= 0
         : segment.urgency == Urgency.URGENT

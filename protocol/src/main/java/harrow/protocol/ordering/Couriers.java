@@ -87,7 +87,6 @@ final class Couriers {
     Follower next = null;
     for (Follower follower : far) {
       if (isFit(follower) && (next == null || follower.turn < next.turn)) {
-
         next = follower;
       }
     }
