@@ -17,3 +17,7 @@ none when the ways interleaved. We have not seen it in a run, nor looked for it 
 
 A sorted set is too dear for every message, and only matters when some wait. So while the link keeps up,
 `Upward` passes messages on in the order of arrival, copies and all, and looks nothing up.
+
+**What it did to a marginal case.** It changes histories, and `regressions/hunt-18128.toml` then missed its heal, at
+10.7 s against 9.0 s before. Under seeds 1 to 64 that scenario missed 8 times before and 5 after, with the same mean
+(7.6 s). So the fix stayed, and the scenario was left as it is.

@@ -38,7 +38,7 @@ holds the two to the same bytes. Libsodium loses only at hashing, to warm C2 cod
 | copies in scratch memory, one handle for all | 93–110 ms | 0.5 µs | 0.7 µs |
 
 With C2 the two seal equally fast. The first row's slowness at 200 B appeared only with this build of libsodium, not Debian's 1.0.18, and we did not
-find why. `NativeCall` is the second row.
+find why. `NativeCall`, with `Downcall`, is the second row.
 
 **Where it comes from.** On x86-64 Linux, from the lazysodium jar, copied to a `memfd`: no file to race for or to leave behind. Otherwise the
 system's is used if there is one. That path, and ARM, are untested beyond the prototypes' runs against 1.0.18.
