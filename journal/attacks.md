@@ -33,3 +33,26 @@ victim's parent was another member. It now tampers at all of them, and was run a
 
 **The soak** has to know the secrets that it looks for. Reading keys out of earlier heap dumps would have caught only a sample of
 views and no leaf at all, so a Java agent writes down each secret of the key tree as it is made.
+
+## A second reading
+
+After couriers, head starts and detours had been added, the code was read again. Three more flaws, each first shown by a failing test:
+
+| flaw | fix |
+| --- | --- |
+| In a signed group any credential of the sender's name would do, so a member that held a revoked device's key could sign for its replacement. | The generation must be the listed one (R3). |
+| A view listed names. Where nobody had heard of the revocation, a stolen device was heard as its replacement: its junk took a real message's place, and it could confirm a leave. | The same, on links. |
+| A child that had answered nothing counted as having answered attempt 0. A root that chose that number had a parent serve unlisted children, and crash on dealing them to couriers. | Only a child that was folded in is served. |
+
+**Deleting checks.** Each of 74 checks in the roll call, the key tree, sessions, revocation and the hearing of frames was disabled in turn,
+and the attack tests were run, with the unit tests of that package. **38 went unnoticed**, among them most of V6, all of V12's, and the
+check of a peer's grant. The tests of the key agreement altered real installs, which the commitment refused before any check of the terms
+was needed; `FalseTermsTest` makes sound installs instead. Why replayed frames from an ungranted device did no harm without the grant's
+check was not looked into; it now also tries a flawless join.
+
+Two still go unnoticed: "an install before our answer" and "no steps". Behind both stands the commitment, which the sender could match
+only with a secret of the victim's.
+
+**The fuzzers had been blunt in three ways.** The script counted corpus lines in a subshell, so each run began from the last line alone.
+The member fuzzer's links were all near, so no parent ever dealt to couriers. And libFuzzer lengthens inputs slowly, so at 25 inputs a
+second its histories stayed under 50 bytes. Jazzer overrides `-len_control=0`, so the corpus now has three long ones.

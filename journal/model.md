@@ -29,3 +29,7 @@ what V12 reopens, so it has one of its own, `stoppedSending`. I had expected a s
 dismissal to break a promise. It does not.
 
 Spin found no failure of the rules as stated.
+
+**Two things that the code got wrong and the model could not have.** It let a child report only to a parent in the same view, and it
+simply forbade answering an attempt twice, while the code remembered only the last attempt. Early reports are now steps of the model
+(1.54 to 1.76 million states), and answering twice is a weakened form. Neither showed a further fault.
