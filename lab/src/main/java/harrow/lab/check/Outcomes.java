@@ -28,9 +28,13 @@ final class Outcomes {
     Send.all(evidence)
         .forEach(send -> {
           Outcome outcome = send.sent().outcome();
-          if (outcome == null) {
+          if (outcome == null || send.sent().endedUs() > evidence.endUs) {
             checkStillOpen(evidence, send);
-          } else if (outcome.kind() == Outcome.Kind.UNKNOWN) {
+          }
+          if (outcome == null) {
+            return;
+          }
+          if (outcome.kind() == Outcome.Kind.UNKNOWN) {
             checkUnknown(evidence, send);
           } else if (outcome.kind() != Outcome.Kind.REFUSED
               && checkPlace(evidence, send, outcome)) {
@@ -58,9 +62,15 @@ final class Outcomes {
             : !stoppedReading(membership)
                 && membership.endedUs() <= longAgoUs
                 && !unreadSince(send);
-    if (overdue) {
+    if (overdue && send.sent().outcome() == null) {
       evidence.breach(
           Promise.CLIENT_API, send.sent().submittedUs(), send.describe() + " never had an outcome");
+    } else if (overdue) {
+      evidence.breach(
+          Promise.DEADLINES,
+          send.sent().submittedUs(),
+          "%s had its outcome only at %s, after the end"
+              .formatted(send.describe(), evidence.time(send.sent().endedUs())));
     }
   }
 

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * threads. Whatever is read between a crash and the next {@link #attached} is ignored.
  */
 public final class Application {
+  /** A slow client hears so after the rest of its buffer, and a leave of up to 5 s. */
+  private static final long LATELY_US = 10_000_000;
+
   private final Plan plan;
   private final Rosters rosters;
   private final Chronicle chronicle;
@@ -37,6 +40,13 @@ public final class Application {
   private @Nullable Connection connection;
   private boolean measuring;
   private boolean timeIsUp;
+  private boolean takesOutcomes = true;
+  private long behindUntilUs = Long.MIN_VALUE;
+  private int statusesOwed;
+
+  /** How many of them must come before all has been read that the node had queued at the mark. */
+  private int statusesToMark;
+
   private long statusDueUs = Long.MAX_VALUE;
   private int peers;
 
@@ -87,7 +97,7 @@ public final class Application {
 
   public synchronized void outcome(long nowUs, String group, long ref, Outcome outcome) {
     Seat seat = reading(nowUs, group);
-    if (seat != null && !timeIsUp && seat.recorder.outcome(nowUs, ref, outcome)) {
+    if (seat != null && takesOutcomes && seat.recorder.outcome(nowUs, ref, outcome)) {
       seat.outbox.outcome(nowUs, ref, outcome);
     }
   }
@@ -95,11 +105,18 @@ public final class Application {
   public synchronized void left(long nowUs, String group, String reason, boolean confirmed) {
     Seat seat = reading(nowUs, group);
     if (seat != null && !timeIsUp) {
-      seat.left(nowUs, reason, confirmed);
+      seat.left(nowUs, reason, confirmed, nowUs < behindUntilUs);
     }
   }
 
+  /** The stage has been leaving this node's events unread for so long that the node may object. */
+  public synchronized void fellBehind(long nowUs) {
+    behindUntilUs = nowUs + LATELY_US;
+  }
+
   public synchronized void status(Map<String, Long> counters, int peerCount) {
+    statusesOwed = Math.max(0, statusesOwed - 1);
+    statusesToMark = Math.max(0, statusesToMark - 1);
     if (connection != null && measuring) {
       readings.read(counters);
       peers = peerCount;
@@ -144,6 +161,8 @@ public final class Application {
 
   synchronized void crashed(long nowUs) {
     connection = null;
+    statusesOwed = 0;
+    statusesToMark = 0;
     seats.values().forEach(seat -> seat.crashed(nowUs));
     if (measuring) {
       readings.restart();
@@ -166,15 +185,40 @@ public final class Application {
     return seats.values().stream().allMatch(seat -> seat.outbox.idle());
   }
 
-  /** No send or leave ends after this, but views and deliveries are still recorded. */
+  /** Nothing is sent or confirmed after this, and no leave ends. All else is still recorded. */
   synchronized void callTime(boolean reading) {
     timeIsUp = true;
     seats.values().forEach(seat -> seat.giveUp(reading));
   }
 
-  synchronized NodeRecord finish(boolean reading, Consumer<SeatRecord> records) {
+  synchronized int openSends() {
+    return seats.values().stream().mapToInt(seat -> seat.recorder.openSends()).sum();
+  }
+
+  synchronized void ignoreOutcomes() {
+    takesOutcomes = false;
+  }
+
+  /** Asks for the status, since its answer queues behind all that the node has to tell. */
+  synchronized void mark(long nowUs) {
+    statusDueUs = nowUs;
+    askIfDue(nowUs);
+    statusesToMark = statusesOwed;
+  }
+
+  synchronized boolean hasReadToMark() {
+    return statusesToMark == 0;
+  }
+
+  synchronized NodeRecord finish(long nowUs, boolean reading, Consumer<SeatRecord> records) {
     connection = null;
-    seats.values().forEach(seat -> records.accept(seat.finish(reading)));
+    boolean cutShort = reading && !hasReadToMark();
+    if (cutShort && nowUs < behindUntilUs) {
+      violations.add(Promise.LAB_FELL_BEHIND, nowUs, name() + " was not read to the end");
+    } else if (cutShort) {
+      violations.add(Promise.CLIENT_API, nowUs, name() + " never gave its status");
+    }
+    seats.values().forEach(seat -> records.accept(seat.finish(reading && !cutShort)));
     return new NodeRecord(
         calmDeliveries.finish(), readings.cost(), readings.totals(), peers, violations);
   }
@@ -196,6 +240,7 @@ public final class Application {
   private void askIfDue(long nowUs) {
     if (connection != null && statusDueUs <= nowUs) {
       statusDueUs = Long.MAX_VALUE;
+      statusesOwed++;
       connection.status();
     }
   }

@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,10 +147,31 @@ public final class Director {
 
   /**
    * For a stage whose clients are not all read at one instant. What is not confirmed now is missed,
-   * but until {@link #finish} members may still show that they had what was confirmed.
+   * but until {@link #finish} members may still show that they had what was confirmed, and until
+   * {@link #ignoreOutcomes} sends may still have their outcomes.
    */
   public void callTime() {
     applications.forEach((node, application) -> application.callTime(isReading(node)));
+  }
+
+  /** How many outcomes are owed to clients that are reading. */
+  public int openSends() {
+    return reading().mapToInt(Application::openSends).sum();
+  }
+
+  /** An outcome speaks of all members, so the last must be taken before any record is closed. */
+  public void ignoreOutcomes() {
+    applications.values().forEach(Application::ignoreOutcomes);
+  }
+
+  /** Marks what the nodes have queued by now. A run fails if it finishes with that unread. */
+  public void mark(long nowUs) {
+    reading().forEach(application -> application.mark(nowUs));
+  }
+
+  /** How many clients have yet to read up to the mark. */
+  public int shortOfMark() {
+    return (int) reading().filter(application -> !application.hasReadToMark()).count();
   }
 
   /** Ends the recording. If the run never began, time 0 is taken to be now. */
@@ -159,10 +181,15 @@ public final class Director {
     applications.forEach((node, application) ->
         nodes.add(
             application.finish(
+                nowUs,
                 isReading(node),
                 seat -> seats.computeIfAbsent(seat.group(), _ -> new ArrayList<>()).add(seat))));
     return new Recording(
         plan, chronicle, playing == null ? nowUs : playing.zeroUs(), nowUs, seats, nodes);
+  }
+
+  private Stream<Application> reading() {
+    return applications.keySet().stream().filter(this::isReading).map(this::application);
   }
 
   private boolean isReading(int node) {

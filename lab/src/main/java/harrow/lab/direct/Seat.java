@@ -60,9 +60,12 @@ final class Seat {
     recorder.current().ifPresent(current -> outbox.view(nowUs, current.view(), current.roster()));
   }
 
-  void left(long nowUs, String reason, boolean confirmed) {
+  void left(long nowUs, String reason, boolean confirmed, boolean labWasBehind) {
     boolean slow = reason.equals("slow");
-    if (slow ? !hasStalled : !recorder.leaving()) {
+    if (slow && !hasStalled && labWasBehind) {
+      recorder.breach(
+          Promise.LAB_FELL_BEHIND, nowUs, "was put out as slow, and the lab did read it slowly");
+    } else if (slow ? !hasStalled : !recorder.leaving()) {
       recorder.breach(Promise.CLIENT_API, nowUs, "was put out for no cause: \"" + reason + "\"");
     }
     if (slow || !recorder.leaving()) {

@@ -32,6 +32,9 @@ final class Attachment implements Connection {
   /** The longest line is a message of 64 KiB in base64, or the status of hundreds of groups. */
   private static final int MAX_LINE_BYTES = 64 << 20;
 
+  /** A node may put out a client that is behind for a second and a half. */
+  private static final long BEHIND_US = 1_000_000;
+
   private final Path socket;
   private final Application application;
 
@@ -43,6 +46,9 @@ final class Attachment implements Connection {
   private @Nullable SelectionKey key;
   private boolean stalled;
   private boolean closed;
+
+  /** Since when no read has emptied the socket. */
+  private long unreadSinceUs = Long.MAX_VALUE;
 
   Attachment(Path socket, Application application) {
     this.socket = socket;
@@ -101,14 +107,25 @@ final class Attachment implements Connection {
     }
   }
 
-  /** Does what the selector found possible. */
-  void serve() {
+  /**
+   * Does what the selector found possible, which it may have been since the time given. Returns for
+   * how long the lab has now been behind with this node.
+   */
+  long serve(long readySinceUs) {
+    long behindUs = 0;
     try {
       if (!transfer()) {
         close();
-        return;
+        return 0;
       }
-      parseWholeLines();
+      long nowUs = RunClock.nowUs();
+      long sinceUs = Math.min(unreadSinceUs, readySinceUs);
+      unreadSinceUs = received.hasRemaining() ? Long.MAX_VALUE : sinceUs;
+      behindUs = received.hasRemaining() ? 0 : nowUs - sinceUs;
+      if (behindUs >= BEHIND_US) {
+        application.fellBehind(nowUs);
+      }
+      parseWholeLines(nowUs);
     } catch (JsonProcessingException | IllegalArgumentException e) {
       application.error(RunClock.nowUs(), "the lab could not read an event: " + e.getMessage());
       close();
@@ -116,6 +133,7 @@ final class Attachment implements Connection {
       // The node has died, which its process reports.
       close();
     }
+    return behindUs;
   }
 
   private synchronized boolean transfer() throws IOException {
@@ -123,12 +141,11 @@ final class Attachment implements Connection {
     return !closed && channel != null && (stalled || channel.read(received) >= 0);
   }
 
-  private void parseWholeLines() throws IOException {
+  private void parseWholeLines(long nowUs) throws IOException {
     int end = received.position();
     while (end > 0 && received.get(end - 1) != '\n') {
       end--;
     }
-    long nowUs = RunClock.nowUs();
     try (JsonParser json = JSON.createParser(received.array(), 0, end)) {
       while (json.nextToken() != null) {
         new EventLine(json).tell(application, this, nowUs);

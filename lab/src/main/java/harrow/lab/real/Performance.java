@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 
 /** One machine's part in a run, in real time: form the groups, play the schedule, finish. */
@@ -29,6 +30,11 @@ public final class Performance implements AutoCloseable {
 
   /** Longer than a delivery has been seen to lie unread, and than machines' clocks differ. */
   private static final long LAST_READING_US = SECOND_US;
+
+  /** A send may be held for 30 s, and then be caught in a heal. */
+  private static final long SETTLING_US = 40 * SECOND_US;
+
+  private static final long SETTLING_POLL_US = 20_000;
 
   private final Setting setting;
   private final Shaping shaping;
@@ -111,10 +117,19 @@ public final class Performance implements AutoCloseable {
     }
     long endUs = RunClock.nowUs();
     director.callTime();
+    // Other machines are about to stop their nodes, which could then vouch for what nobody read.
+    boolean alone = setting.local().size() == setting.plan().nodes().size();
+    if (!alone) {
+      director.ignoreOutcomes();
+    }
     Map<Integer, Measurements.Node> nodes = testbed.meter().nodes();
     List<Measurements.Uplink> uplinks = shaping.line().map(DelayLine::uplinks).orElse(List.of());
     Strain strain = testbed.meter().strain();
-    RunClock.sleepUntil(RunClock.nowUs() + LAST_READING_US);
+    if (alone) {
+      readToTheEnd();
+    } else {
+      RunClock.sleepUntil(RunClock.nowUs() + LAST_READING_US);
+    }
     Result result =
         new Result(director.finish(endUs), nodes, uplinks, testbed.notApplied(), strain);
     testbed.fleet.close();
@@ -124,6 +139,29 @@ public final class Performance implements AutoCloseable {
   @Override
   public void close() {
     testbed.close();
+  }
+
+  /** However far behind the nodes or the lab are, no record may lack what another speaks of. */
+  private void readToTheEnd() {
+    int open = director.openSends();
+    if (open > 0) {
+      progress.accept("waiting for the outcomes of " + open + " sends");
+    }
+    awaitNone(director::openSends);
+    director.ignoreOutcomes();
+    director.mark(RunClock.nowUs());
+    awaitNone(director::shortOfMark);
+  }
+
+  /** Waits for as long as the count keeps falling. */
+  private static void awaitNone(IntSupplier count) {
+    long fellUs = RunClock.nowUs();
+    for (int left = count.getAsInt(); left > 0 && RunClock.nowUs() < fellUs + SETTLING_US; ) {
+      RunClock.sleepUntil(RunClock.nowUs() + SETTLING_POLL_US);
+      int before = left;
+      left = count.getAsInt();
+      fellUs = left < before ? RunClock.nowUs() : fellUs;
+    }
   }
 
   private void show(int second, Meter meter) {

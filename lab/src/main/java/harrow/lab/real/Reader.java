@@ -3,6 +3,7 @@ package harrow.lab.real;
 import harrow.lab.linux.RunClock;
 import harrow.lab.linux.Threads;
 import java.io.IOException;
+import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -33,7 +34,7 @@ final class Reader implements AutoCloseable {
     selector.wakeup();
   }
 
-  /** How long the rounds took since the last call: the longest that an event lay unread. */
+  /** For each round since the last call, how long it took or a socket had gone unemptied. */
   Histogram takeRoundsUs() {
     return roundsUs.getIntervalHistogram();
   }
@@ -47,17 +48,22 @@ final class Reader implements AutoCloseable {
   private void run() throws IOException {
     try (selector) {
       long dialUs = Long.MIN_VALUE;
+      long roundUs = 0;
       while (running) {
         selector.select(dialling.isEmpty() ? 0 : DIAL_EVERY_MS);
         long startUs = RunClock.nowUs();
-        selector.selectedKeys().forEach(key -> ((Attachment) key.attachment()).serve());
+        long behindUs = 0;
+        for (SelectionKey key : selector.selectedKeys()) {
+          behindUs = Math.max(behindUs, ((Attachment) key.attachment()).serve(startUs - roundUs));
+        }
         selector.selectedKeys().clear();
         if (startUs >= dialUs) {
           dialUs = startUs + DIAL_EVERY_MS * 1000;
           dial();
         }
         RunClock.sleepUntil(startUs + tickUs);
-        roundsUs.recordValue(RunClock.nowUs() - startUs);
+        roundUs = RunClock.nowUs() - startUs;
+        roundsUs.recordValue(Math.max(roundUs, behindUs));
       }
     }
   }

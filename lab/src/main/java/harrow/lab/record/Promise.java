@@ -2,7 +2,7 @@ package harrow.lab.record;
 
 import java.util.Locale;
 
-/** What can be broken: the seven promises, the client API's own rules, and a node as a whole. */
+/** What can be broken: the seven promises, the client API's own rules, a node, and the lab. */
 public enum Promise {
   /** A node threw, or died by itself. */
   NODE_FAILURE,
@@ -14,7 +14,9 @@ public enum Promise {
   RESTART_IS_NEW,
   /** Exactly one outcome for each send, no error for a good request, no one put out for nothing. */
   CLIENT_API,
-  DEADLINES;
+  DEADLINES,
+  /** The lab read too slowly, and so itself caused what it saw. Such a run cannot pass either. */
+  LAB_FELL_BEHIND;
 
   public String key() {
     return name().toLowerCase(Locale.ROOT);

@@ -28,6 +28,7 @@ public final class Recorder {
   private String me = "";
   private long joinedUs = SeatRecord.NEVER;
   private long leaveAskedUs = SeatRecord.NEVER;
+  private int openSends;
 
   public Recorder(Plan plan, Rosters rosters, int node, int group) {
     this.plan = plan;
@@ -42,6 +43,11 @@ public final class Recorder {
 
   public boolean leaving() {
     return leaveAskedUs != SeatRecord.NEVER;
+  }
+
+  /** How many sends the node's present life owes an outcome for. */
+  public int openSends() {
+    return openSends;
   }
 
   public Optional<Current> current() {
@@ -80,6 +86,7 @@ public final class Recorder {
             null,
             null,
             SeatRecord.NEVER));
+    openSends++;
     return new Stamp(group, node, sends.size() - 1, dueUs);
   }
 
@@ -188,11 +195,13 @@ public final class Recorder {
             sent.echo(),
             outcome,
             nowUs));
+    openSends--;
     return true;
   }
 
   /** Ends the membership, if there is one. */
   public void end(long nowUs, Ending ending) {
+    openSends = ending == Ending.CRASHED ? 0 : openSends;
     if (joined()) {
       closeTenure();
       memberships.add(

@@ -18,6 +18,7 @@ import harrow.lab.scenario.ScenarioParser;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -46,6 +47,7 @@ final class Play implements Stage {
   private final long[] delivered = new long[3];
   private int leaver;
   private long nowUs;
+  private long endUs = Long.MAX_VALUE;
 
   /** Each event is the inside of an inline TOML table. */
   Play(String... events) {
@@ -188,11 +190,35 @@ final class Play implements Stage {
 
   Play callTime() {
     director.callTime();
+    director.ignoreOutcomes();
+    return this;
+  }
+
+  /** Ends the run as one machine does, which goes on taking outcomes. */
+  Play callTimeAndSettle() {
+    director.callTime();
+    endUs = nowUs;
+    nowUs += 1_000_000;
+    return this;
+  }
+
+  Play mark() {
+    director.mark(nowUs);
+    return this;
+  }
+
+  Play status(int... nodes) {
+    Arrays.stream(nodes).forEach(node -> application(node).status(Map.of(), 0));
+    return this;
+  }
+
+  Play labFellBehind(int node) {
+    application(node).fellBehind(nowUs);
     return this;
   }
 
   Recording recording() {
-    return director.finish(nowUs + 1);
+    return director.finish(Math.min(endUs, nowUs + 1));
   }
 
   Report report() {
