@@ -6,6 +6,7 @@ import harrow.lab.record.Rosters;
 import harrow.lab.record.SeatRecord;
 import harrow.lab.record.Violations;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /**
  * Judges a run from what its clients sent and got, and from what was done to it. It knows nothing
@@ -14,9 +15,16 @@ import java.util.List;
 public final class Checker {
   private final Recording run;
   private final Rosters rosters;
+  private final IntToLongFunction clockAheadUs;
 
   /** Only the plan, the steps and the times of the recording are used until {@link #judgeAll}. */
   public Checker(Recording run) {
+    this(run, _ -> 0);
+  }
+
+  /** For nodes that were recorded by different clocks, given how far ahead each node's was. */
+  public Checker(Recording run, IntToLongFunction clockAheadUs) {
+    this.clockAheadUs = clockAheadUs;
     this.run = run;
     this.rosters = new Rosters(run.plan());
   }
@@ -36,7 +44,7 @@ public final class Checker {
     Keys.check(evidence);
     KeyAudits.check(evidence, findings);
     Order.check(evidence);
-    Provenance.check(evidence);
+    Provenance.check(evidence, clockAheadUs);
     Outcomes.check(evidence);
     checkFormed(evidence);
     Deadlines.check(evidence, findings);

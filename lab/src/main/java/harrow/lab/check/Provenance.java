@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -19,15 +20,17 @@ import java.util.stream.IntStream;
  */
 final class Provenance {
   private final Evidence evidence;
+  private final IntToLongFunction clockAheadUs;
   private final Map<Integer, String[]> deliveredIn = new HashMap<>();
   private final Map<String, Membership> firstLeaver = new HashMap<>();
 
-  private Provenance(Evidence evidence) {
+  private Provenance(Evidence evidence, IntToLongFunction clockAheadUs) {
+    this.clockAheadUs = clockAheadUs;
     this.evidence = evidence;
   }
 
-  static void check(Evidence evidence) {
-    Provenance provenance = new Provenance(evidence);
+  static void check(Evidence evidence, IntToLongFunction clockAheadUs) {
+    Provenance provenance = new Provenance(evidence, clockAheadUs);
     evidence.incarnations.values().stream()
         .filter(each -> each.ending() == Ending.LEFT_CONFIRMED)
         .forEach(provenance::noteLeaver);
@@ -49,7 +52,7 @@ final class Provenance {
           break;
         }
         firstLeaver.merge(
-            later.view() + " " + holder.me(), leaver, (a, b) -> a.endedUs() <= b.endedUs() ? a : b);
+            later.view() + " " + holder.me(), leaver, (a, b) -> leftUs(a) <= leftUs(b) ? a : b);
       }
     }
   }
@@ -115,15 +118,24 @@ final class Provenance {
           witness,
           send,
           "its sender had been told that the view was over");
-    } else if (leaver != null && leaver.endedUs() < sent.submittedUs()) {
+    } else if (leaver != null && leftUs(leaver) < submittedUs(send)) {
       breach(
           Promise.HELD_OR_REFUSED,
           view,
           witness,
           send,
           "the leave of %s was confirmed before, at %s"
-              .formatted(leaver.me(), evidence.time(leaver.endedUs())));
+              .formatted(leaver.me(), evidence.time(leftUs(leaver))));
     }
+  }
+
+  /** This and {@link #submittedUs} are on one clock, though two machines may have taken them. */
+  private long leftUs(Membership leaver) {
+    return leaver.endedUs() - clockAheadUs.applyAsLong(evidence.rosters.nodeOf(leaver.me()));
+  }
+
+  private long submittedUs(Send send) {
+    return send.sent().submittedUs() - clockAheadUs.applyAsLong(send.seat().node());
   }
 
   private void breach(Promise promise, View view, Holding witness, Send send, String but) {

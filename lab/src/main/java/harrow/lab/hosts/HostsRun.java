@@ -125,7 +125,7 @@ public final class HostsRun {
       Note note = hubs.nextEnding();
       if (note instanceof Note.Roll roll) {
         judge
-            .sit(new Docket(hosts, local, roll), hubs::hasEnding)
+            .sit(new Docket(hosts, local, roll), hubs.clockAheadUs(), hubs::hasEnding)
             .ifPresent(judged -> hubs.answer(roll, judged));
       } else if (note instanceof Note.Over(boolean passed)) {
         if (gathering != null) {

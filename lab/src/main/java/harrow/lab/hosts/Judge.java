@@ -32,6 +32,7 @@ final class Judge {
   private final int self;
   private final Compactor compactor = new Compactor();
   private final Map<Parcel, List<SeatRecord>> received = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> clocksAheadUs = new ConcurrentHashMap<>();
   private volatile long lastReceivedUs;
 
   Judge(Hosts hosts, int self) {
@@ -40,6 +41,7 @@ final class Judge {
   }
 
   void receive(int machine, Note.Seats note) {
+    clocksAheadUs.put(machine, note.clockAheadUs());
     received.put(
         new Parcel(note.round(), machine), note.seats().stream().map(compactor::compact).toList());
     lastReceivedUs = RunClock.nowUs();
@@ -48,19 +50,20 @@ final class Judge {
   /**
    * Empty if this machine judges nothing in this round. It waits no longer once there is another.
    */
-  Optional<Note.Judged> sit(Docket docket, BooleanSupplier superseded) {
-    docket.groupsByJudge().forEach((judge, groups) -> post(docket, judge, groups));
+  Optional<Note.Judged> sit(Docket docket, long clockAheadUs, BooleanSupplier superseded) {
+    docket.groupsByJudge().forEach((judge, groups) -> post(docket, clockAheadUs, judge, groups));
     return Optional.ofNullable(docket.groupsByJudge().get(self))
         .map(groups -> judge(docket, groups, await(docket, groups, superseded)));
   }
 
-  private void post(Docket docket, int judge, List<Integer> groups) {
+  private void post(Docket docket, long clockAheadUs, int judge, List<Integer> groups) {
     if (groups.stream().noneMatch(group -> docket.witnesses(group).contains(self))) {
       return;
     }
     Note.Seats note =
         new Note.Seats(
             docket.round(),
+            clockAheadUs,
             groups.stream()
                 .flatMap(group -> docket.run().seats().getOrDefault(group, List.of()).stream())
                 .toList());
@@ -84,7 +87,8 @@ final class Judge {
   }
 
   private Note.Judged judge(Docket docket, List<Integer> groups, Set<Integer> unheard) {
-    Checker checker = new Checker(docket.run());
+    Checker checker =
+        new Checker(docket.run(), node -> clocksAheadUs.getOrDefault(hosts.machineOf(node), 0L));
     Findings findings = new Findings();
     List<Integer> judged = new ArrayList<>();
     for (int group : groups) {

@@ -33,8 +33,8 @@ sealed interface Note {
   /** When each lost machine was last heard, and the groups that have yet to be judged. */
   record Roll(int round, Map<Integer, Long> lostUs, List<Integer> groups) implements Note {}
 
-  /** One machine's records of the groups that the receiver judges. */
-  record Seats(int round, List<SeatRecord> seats) implements Note {}
+  /** One machine's records of the groups that the receiver judges, and how its clock stands. */
+  record Seats(int round, long clockAheadUs, List<SeatRecord> seats) implements Note {}
 
   /**
    * What a judge found.

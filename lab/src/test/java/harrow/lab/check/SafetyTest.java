@@ -245,6 +245,26 @@ class SafetyTest {
   }
 
   @Test
+  void aSendAndALeaveAreComparedOnOneClock() {
+    assertThat(sendsAfterALeave(1.2, 1.4, 371_000)).isZero();
+    assertThat(sendsAfterALeave(1.2, 1.4, 150_000)).isOne();
+    assertThat(sendsAfterALeave(1.4, 1.2, 0)).isZero();
+    assertThat(sendsAfterALeave(1.4, 1.2, -371_000)).isOne();
+  }
+
+  /** Each time is by the clock of whoever recorded it. */
+  private static long sendsAfterALeave(double leftS, double sentS, long senderAheadUs) {
+    Play play = new Play("at_s = 1, do = 'leave', groups = 'g', members = 1").at(1.1);
+    int stayer = (play.leaver() + 1) % 3;
+    play.at(leftS).left(play.leaver(), "requested", true);
+    Recording recording = play.at(sentS).deliver(play.send(stayer), stayer).at(2).recording();
+    Checker checker = new Checker(recording, node -> node == stayer ? senderAheadUs : 0);
+    return Play.report(recording, checker.judgeAll())
+        .violations()
+        .get(Promise.HELD_OR_REFUSED.key());
+  }
+
+  @Test
   void anIncarnationRestored() {
     Play play = new Play(CRASH_B).at(2).reuseIncarnation(2).accept(2).view("v2", 2);
     assertCaught(play, Promise.RESTART_IS_NEW, "b.0/1");

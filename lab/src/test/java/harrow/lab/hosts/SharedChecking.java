@@ -48,7 +48,9 @@ public final class SharedChecking {
           run.seats().get(group).stream()
               .filter(seat -> hosts.machineOf(seat.node()) == machine)
               .toList();
-      posted(new Note.Seats(0, local)).seats().forEach(seat -> seats.add(compactor.compact(seat)));
+      posted(new Note.Seats(0, 0, local))
+          .seats()
+          .forEach(seat -> seats.add(compactor.compact(seat)));
     }
     return seats;
   }
