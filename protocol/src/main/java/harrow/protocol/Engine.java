@@ -189,8 +189,9 @@ public final class Engine implements Protocol {
   public long advance(long nowUs) {
     moveTo(nowUs);
     if (station.agenda.beginPoll()) {
-      if (station.checks.refill()) {
-        // Each group in turn has the first call on them.
+      if (station.checks.refill() || station.clientsWereFull) {
+        // Each group in turn has the first call on what is scarce.
+        station.clientsWereFull = false;
         Collections.rotate(groups, 1);
       }
       links.judge();
@@ -224,6 +225,11 @@ public final class Engine implements Protocol {
   @Override
   public boolean canWait() {
     return !hurried && station.agenda.isTicking();
+  }
+
+  @Override
+  public int pressure() {
+    return station.agenda.pressure();
   }
 
   @Override

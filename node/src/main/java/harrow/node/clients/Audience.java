@@ -33,7 +33,8 @@ final class Audience {
 
   boolean hasRoom() {
     for (int i = 0; i < sessions.size(); i++) {
-      if (!sessions.get(i).hasRoom()) {
+      // A view change does not wait for a client's convenience.
+      if (!sessions.get(i).hasRoom() || (!rekeying && sessions.get(i).isSated())) {
         return false;
       }
     }

@@ -18,6 +18,9 @@ public final class Pace {
   /** Leaves time to reopen the group within the 2 s that are promised. */
   static final long PATIENCE_US = 1_500_000;
 
+  /** A client that takes a socketful at least this often is still reading. */
+  static final long READING_US = 500_000;
+
   enum Verdict {
     KEEPING_UP,
     HOLDING_UP,
@@ -27,10 +30,13 @@ public final class Pace {
   private boolean behind;
   private boolean filled;
   private long patienceEndsUs;
+  private boolean leading;
+  private long leadsUntilUs = Long.MIN_VALUE;
 
   Pace() {}
 
   Verdict judge(long nowUs, long backlogBytes, long allowanceBytes) {
+    leading = nowUs < leadsUntilUs;
     if (backlogBytes <= allowanceBytes / BEHIND_AT) {
       behind = false;
       filled = false;
@@ -50,6 +56,28 @@ public final class Pace {
     // If it joins again while it drains, only a buffer that is full again puts it out again.
     filled = false;
     return Verdict.TOO_SLOW;
+  }
+
+  /** For that long it was the client that waited for the node. */
+  void excuse(long us) {
+    patienceEndsUs += us;
+  }
+
+  /** It has read on, and sets the pace for a while. A full buffer is not forgiven in this way. */
+  void lead(long nowUs) {
+    if (!filled) {
+      leadsUntilUs = nowUs + READING_US;
+      patienceEndsUs = Math.max(patienceEndsUs, nowUs + PATIENCE_US);
+    }
+  }
+
+  /** Whether deliveries should wait for the client, rather than put it behind. */
+  boolean isSated(long backlogBytes, long allowanceBytes) {
+    return leading && backlogBytes >= allowanceBytes / BEHIND_AT;
+  }
+
+  boolean isLosingPatience(long nowUs) {
+    return behind && nowUs < patienceEndsUs;
   }
 
   boolean holdingUp() {

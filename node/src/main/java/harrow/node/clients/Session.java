@@ -23,6 +23,25 @@ public final class Session {
     return owedBytes > 0;
   }
 
+  /** Whether the client is behind, and it may yet matter whose fault that is. */
+  public boolean isOnTrial(long nowUs) {
+    return pace.isLosingPatience(nowUs);
+  }
+
+  /** The node was away for that long, while the client took what it had been given. */
+  public void excuse(long awayUs) {
+    pace.excuse(awayUs);
+  }
+
+  /** The client has read on, although its machine is short of processor time (O12). */
+  public void lead(long nowUs) {
+    pace.lead(nowUs);
+  }
+
+  boolean isSated() {
+    return pace.isSated(backlogBytes(), allowanceBytes());
+  }
+
   void tell(Notice notice) {
     if (connected) {
       outlet.tell(notice);

@@ -57,7 +57,7 @@ public final class ClientSocket implements Closeable {
         drop(nowUs, connection);
         return nowUs;
       }
-      nextUs = Math.min(nextUs, connection.closeByUs());
+      nextUs = Math.min(nextUs, connection.tend(nowUs));
     }
     return nextUs;
   }

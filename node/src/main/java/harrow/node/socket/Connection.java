@@ -4,6 +4,7 @@ import harrow.node.clients.Notice;
 import harrow.node.clients.Outlet;
 import harrow.node.clients.Session;
 import harrow.node.clients.Switchboard;
+import harrow.protocol.api.Result;
 import java.io.IOException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
@@ -14,6 +15,11 @@ final class Connection implements Outlet, Lines.Sink {
   /** A pipe into socat ends its input at once, and still wants to hear how its sends went. */
   private static final long LINGER_US = 5_000_000;
 
+  /** A client that is behind is looked at this often, so a much longer gap is the node's doing. */
+  private static final long LOOK_US = 10_000;
+
+  private static final long AWAY_US = 25_000;
+
   private static final int BULK_BYTES = 2 << 10;
 
   private final SocketChannel channel;
@@ -22,6 +28,8 @@ final class Connection implements Outlet, Lines.Sink {
   private final Lines lines;
   private final Outbox outbox;
   private final Session session;
+  private final Respite respite = new Respite();
+  private int refusals;
   private boolean inputEnded;
   private boolean broken;
   private boolean blocked;
@@ -44,6 +52,9 @@ final class Connection implements Outlet, Lines.Sink {
   @Override
   public void tell(Notice notice) {
     outbox.add(notice);
+    if (notice instanceof Notice.Outcome outcome && outcome.result() instanceof Result.Refused) {
+      refusals++;
+    }
   }
 
   @Override
@@ -72,11 +83,18 @@ final class Connection implements Outlet, Lines.Sink {
     return bulk || blocked;
   }
 
-  long closeByUs() {
-    return closeByUs;
+  /** Listens again if a respite is over, and returns when to be looked at next. */
+  long tend(long nowUs) {
+    this.nowUs = nowUs;
+    showInterest();
+    long nextUs = session.isOnTrial(nowUs) ? Math.min(closeByUs, nowUs + LOOK_US) : closeByUs;
+    return respite.endsUs() > nowUs ? Math.min(nextUs, respite.endsUs()) : nextUs;
   }
 
   void onReady(long nowUs) {
+    if (blocked && key.isWritable()) {
+      credit(nowUs);
+    }
     this.nowUs = nowUs;
     blocked &= !key.isWritable();
     try {
@@ -84,9 +102,23 @@ final class Connection implements Outlet, Lines.Sink {
         inputEnded = true;
         closeByUs = nowUs + LINGER_US;
       }
+      refusals = 0;
       lines.serve(this::hasRoom);
+      respite.refused(nowUs, refusals, switchboard.protocol().pressure());
     } catch (IOException _) {
       broken = true;
+    }
+  }
+
+  /** O12: the client has taken a socketful since the last cycle. */
+  private void credit(long atUs) {
+    // A node writes one socketful in a cycle, so a starved one falls behind the best of readers.
+    if (atUs - nowUs > AWAY_US) {
+      session.excuse(atUs - nowUs);
+    }
+    // Its clients share its machine, and to put them out would add view changes to the load.
+    if (switchboard.protocol().pressure() > 0) {
+      session.lead(atUs);
     }
   }
 
@@ -95,6 +127,10 @@ final class Connection implements Outlet, Lines.Sink {
     if (!blocked) {
       drain();
     }
+    showInterest();
+  }
+
+  private void showInterest() {
     // Requests that wait for room are served when the socket next has some.
     boolean wantsRoom = blocked || lines.isWaiting();
     key.interestOps(
@@ -102,7 +138,7 @@ final class Connection implements Outlet, Lines.Sink {
   }
 
   private boolean isListening() {
-    return !inputEnded && !lines.isWaiting();
+    return !inputEnded && !lines.isWaiting() && respite.endsUs() <= nowUs;
   }
 
   private void drain() {

@@ -49,5 +49,10 @@ public interface Protocol {
     return false;
   }
 
+  /** How short of processor time the node is: 0 if it is not, and at most 3. */
+  default int pressure() {
+    return 0;
+  }
+
   Status status(long nowUs);
 }

@@ -255,6 +255,7 @@ public final class View {
     while (delivered < allowed && station.effects.hasRoom(group)) {
       deliverNext();
     }
+    station.clientsWereFull |= delivered < allowed;
     acknowledge();
     if (delivered < reach) {
       station.agenda.soon();

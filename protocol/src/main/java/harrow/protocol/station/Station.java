@@ -23,6 +23,9 @@ public final class Station {
   /** For checking the signatures of messages: about half a tick of one core. */
   public final Quota checks = new Quota(128);
 
+  /** Whether a group has had to wait for room at a client since the last poll began (O11). */
+  public boolean clientsWereFull;
+
   private Contact contact;
 
   public Station(Identity identity, Contact contact, Entropy entropy, Effects effects, long nowUs) {

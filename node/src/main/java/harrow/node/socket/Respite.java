@@ -1,0 +1,27 @@
+package harrow.node.socket;
+
+/**
+ * Keeps a client that repeats what was refused from taking the time that would make room for it. A
+ * refusal costs as much to read as a send does, so a node that is short of processor time leaves
+ * such a client's requests unread for a while (O12). They wait in its socket, at no cost.
+ */
+final class Respite {
+  /** What a refusal earns, for each level of pressure. It takes about a hundredth of that. */
+  static final long REFUSAL_US = 1000;
+
+  /** This much is forgiven, so that a few refusals delay nothing. */
+  static final long FORGIVEN_US = 200_000;
+
+  private long earnedUntilUs = Long.MIN_VALUE / 2;
+
+  Respite() {}
+
+  void refused(long nowUs, int sends, int pressure) {
+    earnedUntilUs = Math.max(earnedUntilUs, nowUs) + REFUSAL_US * sends * pressure;
+  }
+
+  /** When the client is to be read again. */
+  long endsUs() {
+    return earnedUntilUs - FORGIVEN_US;
+  }
+}
