@@ -249,6 +249,13 @@ public final class Links {
     }
   }
 
+  /**
+   * A group usually needs this many bytes a second to other sites, and no uplink has refused it.
+   */
+  public void owes(double bytesPerSecond) {
+    pacer.ramp.owes(station.nowUs(), bytesPerSecond);
+  }
+
   /** Whether this node has just had more to send to other sites than its uplink takes. */
   public boolean hasUplinkOverflowed() {
     return pacer.hasOverflowed();

@@ -21,20 +21,14 @@ final class Pacer {
   private static final double MIN_RATE = 12_000;
   private static final double NO_LIMIT = 1e9;
 
-  /** Where a loss costs a second, the limit is not sought by a burst: the rate may only so grow. */
-  private static final double RAMP = 2.5;
-
-  private static final double FIRST_RAMP_RATE = 90_000;
-  private static final double FIRST_UNLABELLED_RATE = 20 * FIRST_RAMP_RATE;
-  private static final long RAMP_BURST_US = 120 * MS;
-
   private static final int MANY_LINKS = 12;
 
   final Gauge gauge;
+  final Ramp ramp = new Ramp();
   private final Agenda agenda;
   private final boolean labelled;
   private final Bucket all = new Bucket();
-  private final Bucket veryFar = new Bucket();
+
   private double bytesPerSecond = NO_LIMIT;
   private double capacity = NO_LIMIT;
   private long slowedUs = LONG_AGO;
@@ -63,16 +57,7 @@ final class Pacer {
       adjust(nowUs, gauge.read());
     }
     all.fill(nowUs, bytesPerSecond, bytesPerSecond * BURST_US / SECOND);
-    double rampPerSecond = Math.max(firstRampRate(), RAMP * gauge.bestPerSecond());
-    veryFar.fill(nowUs, rampPerSecond, rampPerSecond * RAMP_BURST_US / SECOND);
-  }
-
-  /**
-   * Without site labels a parent sends to each member itself, and would take seconds to speed up.
-   */
-  private double firstRampRate() {
-    boolean needsMore = !labelled && agenda.nowUs() - overflowedUs > CAPACITY_MEMORY_US;
-    return needsMore ? FIRST_UNLABELLED_RATE : FIRST_RAMP_RATE;
+    ramp.refill(nowUs, gauge.bestPerSecond(), nowUs - overflowedUs <= CAPACITY_MEMORY_US);
   }
 
   private void adjust(long nowUs, Gauge.Reading period) {
@@ -146,12 +131,12 @@ final class Pacer {
     if (!all.allows(false)) {
       limitedUs = agenda.nowUs();
     }
-    return all.allows(urgent) && (!way.isVeryFar() || veryFar.allows(urgent));
+    return all.allows(urgent) && (!way.isVeryFar() || ramp.bucket.allows(urgent));
   }
 
   void spend(RoundTrip way, int bytes) {
     all.spend(bytes);
-    veryFar.spend(way.isVeryFar() ? bytes : 0);
+    ramp.bucket.spend(way.isVeryFar() ? bytes : 0);
   }
 
   /** How much a link should be given at a time, so that what is urgent finds no long queue. */
@@ -160,7 +145,7 @@ final class Pacer {
       return Stream.BACKLOG_BYTES;
     }
     return way.isVeryFar()
-        ? (int) Math.max(Stream.BACKLOG_BYTES, RAMP * gauge.bestPerSecond() * 2 * TICK_US / SECOND)
+        ? Math.max(Stream.BACKLOG_BYTES, ramp.bytesIn(2 * TICK_US))
         : Integer.MAX_VALUE;
   }
 

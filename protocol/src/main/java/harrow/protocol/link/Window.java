@@ -13,6 +13,10 @@ final class Window {
   private static final int SEGMENT = Outbound.MAX_SEGMENT_BYTES;
   private static final int MIN_BYTES = SEGMENT / 2;
   private static final int FIRST_BYTES = 24 * SEGMENT;
+
+  /** What a view change may have in flight, and repeat, on an uplink that has shown no limit. */
+  private static final int ROOMY_BYTES = 112 * SEGMENT;
+
   private static final int MAX_BYTES = Outbound.MAX_IN_FLIGHT * SEGMENT;
   private static final int MIN_BURST_BYTES = 10 * SEGMENT;
   static final long QUEUE_FORMING_US = 60 * MS;
@@ -102,7 +106,7 @@ final class Window {
 
   /** How much of what is in flight it is worth sending again, only in case it is lost. */
   int repeatableBytes() {
-    return (pacer.hasRoomToSpare() ? 64 : 4) * SEGMENT;
+    return pacer.hasRoomToSpare() ? ROOMY_BYTES : 4 * SEGMENT;
   }
 
   int bytes() {
@@ -111,7 +115,8 @@ final class Window {
 
   /** On a long way, a view change cannot wait for the window to grow, unless there is a queue. */
   int urgentBytes() {
-    return roundTrip.isVeryFar() && !isQueueing() ? Math.max(bytes, FIRST_BYTES) : bytes;
+    int leastBytes = pacer.hasRoomToSpare() ? ROOMY_BYTES : FIRST_BYTES;
+    return roundTrip.isVeryFar() && !isQueueing() ? Math.max(bytes, leastBytes) : bytes;
   }
 
   /** The most to send in one tick: twice an even share of the window. */

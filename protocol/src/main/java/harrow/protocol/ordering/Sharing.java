@@ -21,6 +21,7 @@ public final class Sharing {
   private static final long HEAVY_BYTES = 8_000;
 
   private static final long SAMPLE_US = 100 * MS;
+  private static final long USUAL_MEMORY_US = 8 * SECOND;
   private static final long FIRST_SPELL_US = 6 * SECOND;
 
   /** After this long, the uplink is tried again whatever the traffic. */
@@ -31,6 +32,10 @@ public final class Sharing {
   private long sampledUs = LONG_AGO;
   private long unsampledWeight;
   private double weightPerSecond;
+
+  /** The pace before a fault, which stops the messages just when a new parent needs to know it. */
+  private double usualPerSecond;
+
   private int farChildren;
   private long capacity;
   private long neededUs = LONG_AGO;
@@ -51,8 +56,13 @@ public final class Sharing {
       double latest = unsampledWeight * (double) SECOND / (nowUs - sampledUs);
       weightPerSecond +=
           (latest - weightPerSecond) * Math.min(1, (nowUs - sampledUs) / (double) SECOND);
+      double kept = Math.max(0, 1 - (nowUs - sampledUs) / (double) USUAL_MEMORY_US);
+      usualPerSecond = Math.max(weightPerSecond, kept * usualPerSecond);
       unsampledWeight = 0;
       sampledUs = nowUs;
+    }
+    if (capacity == 0) {
+      links.owes(usualPerSecond * Math.max(1, farChildren));
     }
     double allCopies = weightPerSecond * farChildren;
     if (links.hasUplinkOverflowed()
