@@ -9,6 +9,7 @@ import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 
 /** Frames that build and mend a group's tree (T1 to T9). */
@@ -38,6 +39,20 @@ public sealed interface TreeFrame extends Frame.ForGroup {
       List<Long> longer = new ArrayList<>(path);
       longer.add(rank);
       return new Place(longer, sure && linkIsSure);
+    }
+
+    /**
+     * T4: this place as it will be once a loop through that member has been opened at its best,
+     * unless that is the member itself.
+     */
+    public Place without(long rank) {
+      int at = path.indexOf(rank);
+      if (at < 0) {
+        return this;
+      }
+      List<Long> loop = path.subList(at, path.size());
+      int best = loop.indexOf(Collections.min(loop));
+      return best == 0 ? this : new Place(List.copyOf(loop.subList(best, loop.size())), false);
     }
 
     /** Whether a member can hang from here without closing a loop or outranking the root. */

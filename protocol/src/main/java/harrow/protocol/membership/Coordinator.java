@@ -29,7 +29,6 @@ final class Coordinator {
   /** How long it may be in the tree and yet not be heard from in the view. */
   private static final long LONGEST_SILENCE_US = 8 * SECOND;
 
-  private static final long ALARM_LIFE_US = 3 * SECOND;
   private static final long GATHER_US = 350 * MS;
   private static final long MAX_GATHER_US = 1200 * MS;
   private static final long FROZEN_GATHER_US = 25 * MS;
@@ -45,10 +44,11 @@ final class Coordinator {
   private final Agenda agenda;
   private final Tree tree;
   private final Muster muster;
+  private final Alarms alarms;
   private final long aloneUs;
-  private final BitSet lost = new BitSet();
+
   private final BitSet longUnheard = new BitSet();
-  private long alarmUs = LONG_AGO;
+
   private long calledUs = LONG_AGO;
   private long shortSinceUs = NEVER;
   private long unheardSinceUs = NEVER;
@@ -60,25 +60,16 @@ final class Coordinator {
   /** Calls since a view was last installed by all its members. Each makes the next wait longer. */
   private int unsettledCalls;
 
-  Coordinator(Agenda agenda, Tree tree, Muster muster, boolean knowsPeers) {
+  Coordinator(Agenda agenda, Tree tree, Muster muster, Alarms alarms, boolean knowsPeers) {
     this.agenda = agenda;
     this.tree = tree;
     this.muster = muster;
+    this.alarms = alarms;
     aloneUs = agenda.nowUs() + (knowsPeers ? ALONE_US : 0);
-  }
-
-  /** A link to these members of the current view has been given up. */
-  void alarm(BitSet members) {
-    if (agenda.nowUs() - alarmUs > ALARM_LIFE_US) {
-      lost.clear();
-    }
-    lost.or(members);
-    alarmUs = agenda.nowUs();
   }
 
   void viewInstalled(boolean lostMembers) {
     splitUs = lostMembers ? agenda.nowUs() : splitUs;
-    lost.clear();
     calledUs = LONG_AGO;
     standDown();
   }
@@ -162,7 +153,7 @@ final class Coordinator {
   }
 
   boolean isAlarmedSince(long timeUs) {
-    return alarmUs >= timeUs;
+    return alarms.wereRaisedSince(timeUs);
   }
 
   /** Whether members of the view that may be alive are still on their way into the tree. */
@@ -174,7 +165,8 @@ final class Coordinator {
   }
 
   private boolean isLost(View view, BitSet unheard, boolean calm) {
-    if (unheard.intersects(lost) && agenda.nowUs() - alarmUs <= ALARM_LIFE_US) {
+    // A root that lacks the sequencer has looked for it in vain, whoever had the verdict.
+    if (alarms.nameAnyOf(unheard) || unheard.get(view.sequencer())) {
       return !awaitsOrphans(view);
     }
     return agenda.due(

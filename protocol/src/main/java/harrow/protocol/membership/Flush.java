@@ -9,8 +9,9 @@ import harrow.protocol.frame.RollCallFrame.Tail;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.ordering.Log;
-import java.util.ArrayList;
+import harrow.protocol.ordering.View;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +32,8 @@ final class Flush {
     final Log held;
 
     final Log fetched;
-    final List<Link> waiting = new ArrayList<>();
-    final List<Link> served = new ArrayList<>();
+    final Map<Link, Feed> feeds = new LinkedHashMap<>();
     @Nullable Link asked;
-    long wantedAfter;
 
     Source(Holding holding, Log held) {
       this.holding = holding;
@@ -42,8 +41,30 @@ final class Flush {
       fetched = new Log(held.end());
     }
 
+    long end() {
+      return Math.min(holding.cut(), Math.max(held.end(), fetched.end()));
+    }
+
     boolean isComplete() {
-      return Math.max(held.end(), fetched.end()) >= holding.cut();
+      return end() == holding.cut();
+    }
+
+    List<Entry> batchAfter(long position) {
+      Log log = position < held.end() ? held : fetched;
+      return log.batch(position, Math.min(log.end(), holding.cut()));
+    }
+  }
+
+  /** What one neighbour is sent of an old view. */
+  private static final class Feed {
+    final long after;
+    final boolean requested;
+    long sent;
+
+    Feed(long after, boolean requested) {
+      this.after = after;
+      this.requested = requested;
+      sent = after;
     }
   }
 
@@ -70,17 +91,22 @@ final class Flush {
 
   /**
    * Serves the branches that are bound to ask, since on a long way asking costs a second. Those of
-   * our own view are not: they have been sent its messages all along.
+   * our own view need only what it has not sent them.
    */
-  void anticipate(long myView) {
+  void anticipate(@Nullable View mine) {
     for (RollCall.Branch branch : branches) {
       for (Holding held : branch.holdings()) {
         Source source = byView.get(held.view());
-        if (held.view() != myView && source != null && held.cut() < source.holding.cut()) {
-          onFetch(branch.link(), new Fetch(group, attempt, held.view(), source.holding.floor()));
+        if (source != null && held.cut() < source.holding.cut()) {
+          long sent =
+              mine != null && mine.id() == held.view()
+                  ? mine.followers().release(branch.link())
+                  : 0;
+          source.feeds.put(branch.link(), new Feed(Math.max(sent, source.holding.floor()), false));
         }
       }
     }
+    byView.values().forEach(this::serve);
   }
 
   long attempt() {
@@ -116,13 +142,13 @@ final class Flush {
     Source source = byView.get(fetch.view());
     boolean neighbour =
         from == caller || branches.stream().anyMatch(branch -> branch.link() == from);
-    if (source != null
-        && neighbour
-        && !source.waiting.contains(from)
-        && !source.served.contains(from)) {
-      source.wantedAfter =
-          source.waiting.isEmpty() ? fetch.after() : Math.min(source.wantedAfter, fetch.after());
-      source.waiting.add(from);
+    if (source == null || !neighbour) {
+      return;
+    }
+    // What was taken as sent may have been with a courier.
+    Feed feed = source.feeds.get(from);
+    if (feed == null || (!feed.requested && fetch.after() < feed.after)) {
+      source.feeds.put(from, new Feed(fetch.after(), true));
       serve(source);
     }
   }
@@ -150,23 +176,25 @@ final class Flush {
     }
   }
 
+  /** Passes on what has come so far, so that the hops of a long tail overlap. */
   private void serve(Source source) {
-    Holding holding = source.holding;
-    if (source.waiting.isEmpty() || !reach(holding.view())) {
+    if (source.feeds.isEmpty()) {
       return;
     }
-    long start = Math.max(source.wantedAfter, source.held.start());
-    for (long after = start; after < holding.cut(); ) {
-      Log log = after < source.held.end() ? source.held : source.fetched;
-      List<Entry> batch = log.batch(after, Math.min(log.end(), holding.cut()));
-      byte[] frame = Codec.encode(new Tail(group, attempt, holding.view(), after + 1, batch));
-      for (Link link : source.waiting) {
-        link.send(frame, Urgency.URGENT);
+    long view = source.holding.view();
+    reach(view);
+    Map<Long, byte[]> frames = new HashMap<>();
+    source.feeds.forEach((link, feed) -> {
+      feed.sent = Math.max(feed.sent, source.held.start());
+      while (feed.sent < source.end()) {
+        List<Entry> batch = source.batchAfter(feed.sent);
+        link.send(
+            frames.computeIfAbsent(
+                feed.sent, after -> Codec.encode(new Tail(group, attempt, view, after + 1, batch))),
+            Urgency.URGENT);
+        feed.sent += batch.size();
       }
-      after += batch.size();
-    }
-    source.served.addAll(source.waiting);
-    source.waiting.clear();
+    });
   }
 
   private @Nullable Link holderOf(Holding wanted) {

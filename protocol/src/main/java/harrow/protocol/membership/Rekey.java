@@ -350,12 +350,13 @@ final class Rekey {
     Tree.Uplink parent = tree.parent();
     if (parent != null) {
       parent.view = view.id();
+      parent.held = 0;
     }
     View old = views.current();
     flush =
         new Flush(
             group, current, terms.origins(), views.id(), old == null ? new Log(0) : old.log());
-    flush.anticipate(views.id());
+    flush.anticipate(old);
     next =
         new Next(
             view,

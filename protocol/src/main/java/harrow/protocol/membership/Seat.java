@@ -1,6 +1,5 @@
 package harrow.protocol.membership;
 
-import harrow.protocol.api.Counter;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame;
 import harrow.protocol.frame.RollCallFrame;
@@ -32,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A member's seat in its group: where the tree, the views and the roll calls are tied together. */
 final class Seat {
-
   private final Station station;
   private final Links links;
   private final String group;
@@ -47,7 +45,9 @@ final class Seat {
   private final Orphans orphans;
   private final Sharing sharing;
   private final Rekey rekey;
+  private final Traffic traffic;
   private final Reporter reporter;
+  private final Alarms alarms;
   private final Coordinator coordinator;
   private final HeadStart headStart;
   private final Farewells farewells;
@@ -58,7 +58,7 @@ final class Seat {
   private final Set<Link> lostOnceFolded = new HashSet<>();
 
   private Shape.@Nullable Terrain shapedFor;
-  private long satedView;
+
   private @Nullable Member me;
 
   Seat(
@@ -83,15 +83,17 @@ final class Seat {
     orphans = new Orphans(tree, views, repair, merge, muster, detours);
     sharing = new Sharing(station.agenda, links);
     rekey = new Rekey(station, group, tree, views, sharing, detours, this::me, this::onInstalled);
+    traffic = new Traffic(station, tree, views, rekey);
     reporter = new Reporter(station.agenda, group, tree, views);
-    coordinator = new Coordinator(station.agenda, tree, muster, knowsPeers);
+    alarms = new Alarms(station.agenda);
+    coordinator = new Coordinator(station.agenda, tree, muster, alarms, knowsPeers);
     headStart = new HeadStart(station.agenda, tree, repair, rekey, coordinator);
     farewells = new Farewells(views);
   }
 
   /** A node that listens on every interface may learn its address after it has joined. */
   private Member me() {
-    if (me == null || (!me.contact().equals(station.contact()))) {
+    if (me == null || !me.contact().equals(station.contact())) {
       me =
           new Member(
               group,
@@ -136,9 +138,9 @@ final class Seat {
       case TreeFrame.Detach _ -> dropChild(from);
       case TreeFrame.Nudge nudge -> orphans.onNudge(from, nudge.root());
       case Lead lead -> onLead(from, lead);
-      case Report report -> onReport(from, report);
+      case Report report -> traffic.onReport(from, report);
       case Alarm alarm -> {
-        if (viewFor(from, alarm.view()) != null) {
+        if (traffic.viewFor(from, alarm.view()) != null) {
           raise(alarm);
         }
       }
@@ -146,68 +148,15 @@ final class Seat {
   }
 
   boolean receive(Link from, StreamFrame frame) {
-    View view = viewFor(from, frame.view());
-    if (view != null && view.id() != satedView) {
-      view.receive(from, frame, tree.uplink(from) != null);
-    } else if (view == null && frame instanceof StreamFrame.Ack ack) {
-      keepEarly(tree.child(from), ack);
-    }
-    return view != null;
-  }
-
-  /** A child may install a view before we do, and it never repeats an acknowledgement. */
-  private static void keepEarly(Tree.@Nullable Child child, StreamFrame.Ack ack) {
-    if (child != null && child.report != null && child.report.view() == ack.view()) {
-      child.report = child.report.acknowledging(ack.acknowledged());
-    }
-  }
-
-  /** The view of that id, if we have it and it lists the peer. Nobody else is heard on it. */
-  private @Nullable View viewFor(Link peer, long id) {
-    View view = views.id() == id ? views.current() : rekey.coming();
-    if (view == null || view.id() != id) {
-      return null;
-    }
-    if (!view.lists(peer)) {
-      station.counters.count(Counter.FRAMES_REJECTED);
-      return null;
-    }
-    return view;
+    return traffic.receive(from, frame);
   }
 
   private void onLead(Link from, Lead lead) {
     Tree.Uplink uplink = tree.uplink(from);
-    if (uplink == null) {
-      return;
-    }
-    boolean wasSure = uplink.isSureOrNew();
-    if (!tree.led(uplink, lead)) {
+    if (uplink != null && !tree.led(uplink, lead)) {
       repair.ruleOut(from);
       tree.removeUplink(from);
       merge.greet(from);
-      return;
-    }
-    View view = viewFor(from, lead.view());
-    if (view != null && wasSure && !lead.place().sure()) {
-      view.offer(from, lead.held());
-    }
-  }
-
-  private void onReport(Link from, Report report) {
-    Tree.Child child = tree.child(from);
-    if (child == null) {
-      return;
-    }
-    child.report = report;
-    child.answered = 0;
-    View view = viewFor(from, report.view());
-    if (view == null) {
-      unfollow(from);
-      return;
-    }
-    view.followers().update(from, report);
-    if (view == views.current()) {
-      views.noteDeparted(report.departed());
     }
   }
 
@@ -222,20 +171,25 @@ final class Seat {
       lost.set(view.roster().indexOf(link.name()));
       boolean parent = tree.isParent(link);
       cut(link);
+      raise(new Alarm(group, view.id(), lost));
       if (parent) {
         // Our own ancestors are as lost as it is, should we become the root.
-        coordinator.alarm(view.roster().everyone());
+        alarms.presume(view.roster().everyone());
       }
-      raise(new Alarm(group, view.id(), lost));
     } else {
       cut(link);
     }
   }
 
   private void raise(Alarm alarm) {
-    coordinator.alarm(alarm.lost());
+    alarms.raise(alarm);
+    passAlarms();
+  }
+
+  private void passAlarms() {
     Tree.Uplink parent = tree.parent();
-    if (parent != null) {
+    Alarm alarm = parent == null ? null : alarms.newsFor(parent);
+    if (parent != null && alarm != null) {
       if (!rekey.isUnderWay()) {
         Reporter.tell(parent, reporter.summary());
       }
@@ -250,16 +204,8 @@ final class Seat {
 
   private void dropChild(Link link) {
     if (tree.removeChild(link)) {
-      unfollow(link);
+      traffic.unfollow(link);
       rekey.childLost(link);
-    }
-  }
-
-  private void unfollow(Link link) {
-    for (View view : new View[] {views.current(), rekey.coming()}) {
-      if (view != null) {
-        view.followers().remove(link);
-      }
     }
   }
 
@@ -302,6 +248,7 @@ final class Seat {
     reshape(view);
     scout.update(view.roster(), view.roster().get(view.me()), lost);
 
+    alarms.clear();
     coordinator.viewInstalled(!lost.isEmpty());
     farewells.onInstalled(succession);
     BitSet doomed = new BitSet();
@@ -330,19 +277,8 @@ final class Seat {
         links.isNetworkLarge(), unlabelled && roomy && tree.spanUs() >= Link.VERY_FAR_US);
   }
 
-  /**
-   * O9: returns whether it takes no more messages, and so needs a new view, whose flush makes up
-   * for them.
-   */
   boolean ration() {
-    View view = views.current();
-    satedView = 0;
-    if (view != null && station.backlogs.isOverdrawnBy(view.weight())) {
-      satedView = view.id();
-      views.end();
-    }
-    rekey.ration();
-    return satedView != 0;
+    return traffic.ration();
   }
 
   /** The first half of a poll: mends the tree and changes the view. */
@@ -394,32 +330,18 @@ final class Seat {
     if (view != null && rerouted) {
       view.resubmit();
     }
-    passMessages();
+    traffic.pass();
     reporter.poll(rekey.isUnderWay());
+    passAlarms();
   }
 
   /** A whole poll, if nothing has happened but that messages or acknowledgements have come. */
   void pass() {
-    passMessages();
+    traffic.pass();
     View view = views.current();
     if (view != null && !rekey.isUnderWay()) {
       Reporter.acknowledge(tree.parent(), view);
       Reporter.acknowledge(tree.backup(), view);
-    }
-  }
-
-  private void passMessages() {
-    View view = views.current();
-    if (view != null) {
-      view.poll(tree.parentIn(view.id()), tree.spanUs());
-      views.poll();
-      if (view.isSettled()) {
-        rekey.settled();
-      }
-    }
-    View coming = rekey.coming();
-    if (coming != null) {
-      coming.poll(tree.parentIn(coming.id()), tree.spanUs());
     }
   }
 

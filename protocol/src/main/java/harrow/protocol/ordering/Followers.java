@@ -87,6 +87,13 @@ public final class Followers {
     }
   }
 
+  /** Stops feeding a child, and returns how far the order had been sent to it. */
+  public long release(Link link) {
+    Follower follower = find(link);
+    remove(link);
+    return follower == null ? 0 : follower.sent;
+  }
+
   /** Whether a child that was sent the install has yet to report. */
   public boolean areExpected() {
     for (Follower follower : followers) {

@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One view's order at one member: numbers, relays, delivers and acknowledges (O1 to O6). */
 public final class View {
-  private static final int FRAMES_OFFERED = 16;
 
   /** What a courier may take on top of its hop, and on top of that to repair a loss. */
   private static final long COURIER_US = 200 * MS;
@@ -38,7 +37,7 @@ public final class View {
   private final String label;
   private final Roster roster;
   private final int me;
-  private final boolean sequencer;
+  private final int sequencer;
   private final ViewKey key;
   private final Envelopes envelopes;
   private final Log log = new Log(0);
@@ -79,7 +78,7 @@ public final class View {
     this.group = group;
     this.roster = roster;
     this.me = me;
-    this.sequencer = sequencer == me;
+    this.sequencer = sequencer;
     this.key = key;
     id = new Reader(key.commitment()).id();
     label = HexFormat.of().formatHex(key.commitment(), 0, 2 * Long.BYTES);
@@ -87,7 +86,7 @@ public final class View {
     followers = new Followers(station.agenda, id, me, roster);
     pending = new Pending(station, group, label, log, roster.size(), envelopes.areSigned());
     bornUs = station.nowUs();
-    numbering = this.sequencer ? new Sequencer(log, roster.size(), bornUs) : null;
+    numbering = isSequencer() ? new Sequencer(log, roster.size(), bornUs) : null;
   }
 
   /** Takes a frame from a member of this view. Only a parent is believed on stability. */
@@ -107,7 +106,7 @@ public final class View {
   }
 
   private void take(StreamFrame.Ordered run, boolean fromParent) {
-    if (!sequencer) {
+    if (!isSequencer()) {
       gaps.add(run.first(), run.entries());
       deliver();
     }
@@ -143,7 +142,7 @@ public final class View {
   private void submit(Entry entry) {
     if (numbering != null) {
       numbering.submit(entry);
-    } else if (!sequencer) {
+    } else if (!isSequencer()) {
       upward.add(entry);
     }
   }
@@ -201,14 +200,18 @@ public final class View {
     }
   }
 
-  /** Hands a parent that has lost its own what we hold beyond it, which spares a fetch later. */
-  public void offer(Link parent, long heldByParent) {
+  /**
+   * Hands a parent what we hold beyond it, as far as there is room, and returns how far that was.
+   */
+  public long offer(Link parent, long heldByParent) {
     long after = Math.max(heldByParent, log.start());
-    for (int frames = 0; frames < FRAMES_OFFERED && after < log.end(); frames++) {
+    for (int room = parent.room(); room > 0 && after < log.end(); ) {
       List<Entry> batch = log.batch(after, log.end());
       new StreamFrame.Ordered(id, after + 1, -1, batch).sendTo(parent);
       after += batch.size();
+      room -= Entry.weightOf(batch);
     }
+    return after;
   }
 
   /** Whether the view is, or may be, about to end. It must be said before a call is passed on. */
@@ -347,8 +350,12 @@ public final class View {
     return roster;
   }
 
-  public boolean isSequencer() {
+  public int sequencer() {
     return sequencer;
+  }
+
+  public boolean isSequencer() {
+    return sequencer == me;
   }
 
   public int me() {

@@ -2,12 +2,14 @@ package harrow.protocol.overlay;
 
 import static harrow.protocol.station.Agenda.MS;
 
+import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Detach;
 import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Link;
+import harrow.protocol.roster.Rank;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
@@ -30,6 +32,9 @@ public final class Tree {
     /** The view that it is known to be in, or 0. */
     public long view;
 
+    /** How many of that view's messages it is known to hold. */
+    public long held;
+
     public @Nullable Report reported;
     public long acknowledged;
 
@@ -49,14 +54,23 @@ public final class Tree {
       return lead == null ? 0 : lead.capacity();
     }
 
-    public boolean isSureOrNew() {
-      return lead == null || place.sure();
+    /** An empty run says only how far it takes us to be. */
+    public void hasSent(Ordered run) {
+      if (run.view() == view && !run.entries().isEmpty()) {
+        held = Math.max(held, run.first() - 1 + run.entries().size());
+      }
+    }
+
+    /** A doubt is not enough where couriers serve us: they bring only what it has dealt them. */
+    public boolean mayBeCutOffFrom(long rank) {
+      return lead != null && (!place.path().contains(rank) || (!place.sure() && capacity() == 0));
     }
   }
 
   /** An edge to a child. */
   public static final class Child {
     public final Link link;
+    final long rank;
     public @Nullable Report report;
 
     /** The attempt that it has answered over this edge, unless it has reported since. */
@@ -68,8 +82,9 @@ public final class Tree {
     /** Whether it has been told all that is new. */
     public boolean led;
 
-    private Child(Link link) {
+    private Child(Link link, long rank) {
       this.link = link;
+      this.rank = rank;
     }
   }
 
@@ -130,7 +145,8 @@ public final class Tree {
 
   /** Takes a parent's word on its place. Returns false if we cannot hang from there (T4). */
   public boolean led(Uplink uplink, Lead lead) {
-    if (!lead.place().canCarry(rank)) {
+    Place theirs = lead.place().without(rank);
+    if (!theirs.canCarry(rank)) {
       new Detach(group).sendTo(uplink.link);
       return false;
     }
@@ -138,7 +154,8 @@ public final class Tree {
         uplink.lead != null && uplink.lead.route() == lead.route() && uplink.view == lead.view();
     uplink.lead = lead;
     uplink.declined = false;
-    uplink.place = lead.place();
+    uplink.place = theirs;
+    uplink.held = Math.max(lead.held(), uplink.view == lead.view() ? uplink.held : 0);
     uplink.view = lead.view();
     if (uplink == parent) {
       rerouted |= !sameRoute;
@@ -151,7 +168,7 @@ public final class Tree {
 
   public void addChild(Link link) {
     removeChild(link);
-    children.add(new Child(link));
+    children.add(new Child(link, Rank.of(group, link.contact())));
   }
 
   public boolean removeChild(Link link) {

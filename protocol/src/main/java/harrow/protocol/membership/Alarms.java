@@ -1,0 +1,71 @@
+package harrow.protocol.membership;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.frame.TreeFrame.Alarm;
+import harrow.protocol.overlay.Tree;
+import harrow.protocol.station.Agenda;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members whose links have lately been given up, here or further down the tree (V1). A verdict
+ * often comes while the tree is being mended, so each new parent is told again.
+ */
+final class Alarms {
+  private static final long LIFE_US = 3 * SECOND;
+
+  private final Agenda agenda;
+  private final BitSet lost = new BitSet();
+  private @Nullable Alarm news;
+  private Tree.@Nullable Uplink told;
+  private long raisedUs = LONG_AGO;
+
+  Alarms(Agenda agenda) {
+    this.agenda = agenda;
+  }
+
+  void raise(Alarm alarm) {
+    if (!isLive()) {
+      clear();
+    }
+    BitSet all = (BitSet) alarm.lost().clone();
+    if (news != null && news.view() == alarm.view()) {
+      all.or(news.lost());
+    }
+    news = new Alarm(alarm.group(), alarm.view(), all);
+    told = null;
+    raisedUs = agenda.nowUs();
+    lost.or(all);
+  }
+
+  /** These are as good as lost if this member becomes the root, but that is no news to a parent. */
+  void presume(BitSet members) {
+    lost.or(members);
+  }
+
+  /** What that parent has yet to be told, once. */
+  @Nullable Alarm newsFor(Tree.Uplink parent) {
+    boolean owed = told != parent && isLive();
+    told = parent;
+    return owed ? news : null;
+  }
+
+  boolean nameAnyOf(BitSet members) {
+    return isLive() && lost.intersects(members);
+  }
+
+  boolean wereRaisedSince(long timeUs) {
+    return raisedUs >= timeUs;
+  }
+
+  void clear() {
+    lost.clear();
+    news = null;
+  }
+
+  private boolean isLive() {
+    return agenda.nowUs() - raisedUs <= LIFE_US;
+  }
+}
