@@ -13,9 +13,13 @@ final class Knocker {
   /** Groups share a knock that is this recent. It is less than it takes to doubt a link. */
   private static final long SAME_KNOCK_US = 130 * MS;
 
+  /** A little more than a near heartbeat. */
+  private static final long FRESH_US = 350 * MS;
+
   private final RoundTrip roundTrip;
   private long knockedUs = LONG_AGO;
   private long dialledUs = LONG_AGO;
+  private long shookUs = LONG_AGO;
   private boolean waiting;
 
   Knocker(RoundTrip roundTrip) {
@@ -39,7 +43,8 @@ final class Knocker {
   }
 
   /** Whoever began it, a new session's first answer is news. */
-  void shookHands() {
+  void shookHands(long nowUs) {
+    shookUs = nowUs;
     waiting = true;
   }
 
@@ -55,6 +60,11 @@ final class Knocker {
   /** Whether a knock of about that time got through, given the latest that the peer has echoed. */
   boolean wasHeard(long sentUs, long echoedUs) {
     return Math.max(echoedUs, dialledUs) >= sentUs - SAME_KNOCK_US;
+  }
+
+  /** Whether the peer has heard us about as lately as the round trip lets us know. */
+  boolean isHeard(long nowUs, long echoedUs) {
+    return Math.max(echoedUs, shookUs) >= nowUs - roundTrip.longUs() - FRESH_US;
   }
 
   boolean isWaiting() {

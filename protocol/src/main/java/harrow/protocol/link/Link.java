@@ -210,6 +210,11 @@ public final class Link {
     return answeredSince(sentUs) && knocker.wasHeard(sentUs, echoes.latestUs());
   }
 
+  /** Whether the way out has just been seen to work. That we hear the peer says nothing of that. */
+  public boolean isTwoWay() {
+    return knocker.isHeard(agenda.nowUs(), echoes.latestUs());
+  }
+
   public boolean isLively() {
     return watch.isLively();
   }
@@ -274,7 +279,7 @@ public final class Link {
     if (roundTripUs > 0) {
       roundTrip.sample(agenda.nowUs(), roundTripUs);
     }
-    knocker.shookHands();
+    knocker.shookHands(agenda.nowUs());
     if (session.initiator()) {
       knocker.dialAnswered(agenda.nowUs() - roundTripUs);
       check();

@@ -44,6 +44,11 @@ final class Orphans {
     if (view == null || shape == null) {
       return;
     }
+    if (isAllWell(view)) {
+      // A nudge that outlived a fade would draw invitations, and they mislead in the next cut.
+      muster.dismiss();
+      return;
+    }
     if (repair.findsNobody()) {
       for (Member heir : shape.heirs()) {
         if (!view.followers().covered().get(view.roster().indexOf(heir))) {
@@ -59,6 +64,18 @@ final class Orphans {
       }
     }
     muster.poll(repair.rootInReach());
+  }
+
+  private boolean isAllWell(View view) {
+    for (Tree.Child child : tree.children()) {
+      if (child.link.isDoubted()) {
+        return false;
+      }
+    }
+    return tree.place().sure()
+        && !repair.findsNobody()
+        && views.open() != null
+        && (!tree.isRoot() || view.followers().covered().cardinality() == view.roster().size());
   }
 
   void onNudge(Link from, long root) {

@@ -92,7 +92,7 @@ public final class Detours {
       if (nudged.invitedUs != NEVER) {
         continue;
       }
-      if (canLead(nudged) && ((called && isStranded(nudged)) || hasEndured(nudged.atUs))) {
+      if (isStranded(nudged) && canLead(nudged) && (called || hasEndured(nudged.atUs))) {
         nudged.invitedUs = agenda.nowUs();
         new Hello(group, tree.place(), true).sendTo(nudged.link);
       } else {

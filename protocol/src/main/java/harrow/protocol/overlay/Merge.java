@@ -65,7 +65,7 @@ public final class Merge {
           hello.follow()
               || (link == askedAgain
                   && station.nowUs() - askedAgainUs < ROOTS_TURN_US + link.roundTripUs());
-      if (offer == null || follow || theirs.root() < offer.place.root()) {
+      if (offer == null || follow || theirs.root() < offer.place.root() || !offer.link.isTwoWay()) {
         offer = new Offer(link, theirs, follow, station.nowUs());
       }
       if (!follow) {
@@ -99,25 +99,48 @@ public final class Merge {
       greet(unsure);
       unsure = null;
     }
+    if (offer == null && tree.isRoot()) {
+      yieldToChildren();
+    }
     if (offer == null) {
       return;
     }
     Link parent = tree.parentLink();
-    if (!isBetter(offer.place, offer.follow) || offer.link == parent) {
+    boolean withdrawn = offer.follow && tree.child(offer.link) != null;
+    if (withdrawn || offer.link == parent || !isBetter(offer.place, offer.follow)) {
       offer = null;
     } else if ((parent == null || offer.follow) && station.nowUs() - offer.atUs < OFFER_LIFE_US) {
-      tree.attach(offer.link, offer.place);
-      tree.promote();
-      if (parent != null && !parent.isDoubted()) {
-        new Hello(group, tree.place(), true).sendTo(parent);
+      if (offer.link.isTwoWay()) {
+        move(offer, parent);
+        offer = null;
+      } else {
+        // Across a one-way cut we are still greeted, and a move would cost a whole verdict.
+        offer.link.knock();
       }
-      offer = null;
     } else if (parent == null
         || station.agenda.due(offer.atUs + ROOTS_TURN_US + 3 * offer.link.roundTripUs())) {
       askedAgain = offer.link;
       askedAgainUs = station.nowUs();
       greet(offer.link);
       offer = null;
+    }
+  }
+
+  /** A child that outranks us came for a root that is lost, and would let go before a call. */
+  private void yieldToChildren() {
+    for (Tree.Child child : tree.children()) {
+      if (child.rank < (offer == null ? tree.rank() : offer.place.root())
+          && !child.link.isDoubted()) {
+        join(child.link, child.rank);
+      }
+    }
+  }
+
+  private void move(Offer taken, @Nullable Link former) {
+    tree.attach(taken.link, taken.place);
+    tree.promote();
+    if (former != null && !former.isDoubted()) {
+      new Hello(group, tree.place(), true).sendTo(former);
     }
   }
 

@@ -73,8 +73,7 @@ final class Search {
     }
     if (suggested != null
         && isEligible.test(suggested)
-        && !links.to(suggested.contact()).isDoubted()
-        && !links.to(suggested.contact()).isDown()
+        && isUsable(links.to(suggested.contact()), chosen)
         && (best == null || prefers(suggested, best))) {
       best = suggested;
     }
@@ -85,6 +84,10 @@ final class Search {
       wave++;
     }
     return best;
+  }
+
+  private static boolean isUsable(Link link, @Nullable Link chosen) {
+    return !link.isDoubted() && !link.isDown() && (link == chosen || link.isTwoWay());
   }
 
   void suggest(Member member) {
@@ -126,6 +129,7 @@ final class Search {
     long sinceUs = link == chosen ? startUs : Math.max(startUs, agenda.nowUs() - FRESH_US);
     return link.answeredSince(sinceUs)
         && link.hasAnsweredKnock(startUs)
+        && (link == chosen || link.isTwoWay())
         && !link.isDoubted()
         && isEligible.test(member);
   }
