@@ -201,8 +201,8 @@ public final class Repair {
       if (lead != null
           && (isShortcut(backup) || (view != 0 && lead.open() && lead.view() == view))
           && !backup.declined
-          && lead.place().sure()
-          && lead.place().root() == tree.place().root()) {
+          && backup.place.sure()
+          && backup.place.root() == tree.place().root()) {
         tree.promote();
       } else if ((view == 0 && !isShortcut(backup))
           || station.agenda.due(backup.sinceUs + MOVE_PATIENCE_US)) {

@@ -145,7 +145,9 @@ public final class Tree {
 
   /** Takes a parent's word on its place. Returns false if we cannot hang from there (T4). */
   public boolean led(Uplink uplink, Lead lead) {
-    Place theirs = lead.place().without(rank);
+    // Below a parent that is in no doubt, a move would make the loop that this would open.
+    boolean needed = uplink == parent || (parent != null && parent.link.isDoubted());
+    Place theirs = needed ? lead.place().without(rank) : lead.place();
     if (!theirs.canCarry(rank)) {
       new Detach(group).sendTo(uplink.link);
       return false;
