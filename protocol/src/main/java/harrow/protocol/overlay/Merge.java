@@ -65,7 +65,11 @@ public final class Merge {
           hello.follow()
               || (link == askedAgain
                   && station.nowUs() - askedAgainUs < ROOTS_TURN_US + link.roundTripUs());
-      if (offer == null || follow || theirs.root() < offer.place.root() || !offer.link.isTwoWay()) {
+      // Only a root waits to see its offer work. Others wait for the root's turn to pass.
+      if (offer == null
+          || follow
+          || theirs.root() < offer.place.root()
+          || (tree.parent() == null && !offer.link.isTwoWay())) {
         offer = new Offer(link, theirs, follow, station.nowUs());
       }
       if (!follow) {
