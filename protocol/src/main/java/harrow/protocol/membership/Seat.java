@@ -112,8 +112,7 @@ final class Seat {
       case LeaveFrame.Gone gone -> {
         // Its last acknowledgement may have come in the same packet, and still counts.
         pass();
-        repair.ruleOut(from);
-        cut(from);
+        part(from);
         farewells.onGone(from, gone);
       }
       case LeaveFrame.Released _ -> {}
@@ -125,8 +124,7 @@ final class Seat {
       case TreeFrame.Hello hello -> merge.onHello(from, hello);
       case TreeFrame.Sighted sighted -> merge.onSighted(sighted);
       case TreeFrame.Absent _ -> {
-        repair.ruleOut(from);
-        cut(from);
+        part(from);
         scout.onAbsent(from);
       }
       case TreeFrame.Attach attach -> {
@@ -195,6 +193,15 @@ final class Seat {
       }
       alarm.sendTo(parent.link);
     }
+  }
+
+  /** The news may be old, and the node back with us as its child, whom it would wait for always. */
+  private void part(Link leaver) {
+    if (tree.uplink(leaver) != null) {
+      new TreeFrame.Detach(group).sendTo(leaver);
+    }
+    repair.ruleOut(leaver);
+    cut(leaver);
   }
 
   private void cut(Link link) {
