@@ -16,8 +16,10 @@ final class Peer {
     this.contact = contact;
   }
 
+  /** Only a handshake changes a site that one has proved, since ranks follow from it. */
   void hinted(Contact hint) {
-    contact = hint;
+    contact =
+        credential == null ? hint : new Contact(contact.name(), contact.site(), hint.address());
   }
 
   void proved(Contact newContact, Credential newCredential, long newBoot) {
