@@ -28,7 +28,9 @@ final class Departure {
   private long askUs;
   private int asking = 1;
 
-  Departure(Agenda agenda, Links links, String group, View last, List<Link> neighbours) {
+  /** Those who have left before us said so then, and will not again. */
+  Departure(
+      Agenda agenda, Links links, String group, View last, BitSet departed, List<Link> neighbours) {
     this.agenda = agenda;
     this.links = links;
     this.last = last;
@@ -37,6 +39,7 @@ final class Departure {
     unconfirmed = roster.everyone();
     unconfirmed.clear(last.me());
     unasked = (BitSet) unconfirmed.clone();
+    unconfirmed.andNot(departed);
     for (Link link : neighbours) {
       ask(link);
     }

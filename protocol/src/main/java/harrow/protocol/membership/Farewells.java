@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Sees off members that have told this one that they are leaving (V11). */
 final class Farewells {
@@ -29,6 +30,11 @@ final class Farewells {
   void onGone(Link from, Gone gone) {
     leavers.put(from, gone);
     review();
+  }
+
+  /** The leavers that still wait for our word. */
+  Set<Link> unanswered() {
+    return leavers.keySet();
   }
 
   /** Runs before any held send goes out, since the new view may still list a leaver. */

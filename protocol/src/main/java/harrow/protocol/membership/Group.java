@@ -185,7 +185,7 @@ public final class Group {
         neighbours.forEach(new Absent(name)::sendTo);
         return end(!seat.mayBeListed());
       }
-      departure = new Departure(station.agenda, links, name, last, neighbours);
+      departure = new Departure(station.agenda, links, name, last, views.departed(), neighbours);
     }
     boolean confirmed = departure.poll();
     return !(confirmed || station.agenda.due(leaveUs + LEAVE_US)) || end(confirmed);

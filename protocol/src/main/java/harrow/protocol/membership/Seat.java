@@ -25,6 +25,7 @@ import harrow.protocol.roster.Shape;
 import harrow.protocol.station.Station;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -355,7 +356,9 @@ final class Seat {
   /** Gives up the seat, and returns those who must be told. */
   List<Link> vacate() {
     rekey.abandon();
-    return tree.neighbours();
+    Set<Link> told = new LinkedHashSet<>(tree.neighbours());
+    told.addAll(farewells.unanswered());
+    return List.copyOf(told);
   }
 
   boolean isRoot() {
