@@ -1,8 +1,12 @@
 """Rules about how a node behaves towards its clients, its disk and the network."""
 
-from .deadlines import LEAVE_S
+from itertools import product
+
+from .deadlines import HEAL_S, LEAVE_S
 from .history import Violation
 from .holding import TRANSIT_S
+
+BRIEF_STALL_S = 1.0  # leaves half a second of the 1.5 s to catch up in
 
 
 def socket_manners(history, seen):
@@ -50,6 +54,23 @@ def ends_have_causes(history, seen):
                 leaving.remove((client, entry.group))
             elif entry.event == "left":
                 yield Violation("a client was put out without cause", [entry.line])
+
+
+def away_is_not_slow(history, seen):
+    """A client that stalled only briefly, and read while its node was paused, is not put out for that pause."""
+    pauses = history.spans("pause", "resume", "node")
+    for name, stalls in history.spans("stall", "read", "client").items():
+        client = history.clients[name]
+        stays = [stay for stay in history.stays if stay.client is client]
+        for (stalled, read), (paused, resumed) in product(stalls, pauses[client.node]):
+            if not stalled < paused < read < min(resumed, stalled + BRIEF_STALL_S):
+                continue
+            seen["pauses with a reader behind"] += 1
+            behind = (each for stay in stays if stay.view.t < paused for each in stay.deliveries)
+            seen["deliveries left over from them"] += sum(each.t > resumed for each in behind)
+            for left in (stay.left for stay in stays if stay.left):
+                if left.reason == "slow" and stalled < left.t < resumed + HEAL_S:
+                    yield Violation("a client was put out for the time that its node was away", [left.line])
 
 
 def leaves_no_trace(history, seen):

@@ -16,7 +16,7 @@ RULES = (
     *(outcomes.unknown_stays_behind, outcomes.refused_never_left),
     *(holding.held_while_rekeying, holding.not_to_the_departed, holding.min_members, holding.hold_ms),
     *(deadlines.deadlines, deadlines.steady, deadlines.leaves_end, deadlines.stall_is_brief),
-    *(conduct.socket_manners, conduct.ends_have_causes, conduct.leaves_no_trace),
+    *(conduct.socket_manners, conduct.ends_have_causes, conduct.away_is_not_slow, conduct.leaves_no_trace),
 )
 
 

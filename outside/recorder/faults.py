@@ -8,6 +8,7 @@ from .traffic import LARGEST
 
 SPLIT_S = 5.4
 HEAL_S = 10.4
+BEHIND_S = 0.8  # of the 1.5 s after which a reader is put out
 LONGEST_FLOOD = 100
 HOARDERS = 12  # at 4 MiB each, they would pass the 40 MiB that a node holds for all its clients
 DISKS = ("kept", "old", "empty")
@@ -77,6 +78,17 @@ class Faults:
         await sleep(SPLIT_S)
         for client in hoarders:
             client.close()
+
+    async def away(self):
+        """Only by name. A reader falls behind briefly, and reads again just as its node is paused."""
+        node = self._random.choice([node for node in self._nodes.values() if "pair" in node.groups])
+        client = node.attached()[0]
+        client.stall()
+        await gather(sleep(BEHIND_S), self._flood("pair", 400, 0.25))
+        node.pause()
+        client.read_again()
+        await sleep(SPLIT_S)
+        node.resume()
 
     async def revoke(self):
         """Handed to one side of a split. Then the device returns, beside nodes that have forgotten."""

@@ -128,6 +128,13 @@ def record():
     s.hear("b", "status", "status", revoked=["c"])
     s.hear_view("v8", "a")
 
+    s.t = 151
+    s.add("stall", client="a")
+    s.add("pause", node="a")
+    s.add("read", client="a")
+    s.t = 153
+    s.add("resume", node="a")
+
     s.t = 160
     s.add("disk", "disk", node="a", with_payloads=[])
     s.add("end", "end", seen=100, oversized=0, other_port=0)

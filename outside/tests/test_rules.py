@@ -115,6 +115,7 @@ DOCTORED = {
     "a crash": ("ends_have_causes", "by itself", drop("kill")),
     "an eviction": ("ends_have_causes", "without cause", drop("leave")),
     "a bad exit": ("ends_have_causes", "SIGTERM", change("kill", kind="terminate")),
+    "a reader blamed for a pause": ("away_is_not_slow", "away", repeat("revoked", 154, event="left", reason="slow")),
     "a payload on disk": ("leaves_no_trace", "payload", change("disk", with_payloads=["memory"])),
     "a large packet": ("leaves_no_trace", "1,452", change("end", oversized=1)),
 }
