@@ -5,5 +5,8 @@ real node whose input was dropped by nftables, the test of a one-way link got `n
 `one_way` only for 2 s after it hears the peer, and a peer that hears nothing backs off to one try in 4 s, so
 a single sample is a coin toss. An early one can be left over from before the probe.
 
-Now only an answer ends the wait early. Otherwise netcheck ignores the first 2 s, and reports one way if the
+Then only an answer ended the wait early. Otherwise netcheck ignores the first 2 s, and reports one way if the
 node said so at any moment of the next 4.
+
+An answer can be left over too. A node says `up` for 2 s after one, and the same test later got `ok` for a link that had been
+cut a second before. So nothing ends the wait in the first 2 s, and a check of a sound link takes that long.

@@ -36,8 +36,9 @@ import picocli.CommandLine.Parameters;
     })
 public final class NetcheckCommand implements Callable<Integer> {
   private static final Duration POLL = Duration.ofMillis(200);
-  // The node says "one way" for 2 s after it hears a peer that does not hear it, and such a peer
-  // may try only every 4 s. So the first 2 s may be old news, and any moment of the next 4 counts.
+  // The node says "up" for 2 s after an answer, and "one way" for 2 s after it hears a peer that
+  // does not hear it, which may try only every 4 s. So the first 2 s may be old news, and any
+  // moment of the next 4 counts.
   private static final int STALE_POLLS = 10;
   private static final int MOST_POLLS = 30;
   private static final int MOST_PEERS = 32;
@@ -121,7 +122,8 @@ public final class NetcheckCommand implements Callable<Integer> {
           heardOneWay.put(peer.address(), peer);
         }
       }
-      if (poll == MOST_POLLS || peers.stream().allMatch(NetcheckCommand::settled)) {
+      boolean done = poll > STALE_POLLS && peers.stream().allMatch(NetcheckCommand::settled);
+      if (done || poll == MOST_POLLS) {
         return peers.stream()
             .map(peer -> settled(peer) ? peer : heardOneWay.getOrDefault(peer.address(), peer))
             .map(peer -> Diagnosis.of(status, peer, groups))
