@@ -38,3 +38,12 @@ For 12787 the threshold is a price. `relief-60`'s wait p99 is 521 if links count
 For 18128, shortening the time for which deep members admit latecomers made the seed pass and changed nothing under other seeds, so it was not kept.
 
 **These are the seeds that were fixed against.** [The protocol](../docs/protocol.md#where-the-deadlines-are-missed) gives the count for fresh ones.
+
+## Two more from fresh seeds
+
+- **713732: a view stopped for good.** A leaver's `Gone` lay in a link through a cut, and arrived after the node had rejoined and become a member's backup parent.
+  The member dropped the edge without a word, as one does with a leaver. The parent kept a child that never acknowledged again, and nothing became stable. Now it is told (`LateFarewellTest`).
+- **702213: three left at once, and one was not confirmed.** It had heard another go just before it began to count, and did not count that.
+
+At 11ab415 seeds 1 to 20,000 pass, and 11 of 60,000 fresh ones fail. Seven of the eight that I tried on the code from before these changes fail there too.
+[The protocol](../docs/protocol.md#where-the-deadlines-are-missed) sorts them.
