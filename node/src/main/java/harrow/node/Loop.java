@@ -17,6 +17,8 @@ import java.util.function.LongConsumer;
 
 /** The one thread that owns a node's state. It sleeps until a socket or a deadline wakes it. */
 final class Loop {
+  private static final long PAUSE_US = 25_000;
+
   private final Selector selector;
   private final UdpPort udp;
   private final ClientSocket clients;
@@ -50,8 +52,14 @@ final class Loop {
   }
 
   private long cycle(long dueUs) throws IOException {
-    Rest rest = sleepUntil(dueUs);
+    long beforeUs = clock.nowUs();
+    Rest rest = sleepUntil(beforeUs, dueUs);
     long nowUs = clock.nowUs();
+    if (nowUs - PAUSE_US > Math.max(beforeUs, dueUs)) {
+      // A stopped process wakes with nothing ready, and would judge others without having looked.
+      ready.clear();
+      selector.selectNow(collect);
+    }
     // Datagrams go first, since they may be older than now and time never runs backwards.
     if (ready.remove(udp.key())) {
       udp.drainTo(switchboard.protocol(), nowUs, rest);
@@ -69,9 +77,8 @@ final class Loop {
     return Math.min(nextUs, clients.reap(nowUs));
   }
 
-  private Rest sleepUntil(long dueUs) throws IOException {
+  private Rest sleepUntil(long nowUs, long dueUs) throws IOException {
     ready.clear();
-    long nowUs = clock.nowUs();
     if (dueUs <= nowUs) {
       selector.selectNow(collect);
     } else if (switchboard.protocol().canWait() && !udp.isFlooded() && !clients.isBusy()) {
