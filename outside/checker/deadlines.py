@@ -81,24 +81,45 @@ def steady(history, seen):
                     yield Violation(text, [entry.line, *sorted(late)[:2]])
 
 
+def leaves_of(client):
+    """Each leave that it asked for, and the `left` that answered it, if one did."""
+    for asked in (each for each in client.said if each.op == "leave"):
+        later = (event for event in client.heard if event.line > asked.line and event.group == asked.group)
+        yield asked, next((event for event in later if event.event == "left"), None)
+
+
+def rival_answers(history, last):
+    """The answers to `last`, and to the leaves still open beside it, which its node may read in any order."""
+    node = history.clients[last.client].node
+    return {
+        left
+        for client in history.clients.values()
+        if client.node == node
+        for asked, left in leaves_of(client)
+        if left and asked.group == last.group and asked.line <= last.line < left.line and last.t - asked.t < TRANSIT_S
+    }
+
+
 def leaves_end(history, seen):
+    """Every leave ends in time. Of the clients that together end a lone one, exactly one hears it confirmed."""
     touched = touches(history)
     blind = history.spans("pause", "resume", "node"), history.spans("stall", "read", "client")
     for client in history.clients.values():
-        for asked in (each for each in client.said if each.op == "leave"):
+        for asked, left in leaves_of(client):
             stop = asked.t + LEAVE_S + TRANSIT_S
             if any(a < stop and asked.t < b for a, b in blind[0][client.node] + blind[1][client.name]):
                 continue
-            later = (event for event in client.heard if event.line > asked.line and event.group == asked.group)
-            left = next((event for event in later if event.event == "left"), None)
             seen["leaves"] += 1
             if not left or left.t > stop:
                 if not client.closed or client.closed.t > stop:
                     yield Violation("a leave did not end within 5 s", [asked.line])
             elif [each.entry for each in touched[asked.group] if abs(each.entry.t - asked.t) < HEAL_S] == [asked]:
                 seen["lone leaves"] += 1
-                if not left.confirmed:
+                confirmations = [each.line for each in rival_answers(history, asked) if each.confirmed]
+                if not confirmations:
                     yield Violation("a lone leave was not confirmed", [asked.line, left.line])
+                elif len(confirmations) > 1:
+                    yield Violation("a lone leave was confirmed to several clients", [asked.line, *confirmations])
 
 
 def stall_is_brief(history, seen):

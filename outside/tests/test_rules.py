@@ -48,6 +48,27 @@ def rename(old, new):
     return lambda lines: lines.__setitem__(slice(None), renamed(lines))
 
 
+def rival(asked=120, answered=120.1, confirmed=True, node="b", group="g"):
+    """A further client, which asks to leave just before b does, at 120.001."""
+
+    def doctor(lines):
+        s = sound.Script()
+        s.t = 110
+        s.add("open", client="rival", node=node)
+        s.hear("rival", "hello", node=node, protocol=1)
+        s.say("rival", "join", group=group)
+        s.say("rival", "leave", group=group)
+        s.hear("rival", "left", group=group, reason="requested", confirmed=confirmed)
+        s.lines[-2]["t"], s.lines[-1]["t"] = asked, answered
+        s.t = 130
+        s.add("close", client="rival", by="client")
+        lines[0]["grants"][node].append(group)
+        lines += s.lines
+
+    return doctor
+
+
+UNCONFIRMED = change("left", confirmed=False)
 BOTH_OF_V2 = ["a/1", "b/1"]
 ALL_OF_V1 = ["a/1", "b/1", "c/1"]
 
@@ -107,7 +128,14 @@ DOCTORED = {
     "a slow revocation": ("deadlines", "split of g to ['a']", delay(5, "v8 a")),
     "a fade that changed the view": ("steady", "steady", repeat("v1 a", 15.6, view="v0")),
     "an endless leave": ("leaves_end", "did not end", delay(7, "left")),
-    "a lone leave unconfirmed": ("leaves_end", "not confirmed", change("left", confirmed=False)),
+    "a lone leave unconfirmed": ("leaves_end", "not confirmed", UNCONFIRMED),
+    "confirmed to neither client": ("leaves_end", "not confirmed", UNCONFIRMED, rival(confirmed=False)),
+    "confirmed to both clients": ("leaves_end", "several clients", rival()),
+    "confirmed to one already gone": ("leaves_end", "not confirmed", UNCONFIRMED, rival(119.5, 119.9)),
+    "confirmed to one that asked long before": ("leaves_end", "not confirmed", UNCONFIRMED, rival(118.9)),
+    "confirmed at another node": ("leaves_end", "not confirmed", UNCONFIRMED, rival(node="a")),
+    "confirmed for another group": ("leaves_end", "not confirmed", UNCONFIRMED, rival(group="h")),
+    "confirmed late to the other client": ("leaves_end", "did not end", UNCONFIRMED, rival(answered=127)),
     "a reader that blocks its group": ("stall_is_brief", "held g up", delay(3, "outcome m8")),
     "no hello": ("socket_manners", "hello", drop("hello a")),
     "a message after leaving": ("socket_manners", "outside any", repeat("m8 b", 125)),
@@ -143,6 +171,10 @@ class RulesTest(unittest.TestCase):
 
     def test_deadlines_may_be_used_to_the_full(self):
         self.assertEqual(objections(delay(4.9, "v3 c", "outcome m4"), delay(9.9, "v4 b")), {})
+
+    def test_leaves_that_are_open_together_may_be_read_in_either_order(self):
+        self.assertEqual(objections(rival(confirmed=False)), {})
+        self.assertEqual(objections(rival(), UNCONFIRMED), {})
 
     def test_a_crash_excuses_a_member(self):
         stable = change("outcome m7", result="stable", missing=None)
