@@ -35,6 +35,9 @@ one-way `scatter`; a scratch build made it so.) These are the runs, of 160, in w
 | the rate follows what is owed, instead of the 1 MB/s | 0 | 4 | |
 | nudges end; the tail is handed up throughout | | 0 of 320 | |
 
+Those seeds were looked at, and fixed against. On 160 fresh ones each, the three columns went from 68, 93 and 17 to 0, 0 and 1 at 11ab415,
+and the median run's wait p99 from 5,152, 6,995 and 4,544 ms to 4,282, 5,174 and 4,320.
+
 With real processes, the slowest split of a run had been 4.7 s at best. In eight runs of the same seeds it was now 3.3 to 4.1 s.
 
 **Why not simply 1 MB/s.** It overran `satellite`'s uplinks of 1 Mbit/s: 2 of 80 seeds missed a split, against none. The rate that follows the group also

@@ -75,6 +75,12 @@ On the simulator `relief-300` gives the same figures as before, but the simulato
 
 The other work decides these figures. They show no cost in the p99, and could not show a small one.
 
+## A pause was still counted
+
+The outside check then stopped a node while its client caught up, and in two pauses of five the client was put out. A process that is continued wakes
+from its `select` with nothing ready, so the node judged the client before it had seen that the socket was empty. The unit tests turn a clock, and could not show that.
+Now a node that wakes late looks again first.
+
 ## Still wrong
 
 - Under lasting overload splits take up to 9 s or more, and heals 12 s.
