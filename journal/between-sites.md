@@ -56,6 +56,20 @@ Messages were missed only in `thin-uplinks`: 4,314 to 4,486 by the star and 3,05
 - **It is not the best everywhere.** The star's median is 30 to 270 ms lower on `satellite` and `merge-storm`, at the price of more drops and a worse
   p99 on its bad seed. On `quiet-radio` only `shared` keeps the worst uplink under 50 kbit/s on all three seeds.
 
+### Two of them again, at 11ab415
+
+| scenario | design | wait p99 | calm wait p50 | split max | heal max | missed | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| relief-300 | shipped, star | 512 / 474 / 477 | 253 / 252 / 247 | 1,031 / 993 / 1,030 | 911 / 866 / 886 | 0 / 0 / 0 | 0 / 0 / 0 |
+| relief-300 | shared | 774 / 703 / 725 | **434 / 402 / 384** | 1,244 / 1,332 / 1,171 | 1,132 / 1,154 / 1,082 | 0 / 0 / 0 | 0 / 0 / 0 |
+| relief-300 | couriers | 1,046 / 991 / 1,022 | **362 / 358** / 330 | 1,270 / 1,207 / 1,420 | 983 / 1,070 / 1,004 | 0 / 0 / 0 | 0 / 0 / 0 |
+| thin-uplinks | shipped | 4,557 / 8,237 / 5,578 | 1,022 / 2,454 / 1,151 | 1,479 / 2,112 / 3,092 | 884 / 1,435 / 1,001 | 0 / 0 / 0 | 0 / 0 / 0 |
+| thin-uplinks | star | never | never | **never / 8,430 / 5,362** | **14,015 / never / never** | 4,523 / 4,560 / 3,531 | **3,925 / 2,007 / 3,534** |
+| thin-uplinks | shared | never | 19,507 / 32,922 / 20,582 | 3,718 / 3,943 / **6,108** | 4,552 / 4,669 / 3,419 | 2,945 / 3,184 / 2,878 | **2,685 / 2,887 / 2,614** |
+| thin-uplinks | couriers | 4,016 / 6,355 / 6,397 | 902 / 951 / 939 | 1,472 / 2,186 / 1,554 | 1,626 / 1,397 / 2,712 | 0 / 0 / 0 | 0 / 0 / 0 |
+
+One thing changed: couriers that are always on now keep every promise on `thin-uplinks`, with a lower median than what ships and a like p99. They still double the wait p99 of `relief-300`.
+
 ## Before couriers
 
 In the rest of this entry "shipped" and "the hybrid" mean an earlier design, whose tree narrowed, down to a fan-out of two, once an uplink stayed full.

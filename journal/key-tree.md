@@ -67,6 +67,16 @@ since its previous one, so `dh_max` says little there.
 At eff7b90, with the fan-out cut to 7 in `Shape`, as first planned (by hand; not kept), the binary fold gave on `rekey-300` a split of
 35 ms and DH of 14.3, at most 36; on `satellite`, 4,831, 5,090 and 6,682 ms, and DH of 8.8, at most 61, with no violation.
 
+`relief-300` again at 11ab415, with no violation or missed message, ranks them the same:
+
+| key tree | wait p99 | split max | heal max | DH mean | DH max | packets a view |
+| --- | --- | --- | --- | --- | --- | --- |
+| shipped | 512 / 474 / 477 | 1,031 / 993 / 1,030 | 911 / 866 / 886 | 5.0 / 5.0 / 4.9 | 407 / 366 / 368 | 4.4 / 4.6 / 4.7 |
+| level-by-level | 804 / 711 / 727 | 1,243 / 1,401 / 1,338 | 1,406 / 1,352 / 1,263 | 9.3 / 9.1 / 9.0 | 208 / 154 / 123 | 7.6 / 7.9 / 7.9 |
+| binary-fold | 508 / 469 / 471 | 968 / 992 / 1,028 | 925 / 1,050 / 860 | 16.3 / 15.5 / 15.5 | 777 / 681 / 609 | 4.4 / 4.6 / 4.7 |
+
+On `thin-uplinks` the wait p99 was 4,557 / 8,237 / 5,578, 8,723 / 8,538 / 8,467 and 9,293 / 8,320 / 7,469, in that order.
+
 ## Why the shipped one
 
 It was chosen at eff7b90, and is still the best overall.
