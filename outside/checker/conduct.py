@@ -63,7 +63,7 @@ def away_is_not_slow(history, seen):
         client = history.clients[name]
         stays = [stay for stay in history.stays if stay.client is client]
         for (stalled, read), (paused, resumed) in product(stalls, pauses[client.node]):
-            if not stalled < paused < read < min(resumed, stalled + BRIEF_STALL_S):
+            if not stalled < paused <= read < min(resumed, stalled + BRIEF_STALL_S):
                 continue
             seen["pauses with a reader behind"] += 1
             behind = (each for stay in stays if stay.view.t < paused for each in stay.deliveries)

@@ -131,7 +131,7 @@ def record():
     s.t = 151
     s.add("stall", client="a")
     s.add("pause", node="a")
-    s.add("read", client="a")
+    s.add("read", "read", client="a")
     s.t = 153
     s.add("resume", node="a")
 

@@ -68,6 +68,7 @@ def rival(asked=120, answered=120.1, confirmed=True, node="b", group="g"):
     return doctor
 
 
+PUT_OUT = repeat("revoked", 154, event="left", reason="slow")
 UNCONFIRMED = change("left", confirmed=False)
 BOTH_OF_V2 = ["a/1", "b/1"]
 ALL_OF_V1 = ["a/1", "b/1", "c/1"]
@@ -143,7 +144,8 @@ DOCTORED = {
     "a crash": ("ends_have_causes", "by itself", drop("kill")),
     "an eviction": ("ends_have_causes", "without cause", drop("leave")),
     "a bad exit": ("ends_have_causes", "SIGTERM", change("kill", kind="terminate")),
-    "a reader blamed for a pause": ("away_is_not_slow", "away", repeat("revoked", 154, event="left", reason="slow")),
+    "a reader blamed for a pause": ("away_is_not_slow", "away", PUT_OUT),
+    "one that read in the instant of the pause": ("away_is_not_slow", "away", PUT_OUT, change("read", t=151.002)),
     "a payload on disk": ("leaves_no_trace", "payload", change("disk", with_payloads=["memory"])),
     "a large packet": ("leaves_no_trace", "1,452", change("end", oversized=1)),
 }
@@ -175,6 +177,9 @@ class RulesTest(unittest.TestCase):
     def test_leaves_that_are_open_together_may_be_read_in_either_order(self):
         self.assertEqual(objections(rival(confirmed=False)), {})
         self.assertEqual(objections(rival(), UNCONFIRMED), {})
+
+    def test_a_reader_that_stalls_on_through_a_pause_may_be_put_out(self):
+        self.assertNotIn("away_is_not_slow", objections(PUT_OUT, change("read", t=153.5)))
 
     def test_a_crash_excuses_a_member(self):
         stable = change("outcome m7", result="stable", missing=None)
