@@ -256,6 +256,9 @@ final class Seat {
     reshape(view);
     scout.update(view.roster(), view.roster().get(view.me()), lost);
 
+    if (!lost.isEmpty()) {
+      merge.onSplit();
+    }
     alarms.clear();
     coordinator.viewInstalled(!lost.isEmpty());
     farewells.onInstalled(succession);

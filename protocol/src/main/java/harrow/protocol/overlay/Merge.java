@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Merge {
   private static final long SIGHTING_GAP_US = 300 * MS;
   private static final long ROOTS_TURN_US = 1500 * MS;
+  private static final long AFTER_SPLIT_US = 6 * SECOND;
   private static final long OFFER_LIFE_US = SECOND;
 
   private record Offer(Link link, Place place, boolean follow, long atUs) {}
@@ -36,12 +37,18 @@ public final class Merge {
   private @Nullable Link askedAgain;
   private long askedAgainUs = LONG_AGO;
   private long sightedUs = LONG_AGO;
+  private long splitUs = LONG_AGO;
 
   public Merge(Station station, Links links, String group, Tree tree) {
     this.station = station;
     this.links = links;
     this.group = group;
     this.tree = tree;
+  }
+
+  /** A view has been installed without members that were lost. */
+  public void onSplit() {
+    splitUs = station.nowUs();
   }
 
   public void greet(Link link) {
@@ -121,13 +128,19 @@ public final class Merge {
         // Across a one-way cut we are still greeted, and a move would cost a whole verdict.
         offer.link.knock();
       }
-    } else if (parent == null
-        || station.agenda.due(offer.atUs + ROOTS_TURN_US + 3 * offer.link.roundTripUs())) {
+    } else if (parent == null || station.agenda.due(offer.atUs + rootsTurnUs(offer.link))) {
       askedAgain = offer.link;
       askedAgainUs = station.nowUs();
       greet(offer.link);
       offer = null;
     }
+  }
+
+  /** A root that has only just failed to reach them gets no slack, where the deadline has none. */
+  private long rootsTurnUs(Link across) {
+    boolean pressing =
+        station.nowUs() - splitUs < AFTER_SPLIT_US && tree.spanUs() >= Link.VERY_FAR_US;
+    return pressing ? 2 * tree.spanUs() : ROOTS_TURN_US + 3 * across.roundTripUs();
   }
 
   /** A child that outranks us came for a root that is lost, and would let go before a call. */

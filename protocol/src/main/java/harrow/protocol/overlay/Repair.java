@@ -170,6 +170,11 @@ public final class Repair {
     tree.attach(links.to(member.contact()), new Place(List.of(member.rank()), false));
   }
 
+  /** The tree may have been turned over, and the ideal parent be below us or about to be. */
+  private boolean isMerging() {
+    return shape != null && tree.place().root() < shape.root().rank();
+  }
+
   private boolean isShortcut(Tree.Uplink backup) {
     return backup.link == shortcut && backup.sinceUs == shortcutUs;
   }
@@ -208,7 +213,10 @@ public final class Repair {
           || station.agenda.due(backup.sinceUs + MOVE_PATIENCE_US)) {
         tree.dropBackup();
       }
-    } else if (view != 0 && ideal != null && !ideal.name().equals(parent.link.name())) {
+    } else if (view != 0
+        && ideal != null
+        && !ideal.name().equals(parent.link.name())
+        && !isMerging()) {
       Link link = links.to(ideal.contact());
       if (station.agenda.due(moveKnockUs + moveRetryUs)) {
         moveRetryUs =

@@ -116,7 +116,8 @@ public final class Scout {
         new ArrayList<>(
             new Shape(whole, place, new Shape.Terrain(links.isNetworkLarge(), false))
                 .betters(MAX_BETTERS, MAX_BETTERS));
-    if (!chosen.isEmpty() && sought.size() <= FEW) {
+    // On a long way even the best root looks, as chance would find a single bridge too late.
+    if ((!chosen.isEmpty() || tree.spanUs() >= Link.VERY_FAR_US) && sought.size() <= FEW) {
       chosen.addAll(whole.members().subList(place + 1, whole.size()));
     }
     return chosen;

@@ -79,6 +79,10 @@ public final class Shape {
     myPlace = place;
   }
 
+  public Member root() {
+    return members.getFirst();
+  }
+
   /** The ideal parent and its understudies. */
   public List<Member> parents() {
     return myPlace > 0 ? parentsInSite() : parentsBetweenSites();
