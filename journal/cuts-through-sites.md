@@ -55,4 +55,21 @@ made the special first rate for networks without labels needless, and it is gone
 **Wrong guesses.** That the fault was in the mending of the tree, where I had looked for it each time: in six of the eleven splits that I read the tree was whole by
 1.6 s, and the time went on moving messages. And that a rare failure needs a rare cause.
 
+## Sides that meet in one member
+
+The next outside check passed all of the above, and missed the 10 s with a fresh seed, 5727: a cut left a group's root linked to one member only. This time I gave the simulator
+the recorder's kind of cut at once. **Half of the runs failed, before the changes above as after,** although no hunt had shown it: the hunt cuts only between whole sites, or into sides.
+
+| five such cuts in a run; runs that missed, of 240 | missed | wait p99 if the cut is a clean one of 3.2 s |
+| --- | --- | --- |
+| no move to a child that is the ideal parent (dropped) | 111 | 3,805 |
+| no move to the ideal parent at all during a merge | 96 | |
+| and the bridge does not wait for its root | 8 | 4,211 |
+| or waits one round trip | 11 | 3,875 |
+| **or two** | 10 | 3,805 |
+| and even the best root looks for the few that it misses | 0 of 480 fresh ones | 3,834 |
+
+The bridge had waited 3.3 s for a root that had just spent a second failing to reach the other side. Not waiting at all turns trees over at every short cut, which cost a tenth
+of the wait p99 there, so it waits two round trips (`SingleBridgeTest`). The first row was partly my own doing: a member told its former parent to follow, moved back to it in the same tick, and so cancelled the request.
+
 **Left.** Control frames still share one ordered stream with messages. A second stream would let a call overtake them, but an answer relies on that order (V3).
