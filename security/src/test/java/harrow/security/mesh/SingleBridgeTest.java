@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A cut leaves the root linked to one member, who heads no site, and every way is long (T7, T8). */
+/** On long ways, a cut leaves the root linked to one member, who heads no site (T7, T8). */
 class SingleBridgeTest {
   @ParameterizedTest
   @ValueSource(ints = {6, 7, 10, 11, 14, 15})
