@@ -9,9 +9,7 @@ import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.TreeFrame.Detach;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A leaver's last word can lie in a link until the node is back, and is somebody's parent. */
@@ -20,15 +18,9 @@ class LateFarewellTest {
 
   @Test
   void aChildThatLetsGoSaysSo() {
-    List<Host> hosts =
-        IntStream.range(0, 4)
-            .mapToObj(i -> mesh.start(mesh.enrol("n" + i, GROUP), "site-" + i / 2).join(GROUP))
-            .sorted(Comparator.comparingLong(Host::rank))
-            .toList();
+    List<Host> hosts = mesh.sites(2, 2, 10 * SECOND);
     Host root = hosts.get(0);
     Host head = hosts.get(2);
-    mesh.awaitView(10 * SECOND, hosts);
-    mesh.runFor(10 * SECOND);
 
     List<Frame> heard = new ArrayList<>();
     new Implant(root).record(heard, _ -> true);

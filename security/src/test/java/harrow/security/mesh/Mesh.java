@@ -19,6 +19,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A few whole engines on a clock that the test turns, and a network that the attacker owns. */
@@ -76,6 +77,20 @@ public final class Mesh {
             .sorted(Comparator.comparingLong(Host::rank))
             .toList();
     awaitView(10 * SECOND, members);
+    return members;
+  }
+
+  /**
+   * The same at several sites. They have that long to agree a view, and as long again to settle.
+   */
+  public List<Host> sites(int count, int membersEach, long settleUs) {
+    List<Host> members =
+        IntStream.range(0, count * membersEach)
+            .mapToObj(i -> start(enrol("n" + i, GROUP), "site-" + i / membersEach).join(GROUP))
+            .sorted(Comparator.comparingLong(Host::rank))
+            .toList();
+    awaitView(settleUs, members);
+    runFor(settleUs);
     return members;
   }
 

@@ -10,9 +10,7 @@ import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame.Tail;
 import harrow.protocol.frame.StreamFrame;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A head has passed an install on, and is still fetching the end of the old view (V7). */
@@ -21,16 +19,10 @@ class SlowFetchTest {
 
   @Test
   void newsOfTheTreeMeanwhileDoesNotStrandItsChild() {
-    List<Host> hosts =
-        IntStream.range(0, 4)
-            .mapToObj(i -> mesh.start(mesh.enrol("n" + i, GROUP), "site-" + i / 2).join(GROUP))
-            .sorted(Comparator.comparingLong(Host::rank))
-            .toList();
+    List<Host> hosts = mesh.sites(2, 2, 10 * SECOND);
     Host root = hosts.get(0);
     Host head = hosts.get(2);
     Host child = hosts.get(3);
-    mesh.awaitView(10 * SECOND, hosts);
-    mesh.runFor(10 * SECOND);
 
     Implant implant = new Implant(head);
     List<Frame> frames = new ArrayList<>();
