@@ -14,6 +14,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -89,6 +90,14 @@ class ClientTest {
         .isEqualTo(
             new Outcome.Partial(
                 "v", 4, List.of(Member.parse("a/1")), List.of(Member.parse("b/1"))));
+  }
+
+  @Test
+  void aSendTellsTheNodeHowLongToHoldItAndForHowMany() throws Exception {
+    client.send(Send.text("g", "x").holdingFor(Duration.ofSeconds(2)).toAtLeast(3));
+    JsonNode send = request();
+    assertThat(send.get("hold_ms").asLong()).isEqualTo(2000);
+    assertThat(send.get("min_members").asInt()).isEqualTo(3);
   }
 
   @Test
