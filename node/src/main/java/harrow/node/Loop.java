@@ -17,8 +17,6 @@ import java.util.function.LongConsumer;
 
 /** The one thread that owns a node's state. It sleeps until a socket or a deadline wakes it. */
 final class Loop {
-  private static final long PAUSE_US = 25_000;
-
   private final Selector selector;
   private final UdpPort udp;
   private final ClientSocket clients;
@@ -55,7 +53,7 @@ final class Loop {
     long beforeUs = clock.nowUs();
     Rest rest = sleepUntil(beforeUs, dueUs);
     long nowUs = clock.nowUs();
-    if (nowUs - PAUSE_US > Math.max(beforeUs, dueUs)) {
+    if (nowUs - ClientSocket.AWAY_US > Math.max(beforeUs, dueUs)) {
       // A stopped process wakes with nothing ready, and would judge others without having looked.
       ready.clear();
       selector.selectNow(collect);

@@ -15,6 +15,9 @@ import java.util.List;
 
 /** The listening socket, and the connections that came from it. */
 public final class ClientSocket implements Closeable {
+  /** A node that is this late was starved or stopped, which is not held against a client (O12). */
+  public static final long AWAY_US = 25_000;
+
   /** One more is told so, and closed. */
   private static final int MAX_CLIENTS = 256;
 

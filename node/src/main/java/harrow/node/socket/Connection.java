@@ -18,8 +18,6 @@ final class Connection implements Outlet, Lines.Sink {
   /** A client that is behind is looked at this often, so a much longer gap is the node's doing. */
   private static final long LOOK_US = 10_000;
 
-  private static final long AWAY_US = 25_000;
-
   private static final int BULK_BYTES = 2 << 10;
 
   private final SocketChannel channel;
@@ -113,7 +111,7 @@ final class Connection implements Outlet, Lines.Sink {
   /** O12: the client has taken a socketful since the last cycle. */
   private void credit(long atUs) {
     // A node writes one socketful in a cycle, so a starved one falls behind the best of readers.
-    if (atUs - nowUs > AWAY_US) {
+    if (atUs - nowUs > ClientSocket.AWAY_US) {
       session.excuse(atUs - nowUs);
     }
     // Its clients share its machine, and to put them out would add view changes to the load.
