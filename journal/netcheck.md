@@ -10,3 +10,8 @@ node said so at any moment of the next 4.
 
 An answer can be left over too. A node says `up` for 2 s after one, and the same test later got `ok` for a link that had been
 cut a second before. So nothing ends the wait in the first 2 s, and a check of a sound link takes that long.
+
+That test then failed a third way, with `no_answer` for a sound peer. The node probed for 4 s and says `up` for 2 s after an answer, and
+netcheck waited 6 s for a dead address beside it and believed the last sample. So a sound link that nothing else used had just gone `idle`.
+Run by hand among three nodes, 1 of 72 checks of a sound link went that way. All three faults came from judging by one sample of a state that fades. Now netcheck probes for as long as it waits, and keeps the most telling
+thing said of each address after the first 2 s.

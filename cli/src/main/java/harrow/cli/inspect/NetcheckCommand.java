@@ -10,10 +10,7 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,7 +40,6 @@ public final class NetcheckCommand implements Callable<Integer> {
   private static final int MOST_POLLS = 30;
   private static final int MOST_PEERS = 32;
   private static final int DEFAULT_PORT = 7400;
-  private static final Set<String> SETTLED = Set.of("up", "other_authority", "revoked");
 
   @Parameters(
       paramLabel = "PEER",
@@ -62,7 +58,6 @@ public final class NetcheckCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (Client client = node.connect(_ -> {})) {
       List<String> addresses = addresses(NodeOption.await(client.status()));
-      addresses.forEach(client::probe);
       List<Diagnosis> found = diagnose(client, addresses);
       found.forEach(this::print);
       return found.stream().allMatch(Diagnosis::ok) ? 0 : 1;
@@ -112,35 +107,18 @@ public final class NetcheckCommand implements Callable<Integer> {
 
   private List<Diagnosis> diagnose(Client client, List<String> addresses)
       throws IOException, InterruptedException {
-    Map<String, Status.Peer> heardOneWay = new HashMap<>();
+    Findings findings = new Findings(addresses);
     for (int poll = 1; ; poll++) {
+      addresses.forEach(client::probe);
       Thread.sleep(POLL);
       Status status = NodeOption.await(client.status());
-      List<Status.Peer> peers = addresses.stream().map(at -> peerAt(status, at)).toList();
-      for (Status.Peer peer : peers) {
-        if (poll > STALE_POLLS && peer.reach().equals("one_way")) {
-          heardOneWay.put(peer.address(), peer);
-        }
+      if (poll > STALE_POLLS) {
+        findings.note(status.peers());
       }
-      boolean done = poll > STALE_POLLS && peers.stream().allMatch(NetcheckCommand::settled);
-      if (done || poll == MOST_POLLS) {
-        return peers.stream()
-            .map(peer -> settled(peer) ? peer : heardOneWay.getOrDefault(peer.address(), peer))
-            .map(peer -> Diagnosis.of(status, peer, groups))
-            .toList();
+      if (findings.areSettled() || poll == MOST_POLLS) {
+        return findings.peers().stream().map(peer -> Diagnosis.of(status, peer, groups)).toList();
       }
     }
-  }
-
-  private static boolean settled(Status.Peer peer) {
-    return SETTLED.contains(peer.reach());
-  }
-
-  private static Status.Peer peerAt(Status status, String address) {
-    return status.peers().stream()
-        .filter(peer -> peer.address().equals(address))
-        .findFirst()
-        .orElse(new Status.Peer("", "", address, "probing", 0, List.of()));
   }
 
   private void print(Diagnosis found) {
