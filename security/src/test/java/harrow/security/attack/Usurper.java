@@ -17,6 +17,7 @@ import harrow.protocol.frame.TreeFrame.Absent;
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.keytree.Fold;
+import harrow.protocol.keytree.Step;
 import harrow.protocol.roster.Delta;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
@@ -67,9 +68,18 @@ final class Usurper {
   }
 
   Install install(Roster roster, int sequencer, Origin... origins) {
+    return install(answers().getLast().blinded(), roster, sequencer, origins);
+  }
+
+  Install install(byte[] victimsKey, Roster roster, int sequencer, Origin... origins) {
     byte[] context = new Writer(32).text(GROUP).id(ATTEMPT).toBytes();
     Fold fold = new Fold(context, siege.mesh.entropy, new Counters());
-    int slot = fold.add(answers().getLast().blinded()).orElseThrow();
+    List<Step> steps = List.of(fold.stepFor(fold.add(victimsKey).orElseThrow()));
+    return install(fold, steps, roster, sequencer, origins);
+  }
+
+  /** With the commitment of the key at the top of that fold. */
+  Install install(Fold fold, List<Step> steps, Roster roster, int sequencer, Origin... origins) {
     byte[] terms =
         new Writer(64)
             .raw(roster.digest())
@@ -83,7 +93,7 @@ final class Usurper {
         sequencer,
         List.of(origins),
         fold.key(List.of(), terms).orElseThrow().commitment(),
-        List.of(fold.stepFor(slot)));
+        steps);
   }
 
   Roster rosterWith(Member... more) {

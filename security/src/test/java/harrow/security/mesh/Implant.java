@@ -6,6 +6,7 @@ import harrow.protocol.Engine;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.keytree.Fold;
 import harrow.protocol.keytree.ViewKey;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
@@ -80,9 +81,20 @@ public final class Implant {
 
   /** The installed view of a group, open or ended; null if there is none. */
   public View view(String name) {
-    for (Object group : Fields.<List<?>>named(engine, "groups")) {
-      if (((Group) group).name().equals(name)) {
-        return Fields.named(Fields.named(group, "views"), "current");
+    Group group = group(name);
+    return group == null ? null : Fields.named(Fields.named(group, "views"), "current");
+  }
+
+  /** The node's secrets in the roll call that is under way. */
+  public Fold fold(String name) {
+    Object rekey = Fields.named(Fields.named(group(name), "seat"), "rekey");
+    return Fields.named(Fields.named(rekey, "rollCall"), "fold");
+  }
+
+  private Group group(String name) {
+    for (Group group : Fields.<List<Group>>named(engine, "groups")) {
+      if (group.name().equals(name)) {
+        return group;
       }
     }
     return null;
