@@ -27,6 +27,8 @@ public record Status(
    * @param phase {@code joining}, {@code open}, {@code rekeying} or {@code leaving}
    * @param missing names that were in an earlier view and did not leave politely
    * @param waitingFor names whose answer a rekey is waiting for
+   * @param unlisted names that keep taking part in the group without coming into a view, and so may
+   *     be holding it up
    */
   public record Group(
       String group,
@@ -36,7 +38,8 @@ public record Status(
       List<Member> members,
       List<String> missing,
       int heldSends,
-      List<String> waitingFor) {}
+      List<String> waitingFor,
+      List<String> unlisted) {}
 
   /**
    * Another node. Its name, site and grants are empty until it has proved them.

@@ -100,7 +100,8 @@ final class Wire {
         members(json, "members"),
         texts(json, "missing"),
         json.path("held_sends").asInt(),
-        texts(json, "waiting_for"));
+        texts(json, "waiting_for"),
+        texts(json, "unlisted"));
   }
 
   private static Status.Peer peer(JsonNode json) {

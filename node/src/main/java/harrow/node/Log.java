@@ -23,6 +23,14 @@ public final class Log {
     out.writeBytes(line.getBytes(out.charset()));
   }
 
+  void unlisted(String group, String device) {
+    warn(
+        ("unlisted group=" + group + " device=" + device)
+            + ": it keeps taking part without coming into a view, which can hold the group up."
+            + " It may be hostile, or be kept out by a fault or by another device. Look at its"
+            + " `harrow status`; if you cannot account for it, revoke it with `harrow ca revoke`.");
+  }
+
   public void record(Event event) {
     if (event instanceof Event.View view) {
       info(

@@ -48,7 +48,8 @@ public final class Node {
                           state,
                           settings.peers(),
                           listeners.andThen(log::record),
-                          listeners.hasRoom()),
+                          listeners.hasRoom(),
+                          log),
                       clock.nowUs()),
               state::flush);
       for (String group : settings.groups()) {

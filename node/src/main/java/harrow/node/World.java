@@ -17,7 +17,8 @@ record World(
     StateDirectory state,
     List<Address> seeds,
     Consumer<Event> events,
-    Predicate<String> room)
+    Predicate<String> room,
+    Log log)
     implements Effects {
   @Override
   public void transmit(Address to, byte[] datagram, int length) {
@@ -32,6 +33,11 @@ record World(
   @Override
   public boolean hasRoom(String group) {
     return room.test(group);
+  }
+
+  @Override
+  public void unlisted(String group, String device) {
+    log.unlisted(group, device);
   }
 
   /** Keeps the peers that a person named as well, since the next start may not name them. */

@@ -52,6 +52,9 @@ record StatusPage(Status status, boolean all) {
       if (!group.waitingFor().isEmpty()) {
         rows.add(note(Ink.WARN.on("the new key waits for: " + names(group.waitingFor()))));
       }
+      if (!group.unlisted().isEmpty()) {
+        rows.add(note(Ink.BAD.on("taking part, but in no view: " + names(group.unlisted()))));
+      }
       if (group.heldSends() > 0) {
         rows.add(note(Ink.WARN.on(Words.count(group.heldSends(), "send") + " held")));
       }

@@ -50,6 +50,7 @@ final class Weights {
     long names = status.revoked().size();
     for (Status.Group group : status.groups()) {
       names += group.members().size() + group.missing().size() + group.waitingFor().size();
+      names += group.unlisted().size();
     }
     return RECORD_BYTES * entries + REFERENCE_BYTES * names;
   }

@@ -62,6 +62,12 @@ public final class MetricsServer {
     all.add(
         byGroup(
             status,
+            "unlisted",
+            "Devices that keep taking part without coming into a view.",
+            group -> group.unlisted().size()));
+    all.add(
+        byGroup(
+            status,
             "open",
             "1 unless sends are held.",
             group -> group.phase().equals("open") ? 1 : 0));

@@ -161,6 +161,7 @@ public final class NoticeWriter {
     strings("missing", group.missing());
     json.writeNumberField("held_sends", group.heldSends());
     strings("waiting_for", group.waitingFor());
+    strings("unlisted", group.unlisted());
     json.writeEndObject();
   }
 

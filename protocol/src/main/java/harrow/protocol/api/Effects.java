@@ -15,6 +15,9 @@ public interface Effects {
     return true;
   }
 
+  /** For the operator: that device keeps taking part without coming into a view (V13). */
+  default void unlisted(String group, String device) {}
+
   /** Asks that this replace what is kept for the next start. Losing it costs only time. */
   void remember(Memory memory);
 }

@@ -17,6 +17,7 @@ public record Status(
    * @param phase joining, open, rekeying or leaving
    * @param missing names that were in an earlier view and did not leave politely
    * @param waitingFor names whose answer a rekey is waiting for at this node
+   * @param unlisted names that keep taking part here without coming into a view (V13)
    */
   public record Group(
       String group,
@@ -26,7 +27,8 @@ public record Status(
       List<String> members,
       List<String> missing,
       int heldSends,
-      List<String> waitingFor) {}
+      List<String> waitingFor,
+      List<String> unlisted) {}
 
   /** Another node. Its name and site are empty until it has proved them. */
   public record Peer(

@@ -237,6 +237,7 @@ public final class Group {
         view == null ? List.of() : Roster.labels(view.roster().members()),
         seat.missing(),
         outbox.size(),
-        seat.waitingFor());
+        seat.waitingFor(),
+        seat.unlisted());
   }
 }

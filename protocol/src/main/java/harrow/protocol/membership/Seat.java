@@ -52,6 +52,7 @@ final class Seat {
   private final Coordinator coordinator;
   private final HeadStart headStart;
   private final Farewells farewells;
+  private final Unlisted unlisted;
 
   /**
    * Children that were given up after they had answered, and so will be listed all the same (V4).
@@ -90,6 +91,7 @@ final class Seat {
     coordinator = new Coordinator(station.agenda, tree, muster, alarms, knowsPeers);
     headStart = new HeadStart(station.agenda, tree, repair, rekey, coordinator);
     farewells = new Farewells(views);
+    unlisted = new Unlisted(station, group, tree, views);
   }
 
   /** A node that listens on every interface may learn its address after it has joined. */
@@ -107,6 +109,7 @@ final class Seat {
   }
 
   void receive(Link from, Frame.ForGroup frame) {
+    unlisted.onFrame(from, frame);
     switch (frame) {
       case TreeFrame treeFrame -> receive(from, treeFrame);
       case RollCallFrame rollCallFrame -> rekey.receive(from, rollCallFrame);
@@ -262,6 +265,7 @@ final class Seat {
     alarms.clear();
     coordinator.viewInstalled(!lost.isEmpty());
     farewells.onInstalled(succession);
+    unlisted.onInstalled(view.roster());
     BitSet doomed = new BitSet();
     for (Link link : lostOnceFolded) {
       if (view.lists(link) && tree.child(link) == null) {
@@ -323,6 +327,7 @@ final class Seat {
     if (open != null && !rekey.isUnderWay()) {
       headStart.consider(open);
     }
+    unlisted.poll();
   }
 
   /** The second half of a poll: passes on messages, acknowledgements and news of the tree. */
@@ -383,5 +388,9 @@ final class Seat {
 
   List<String> waitingFor() {
     return rekey.waitingFor();
+  }
+
+  List<String> unlisted() {
+    return unlisted.names();
   }
 }

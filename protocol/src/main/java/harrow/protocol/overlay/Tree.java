@@ -50,6 +50,13 @@ public final class Tree {
       declined = true;
     }
 
+    /**
+     * Whether it was taken unasked (T7), has claimed no place, and may yet say that it is absent.
+     */
+    public boolean isOnTrial(long nowUs) {
+      return lead == null && !place.sure() && nowUs - sinceUs < 2 * MAX_ROUND_TRIP_US;
+    }
+
     public long capacity() {
       return lead == null ? 0 : lead.capacity();
     }

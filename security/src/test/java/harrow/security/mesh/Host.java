@@ -32,6 +32,7 @@ public final class Host implements Effects {
   private final List<Event> events = new ArrayList<>();
   private final Map<String, Event.View> views = new HashMap<>();
   private final Set<String> groups = new HashSet<>();
+  private final List<String> announced = new ArrayList<>();
   private Engine engine;
   private Memory disk;
   private boolean frozen;
@@ -108,6 +109,11 @@ public final class Host implements Effects {
     return engine.status(mesh.nowUs());
   }
 
+  /** The unlisted devices that its log would have named, once for each line. */
+  public List<String> announced() {
+    return announced;
+  }
+
   public long count(Counter counter) {
     return status().counters().get(counter.name().toLowerCase(Locale.ROOT));
   }
@@ -167,6 +173,11 @@ public final class Host implements Effects {
       }
       default -> {}
     }
+  }
+
+  @Override
+  public void unlisted(String group, String device) {
+    announced.add(device);
   }
 
   @Override

@@ -1,0 +1,139 @@
+package harrow.protocol.membership;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.crypto.Credential;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RollCallFrame.Call;
+import harrow.protocol.frame.TreeFrame.Attach;
+import harrow.protocol.frame.TreeFrame.Nudge;
+import harrow.protocol.link.Link;
+import harrow.protocol.ordering.View;
+import harrow.protocol.overlay.Tree;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Station;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the devices that keep taking part in the tree and never come into a view (V13). They can
+ * hold the group up, and an operator must know whom to revoke. No decision may rest on this: a
+ * joiner that somebody else keeps out looks the same.
+ */
+final class Unlisted {
+  /** Five marks span twice the time that a heal may take, and more than two failed attempts. */
+  private static final int MARKS_TO_NAME = 5;
+
+  private static final long MARK_GAP_US = 5 * SECOND;
+
+  /** A name is shown for this long after its last mark, and announced no more often. */
+  private static final long SHOWN_US = 600 * SECOND;
+
+  /** Overflow forgets the one marked longest ago, unless it is still about: then the newcomer. */
+  private static final int MAX_DEVICES = 64;
+
+  private record Device(String name, int generation) {}
+
+  private static final class Marks {
+    int count;
+    long latestUs = LONG_AGO;
+    long announcedUs = LONG_AGO;
+  }
+
+  private final Station station;
+  private final String group;
+  private final Tree tree;
+  private final Views views;
+
+  /** In the order of their latest marks. Time clears none, or a slow attack would go unseen. */
+  private final LinkedHashMap<Device, Marks> devices = new LinkedHashMap<>();
+
+  Unlisted(Station station, String group, Tree tree, Views views) {
+    this.station = station;
+    this.group = group;
+    this.tree = tree;
+    this.views = views;
+  }
+
+  /** These frames can do harm though their sender is no neighbour by the next poll. */
+  void onFrame(Link from, Frame.ForGroup frame) {
+    if (frame instanceof Attach || frame instanceof Call || frame instanceof Nudge) {
+      mark(from);
+    }
+  }
+
+  void poll() {
+    Tree.Uplink parent = tree.parent();
+    if (parent != null && !parent.isOnTrial(station.nowUs())) {
+      mark(parent.link);
+    }
+    for (Tree.Child child : tree.children()) {
+      mark(child.link);
+    }
+  }
+
+  void onInstalled(Roster roster) {
+    devices
+        .keySet()
+        .removeIf(device -> {
+          int place = roster.indexOf(device.name);
+          return place >= 0 && roster.get(place).generation() == device.generation;
+        });
+  }
+
+  List<String> names() {
+    return devices.keySet().stream()
+        .filter(this::isShown)
+        .map(Device::name)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private boolean isShown(Device device) {
+    Marks marks = devices.get(device);
+    return marks != null
+        && marks.count == MARKS_TO_NAME
+        && station.nowUs() - marks.latestUs < SHOWN_US
+        && !station.revocations.covers(device.name, device.generation);
+  }
+
+  private void mark(Link link) {
+    Credential proved = link.credential();
+    if (proved == null || isMember(link)) {
+      return;
+    }
+    Device device = new Device(proved.name(), proved.generation());
+    Marks marks = marksOf(device);
+    long nowUs = station.nowUs();
+    if (marks == null || nowUs - marks.latestUs < MARK_GAP_US) {
+      return;
+    }
+    marks.count = Math.min(marks.count + 1, MARKS_TO_NAME);
+    marks.latestUs = nowUs;
+    devices.putLast(device, marks);
+    if (isShown(device) && nowUs - marks.announcedUs >= SHOWN_US) {
+      marks.announcedUs = nowUs;
+      station.effects.unlisted(group, device.name);
+    }
+  }
+
+  /** One that has left is none, though it may keep the next view from ever being installed. */
+  private boolean isMember(Link link) {
+    View view = views.current();
+    int place = view == null ? -1 : view.placeOf(link);
+    return place >= 0 && !views.departed().get(place);
+  }
+
+  private @Nullable Marks marksOf(Device device) {
+    if (devices.size() == MAX_DEVICES && !devices.containsKey(device)) {
+      if (station.nowUs() - devices.firstEntry().getValue().latestUs < 2 * MARK_GAP_US) {
+        return null;
+      }
+      devices.pollFirstEntry();
+    }
+    return devices.computeIfAbsent(device, _ -> new Marks());
+  }
+}

@@ -1,0 +1,132 @@
+package harrow.security.attack;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.security.mesh.Mesh.GROUP;
+
+import harrow.crypto.Secret;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.LeaveFrame.Gone;
+import harrow.protocol.frame.RollCallFrame.Call;
+import harrow.protocol.frame.RollCallFrame.Cause;
+import harrow.protocol.frame.RollCallFrame.Decline;
+import harrow.protocol.frame.RollCallFrame.Dismiss;
+import harrow.protocol.frame.TreeFrame.Attach;
+import harrow.protocol.frame.TreeFrame.Detach;
+import harrow.protocol.frame.TreeFrame.Hello;
+import harrow.protocol.frame.TreeFrame.Lead;
+import harrow.protocol.frame.TreeFrame.Need;
+import harrow.protocol.frame.TreeFrame.Nudge;
+import harrow.protocol.frame.TreeFrame.Place;
+import harrow.protocol.frame.TreeFrame.Report;
+import harrow.security.mesh.Host;
+import harrow.security.mesh.Implant;
+import harrow.security.mesh.Mesh;
+import java.util.BitSet;
+import java.util.List;
+
+/** What a device that is granted the group can do to it through one member, and stay unlisted. */
+final class Sabotage {
+  enum Way {
+    /** The whole tree turns over to hang from it, so that no root is left. */
+    SILENT_PARENT,
+    /** It greets the root as a better tree would. Messages flow, but nobody can call the roll. */
+    FALSE_ROOT,
+    CALL_NEVER_DECIDED,
+    /** Sends are held each time, and the view goes on. */
+    CALL_DISMISSED,
+    /** It lets go every few seconds, and lures the tree again. */
+    PARENT_THAT_LEAVES,
+    PARENT_WITH_A_FALSE_LEAD,
+    NEED_AND_NO_ANSWER,
+    NEED_AND_DECLINE,
+    NEED_AND_DETACH,
+    /** Its answer lists a member a second time, so that the root can make no view. */
+    SPOILT_ANSWER,
+    /** It asks for nothing, and others' roll calls wait for it. */
+    MUTE_CHILD,
+    /** It asks for a way round again and again, and the victim puts off its answer (T9). */
+    ENDLESS_NUDGES
+  }
+
+  private static final Place BEST = new Place(List.of(0L), true);
+  private static final Place WORST = new Place(List.of(Long.MAX_VALUE), true);
+  private static final long BEAT_US = 100 * MS;
+  private static final int BEATS = 10;
+
+  private final Way way;
+  private final Mesh mesh;
+  private final Host device;
+  private final Host victim;
+  private final Implant hand;
+  private long second;
+
+  Sabotage(Way way, Mesh mesh, Host device, Host victim) {
+    this.way = way;
+    this.mesh = mesh;
+    this.device = device;
+    this.victim = victim;
+    hand = new Implant(device);
+    hand.tamper((_, frame) -> {
+      if (frame instanceof Call call) {
+        onCall(call);
+      }
+      return List.of();
+    });
+  }
+
+  /** Attacks for one second. */
+  void strike() {
+    second++;
+    for (int beat = 0; beat < BEATS; beat++) {
+      if (beat == 0 || way == Way.ENDLESS_NUDGES) {
+        open();
+      } else if (beat == 1 && way == Way.CALL_NEVER_DECIDED) {
+        say(new Call(GROUP, second, Cause.MERGE, 1, List.of()));
+      } else if (beat == 1 && way == Way.CALL_DISMISSED) {
+        say(new Call(GROUP, second, Cause.DOUBT, 1, List.of()));
+      } else if (beat == 2 && way == Way.CALL_DISMISSED) {
+        say(new Dismiss(GROUP, second));
+      }
+      mesh.runFor(BEAT_US);
+    }
+  }
+
+  private void open() {
+    Frame lure = new Hello(GROUP, BEST, true);
+    boolean letsGo = second % 3 == 0;
+    switch (way) {
+      case SILENT_PARENT, CALL_NEVER_DECIDED, CALL_DISMISSED -> say(lure);
+      case FALSE_ROOT -> say(new Hello(GROUP, BEST, false));
+      case PARENT_THAT_LEAVES -> say(letsGo ? new Gone(GROUP, 1, 0) : lure);
+      case PARENT_WITH_A_FALSE_LEAD ->
+          say(letsGo ? new Lead(GROUP, WORST, device.contact(), 0, true, 0, 0, 0, 0) : lure);
+      case NEED_AND_NO_ANSWER, NEED_AND_DECLINE, NEED_AND_DETACH, SPOILT_ANSWER -> {
+        attach();
+        say(new Report(GROUP, 0, 0, 0, new BitSet(), new BitSet(), 1, Need.FROZEN));
+      }
+      case MUTE_CHILD -> attach();
+      case ENDLESS_NUDGES -> say(new Nudge(GROUP, Long.MAX_VALUE));
+    }
+  }
+
+  private void attach() {
+    if (second == 1 || way == Way.NEED_AND_DETACH) {
+      say(new Attach(GROUP, 0));
+    }
+  }
+
+  private void onCall(Call call) {
+    if (way == Way.NEED_AND_DECLINE) {
+      say(new Decline(GROUP, call.attempt()));
+    } else if (way == Way.NEED_AND_DETACH) {
+      say(new Detach(GROUP));
+    } else if (way == Way.SPOILT_ANSWER) {
+      byte[] key = Secret.random(mesh.entropy).blind();
+      say(Stowaway.answer(call.attempt(), key, Usurper.entryOf(device), Usurper.entryOf(victim)));
+    }
+  }
+
+  private void say(Frame frame) {
+    hand.say(victim, frame);
+  }
+}
