@@ -16,7 +16,8 @@ attempt fell to 404,273 states.
 million states (2 GB, 45 s). Exactly a factor of four of that was the variable that says who is cut
 off, which adds no behaviour where any frame can be lost. The tests therefore run one attempt with
 acknowledgements and named sides (three messages, 1.3 million states), and two attempts without
-either (4.4 million, 7 s). Acknowledgements together with two attempts are not checked.
+either (4.4 million, 7 s). Acknowledgements together with two attempts were checked later, by hand: 42.6 million
+states, 4.6 GB and three minutes are too much for the tests.
 
 **Outcomes without senders.** An acknowledgement means "delivered", so an outcome can be checked at
 the instant that it could be given, for every position at once, with no sender and no history in the
