@@ -26,7 +26,7 @@ is in, so an honest follower would drop messages while the node had room. The ra
 whose flush makes up for what was dropped.
 
 **Not fixed.** A granted device can call the roll, or never answer one, without joining. Refusing that would refuse every joiner. The
-remedy is to revoke it; `harrow status` shows whom a rekey is waiting for.
+remedy is to revoke it, and [a node now names it](unlisted-devices.md).
 
 **Wrong turns.** The first test of switching signatures off failed before the fix and after it: it tampered at the root, and the
 victim's parent was another member. It now tampers at all of them, and was run against the old code again.
@@ -50,8 +50,9 @@ check of a peer's grant. The tests of the key agreement altered real installs, w
 was needed; `FalseTermsTest` makes sound installs instead. Why replayed frames from an ungranted device did no harm without the grant's
 check was not looked into; it now also tries a flawless join.
 
-Two still go unnoticed: "an install before our answer" and "no steps". Behind both stands the commitment, which the sender could match
-only with a secret of the victim's.
+Two went unnoticed for longer: "an install before our answer" and "no steps". Behind both stands the commitment, which the sender could match
+only with something that the victim never sent. `LeakedFoldTest` takes that from the victim's memory. With either check deleted,
+the victim installs, and the test for that check fails.
 
 **The fuzzers had been blunt in three ways.** The script counted corpus lines in a subshell, so each run began from the last line alone.
 The member fuzzer's links were all near, so no parent ever dealt to couriers. And libFuzzer lengthens inputs slowly, so at 25 inputs a
