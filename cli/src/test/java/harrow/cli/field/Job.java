@@ -58,6 +58,10 @@ record Job(String command, Process process, Path stdout, Path stderr) {
   }
 
   void kill() {
+    // The JDK finds descendants by number alone, and an ended job's may be a stranger's by now.
+    if (!process.isAlive()) {
+      return;
+    }
     var family = process.descendants().toList();
     process.destroyForcibly();
     family.forEach(ProcessHandle::destroyForcibly);
