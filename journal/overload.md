@@ -47,6 +47,10 @@ Holding and refusing (O5, O8) worked from the start. Three things at the client'
 The scenario first lasted 90 s, which I had guessed before I knew what two cores carry. That is too short to do the work at all: with 1 and 2, 70,531 messages
 were left over. So it now lasts 150 s, with the same burst. Both rows are of that.
 
+Someone who had not made that change reviewed it, and ran the 90 s form again at 1374f68. It still fails: 110,924 messages were left over. But the nodes used 1.90 of their two
+cores, nobody was put out, no view changed, and every send had a true outcome in the end. To pass, two cores must carry 9,300 messages a second, which nothing
+promises; they carried 8,100. So that form was wrong. The 150 s form is as strict on all but speed, and the earlier code fails it. Of speed it asks only 5,800 a second.
+
 | `relief-300`, load 10 | put out | needless views | views installed | missed deadlines, late outcomes aside | missed messages |
 | --- | --- | --- | --- | --- | --- |
 | before | 933 | 733 | 130,490 | 248 | 1,187,415 |
