@@ -20,6 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** A stolen radio, from the authority's command to the other members' keys. */
 @Timeout(180)
 class RevocationIT {
+  /** Not asked of the faketime command, which can fail on a semaphore that a killed node left. */
+  private static final String LIBFAKETIME = "/usr/$LIB/faketime/libfaketime.so.1";
+
   @TempDir private Path directory;
   @AutoClose private Machine machine;
 
@@ -127,11 +130,10 @@ class RevocationIT {
   }
 
   private Device startYearsOff(Device device, int years) throws Exception {
-    String library = machine.run("", "faketime", "-f", "+0", "printenv", "LD_PRELOAD").output();
     device.environment.putAll(
         Map.of(
             "LD_PRELOAD",
-            library.strip(),
+            LIBFAKETIME,
             "FAKETIME",
             "%+dy".formatted(years),
             "FAKETIME_DONT_FAKE_MONOTONIC",
