@@ -15,3 +15,8 @@ That test then failed a third way, with `no_answer` for a sound peer. The node p
 netcheck waited 6 s for a dead address beside it and believed the last sample. So a sound link that nothing else used had just gone `idle`.
 Run by hand among three nodes, 1 of 72 checks of a sound link went that way. All three faults came from judging by one sample of a state that fades. Now netcheck probes for as long as it waits, and keeps the most telling
 thing said of each address after the first 2 s.
+
+That mending made a fourth, which showed in the test's next runs on a loaded machine: `no_answer` for a deaf peer. On a link that is no edge of a tree,
+the node said `probing` until its *last* knock was a second old, and now it never was. Among three simulated nodes, 10 of 300 checks between the two
+that were not the root went that way. Some also began with `up`, because a deaf peer's first packet echoes what it heard before the cut. Now the node
+counts from the *first* knock that has not been echoed, and that outweighs a late echo. Then 0 of 2,000 went wrong.

@@ -16,8 +16,11 @@ final class Knocker {
   /** A little more than a near heartbeat. */
   private static final long FRESH_US = 350 * MS;
 
+  private static final long IGNORED_US = 1000 * MS;
+
   private final RoundTrip roundTrip;
   private long knockedUs = LONG_AGO;
+  private long firstUnheardUs = LONG_AGO;
   private long dialledUs = LONG_AGO;
   private long shookUs = LONG_AGO;
   private boolean waiting;
@@ -32,7 +35,10 @@ final class Knocker {
     return nowUs - knockedUs >= gapUs;
   }
 
-  void knocked(long nowUs) {
+  void knocked(long nowUs, long echoedUs) {
+    if (wasHeard(firstUnheardUs, echoedUs)) {
+      firstUnheardUs = nowUs;
+    }
     knockedUs = nowUs;
     waiting = true;
   }
@@ -65,6 +71,12 @@ final class Knocker {
   /** Whether the peer has heard us about as lately as the round trip lets us know. */
   boolean isHeard(long nowUs, long echoedUs) {
     return Math.max(echoedUs, shookUs) >= nowUs - roundTrip.longUs() - FRESH_US;
+  }
+
+  /** Whether no knock has got through for a while, however recent the last one is. */
+  boolean isIgnored(long nowUs, long echoedUs) {
+    return !wasHeard(firstUnheardUs, echoedUs)
+        && nowUs - firstUnheardUs > IGNORED_US + roundTrip.smoothedUs();
   }
 
   boolean isWaiting() {

@@ -156,7 +156,7 @@ public final class Link {
   /** Sends one probe, or one dial. The listener hears if it is answered. */
   public void knock() {
     if (knocker.isReady(agenda.nowUs()) && links.mayKnock(!hasSession(), isFar())) {
-      knocker.knocked(agenda.nowUs());
+      knocker.knocked(agenda.nowUs(), echoes.latestUs());
       check();
     }
   }
@@ -405,7 +405,7 @@ public final class Link {
   }
 
   Status.Peer status() {
-    return peer.status(watch.reach(knocker, line.heardUs()), roundTripUs());
+    return peer.status(watch.reach(knocker, echoes.latestUs(), line.heardUs()), roundTripUs());
   }
 
   @Override

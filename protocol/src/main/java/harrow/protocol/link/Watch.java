@@ -85,12 +85,14 @@ final class Watch {
   }
 
   /** How it looks to a person. A peer that is still heard, but has stopped answering, is deaf. */
-  Status.Reach reach(Knocker knocker, long heardUs) {
+  Status.Reach reach(Knocker knocker, long echoedUs, long heardUs) {
     long nowUs = agenda.nowUs();
-    if (isLively()) {
+    // A deaf peer can seem lively, by a late echo of what it heard before.
+    boolean ignored = knocker.isIgnored(nowUs, echoedUs);
+    if (isLively() && !ignored) {
       return Status.Reach.UP;
     }
-    if (down || (knocker.isWaiting() && nowUs - knocker.knockedUs() > SECOND)) {
+    if (down || ignored) {
       boolean deaf = nowUs - heardUs < 3 * LIVELY_US && heardUs > detector.answeredUs() + SECOND;
       return deaf ? Status.Reach.ONE_WAY : Status.Reach.NO_ANSWER;
     }

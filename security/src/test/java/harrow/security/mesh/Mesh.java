@@ -40,6 +40,7 @@ public final class Mesh {
   private final Queue<Flight> flights = new ArrayDeque<>();
   private final Set<Address> apart = new HashSet<>();
   private final Set<Set<Address>> severed = new HashSet<>();
+  private final Set<Address> deaf = new HashSet<>();
   private final long delayUs;
   private Consumer<Datagram> eavesdropper = _ -> {};
   private long nowUs;
@@ -105,7 +106,13 @@ public final class Mesh {
     severed.add(Set.of(one.address(), other.address()));
   }
 
+  /** It hears nothing more, and is still heard. */
+  public void deafen(Host host) {
+    deaf.add(host.address());
+  }
+
   public void heal() {
+    deaf.clear();
     apart.clear();
     severed.clear();
   }
@@ -123,6 +130,7 @@ public final class Mesh {
   void carry(Datagram datagram) {
     eavesdropper.accept(datagram);
     if (apart.contains(datagram.from) == apart.contains(datagram.to)
+        && !deaf.contains(datagram.to)
         && !severed.contains(new HashSet<>(List.of(datagram.from, datagram.to)))) {
       inject(datagram);
     }
