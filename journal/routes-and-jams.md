@@ -26,6 +26,8 @@ carries 750: each lost probe brought quicker ones, then a verdict, then a search
 
 The price is a later verdict on idle links in a jam, by up to 3 s. One collapse against none is thin evidence; the shorter forming is in every batch.
 
+This rule has since been [replaced](collapse.md). It waited for queues to stand, and a queue that stands was soon no longer seen.
+
 ## Uplinks that the pacer could not see (L10)
 
 In hunt 11932 the sites are 2 ms apart and their own links take 20, so the links that crossed the uplink counted as near, and were not paced. Now heavy loss is an

@@ -33,7 +33,16 @@ final class Detector {
   private static final long THRIFT_US = 3000 * MS;
   private static final long SOFT_PROBE_US = 280 * MS;
 
-  private static final long JAM_PROBE_US = 600 * MS;
+  private static final long JAM_PROBE_US = 500 * MS;
+  private static final long JAM_DOUBT_US = 1500 * MS;
+  private static final long JAM_PATIENCE_US = 3000 * MS;
+
+  /**
+   * Up to the first round trip a deadline has room for half of that, and at the second for none.
+   */
+  private static final long ROOMY_US = 150 * MS;
+
+  private static final long TIGHT_US = 600 * MS;
   private static final long NEAR_HEARTBEAT_US = 300 * MS;
   private static final long PATIENT_HEARTBEAT_US = 1000 * MS;
   private static final long BUSY_GAP_US = 120 * MS;
@@ -155,7 +164,9 @@ final class Detector {
 
   long probeAtUs(long nowUs, boolean watched) {
     if (isInJam()) {
-      return Math.max(wantedProbeUs(nowUs, watched), lastAskedUs + JAM_PROBE_US);
+      return Math.max(
+          wantedProbeUs(nowUs, watched),
+          lastAskedUs + Math.min(JAM_PROBE_US, forJam(JAM_DOUBT_US)));
     }
     boolean overdue = unanswered > 1 && lastAskedUs >= askedUs[0] + replyUs();
     if (watched
@@ -233,12 +244,26 @@ final class Detector {
   }
 
   private long marginUs() {
-    return SLACK_US + PROBES_AFTER_FADE * (isInJam() ? JAM_PROBE_US : paceUs());
+    return SLACK_US + PROBES_AFTER_FADE * paceUs();
   }
 
   /** L17: probes that a jam drops bring more probes, and searches, which would keep it up. */
   private boolean isInJam() {
-    return roundTrip.isFar() && pacer.isJammed() && !carriesMessages();
+    return unanswered > 0
+        && roundTrip.isFar()
+        && !carriesMessages()
+        && roundTrip.way().excusesSilenceSince(askedUs[0]);
+  }
+
+  /** As much of an allowance for a jam as there is cause for, and the deadline has room for. */
+  private long forJam(long allowanceUs) {
+    if (!isInJam()) {
+      return 0;
+    }
+    long roomUs = TIGHT_US - Math.clamp(roundTrip.floorUs(), ROOMY_US, TIGHT_US);
+    return roundTrip.way().hasSpilledAbout(askedUs[0])
+        ? allowanceUs
+        : allowanceUs / 2 * roomUs / (TIGHT_US - ROOMY_US);
   }
 
   /** The longer the way, the less of the deadline can be spent on not noticing. */
@@ -277,15 +302,16 @@ final class Detector {
   }
 
   long doubtAtUs() {
-    return silentSinceUs() + (1 + pressure) * DOUBT_US;
+    return silentSinceUs() + (1 + pressure) * DOUBT_US + forJam(JAM_DOUBT_US);
   }
 
   long verdictAtUs(boolean watched) {
 
     if (!watched) {
-      return silentSinceUs() + UNWATCHED_PATIENCE_US;
+      return silentSinceUs() + UNWATCHED_PATIENCE_US + forJam(JAM_PATIENCE_US);
     }
-    long patienceUs = Math.max(FADE_US + marginUs(), patienceUs() - excusedUs);
+    long patienceUs =
+        Math.max(Math.max(FADE_US + marginUs(), forJam(JAM_PATIENCE_US)), patienceUs() - excusedUs);
     return Math.max(silentSinceUs() + wayBackUs() + patienceUs + graceUs(), slowReturnUs());
   }
 

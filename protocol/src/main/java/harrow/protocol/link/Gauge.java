@@ -14,7 +14,6 @@ final class Gauge {
   /** How long a sign of a queue is believed. */
   static final long CROWDED_US = 700 * MS;
 
-  private static final long JAM_US = 3 * SECOND;
   private static final long BEST_MEMORY_US = 4 * SECOND;
   private static final long LONGEST_QUEUE_US = 300 * MS;
 
@@ -40,7 +39,6 @@ final class Gauge {
 
   private long queueUs;
   private long queuedUs = LONG_AGO;
-  private long queuesSinceUs = LONG_AGO;
 
   /** What one period showed. */
   record Reading(
@@ -56,7 +54,7 @@ final class Gauge {
     queuedEchoes += way.queuedOutwardsUs() > Window.QUEUE_FORMING_US ? 1 : 0;
     queueUs += (Math.min(way.latestQueueUs(), LONGEST_QUEUE_US) - queueUs) / 4;
     if (way.queueingUs() > Window.QUEUE_FORMING_US) {
-      queuesSinceUs = agenda.nowUs() - queuedUs < CROWDED_US ? queuesSinceUs : agenda.nowUs();
+
       queuedUs = agenda.nowUs();
     }
   }
@@ -124,9 +122,5 @@ final class Gauge {
   /** When a link last had a queue. */
   long queuedUs() {
     return queuedUs;
-  }
-
-  boolean isJammed() {
-    return agenda.nowUs() - queuedUs < CROWDED_US && queuedUs - queuesSinceUs > JAM_US;
   }
 }

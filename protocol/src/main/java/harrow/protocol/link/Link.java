@@ -33,8 +33,8 @@ public final class Link {
   private final Agenda agenda;
   private final Peer peer;
   private final Line line;
-  private final RoundTrip roundTrip = new RoundTrip();
-  private final Knocker knocker = new Knocker(roundTrip);
+  private final RoundTrip roundTrip;
+  private final Knocker knocker;
   private final Window window;
   private final Detector detector;
   private final Watch watch;
@@ -52,6 +52,8 @@ public final class Link {
     agenda = links.station.agenda;
     peer = new Peer(contact);
     line = new Line(links.sessions);
+    roundTrip = new RoundTrip(links.wayTo(contact.site()));
+    knocker = new Knocker(roundTrip);
     window = new Window(roundTrip, links.pacer);
     stream = new Stream(0, roundTrip, window);
     boolean follows = links.station.contact().name().compareTo(contact.name()) > 0;
@@ -133,6 +135,15 @@ public final class Link {
         || dispatcher.cadence.hasRestedFromChatter();
   }
 
+  /** Whether the way to the peer's site has lately shown a queue (L17). */
+  public boolean isCrowded() {
+    return way().isCrowded(agenda.nowUs());
+  }
+
+  Way way() {
+    return roundTrip.way();
+  }
+
   public boolean isFar() {
     return roundTrip.isFar();
   }
@@ -155,7 +166,7 @@ public final class Link {
 
   /** Sends one probe, or one dial. The listener hears if it is answered. */
   public void knock() {
-    if (knocker.isReady(agenda.nowUs()) && links.mayKnock(!hasSession(), isFar())) {
+    if (knocker.isReady(agenda.nowUs()) && (hasSession() || links.mayDial())) {
       knocker.knocked(agenda.nowUs(), echoes.latestUs());
       check();
     }
@@ -275,6 +286,9 @@ public final class Link {
       reset(returns ? highestEpoch + 1 : 0);
     }
     peer.proved(proved, session.credential(), peerBoot);
+    if (!proved.site().equals(way().site)) {
+      roundTrip.goesBy(links.wayTo(proved.site()));
+    }
     line.heard(agenda.nowUs(), session);
     if (roundTripUs > 0) {
       roundTrip.sample(agenda.nowUs(), roundTripUs);
@@ -293,6 +307,7 @@ public final class Link {
     Header header = Header.read(in);
     line.heard(nowUs, session);
     detector.heard(nowUs);
+    way().lost(nowUs, session.skipped());
     if (header.epoch() > stream.epoch) {
       reset(header.epoch());
     }
@@ -329,6 +344,7 @@ public final class Link {
       answered(sentUs);
       if (isFar()) {
         links.pacer.gauge.echoed(roundTrip);
+        way().echoed(nowUs, roundTrip.latestQueueUs());
       }
     }
     return sentUs;

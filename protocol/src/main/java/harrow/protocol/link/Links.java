@@ -74,9 +74,6 @@ public final class Links {
   /** The handshakes that searches may begin. */
   private final TokenBucket dials = new TokenBucket(96, 125);
 
-  /** Knocks that a jam drops bring more searches, whose knocks would keep it up for good (L17). */
-  private final TokenBucket jammedKnocks = new TokenBucket(16, 10);
-
   private boolean networkLarge;
   private boolean stirred;
   private long sweptUs = LONG_AGO;
@@ -287,9 +284,18 @@ public final class Links {
     }
   }
 
-  boolean mayKnock(boolean needsHandshake, boolean far) {
-    return (!(far && pacer.isJammed()) || jammedKnocks.take(station.nowUs()))
-        && (!needsHandshake || dials.take(station.nowUs()));
+  boolean mayDial() {
+    return dials.take(station.nowUs());
+  }
+
+  /** The way that other links to that site share, or a new one. */
+  Way wayTo(String site) {
+    for (Link link : all()) {
+      if (!site.isEmpty() && link.way().site.equals(site)) {
+        return link.way();
+      }
+    }
+    return new Way(site);
   }
 
   private void sweep() {

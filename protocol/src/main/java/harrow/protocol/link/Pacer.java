@@ -154,11 +154,6 @@ final class Pacer {
     return agenda.nowUs() - Math.max(gauge.queuedUs(), limitedUs) < Gauge.CROWDED_US;
   }
 
-  /** Whether queues have stood for longer than any view change keeps them. */
-  boolean isJammed() {
-    return gauge.isJammed();
-  }
-
   /** Whether we have more to send than the uplink has lately shown that it takes. */
   boolean isFull() {
     return agenda.nowUs() - limitedUs < PERIOD_US

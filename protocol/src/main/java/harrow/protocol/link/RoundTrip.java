@@ -14,6 +14,7 @@ final class RoundTrip {
 
   private static final long OVERFLOW_MEMORY_US = 30 * SECOND;
 
+  private Way way;
   private Floor floor = new Floor();
   private Floor wayBack = new Floor();
   private Route route = new Route();
@@ -24,6 +25,20 @@ final class RoundTrip {
   private long smoothedUs = ASSUMED_US;
   private long variationUs;
   private long latestUs;
+  private long backQueueUs;
+
+  RoundTrip(Way way) {
+    this.way = way;
+  }
+
+  /** The peer has proved to be in another site than was thought. */
+  void goesBy(Way newWay) {
+    way = newWay;
+  }
+
+  Way way() {
+    return way;
+  }
 
   void sample(long nowUs, long sampleUs) {
     if (!measured) {
@@ -35,7 +50,10 @@ final class RoundTrip {
     // A pause at either end looks like one huge round trip, and must not slow the next verdict.
     latestUs =
         Math.clamp(sampleUs, 0, measured ? Math.min(MAX_US, longUs() + MAX_RISE_US) : MAX_US);
-    floor.sample(nowUs, latestUs);
+    // L17: a queue that stood until it became the floor would be sent more, as a long way is.
+    long leastUs = way.isSpilling(nowUs) ? way.floor.limit(latestUs) : latestUs;
+    way.floor.sample(nowUs, leastUs);
+    floor.sample(nowUs, leastUs);
     if (!measured) {
       measured = true;
       smoothedUs = latestUs;
@@ -48,8 +66,10 @@ final class RoundTrip {
 
   private void startAfresh() {
     measured = false;
+    way.rerouted();
     floor = new Floor();
     wayBack = new Floor();
+    backQueueUs = 0;
     route = new Route();
   }
 
@@ -63,12 +83,14 @@ final class RoundTrip {
     boolean slower =
         measured
             && route.hasLengthened(nowUs, sampleUs - floor.us(), backUs - wayBack.us())
-            && !queuesLikely;
+            && !queuesLikely
+            && !way.isSpilling(nowUs);
     if (slower) {
       startAfresh();
     }
     sample(nowUs, sampleUs);
-    wayBack.sample(nowUs, backUs);
+    wayBack.sample(nowUs, way.isSpilling(nowUs) ? wayBack.limit(backUs) : backUs);
+    backQueueUs = backUs - wayBack.us();
     return slower;
   }
 
@@ -78,7 +100,7 @@ final class RoundTrip {
 
   /** How long the packet last echoed was queued on its way out. */
   long queuedOutwardsUs() {
-    return measured ? latestUs - floor.us() - wayBack.excessUs() : 0;
+    return measured ? latestUs - floor.us() - backQueueUs : 0;
   }
 
   /** The way has lost much beside a queue. */
@@ -92,7 +114,7 @@ final class RoundTrip {
   }
 
   boolean isVeryFar() {
-    return measured && floor.us() >= Link.VERY_FAR_US;
+    return measured && floor.us() >= Link.VERY_FAR_US && !way.isSpilling(sampledUs);
   }
 
   boolean isMeasured() {

@@ -60,6 +60,7 @@ final class Window {
 
   void lost(long nowUs, int inFlightBytes) {
     loss += (1 - loss) * LOSS_MEMORY;
+    roundTrip.way().lost(nowUs, 1);
     if (loss > HEAVY_LOSS / 2 && isQueueing()) {
       roundTrip.overflowed(nowUs);
     }

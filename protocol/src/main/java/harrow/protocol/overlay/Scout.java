@@ -124,7 +124,9 @@ public final class Scout {
   }
 
   public void onAnswer(Link link) {
-    if (missing.containsKey(link.name()) && tree.place().root() >= root) {
+    // At a heal everyone's greetings come at once, and one from each side's root is enough (L17).
+    boolean mayGreet = !link.isCrowded() || (tree.isRoot() && !targets.isEmpty());
+    if (mayGreet && missing.containsKey(link.name()) && tree.place().root() >= root) {
       greet(link);
     }
   }
@@ -155,7 +157,7 @@ public final class Scout {
     if (chances != null && station.agenda.due(chanceUs)) {
       chanceUs = station.nowUs() + sloth * chances.gapUs();
       Member member = chances.next();
-      if (member != null && sought.contains(member)) {
+      if (member != null && sought.contains(member) && !links.to(member.contact()).isCrowded()) {
         seek(member);
       }
     }

@@ -47,9 +47,14 @@ final class Standbys {
     }
     List<Member> first = shape.betters(1, parent.isFar() ? BETWEEN_SITES : IN_SITE);
     while (tried < first.size()) {
-      Link link = links.to(first.get(tried++).contact());
-      if (!link.hasSession()) {
-        link.knock();
+      Link link = links.to(first.get(tried).contact());
+      if (link.hasSession()) {
+        tried++;
+      } else {
+        if (!link.isCrowded()) {
+          tried++;
+          link.knock();
+        }
         nextUs = station.nowUs() + station.pick(MAX_GAP_US);
         return;
       }

@@ -15,8 +15,12 @@ final class ReplayWindow {
         || (highest - counter < SPAN && (seen[word(counter)] & 1L << counter) == 0);
   }
 
-  /** Only for a fresh counter whose packet was authentic. */
-  void mark(long counter) {
+  /**
+   * Only for a fresh counter whose packet was authentic. Returns how many it skips, or -1 if it is
+   * late.
+   */
+  int mark(long counter) {
+    int skipped = Math.clamp(counter - highest - 1, -1, SPAN);
     if (counter > highest) {
       long passed = Math.min(WORDS, counter / Long.SIZE - highest / Long.SIZE);
       for (int i = 1; i <= passed; i++) {
@@ -25,6 +29,7 @@ final class ReplayWindow {
       highest = counter;
     }
     seen[word(counter)] |= 1L << counter;
+    return skipped;
   }
 
   private static int word(long counter) {

@@ -33,6 +33,7 @@ public final class Session {
   private final int remoteIndex;
   private final ReplayWindow window = new ReplayWindow();
   private long nextCounter;
+  private int skipped;
   private boolean closed;
   private @Nullable Object attachment;
 
@@ -72,6 +73,13 @@ public final class Session {
   /** True once half of the counters are spent: time to dial another (S8). */
   public boolean worn() {
     return nextCounter >= COUNTER_END / 2;
+  }
+
+  /**
+   * How many packets were missing just before the last to arrive, or -1 if that was one of them.
+   */
+  public int skipped() {
+    return skipped;
   }
 
   public boolean closed() {
@@ -118,7 +126,7 @@ public final class Session {
       endpoint.counters.count(Counter.PACKETS_FORGED);
       return false;
     }
-    window.mark(counter);
+    skipped = window.mark(counter);
     return true;
   }
 
