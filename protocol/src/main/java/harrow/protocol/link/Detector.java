@@ -261,7 +261,7 @@ final class Detector {
       return 0;
     }
     long roomUs = TIGHT_US - Math.clamp(roundTrip.floorUs(), ROOMY_US, TIGHT_US);
-    return roundTrip.way().hasSpilledAbout(askedUs[0])
+    return roundTrip.way().hasSpilledAbout(askedUs[0]) && !roundTrip.isVeryFar()
         ? allowanceUs
         : allowanceUs / 2 * roomUs / (TIGHT_US - ROOMY_US);
   }

@@ -114,7 +114,7 @@ final class RoundTrip {
   }
 
   boolean isVeryFar() {
-    return measured && floor.us() >= Link.VERY_FAR_US && !way.isSpilling(sampledUs);
+    return measured && floor.us() >= Link.VERY_FAR_US && !way.hidesItsLength(sampledUs);
   }
 
   boolean isMeasured() {

@@ -29,11 +29,15 @@ final class Way {
   /** Idle links say little, so unless packets show the loss to be over, it is believed for long. */
   private static final long SPILL_MEMORY_US = 8 * SECOND;
 
+  /** After so many in a row with little loss, the floor has been seen without a full queue. */
+  private static final int ENOUGH_CALM = 50;
+
   /** Empty if this is one link's alone, because its peer has no site. */
   final String site;
 
   Floor floor = new Floor();
   private double loss;
+  private int calmPackets;
   private long heavySinceUs;
   private long heavyUs = LONG_AGO;
   private long queuedUs = LONG_AGO;
@@ -58,18 +62,26 @@ final class Way {
     } else if (loss < HEAVY_LOSS / 2) {
       heavyUs = spilledUs = LONG_AGO;
     }
+    if (calmPackets < ENOUGH_CALM) {
+      calmPackets = loss < HEAVY_LOSS ? calmPackets + 1 : 0;
+    }
   }
 
   /** A link has found itself on another route, so none of this holds any more. */
   void rerouted() {
     floor = new Floor();
-    loss = 0;
+    loss = calmPackets = 0;
     heavyUs = spilledUs = queuedUs = LONG_AGO;
   }
 
   /** Whether an uplink on it is offered more than it carries, so that its delay is no distance. */
   boolean isSpilling(long nowUs) {
     return nowUs - spilledUs < SPILL_MEMORY_US;
+  }
+
+  /** Whether it may have been full ever since it was first measured, and so only seem long. */
+  boolean hidesItsLength(long nowUs) {
+    return calmPackets < ENOUGH_CALM && isSpilling(nowUs);
   }
 
   /** Whether what can wait had better not be sent. */

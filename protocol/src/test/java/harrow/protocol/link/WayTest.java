@@ -40,6 +40,14 @@ class WayTest {
   }
 
   @Test
+  void aWayThatWasSeenCalmAndLongStaysLong() {
+    carry(6, 600, 0);
+    carry(5, 850, 1);
+
+    assertThat(link.isVeryFar()).isTrue();
+  }
+
+  @Test
   void aLongWayIsBelievedOnceTheLossIsOver() {
     carry(1, 5, 0);
     carry(5, 600, 1);
