@@ -23,6 +23,12 @@ final class Gauge {
   private static final double SPILL = 0.4;
   private static final int MIN_SIGNS = 3;
 
+  private static final int FIRST_FLIGHT_BYTES = 24_000;
+  private static final int OUTRUN = 3;
+
+  /** What is left of a period's bytes in the next, which makes a memory of a second or two. */
+  private static final double KEPT = 0.85;
+
   private final Agenda agenda;
 
   private long periodUs;
@@ -32,6 +38,8 @@ final class Gauge {
   private int echoes;
   private int queuedEchoes;
 
+  private double sentLately;
+  private double arrivedLately;
   private double latestPerSecond;
   private double bestPerSecond;
   private boolean wasQueueing;
@@ -59,7 +67,17 @@ final class Gauge {
     }
   }
 
+  void sent(int bytes) {
+    sentLately += bytes;
+  }
+
+  /** Whether far more has just been sent than has arrived, as when a burst meets a thin uplink. */
+  boolean isOutrun() {
+    return sentLately > FIRST_FLIGHT_BYTES + OUTRUN * arrivedLately;
+  }
+
   void arrived(int bytes) {
+    arrivedLately += bytes;
     arrivals++;
     arrivedBytes += bytes;
   }
@@ -85,6 +103,8 @@ final class Gauge {
     Reading reading = new Reading(periodUs, perSecond, isQueueing(), strained, isOverflowing());
     wasQueueing = isQueueing();
     wasSpilling = isSpilling();
+    sentLately *= KEPT;
+    arrivedLately *= KEPT;
     periodUs = agenda.nowUs();
     arrivedBytes = 0;
     arrivals = losses = echoes = queuedEchoes = 0;

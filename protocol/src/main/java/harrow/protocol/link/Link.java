@@ -112,7 +112,19 @@ public final class Link {
    * log, where it does not stand in the way of a view change, and is dropped if the child moves.
    */
   public int room() {
-    return stream.isBacklogged() ? 0 : Math.min(links.pacer.portion(roundTrip), window.bytes());
+    return stream.isBacklogged() || hasOutrunUplink()
+        ? 0
+        : Math.min(links.pacer.portion(roundTrip), window.bytes());
+  }
+
+  /**
+   * L18. What is queued must be sent, even if couriers take over. Long ways have a {@link Ramp}.
+   */
+  private boolean hasOutrunUplink() {
+    return links.pacer.gauge.isOutrun()
+        && isFar()
+        && !roundTrip.isVeryFar()
+        && stream.outbound.isOverdue(agenda.nowUs());
   }
 
   /** Whether it is not so far behind that a copy for it had better be dropped. */

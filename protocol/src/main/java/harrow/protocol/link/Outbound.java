@@ -243,6 +243,15 @@ final class Outbound {
     return NEVER;
   }
 
+  /**
+   * Whether the oldest segment in flight is lost, or would have been acknowledged on a clear way.
+   */
+  boolean isOverdue(long nowUs) {
+    Segment oldest = inFlight.peek();
+    return oldest != null
+        && (oldest.lost || nowUs - oldest.sentUs > roundTrip.floorUs() + Window.QUEUE_FORMING_US);
+  }
+
   boolean isIdle() {
     return queue.isEmpty() && inFlight.isEmpty();
   }

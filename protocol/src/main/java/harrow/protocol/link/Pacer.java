@@ -136,6 +136,7 @@ final class Pacer {
 
   void spend(RoundTrip way, int bytes) {
     all.spend(bytes);
+    gauge.sent(bytes);
     ramp.bucket.spend(way.isVeryFar() ? bytes : 0);
   }
 
