@@ -4,13 +4,13 @@ import gc
 import json
 from collections import Counter
 
-from . import audits, conduct, deadlines, holding, order, outcomes, views
+from . import audits, conduct, deadlines, holding, naming, order, outcomes, views
 from .history import History
 
 SHOWN = 4
 RULES = (
     *(views.one_key, views.only_members, views.moved_with, views.restart_is_new, views.revocation),
-    audits.key_audit,
+    *(audits.key_audit, naming.names_have_causes),
     *(order.no_gaps, order.one_order, order.as_sent, order.sender_order),
     *(outcomes.one_outcome, outcomes.stable_is_saved, outcomes.no_false_witness),
     *(outcomes.unknown_stays_behind, outcomes.refused_never_left),

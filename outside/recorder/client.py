@@ -35,7 +35,8 @@ class Client(asyncio.Protocol):
         for line in lines:
             event = condense(json.loads(line))
             if event["event"] == "status":
-                event = {"event": "status", "revoked": event.get("revoked")}
+                unlisted = {each["group"]: each["unlisted"] for each in event["groups"]}
+                event = {"event": "status", "revoked": event.get("revoked"), "unlisted": unlisted}
             self._record.add("in", client=self.name, body=event)
             self._react(event)
 

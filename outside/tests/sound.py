@@ -125,7 +125,7 @@ def record():
     s.t = 140
     s.add("revoke", node="a", victim="c")
     s.hear("a", "revoked", "revoked")
-    s.hear("b", "status", "status", revoked=["c"])
+    s.hear("b", "status", "status", revoked=["c"], unlisted={"g": []})
     s.hear_view("v8", "a")
 
     s.t = 151

@@ -68,6 +68,11 @@ def rival(asked=120, answered=120.1, confirmed=True, node="b", group="g"):
     return doctor
 
 
+def named(device, at, by="a", revoked=()):
+    body = {"event": "status", "revoked": list(revoked), "unlisted": {"g": [device]}}
+    return lambda lines: lines.append({"t": at, "kind": "in", "tag": None, "client": by, "body": body})
+
+
 PUT_OUT = repeat("revoked", 154, event="left", reason="slow")
 UNCONFIRMED = change("left", confirmed=False)
 BOTH_OF_V2 = ["a/1", "b/1"]
@@ -89,6 +94,11 @@ DOCTORED = {
     "a joiner with a past": ("restart_is_new", "has a past", change("v6 C", next_seq=4)),
     "a revoked device listed": ("revocation", "known to be", change("v8 a", members=["a/1", "c/2"])),
     "a revocation that stayed put": ("revocation", "never learned", drop("status")),
+    "a stranger named": ("names_have_causes", "not granted", named("z", 35)),
+    "a revoked device named": ("names_have_causes", "revoked", named("c", 158, revoked="c")),
+    "a name from before a restart": ("names_have_causes", "own start", named("a", 85, by="C")),
+    "a name that a view did not clear": ("names_have_causes", "after a view", named("c", 45)),
+    "a member named": ("names_have_causes", "view lists", named("b", 110)),
     "no audit": ("key_audit", "without an audit", change("v1 b", audit=None)),
     "a leaf used again": ("key_audit", "leaf recurs", misstate("v3 c", leaf="v1 c/1")),
     "a tree used again": ("key_audit", "top recurs", misstate("v3 c", top="top v1", origin="top v1")),
@@ -180,6 +190,9 @@ class RulesTest(unittest.TestCase):
 
     def test_a_reader_that_stalls_on_through_a_pause_may_be_put_out(self):
         self.assertNotIn("away_is_not_slow", objections(PUT_OUT, change("read", t=153.5)))
+
+    def test_a_device_that_was_kept_out_for_long_may_be_named(self):
+        self.assertEqual(objections(named("c", 35)), {})
 
     def test_a_crash_excuses_a_member(self):
         stable = change("outcome m7", result="stable", missing=None)
