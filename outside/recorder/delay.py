@@ -9,14 +9,17 @@ import struct
 import subprocess
 import sys
 import time
+from collections import defaultdict
 from pathlib import Path
 
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
 JITTER = 0.05
 LATE_S = 0.1
+LONGEST_QUEUE_S = 0.2
+SOURCE_SITE = 14  # the third byte of a packet's source address
 
 
-def start(sites, round_trip_ms):
+def start(sites, round_trip_ms, uplink_mbit_s):
     """The process ends with the namespace."""
     tun = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
     fcntl.ioctl(tun, TUNSETIFF, struct.pack("16sH22x", b"far", IFF_TUN | IFF_NO_PI))
@@ -31,13 +34,14 @@ def start(sites, round_trip_ms):
         "rule del pref 0",
     ]
     subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
-    return subprocess.Popen([sys.executable, __file__, str(tun), str(round_trip_ms / 2000)], pass_fds=[tun])
+    arguments = map(str, (tun, round_trip_ms / 2000, uplink_mbit_s * 1e6 / 8))
+    return subprocess.Popen([sys.executable, __file__, *arguments], pass_fds=[tun])
 
 
-def carry(tun, one_way_s):
+def carry(tun, one_way_s, bytes_per_s):
     if os.geteuid() == 0 and Path("/proc/self/uid_map").read_text().split()[1] == "0":
         os.nice(-10)  # a late delay line is a cut that the record does not show
-    waiting = []
+    waiting, free_at = [], defaultdict(float)
     while True:
         now = time.monotonic()
         if waiting and now - waiting[0][0] > LATE_S:
@@ -45,9 +49,12 @@ def carry(tun, one_way_s):
         while waiting and waiting[0][0] <= now:
             os.write(tun, heapq.heappop(waiting)[1])
         if select.select([tun], [], [], waiting[0][0] - now if waiting else None)[0]:
-            due = time.monotonic() + one_way_s * random.uniform(1 - JITTER, 1)
-            heapq.heappush(waiting, (due, os.read(tun, 2048)))
+            packet, now = os.read(tun, 2048), time.monotonic()
+            site = packet[SOURCE_SITE]
+            if free_at[site] - now <= LONGEST_QUEUE_S:
+                free_at[site] = max(free_at[site], now) + len(packet) / bytes_per_s
+                heapq.heappush(waiting, (free_at[site] + one_way_s * random.uniform(1 - JITTER, 1), packet))
 
 
 if __name__ == "__main__":
-    carry(int(sys.argv[1]), float(sys.argv[2]))
+    carry(int(sys.argv[1]), float(sys.argv[2]), float(sys.argv[3]))

@@ -49,7 +49,7 @@ def make_nodes(harrow, record, random, addresses, grants, logs):
 
 
 async def observe(record, nodes):
-    """Asks what each node knows to be revoked, and notes when the recorder itself ran late."""
+    """Asks what each node knows to be revoked and whom it names, and notes when the recorder itself ran late."""
     while True:
         for node in nodes.values():
             for client in node.attached():
@@ -82,7 +82,7 @@ async def play(harrow, given):
     record.add("plan", seed=given.seed, grants=grants, round_trip_ms=given.rtt, loss_percent=given.loss)
     network = Network(record, addresses, given.loss)
     if given.rtt:
-        delay.start([f"10.0.{site}.0/24" for site in range(SITES)], given.rtt)
+        delay.start([f"10.0.{site}.0/24" for site in range(SITES)], given.rtt, given.uplink)
     nodes = make_nodes(harrow, record, random, addresses, grants, given.out)
     await asyncio.gather(*(node.start() for node in nodes.values()))
     for node in nodes.values():
