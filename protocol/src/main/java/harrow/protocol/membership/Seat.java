@@ -78,10 +78,10 @@ final class Seat {
     incarnation = station.entropy.nextLong();
     tree = new Tree(station, group, Rank.of(group, station.contact()));
     repair = new Repair(station, links, tree);
-    merge = new Merge(station, links, group, tree);
+    detours = new Detours(station.agenda, group, tree);
+    merge = new Merge(station, links, group, tree, detours);
     scout = new Scout(station, links, tree, merge);
     Muster muster = new Muster(station, links, group);
-    detours = new Detours(station.agenda, group, tree);
     orphans = new Orphans(tree, views, repair, merge, muster, detours);
     sharing = new Sharing(station.agenda, links);
     rekey = new Rekey(station, group, tree, views, sharing, detours, this::me, this::onInstalled);

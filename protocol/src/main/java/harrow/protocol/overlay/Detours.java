@@ -10,8 +10,12 @@ import harrow.protocol.roster.Rank;
 import harrow.protocol.station.Agenda;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Offers this member as the way round, to those who have lost a root that it reaches (T9). */
+/**
+ * Offers this member as the way round: to those who have lost a root that it reaches (T9), and to a
+ * parent that it has left for a better tree (T8).
+ */
 public final class Detours {
   private static final long LIFE_US = SECOND;
   private static final long SLACK_US = 60 * MS;
@@ -38,6 +42,8 @@ public final class Detours {
   private final String group;
   private final Tree tree;
   private final List<Nudged> nudges = new ArrayList<>(0);
+  private @Nullable Link follower;
+  private long followerDueUs;
 
   public Detours(Agenda agenda, String group, Tree tree) {
     this.agenda = agenda;
@@ -61,6 +67,20 @@ public final class Detours {
     nudges.add(new Nudged(link, Rank.of(group, link.contact()), root, agenda.nowUs()));
   }
 
+  /** The invitation may queue behind all that a new view has let go, and so may the reply. */
+  void inviteFormerParent(Link former) {
+    new Hello(group, tree.place(), true).sendTo(former);
+    if (former.floorUs() >= Link.VERY_FAR_US) {
+      follower = former;
+      followerDueUs = agenda.nowUs() + former.floorUs() * 7 / 2;
+    }
+  }
+
+  /** That member has a root as good as ours, and needs no way round. */
+  void onArrived(Link link) {
+    follower = link == follower ? null : follower;
+  }
+
   public void poll() {
     offer(false);
   }
@@ -71,6 +91,9 @@ public final class Detours {
    */
   public boolean areAwaited() {
     offer(true);
+    if (follower != null) {
+      return true;
+    }
     for (Nudged nudged : nudges) {
       if (isStranded(nudged)
           && nudged.invitedUs != NEVER
@@ -84,6 +107,10 @@ public final class Detours {
 
   /** A call shows that the way to the root works. */
   private void offer(boolean called) {
+    if (follower != null
+        && (tree.child(follower) != null || follower.isDoubted() || agenda.due(followerDueUs))) {
+      follower = null;
+    }
     if (nudges.isEmpty()) {
       return;
     }
@@ -113,9 +140,10 @@ public final class Detours {
         || agenda.nowUs() - sinceUs > LIFE_US + tree.roundTripUs();
   }
 
+  /** On a long way even a deep place is better than a view apart, and a merge after it. */
   private boolean canLead(Nudged nudged) {
     return tree.parent() != null
-        && tree.place().path().size() <= 2
+        && (tree.place().path().size() <= 2 || tree.spanUs() >= Link.VERY_FAR_US)
         && tree.place().sure()
         && tree.place().canCarry(nudged.rank);
   }

@@ -30,6 +30,7 @@ public final class Merge {
   private final Links links;
   private final String group;
   private final Tree tree;
+  private final Detours detours;
   private @Nullable Offer offer;
 
   private @Nullable Link unsure;
@@ -39,11 +40,12 @@ public final class Merge {
   private long sightedUs = LONG_AGO;
   private long splitUs = LONG_AGO;
 
-  public Merge(Station station, Links links, String group, Tree tree) {
+  public Merge(Station station, Links links, String group, Tree tree, Detours detours) {
     this.station = station;
     this.links = links;
     this.group = group;
     this.tree = tree;
+    this.detours = detours;
   }
 
   /** A view has been installed without members that were lost. */
@@ -63,6 +65,9 @@ public final class Merge {
 
   public void onHello(Link link, Hello hello) {
     Place theirs = hello.place();
+    if (theirs.root() <= tree.place().root()) {
+      detours.onArrived(link);
+    }
     // A link that is down may be one-way. If it is not, the reply will show that.
     if (theirs.root() > tree.place().root()
         || (link.isDown() && isBetter(theirs, hello.follow()))) {
@@ -85,6 +90,8 @@ public final class Merge {
     } else if (isBetter(theirs, false)) {
       unsure = link;
       unsureUs = station.nowUs();
+    } else if (hello.follow()) {
+      decline(link);
     }
   }
 
@@ -119,6 +126,9 @@ public final class Merge {
     Link parent = tree.parentLink();
     boolean withdrawn = offer.follow && tree.child(offer.link) != null;
     if (withdrawn || offer.link == parent || !isBetter(offer.place, offer.follow)) {
+      if (offer.follow && !withdrawn) {
+        decline(offer.link);
+      }
       offer = null;
     } else if ((parent == null || offer.follow) && station.nowUs() - offer.atUs < OFFER_LIFE_US) {
       if (offer.link.isTwoWay()) {
@@ -136,11 +146,18 @@ public final class Merge {
     }
   }
 
+  /** On a long way, whoever has invited us may be keeping a roll call waiting. */
+  private void decline(Link inviter) {
+    if (inviter.floorUs() >= Link.VERY_FAR_US) {
+      greet(inviter);
+    }
+  }
+
   /** A root that has only just failed to reach them gets no slack, where the deadline has none. */
   private long rootsTurnUs(Link across) {
     boolean pressing =
         station.nowUs() - splitUs < AFTER_SPLIT_US && tree.spanUs() >= Link.VERY_FAR_US;
-    return pressing ? 2 * tree.spanUs() : ROOTS_TURN_US + 3 * across.roundTripUs();
+    return pressing ? tree.spanUs() : ROOTS_TURN_US + 3 * across.roundTripUs();
   }
 
   /** A child that outranks us came for a root that is lost, and would let go before a call. */
@@ -157,7 +174,7 @@ public final class Merge {
     tree.attach(taken.link, taken.place);
     tree.promote();
     if (former != null && !former.isDoubted()) {
-      new Hello(group, tree.place(), true).sendTo(former);
+      detours.inviteFormerParent(former);
     }
   }
 
