@@ -182,7 +182,7 @@ final class Rekey {
       taken.remove();
     }
     callersEdge = caller == null ? null : tree.uplink(caller);
-    rollCall = new RollCall(station, call, caller, views.bases(), children, tree.spanUs());
+    rollCall = new RollCall(station, call, caller, views.bases(), children);
   }
 
   private void onInstall(RollCall current, Link from, Install install) {

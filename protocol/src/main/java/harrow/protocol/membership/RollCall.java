@@ -41,10 +41,7 @@ final class RollCall {
   private static final long PATIENCE_PER_LEVEL_US = 400 * MS;
   private static final long MIN_PATIENCE_US = SECOND;
 
-  /**
-   * Children that attach later than this, or on a long way two round trips after it, wait for the
-   * next attempt, so churn cannot stall one.
-   */
+  /** Children that attach later than this wait for the next attempt, so churn cannot stall one. */
   private static final long OPEN_US = SECOND;
 
   /** A child that has answered, and so is in the key. */
@@ -63,23 +60,16 @@ final class RollCall {
   private final Set<Link> called = new LinkedHashSet<>();
   private final List<Branch> branches = new ArrayList<>();
   private final long startUs;
-  private final long openUs;
   private boolean answered;
 
   /** The caller is null at the root. The bases are the rosters that this member holds. */
   RollCall(
-      Station station,
-      Call call,
-      @Nullable Link caller,
-      List<Roster> bases,
-      List<Link> children,
-      long spanUs) {
+      Station station, Call call, @Nullable Link caller, List<Roster> bases, List<Link> children) {
     this.station = station;
     this.call = call;
     this.caller = caller;
     this.bases = bases;
     startUs = station.nowUs();
-    openUs = OPEN_US + (spanUs >= Link.VERY_FAR_US ? 2 * spanUs : 0);
     for (Link child : children) {
       include(child);
     }
@@ -89,7 +79,7 @@ final class RollCall {
 
   void include(Link child) {
     if (!answered
-        && station.nowUs() - startUs < openUs
+        && station.nowUs() - startUs < OPEN_US
         && sizeBelow(child) == 0
         && awaited.add(child)) {
       called.add(child);
