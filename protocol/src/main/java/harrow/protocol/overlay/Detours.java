@@ -140,10 +140,15 @@ public final class Detours {
         || agenda.nowUs() - sinceUs > LIFE_US + tree.roundTripUs();
   }
 
-  /** On a long way even a deep place is better than a view apart, and a merge after it. */
+  /**
+   * On a long way even a deep place is better than a view apart and a merge after it, unless the
+   * uplinks are too full for further moves.
+   */
   private boolean canLead(Nudged nudged) {
-    return tree.parent() != null
-        && (tree.place().path().size() <= 2 || tree.spanUs() >= Link.VERY_FAR_US)
+    Tree.Uplink parent = tree.parent();
+    return parent != null
+        && (tree.place().path().size() <= 2
+            || (tree.spanUs() >= Link.VERY_FAR_US && parent.capacity() == 0))
         && tree.place().sure()
         && tree.place().canCarry(nudged.rank);
   }
