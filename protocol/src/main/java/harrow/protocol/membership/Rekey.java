@@ -41,11 +41,16 @@ final class Rekey {
   /** The same once the next call has come, since the whole group then waits for the fetch. */
   private static final long CALLED_PATIENCE_US = SECOND / 2;
 
+  private static final long DISMISSAL_PATIENCE_US = SECOND / 4;
+
   /** Several times as many as a root can call in the life of one. Overflow forgets the oldest. */
   private static final int ATTEMPTS_REMEMBERED = 256;
 
   /** A view whose key we hold, waiting for the last messages of the old one. */
   private record Next(View view, Origin origin, Cause cause, long untilUs) {}
+
+  /** A tentative attempt that went on without us, and may yet be dismissed. */
+  private record Lapsed(RollCall rollCall, long untilUs) {}
 
   private final Station station;
   private final String group;
@@ -56,6 +61,7 @@ final class Rekey {
   private final Supplier<Member> me;
   private final Consumer<Views.Succession> installed;
   private @Nullable RollCall rollCall;
+  private @Nullable Lapsed lapsed;
   private @Nullable Next next;
   private @Nullable Flush flush;
   private boolean sated;
@@ -100,12 +106,13 @@ final class Rekey {
     Flush flushing = flush != null && flush.attempt() == frame.attempt() ? flush : null;
     switch (frame) {
       case Call call -> onCall(from, call);
-      case Decline _ when current != null && current.caller() == from -> abandonRollCall();
+      case Decline _ when current != null && current.caller() == from -> dropOut(current);
       case Decline _ when current != null -> onDecline(current, from);
       case Answer answer -> onAnswer(current, from, answer);
       case Install install when current != null && current.caller() == from ->
           onInstall(current, from, install);
       case Dismiss _ when current != null && current.caller() == from && tentative -> dismiss();
+      case Dismiss _ when hasLapsed(from, frame.attempt()) -> dismiss();
       case Fetch fetch when flushing != null -> flushing.onFetch(from, fetch);
       case Tail tail when flushing != null && !sated -> flushing.onTail(from, tail);
       case Decline _, Install _, Dismiss _, Fetch _, Tail _ -> {}
@@ -208,6 +215,10 @@ final class Rekey {
       rollCall.erase();
       rollCall = null;
     }
+    if (lapsed != null) {
+      lapsed.rollCall.dismiss();
+      lapsed = null;
+    }
     tentative = false;
     if (next == null) {
       views.carryOn();
@@ -238,6 +249,9 @@ final class Rekey {
   /** Takes whatever step the attempt is ready for. */
   void advance() {
     finishFlush();
+    if (lapsed != null && station.agenda.due(lapsed.untilUs)) {
+      abandonRollCall();
+    }
     RollCall current = rollCall;
     if (current == null) {
       return;
@@ -245,8 +259,10 @@ final class Rekey {
     Link caller = current.caller();
     boolean orphaned =
         caller == null ? !tentative && tree.parent() != null : tree.uplink(caller) != callersEdge;
-    if (orphaned || current.hasExpired()) {
+    if (current.hasExpired()) {
       abandonRollCall();
+    } else if (orphaned) {
+      dropOut(current);
     } else if (next == null && !awaitsVerdict() && current.isReadyToAnswer()) {
       drain();
       if (caller != null) {
@@ -379,7 +395,34 @@ final class Rekey {
     abandonFlush();
   }
 
+  /**
+   * V12: as a fade ends, a member may move and move back. That loses it the attempt, but the view
+   * need not end if a caller that can still be heard dismisses it.
+   */
+  private void dropOut(RollCall current) {
+    Link caller = current.caller();
+    if (!tentative || caller == null || caller.isDown()) {
+      abandonRollCall();
+      return;
+    }
+    current.withdraw();
+    current.erase();
+    rollCall = null;
+    tentative = false;
+    lapsed = new Lapsed(current, station.nowUs() + DISMISSAL_PATIENCE_US + tree.roundTripUs());
+  }
+
+  private boolean hasLapsed(Link caller, long attempt) {
+    return lapsed != null
+        && lapsed.rollCall.attempt() == attempt
+        && lapsed.rollCall.caller() == caller;
+  }
+
   private void abandonRollCall() {
+    if (lapsed != null) {
+      lapsed = null;
+      views.end();
+    }
     if (rollCall != null) {
       rollCall.withdraw();
       rollCall.erase();
