@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -26,10 +27,19 @@ class RegressionTest {
   @ParameterizedTest
   @MethodSource("scenarios")
   void keepsEveryPromise(Path file) throws IOException {
-    Report report =
-        Simulation.run(Plan.of(ScenarioParser.read(file), 1), Rig.ENGINE).judge().report();
+    Report report = run(file);
 
     assertThat(report.detail().violations()).isEmpty();
     assertThat(report.messages().missed()).isZero();
+  }
+
+  @Test
+  void aMoveAsAFadeEndsChangesNoView() throws IOException {
+    assertThat(run(Path.of("../scenarios/regressions/fade-and-move.toml")).needlessViews())
+        .isZero();
+  }
+
+  private static Report run(Path file) throws IOException {
+    return Simulation.run(Plan.of(ScenarioParser.read(file), 1), Rig.ENGINE).judge().report();
   }
 }
