@@ -72,4 +72,6 @@ the recorder's kind of cut at once. **Half of the runs failed, before the change
 The bridge had waited 3.3 s for a root that had just spent a second failing to reach the other side. Not waiting at all turns trees over at every short cut, which cost a tenth
 of the wait p99 there, so it waits two round trips (`SingleBridgeTest`). The first row was partly my own doing: a member told its former parent to follow, moved back to it in the same tick, and so cancelled the request.
 
+[A later check](bridges.md) found this cut late again, and the bridge now waits one.
+
 **Left.** Control frames still share one ordered stream with messages. A second stream would let a call overtake them, but an answer relies on that order (V3).
