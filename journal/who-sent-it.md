@@ -16,6 +16,7 @@ them. It missed 83 deadlines, and 12,063 sends had no outcome when it ended. No 
 keys or order was broken.
 
 At c999e9b, with seed 831, the wait p99 was 582 ms trusted and 20,749 signed, with the machine 49% and 96% busy. The signed run missed two deadlines and no message.
+At 2124e6a, with seed 881 on a faster machine, it was 528 and 1,271 ms, at 32% and 82% busy, and nothing was missed.
 
 **Chosen:** no signatures by default. Any member can ask for them, and a view is signed if one does, so a small
 command group can have them without the whole network paying. Signing a batch rather than each message
