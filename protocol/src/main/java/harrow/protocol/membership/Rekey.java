@@ -405,10 +405,7 @@ final class Rekey {
       abandonRollCall();
       return;
     }
-    current.withdraw();
-    current.erase();
-    rollCall = null;
-    tentative = false;
+    withdrawFrom(current);
     lapsed = new Lapsed(current, station.nowUs() + DISMISSAL_PATIENCE_US + tree.roundTripUs());
   }
 
@@ -424,12 +421,16 @@ final class Rekey {
       views.end();
     }
     if (rollCall != null) {
-      rollCall.withdraw();
-      rollCall.erase();
-      rollCall = null;
-      tentative = false;
+      withdrawFrom(rollCall);
       views.end();
     }
+  }
+
+  private void withdrawFrom(RollCall current) {
+    current.withdraw();
+    current.erase();
+    rollCall = null;
+    tentative = false;
   }
 
   private void abandonFlush() {
