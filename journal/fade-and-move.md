@@ -6,7 +6,7 @@ One member had ended its view, 150 ms after the cut was over.
 **How it was found.** I looked for violations in 8,000 simulated fades and saw none. That proved nothing: the lab counts such a view as *needless*, apart from the violations.
 Counting views, and with some jitter or a fade 20 ms longer, one run in twenty had one, before [the change for bridges](bridges.md) as after.
 
-**The cause,** in three traces. When a fade ends, everything that was held up arrives at once. A member takes a call that was made on a doubt. In the same tick it hears from a backup, moves there,
+**The cause,** in two of the three runs that I traced. When a fade ends, everything that was held up arrives at once. A member takes a call that was made on a doubt. In the same tick it hears from a backup, moves there,
 finds a loop and moves back. The edge that the call came by is a new one, so it abandons the attempt, and that ended the view (V12). The dismissal came 300 ms later.
 
 **Options.**
@@ -21,4 +21,4 @@ finds a loop and moves back. The edge that the call came by is a new one, so it 
 | fades of 510 to 550 ms, 500 runs | 27 | 7 |
 | fades of 500 ms, with jitter, 200 runs | 6 | 1 |
 
-`regressions/fade-and-move.toml` is one of the six. **The rest were not explained,** and the real run had no trace, so that this was its cause is an inference.
+The second row's *before* also lacks the change for bridges. `regressions/fade-and-move.toml` is one of its six, and was not traced. **The rest were not explained,** and the real run had no trace, so that this was its cause is an inference.
