@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 final class Camp implements AutoCloseable {
   static final String GROUP = "medics";
 
-  private static final List<String> NAMES =
+  static final List<String> NAMES =
       List.of("ana", "ben", "cho", "dev", "eli", "fay", "gus", "hal", "ida", "jo", "kim", "lev");
   private static final int AT_HQ = 7;
   private static final int PORT = 7400;

@@ -21,7 +21,7 @@ public final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (!Sandbox.isInside()) {
-      return Again.inSandbox(spec);
+      return Again.inSandbox(spec, Camp.NAMES.size());
     }
     try (Camp camp = new Camp(Sandbox.furnish())) {
       new Story(camp, System.out).tell();

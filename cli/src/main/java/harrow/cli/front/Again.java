@@ -10,8 +10,10 @@ public final class Again {
   private Again() {}
 
   /** Returns its exit code. */
-  public static int inSandbox(CommandSpec verb) throws IOException, InterruptedException {
+  public static int inSandbox(CommandSpec verb, int nodes)
+      throws IOException, InterruptedException {
     CommandLine program = verb.root().commandLine();
-    return Sandbox.run(program.getCommand().getClass(), program.getParseResult().originalArgs());
+    return Sandbox.run(
+        program.getCommand().getClass(), program.getParseResult().originalArgs(), nodes);
   }
 }

@@ -97,7 +97,10 @@ final class RunCommand implements Callable<Integer> {
     Files.createDirectories(out);
     return switch (way) {
       case SIM -> publish(simulate(plan));
-      case NETNS -> Sandbox.isInside() ? publish(runInNamespace(plan)) : Again.inSandbox(spec);
+      case NETNS ->
+          Sandbox.isInside()
+              ? publish(runInNamespace(plan))
+              : Again.inSandbox(spec, plan.nodes().size());
       case HOSTS ->
           real.hostsRun(plan, System.err::println)
                   .run(real.nodeCommand(), out.resolve("nodes"), this::publish)

@@ -15,12 +15,16 @@ public final class Sandbox {
   private static final String INSIDE = "harrow.sandboxed";
   private static final String SCRATCH = "/dev/shm";
 
+  private static final long USUAL_HEAP_MB = 4096;
+  private static final long HEAP_MB_PER_NODE = 14;
+
   /** Pauses of the lab would show up as delays of the network, so its collector must not pause. */
   private static final List<String> JVM_OPTIONS =
       List.of(
           "-XX:+UseZGC",
           "-Xmx16g",
-          "-XX:SoftMaxHeapSize=4g",
+          "-XX:SoftMaxHeapSize=" + USUAL_HEAP_MB + "m",
+          "-XX:+AlwaysPreTouch",
           "-XX:-UsePerfData",
           "--enable-native-access=ALL-UNNAMED");
 
@@ -30,14 +34,18 @@ public final class Sandbox {
     return Boolean.getBoolean(INSIDE);
   }
 
-  /** Runs the main class inside, on this terminal, and gives its exit code. */
-  public static int run(Class<?> main, List<String> arguments)
+  /**
+   * Runs the main class inside, on this terminal, with room to watch so many nodes. Gives its exit
+   * code.
+   */
+  public static int run(Class<?> main, List<String> arguments, int nodes)
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>();
     command.addAll(List.of(Programs.path("setpriv"), "--pdeathsig", "KILL"));
     command.addAll(unshare());
     command.addAll(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
     command.addAll(JVM_OPTIONS);
+    command.add("-Xms" + firstHeapMb(nodes) + "m");
     System.getProperties().stringPropertyNames().stream()
         .filter(name -> name.startsWith("harrow.lab."))
         .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
@@ -56,6 +64,15 @@ public final class Sandbox {
     Programs.run("", "ip", "link", "set", "lo", "up");
     Programs.run("", "mount", "-n", "-t", "tmpfs", "tmpfs", SCRATCH);
     return Path.of(SCRATCH);
+  }
+
+  /**
+   * On a virtual machine the first touch of a page can take 50 µs. A heap that grew as the traffic
+   * began would hold the readers up for seconds, so it is touched before any node starts.
+   */
+  private static long firstHeapMb(int nodes) {
+    long affordableMb = Math.min(USUAL_HEAP_MB, Proc.availableMemoryMb() / 8);
+    return Math.max(HEAP_MB_PER_NODE, Math.min(nodes * HEAP_MB_PER_NODE, affordableMb));
   }
 
   /** Root asks for a user namespace too where, as in a container, it may not make the others. */
