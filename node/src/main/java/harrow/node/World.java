@@ -36,6 +36,11 @@ record World(
   }
 
   @Override
+  public void unfinishedJoin(String group, String device) {
+    log.info("unfinished_join group=" + group + " device=" + device);
+  }
+
+  @Override
   public void unlisted(String group, String device) {
     log.unlisted(group, device);
   }

@@ -54,8 +54,30 @@ class UnlistedIT {
     }
   }
 
+  @Test
+  void oneJoinThatIsNeverFinishedIsLoggedAndCounted() throws Exception {
+    machine = new Machine(directory);
+    Device ana = machine.device("ana").start();
+    try (Line atAna = ana.connect().join()) {
+      atAna.awaitMembers(1);
+      try (Heckler trudy = new Heckler(machine.device("trudy"), ana)) {
+        while (group(atAna).path("waiting_for").isEmpty()) {
+          trudy.heckle();
+        }
+      }
+      while (status(atAna).at("/counters/joins_unfinished").asLong() == 0) {
+        Thread.sleep(100);
+      }
+      assertThat(ana.log()).contains("unfinished_join group=ops device=trudy");
+    }
+  }
+
+  private static JsonNode status(Line line) throws IOException {
+    return line.say("{'op':'status'}").await("status");
+  }
+
   private static JsonNode group(Line line) throws IOException {
-    return line.say("{'op':'status'}").await("status").at("/groups/0");
+    return status(line).at("/groups/0");
   }
 
   private static String page(String address) throws IOException {

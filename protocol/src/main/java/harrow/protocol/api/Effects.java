@@ -15,6 +15,9 @@ public interface Effects {
     return true;
   }
 
+  /** For the record: that device began to join here, and no view has listed it since (V13). */
+  default void unfinishedJoin(String group, String device) {}
+
   /** For the operator: that device keeps taking part without coming into a view (V13). */
   default void unlisted(String group, String device) {}
 

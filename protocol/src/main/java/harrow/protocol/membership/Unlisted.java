@@ -1,9 +1,11 @@
 package harrow.protocol.membership;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
+import harrow.protocol.api.Counter;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.TreeFrame.Attach;
@@ -18,11 +20,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names the devices that keep taking part in the tree and never come into a view (V13). They can
- * hold the group up, and an operator must know whom to revoke. No decision may rest on this: a
- * joiner that somebody else keeps out looks the same.
+ * Records each device that takes part in the tree and does not come into a view, and warns of one
+ * that keeps doing so (V13). They can hold the group up, and an operator must know whom to revoke.
+ * No decision may rest on this: a joiner that somebody else keeps out looks the same.
  */
 final class Unlisted {
+  /** The time that a heal may take. */
+  private static final long JOIN_US = 10 * SECOND;
+
   /** Five marks span twice the time that a heal may take, and more than two failed attempts. */
   private static final int MARKS_TO_NAME = 5;
 
@@ -40,6 +45,9 @@ final class Unlisted {
     int count;
     long latestUs = LONG_AGO;
     long announcedUs = LONG_AGO;
+
+    /** When it first took part since it was last recorded. */
+    long joiningSinceUs = NEVER;
   }
 
   private final Station station;
@@ -71,6 +79,15 @@ final class Unlisted {
     }
     for (Tree.Child child : tree.children()) {
       mark(child.link);
+    }
+    devices.forEach(this::recordIfOverdue);
+  }
+
+  private void recordIfOverdue(Device device, Marks marks) {
+    if (station.agenda.due(marks.joiningSinceUs + JOIN_US)) {
+      marks.joiningSinceUs = NEVER;
+      station.counters.count(Counter.JOINS_UNFINISHED);
+      station.effects.unfinishedJoin(group, device.name);
     }
   }
 
@@ -107,8 +124,12 @@ final class Unlisted {
     }
     Device device = new Device(proved.name(), proved.generation());
     Marks marks = marksOf(device);
+    if (marks == null) {
+      return;
+    }
     long nowUs = station.nowUs();
-    if (marks == null || nowUs - marks.latestUs < MARK_GAP_US) {
+    marks.joiningSinceUs = Math.min(marks.joiningSinceUs, nowUs);
+    if (nowUs - marks.latestUs < MARK_GAP_US) {
       return;
     }
     marks.count = Math.min(marks.count + 1, MARKS_TO_NAME);

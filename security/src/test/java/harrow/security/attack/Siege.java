@@ -40,6 +40,7 @@ final class Siege {
   final View oldView;
   final Entry underOldKey;
   final View view;
+  final Entry underPresentKey;
 
   Siege(Intruder kind) {
     mesh.eavesdrop(datagrams::add);
@@ -61,6 +62,7 @@ final class Siege {
     mesh.runFor(5 * SECOND);
     mesh.awaitView(0, members);
     view = implants.get(root()).view(GROUP);
+    underPresentKey = forgeryUnder(view);
     members.forEach(Host::forgetEvents);
     intruder = arrive(kind, past);
     intruder.forgetEvents();

@@ -59,6 +59,26 @@ class UnlistedTest {
     assertThat(secondsToSeeOffTheLast(sabotage)).isLessThan(3);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void oneBlowIsEnoughToBeRecorded(Way way) {
+    sabotage(way, members.getLast()).strike();
+    mesh.runFor(11 * SECOND);
+
+    assertThat(members).flatMap(Host::unfinishedJoins).containsOnly("trudy");
+  }
+
+  /** The third comes too soon after the second to be marked, and too late for the first record. */
+  @Test
+  void soIsABlowJustAfterARecord() {
+    Sabotage sabotage = sabotage(Way.NEED_AND_DETACH, members.getLast());
+    for (long pauseUs : new long[] {7 * SECOND, 2 * SECOND, 20 * SECOND}) {
+      sabotage.strike();
+      mesh.runFor(pauseUs);
+    }
+    assertThat(members).flatMap(Host::unfinishedJoins).containsExactly("trudy", "trudy");
+  }
+
   @Test
   void aSlowAttackIsNamedAtTheFifthBlowAndShownForTenMinutes() {
     Sabotage sabotage = sabotage(Way.NEED_AND_DETACH, members.getLast());
@@ -115,6 +135,7 @@ class UnlistedTest {
       mesh.runFor(6 * SECOND);
     }
     assertThat(with(joiner)).allMatch(host -> host.announced().isEmpty());
+    assertThat(with(joiner)).allMatch(host -> host.unfinishedJoins().isEmpty());
   }
 
   @Test

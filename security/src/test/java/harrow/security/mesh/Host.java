@@ -32,6 +32,7 @@ public final class Host implements Effects {
   private final List<Event> events = new ArrayList<>();
   private final Map<String, Event.View> views = new HashMap<>();
   private final Set<String> groups = new HashSet<>();
+  private final List<String> unfinishedJoins = new ArrayList<>();
   private final List<String> announced = new ArrayList<>();
   private Engine engine;
   private Memory disk;
@@ -114,6 +115,11 @@ public final class Host implements Effects {
     return announced;
   }
 
+  /** Those that its log would have recorded for one unfinished join, once for each line. */
+  public List<String> unfinishedJoins() {
+    return unfinishedJoins;
+  }
+
   public long count(Counter counter) {
     return status().counters().get(counter.name().toLowerCase(Locale.ROOT));
   }
@@ -173,6 +179,11 @@ public final class Host implements Effects {
       }
       default -> {}
     }
+  }
+
+  @Override
+  public void unfinishedJoin(String group, String device) {
+    unfinishedJoins.add(device);
   }
 
   @Override

@@ -1,0 +1,108 @@
+package harrow.security.attack;
+
+import static harrow.security.mesh.Mesh.GROUP;
+
+import harrow.crypto.Secret;
+import harrow.protocol.frame.Entry;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.LeaveFrame.Gone;
+import harrow.protocol.frame.LeaveFrame.Released;
+import harrow.protocol.frame.NodeFrame.Beacon;
+import harrow.protocol.frame.NodeFrame.Claim;
+import harrow.protocol.frame.NodeFrame.Preamble;
+import harrow.protocol.frame.NodeFrame.Referral;
+import harrow.protocol.frame.NodeFrame.Warning;
+import harrow.protocol.frame.RollCallFrame.Call;
+import harrow.protocol.frame.RollCallFrame.Cause;
+import harrow.protocol.frame.RollCallFrame.Decline;
+import harrow.protocol.frame.RollCallFrame.Dismiss;
+import harrow.protocol.frame.RollCallFrame.Fetch;
+import harrow.protocol.frame.RollCallFrame.Install;
+import harrow.protocol.frame.RollCallFrame.Tail;
+import harrow.protocol.frame.StreamFrame.Ack;
+import harrow.protocol.frame.StreamFrame.Ordered;
+import harrow.protocol.frame.StreamFrame.Shared;
+import harrow.protocol.frame.StreamFrame.Submit;
+import harrow.protocol.frame.StreamFrame.Want;
+import harrow.protocol.frame.TreeFrame.Absent;
+import harrow.protocol.frame.TreeFrame.Alarm;
+import harrow.protocol.frame.TreeFrame.Attach;
+import harrow.protocol.frame.TreeFrame.Detach;
+import harrow.protocol.frame.TreeFrame.Hello;
+import harrow.protocol.frame.TreeFrame.Lead;
+import harrow.protocol.frame.TreeFrame.Need;
+import harrow.protocol.frame.TreeFrame.Nudge;
+import harrow.protocol.frame.TreeFrame.Place;
+import harrow.protocol.frame.TreeFrame.Report;
+import harrow.protocol.frame.TreeFrame.Sighted;
+import harrow.protocol.keytree.Step;
+import harrow.protocol.roster.Member;
+import harrow.protocol.station.Contact;
+import harrow.security.mesh.Fields;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** The frames that an intruder might make up, with every id right. */
+final class Forgeries {
+  private static final byte[] LOW_ORDER = new byte[Step.KEY_BYTES];
+
+  private Forgeries() {}
+
+  static List<Frame> inRollCall(Siege siege, long attempt) {
+    long view = siege.view.id();
+    Member itself = Usurper.entryOf(siege.intruder);
+    List<Frame> frames = new ArrayList<>();
+    // Real steps and copaths, of other members, attempts and groups.
+    for (Frame frame : siege.frames) {
+      if (frame instanceof Install install) {
+        frames.add(Fields.with(Fields.with(install, "attempt", attempt), "group", GROUP));
+      }
+    }
+    frames.addAll(
+        List.of(
+            Stowaway.answer(attempt, Secret.random(siege.mesh.entropy).blind(), itself),
+            Stowaway.answer(attempt, LOW_ORDER, itself),
+            new Call(GROUP, attempt + 1, Cause.DOUBT, 1, List.of()),
+            new Dismiss(GROUP, attempt),
+            new Decline(GROUP, attempt),
+            new Fetch(GROUP, attempt, view, 0),
+            new Tail(GROUP, attempt, view, 1, List.of(siege.underPresentKey))));
+    return frames;
+  }
+
+  static List<Frame> everyKind(Siege siege, long attempt) {
+    long view = siege.view.id();
+    BitSet all = siege.view.roster().everyone();
+    Contact itself = siege.intruder.contact();
+    Place best = new Place(List.of(0L), true);
+    List<Entry> forged = List.of(siege.underPresentKey);
+    Ordered run = new Ordered(view, 1, 1, forged);
+    List<Frame> frames = inRollCall(siege, attempt);
+    frames.addAll(
+        List.of(
+            new Preamble(itself.address(), List.of(new byte[80])),
+            new Beacon(0, 1, false, 1),
+            new Claim(GROUP, itself, true),
+            new Referral(GROUP, siege.root().name(), List.of(itself)),
+            new Warning(""),
+            new Gone(GROUP, siege.view.roster().get(1).incarnation(), view),
+            new Released(GROUP, view, all),
+            new Absent(GROUP),
+            new Detach(GROUP),
+            new Sighted(GROUP, itself),
+            new Nudge(GROUP, 0),
+            new Hello(GROUP, best, true),
+            new Lead(GROUP, best, itself, view, true, 0, 0, 0, 1),
+            new Call(GROUP, attempt + 2, Cause.LOSS, 1, List.of()),
+            new Attach(GROUP, 1),
+            new Report(GROUP, view, 0, 1, all, all, 1, Need.FROZEN),
+            new Alarm(GROUP, view, all),
+            new Submit(view, forged),
+            run,
+            new Shared(run, all),
+            new Want(view, 0, 1),
+            new Ack(view, 1)));
+    return frames;
+  }
+}
