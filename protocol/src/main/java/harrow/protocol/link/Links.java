@@ -188,6 +188,17 @@ public final class Links {
     networkLarge = nodes > (networkLarge ? LARGE_NETWORK * 3 / 4 : LARGE_NETWORK);
   }
 
+  /** Whether a third or more of the ways that have been measured are long ones. */
+  public boolean areOftenLong() {
+    int measured = 0;
+    int longWays = 0;
+    for (Link link : all()) {
+      measured += link.floorUs() > 0 ? 1 : 0;
+      longWays += link.floorUs() >= Link.VERY_FAR_US ? 1 : 0;
+    }
+    return 3 * longWays >= measured;
+  }
+
   public boolean isNetworkLarge() {
     return networkLarge;
   }

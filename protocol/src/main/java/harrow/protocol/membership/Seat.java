@@ -288,8 +288,10 @@ final class Seat {
   private Shape.Terrain terrain() {
     boolean unlabelled = station.contact().site().isEmpty();
     boolean roomy = sharing.capacity() == 0 && links.hasRoomToSpare();
-    return new Shape.Terrain(
-        links.isNetworkLarge(), unlabelled && roomy && tree.spanUs() >= Link.VERY_FAR_US);
+    boolean dear = unlabelled && roomy && tree.spanUs() >= Link.VERY_FAR_US;
+    // One distant site is no reason for all the others to crowd the root's uplink.
+    boolean wasDear = shapedFor != null && shapedFor.dearLevels();
+    return new Shape.Terrain(links.isNetworkLarge(), dear && (wasDear || links.areOftenLong()));
   }
 
   boolean ration() {
