@@ -24,7 +24,8 @@ final class Gauge {
   private static final int MIN_SIGNS = 3;
 
   private static final int FIRST_FLIGHT_BYTES = 24_000;
-  private static final int OUTRUN = 3;
+  private static final int OUTRUN = 2;
+  private static final long OUTRUN_MEMORY_US = 1500 * MS;
 
   /** What is left of a period's bytes in the next, which makes a memory of a second or two. */
   private static final double KEPT = 0.85;
@@ -40,6 +41,7 @@ final class Gauge {
 
   private double sentLately;
   private double arrivedLately;
+  private long outrunUs = LONG_AGO;
   private double latestPerSecond;
   private double bestPerSecond;
   private boolean wasQueueing;
@@ -69,10 +71,20 @@ final class Gauge {
 
   void sent(int bytes) {
     sentLately += bytes;
+    outrunUs = isFarAhead() ? agenda.nowUs() : outrunUs;
   }
 
-  /** Whether far more has just been sent than has arrived, as when a burst meets a thin uplink. */
+  /**
+   * Whether far more has just been sent than has arrived, as when a burst meets a thin uplink.
+   * Holding back soon evens the two out, so it stays true while the queue stands, until the losses
+   * have been seen.
+   */
   boolean isOutrun() {
+    return isFarAhead()
+        || (queueUs > Window.QUEUE_FORMING_US && agenda.nowUs() - outrunUs < OUTRUN_MEMORY_US);
+  }
+
+  private boolean isFarAhead() {
     return sentLately > FIRST_FLIGHT_BYTES + OUTRUN * arrivedLately;
   }
 
