@@ -1,11 +1,13 @@
 package harrow.protocol.ordering;
 
+import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Shared;
+import harrow.protocol.link.Link;
 import harrow.protocol.link.Urgency;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -23,6 +25,14 @@ final class Couriers {
   /** How much faster than the group's present pace they may be dealt to, to work off a backlog. */
   private static final double HEADROOM = 1.25;
 
+  /** What an echo may take beyond the round trip, if it meets no queue. */
+  private static final long ECHO_SLACK_US = 60 * MS;
+
+  /** How much of the order may wait for a courier, as time at the group's pace and at the least. */
+  private static final long STOCK_US = 150 * MS;
+
+  private static final int MIN_STOCK_WEIGHT = Log.BATCH_WEIGHT;
+
   private final long view;
   private long turns;
 
@@ -33,18 +43,41 @@ final class Couriers {
   /** Deals what there is room for, and returns whether there was anything. */
   boolean deal(List<Follower> far, Log log, long stable, double weightPerSecond, long nowUs) {
     for (Follower follower : far) {
-      while (!follower.handsUs.isEmpty() && follower.link.hasEchoed(follower.handsUs.element())) {
-        follower.handsUs.remove();
-      }
-      // Its echo waits behind its copies, so this keeps its uplink's queue short.
-      double onTheWay = HEADROOM * weightPerSecond * follower.link.floorUs() / SECOND / far.size();
-      follower.hands = 1 + (int) (onTheWay / HAND_WEIGHT) - follower.handsUs.size();
+      follower.hands = handsFor(follower, weightPerSecond / far.size(), nowUs);
     }
     long before = turns;
     while (dealOne(far, log, stable, nowUs)) {
       turns++;
     }
     return turns > before;
+  }
+
+  /** Its echo waits behind its copies, so waiting for that keeps its uplink's queue short. */
+  private static int handsFor(Follower courier, double sharePerSecond, long nowUs) {
+    while (!courier.handsUs.isEmpty() && courier.link.hasEchoed(courier.handsUs.element())) {
+      courier.handsUs.remove();
+    }
+    long roundTripUs = courier.link.floorUs();
+    double onTheWay = HEADROOM * sharePerSecond * roundTripUs / SECOND;
+    int hands = 1 + (int) (onTheWay / HAND_WEIGHT) - courier.handsUs.size();
+    // One more as its copies go out, or its uplink would stand idle for the echo's round trip.
+    boolean idling =
+        hands == 0
+            && roundTripUs < Link.VERY_FAR_US
+            && nowUs - courier.handsUs.getLast() > roundTripUs + ECHO_SLACK_US;
+    return idling ? 1 : hands;
+  }
+
+  /**
+   * How much more should be numbered, when the order has been dealt so far. If the view ends first,
+   * each child must be sent its own copy of what is left.
+   */
+  static int appetite(Log log, long dealt, double weightPerSecond) {
+    int left = (int) Math.max(MIN_STOCK_WEIGHT, weightPerSecond * STOCK_US / SECOND);
+    for (long position = dealt + 1; position <= log.end() && left > 0; position++) {
+      left -= log.get(position).weight();
+    }
+    return left;
   }
 
   /** One hand, for those furthest behind. It stops where others are, so that they join up. */

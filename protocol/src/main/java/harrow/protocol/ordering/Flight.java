@@ -1,8 +1,9 @@
 package harrow.protocol.ordering;
 
 /**
- * How many signed messages a sender may have on their way to be numbered (O11). Members can take
- * minutes to check a window's worth of bytes, and what has gone out can no longer be refused.
+ * How many messages a sender may have on their way to be numbered, where they are signed (O11) or
+ * uplinks are thin (O10). A window's worth of bytes can then take minutes. What has gone out can no
+ * longer be refused, and is wasted if the view ends.
  */
 final class Flight {
   private static final int FIRST_LIMIT = 32;

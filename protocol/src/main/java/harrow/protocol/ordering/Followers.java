@@ -152,6 +152,18 @@ public final class Followers {
     return count;
   }
 
+  /** O10: how much more weight the sequencer should number for them. */
+  int appetite(Log log, Sharing sharing) {
+    if (!sharing.isOn() || !sharing.isFrugal()) {
+      return Integer.MAX_VALUE;
+    }
+    long dealt = log.start();
+    for (Follower follower : followers) {
+      dealt = follower.link.isFar() ? Math.max(dealt, follower.sent) : dealt;
+    }
+    return Couriers.appetite(log, dealt, sharing.weightPerSecond());
+  }
+
   /** Sends each child what it lacks and has room for, and returns whether there is more to send. */
   boolean feed(Log log, long stable, Sharing sharing) {
     boolean shared = sharing.isOn();

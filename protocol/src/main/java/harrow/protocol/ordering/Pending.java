@@ -9,6 +9,7 @@ import harrow.protocol.station.Station;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** This member's messages in one view that have gone out and have no outcome yet (O6). */
 public final class Pending {
@@ -35,7 +36,7 @@ public final class Pending {
   private final String view;
   private final Log log;
   private final int window;
-  private final boolean signed;
+  private final BooleanSupplier slow;
   private final Flight flight = new Flight();
   private final ArrayDeque<Unordered> unordered = new ArrayDeque<>(2);
   private final ArrayDeque<Ordered> ordered = new ArrayDeque<>(2);
@@ -43,12 +44,12 @@ public final class Pending {
   private int unorderedWeight;
   private long progressUs;
 
-  Pending(Station station, String group, String view, Log log, int members, boolean signed) {
+  Pending(Station station, String group, String view, Log log, int members, BooleanSupplier slow) {
     this.log = log;
     this.station = station;
     this.group = group;
     this.view = view;
-    this.signed = signed;
+    this.slow = slow;
     window = Math.clamp(GROUP_WINDOW / members, MIN_WINDOW, MAX_WINDOW);
   }
 
@@ -57,7 +58,7 @@ public final class Pending {
     int earned = log.weight() < ROOMY_LOG ? weight - unorderedWeight : 0;
     return weight < MAX_WINDOW
         && unorderedWeight < window + earned
-        && (!signed || flight.admits(unordered.size()))
+        && (!slow.getAsBoolean() || flight.admits(unordered.size()))
         && (unordered.isEmpty() || station.nowUs() - unordered.element().sentUs < SLOW_US);
   }
 
@@ -77,7 +78,7 @@ public final class Pending {
   void ordered(long counter, long position, long seq) {
     Unordered first = unordered.peek();
     if (first != null && first.entry.counter() == counter) {
-      if (signed) {
+      if (slow.getAsBoolean()) {
         flight.returned(unordered.size(), station.nowUs() - first.sentUs >= SLOW_US);
       }
       unordered.remove();

@@ -48,8 +48,8 @@ final class Sequencer {
     }
   }
 
-  /** Numbers what there is room for, and returns whether more is waiting. */
-  boolean poll(long nowUs, long roundTripUs, boolean roomToSpare) {
+  /** Numbers what there is room and appetite for, and returns whether more is waiting. */
+  boolean poll(long nowUs, long roundTripUs, boolean roomToSpare, int appetite) {
     long stableWeight = log.carried() - log.weight();
     if (stableWeight > sampledWeight && nowUs - sampledUs >= SAMPLE_US) {
       double rate = (stableWeight - sampledWeight) * (double) SECOND / (nowUs - sampledUs);
@@ -63,7 +63,8 @@ final class Sequencer {
             stablePerSecond * (BACKLOG_US + (roomToSpare ? 6 : 2) * roundTripUs) / SECOND,
             MIN_BACKLOG_WEIGHT,
             MAX_BACKLOG_WEIGHT);
-    while (!waiting.isEmpty() && log.weight() < room) {
+    for (int left = appetite; left > 0 && !waiting.isEmpty() && log.weight() < room; ) {
+      left -= waiting.element().weight();
       waitingWeight -= waiting.element().weight();
       log.append(waiting.remove());
     }

@@ -37,6 +37,7 @@ public final class Sharing {
   private double usualPerSecond;
 
   private int farChildren;
+  private boolean longWays;
   private long capacity;
   private long neededUs = LONG_AGO;
   private long endedUs = LONG_AGO;
@@ -48,7 +49,8 @@ public final class Sharing {
   }
 
   /** Takes the weight that the group has carried since the last poll. */
-  void poll(long weight, int farChildrenNow) {
+  void poll(long weight, int farChildrenNow, long roundTripUs) {
+    longWays = roundTripUs >= Link.VERY_FAR_US;
     long nowUs = agenda.nowUs();
     farChildren = farChildrenNow;
     unsampledWeight += weight;
@@ -95,6 +97,14 @@ public final class Sharing {
 
   boolean hasRoomToSpare() {
     return capacity == 0 && links.hasRoomToSpare();
+  }
+
+  /**
+   * Whether messages should wait at their senders rather than on the way, where a change of view
+   * wastes them. On long ways, waiting to be asked for costs more than that.
+   */
+  boolean isFrugal() {
+    return capacity > 0 && !longWays;
   }
 
   boolean isOn() {

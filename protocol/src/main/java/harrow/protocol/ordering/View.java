@@ -84,9 +84,14 @@ public final class View {
     label = HexFormat.of().formatHex(key.commitment(), 0, 2 * Long.BYTES);
     envelopes = new Envelopes(station.identity, key, roster, me);
     followers = new Followers(station.agenda, id, me, roster);
-    pending = new Pending(station, group, label, log, roster.size(), envelopes.areSigned());
+    pending = new Pending(station, group, label, log, roster.size(), this::isSlow);
     bornUs = station.nowUs();
     numbering = isSequencer() ? new Sequencer(log, roster.size(), bornUs) : null;
+  }
+
+  /** Whether a window's worth of messages could take the group many seconds. */
+  private boolean isSlow() {
+    return envelopes.areSigned() || sharing.isFrugal();
   }
 
   /** Takes a frame from a member of this view. Only a parent is believed on stability. */
@@ -165,19 +170,33 @@ public final class View {
     }
     long patienceUs = roundTripUs / 2 + COURIER_US + (ending ? 0 : roundTripUs + REPAIR_US);
     awaitsCouriers = parent != null && gaps.ask(id, parent, patienceUs);
-    sharing.poll(log.carried() - weighed, followers.farCount());
-    weighed = log.carried();
+    weigh(roundTripUs);
     settle();
     // What couriers had yet to bring when the view ends would be fetched by each child on its own.
     if (numbering != null && !(sharing.isOn() && ending)) {
-      boolean more = numbering.poll(station.nowUs(), roundTripUs, sharing.hasRoomToSpare());
-      settle();
-      if (more && log.weight() == 0) {
-        // Alone in the view, no acknowledgement will come to wake us.
-        station.agenda.soon();
-      }
+      number(numbering, roundTripUs);
     }
     if (followers.feed(log, stable, sharing)) {
+      station.agenda.soon();
+    }
+  }
+
+  /**
+   * Couriers are dealt to at the pace that is measured here, so it must count what waits for them.
+   */
+  private void weigh(long roundTripUs) {
+    int waiting = numbering != null && sharing.isFrugal() ? numbering.waitingWeight() : 0;
+    long offered = Math.max(weighed, log.carried() + waiting);
+    sharing.poll(offered - weighed, followers.farCount(), roundTripUs);
+    weighed = offered;
+  }
+
+  private void number(Sequencer sequencer, long roundTripUs) {
+    int appetite = followers.appetite(log, sharing);
+    boolean more = sequencer.poll(station.nowUs(), roundTripUs, sharing.hasRoomToSpare(), appetite);
+    settle();
+    // Nothing will come to wake us if we are alone in the view, or when a courier can take more.
+    if (more && (log.weight() == 0 || appetite < Integer.MAX_VALUE)) {
       station.agenda.soon();
     }
   }
