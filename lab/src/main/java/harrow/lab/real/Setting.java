@@ -2,6 +2,7 @@ package harrow.lab.real;
 
 import harrow.lab.linux.MachineException;
 import harrow.lab.linux.Proc;
+import harrow.lab.linux.Sandbox;
 import harrow.lab.plan.Plan;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,7 +29,9 @@ public record Setting(
 
   /** A machine that swaps or kills at random would only measure itself. */
   void requireMemory() {
-    long neededMb = LAB_MB + local.size() * (command.memoryMb() + LAB_MB_PER_NODE);
+    long labMb = LAB_MB + local.size() * LAB_MB_PER_NODE;
+    long takenMb = Sandbox.isInside() ? Runtime.getRuntime().totalMemory() >> 20 : 0;
+    long neededMb = local.size() * command.memoryMb() + Math.max(0, labMb - takenMb);
     long availableMb = Proc.availableMemoryMb();
     if (neededMb > availableMb) {
       throw new MachineException(
