@@ -15,7 +15,7 @@ public enum Counter {
   LINKS_DOWN("Verdicts that a link in use is down."),
   FRAMES_REJECTED("Authenticated frames dropped as malformed, unauthorised or false."),
   VIEWS("Views installed."),
-  JOINS_UNFINISHED("Times that a device took part in a group here and was in no view 10 s later."),
+  JOINS_UNFINISHED("Times that a device began to join a group here and was not seen to get in."),
   REKEY_DH("X25519 operations for group keys, abandoned attempts included."),
   REKEY_SIGNATURE_CHECKS("Signatures checked for group keys."),
   REKEY_PACKETS("Datagrams sent that carried part of a view change."),

@@ -164,6 +164,7 @@ final class Seat {
 
   /** The link has failed, which is a verdict on whoever hung by it. */
   void onReset(Link link) {
+    unlisted.onReset(link);
     View view = newest();
     if (rekey.hasFoldedIn(link)) {
       lostOnceFolded.add(link);
@@ -366,6 +367,7 @@ final class Seat {
   /** Gives up the seat, and returns those who must be told. */
   List<Link> vacate() {
     rekey.abandon();
+    unlisted.close();
     Set<Link> told = new LinkedHashSet<>(tree.neighbours());
     told.addAll(farewells.unanswered());
     return List.copyOf(told);

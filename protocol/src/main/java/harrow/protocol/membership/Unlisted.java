@@ -8,6 +8,7 @@ import harrow.crypto.Credential;
 import harrow.protocol.api.Counter;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame.Call;
+import harrow.protocol.frame.TreeFrame.Absent;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Nudge;
 import harrow.protocol.link.Link;
@@ -17,6 +18,7 @@ import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Station;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,8 +69,16 @@ final class Unlisted {
 
   /** These frames can do harm though their sender is no neighbour by the next poll. */
   void onFrame(Link from, Frame.ForGroup frame) {
-    if (frame instanceof Attach || frame instanceof Call || frame instanceof Nudge) {
+    boolean parental = tree.isParent(from) && !(frame instanceof Absent);
+    if (parental || frame instanceof Attach || frame instanceof Call || frame instanceof Nudge) {
       mark(from);
+    }
+  }
+
+  /** A parent on trial that gets rid of us in this way would be tried again and again. */
+  void onReset(Link link) {
+    if (tree.isParent(link)) {
+      mark(link);
     }
   }
 
@@ -85,6 +95,17 @@ final class Unlisted {
 
   private void recordIfOverdue(Device device, Marks marks) {
     if (station.agenda.due(marks.joiningSinceUs + JOIN_US)) {
+      record(device, marks);
+    }
+  }
+
+  /** This member is leaving, and will not see whether the others get in. */
+  void close() {
+    devices.forEach(this::record);
+  }
+
+  private void record(Device device, Marks marks) {
+    if (marks.joiningSinceUs != NEVER) {
       marks.joiningSinceUs = NEVER;
       station.counters.count(Counter.JOINS_UNFINISHED);
       station.effects.unfinishedJoin(group, device.name);
@@ -153,7 +174,8 @@ final class Unlisted {
       if (station.nowUs() - devices.firstEntry().getValue().latestUs < 2 * MARK_GAP_US) {
         return null;
       }
-      devices.pollFirstEntry();
+      Map.Entry<Device, Marks> oldest = devices.pollFirstEntry();
+      record(oldest.getKey(), oldest.getValue());
     }
     return devices.computeIfAbsent(device, _ -> new Marks());
   }

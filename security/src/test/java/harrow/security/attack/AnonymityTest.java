@@ -47,6 +47,15 @@ class AnonymityTest {
     assertThat(troubled).isGreaterThan(ATTACKS / 10);
   }
 
+  @Test
+  void butOneThatSaysNothingIsNotNamed() {
+    Siege siege = new Siege(Intruder.FORMER);
+    siege.mesh.runFor(20 * SECOND);
+
+    assertThat(talks(siege)).isTrue();
+    assertThat(siege.members).noneMatch(member -> names(member, siege.intruder));
+  }
+
   /** Returns whether a view ended or a send was held up. */
   private static boolean attack(Siege siege, Random random) {
     if (random.nextBoolean()) {

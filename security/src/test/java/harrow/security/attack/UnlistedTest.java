@@ -80,6 +80,32 @@ class UnlistedTest {
   }
 
   @Test
+  void soIsABlowThatDrivesItsVictimToLeave() {
+    sabotage(Way.SILENT_PARENT, members.getLast()).strike();
+    members.getLast().leave(GROUP);
+    mesh.runFor(8 * SECOND);
+
+    assertThat(members.getLast().unfinishedJoins()).containsExactly("trudy");
+  }
+
+  /** The root would hang from it nearly all the time, and never be free to call the roll. */
+  @Test
+  void soIsAMissingBetterThatLetsGoJustBeforeItsTrialEnds() {
+    Host better = members.getFirst().restart(members.getFirst().disk());
+    Host root = members.get(1);
+    List<Frame> heard = new ArrayList<>();
+    Implant hand = new Implant(better);
+    hand.record(heard, frame -> !(frame instanceof Frame.ForGroup));
+    for (int trial = 0; trial < 12; trial++) {
+      mesh.await(10 * SECOND, "a trial", () -> heard.stream().anyMatch(Attach.class::isInstance));
+      mesh.runFor(SECOND);
+      heard.clear();
+      hand.say(root, new Gone(GROUP, 1, 0));
+    }
+    assertThat(root.unfinishedJoins()).contains(better.name());
+  }
+
+  @Test
   void aSlowAttackIsNamedAtTheFifthBlowAndShownForTenMinutes() {
     Sabotage sabotage = sabotage(Way.NEED_AND_DETACH, members.getLast());
     for (int blow = 1; blow <= 5; blow++) {
