@@ -61,9 +61,10 @@ class UnlistedIT {
     try (Line atAna = ana.connect().join()) {
       atAna.awaitMembers(1);
       try (Heckler trudy = new Heckler(machine.device("trudy"), ana)) {
-        while (group(atAna).path("waiting_for").isEmpty()) {
+        while (status(atAna).at("/counters/handshakes").asLong() == 0) {
           trudy.heckle();
         }
+        trudy.heckle();
       }
       while (status(atAna).at("/counters/joins_unfinished").asLong() == 0) {
         Thread.sleep(100);
