@@ -22,3 +22,4 @@ new parent takes over. Those two are reasoned, not measured. On long ways it fai
 **Not tried:** a slow start for all far links. It would end the stall, and cost every wide uplink a second at each failover.
 
 Six seconds is still poor. What was sent before the first answer was due must still be repaired, copy by copy.
+[Later](thin-failovers.md) the rule turned out to let go too soon.

@@ -54,6 +54,13 @@ nodes shut out, and would let a long fault do the same, against the promise that
 bar at one node would only send the attacker to the next, and one that spread would be a revocation that any member could issue.
 And a barred attacker could still join and leave without end. So the decision stays with the authority.
 
+**The first blow.** Counting to five left a device four unnamed blows at each member, which joining and leaving would not have given it.
+Warning sooner would name honest nodes in every large merge. So the warning stays, and beneath it each join that no view has completed in 10 s is logged and counted.
+To keep the view open instead, its old root would have to call off every merge that stalls, though members that had answered could not know whether the other side had installed them. That was not built.
+
+`AnonymityTest` sends random runs of forged frames. Of 5,000, the group noticed 887, and each of those left the name. It found nothing new, and a reader found two holes: a missing better that
+lets go just before its trial ends, and so keeps the root from ever calling, and a victim that leaves within the 10 s. Both are closed, and each has a test that fails without that.
+
 **What it still gets away with** is in [SECURITY.md](../SECURITY.md#a-granted-device-that-is-not-in-the-view).
 
 **Wrong guesses.** A parent that lured a member and was gone in the same round trip was expected to leave the tree turned over, and so to end
