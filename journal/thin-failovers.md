@@ -21,9 +21,9 @@ its traffic fills only 41% of an uplink. The outside check's split of 9.2 s on c
 | L18 from twice, and for as long as the queue stands | 38 of 64 | never confirmed |
 | number only 150 ms ahead of the dealing | 28 of 96 | 21.5 s |
 | senders keep few on their way, as for signed messages | 1 of 96 | 13.5 s |
-| one more hand once the last has had a round trip | 1 of 160 | 5.5 to 6.0 s |
+| one more hand once the last has had a round trip | 1 of 48 | 5.6 s |
 
-The last row is three sets of seeds, on three nearly equal forms; the only one on the final code is 1 of 48.
+The last row is the final form, on fresh seeds. Nearly equal forms failed 0 or 1 of 48 to 64, with medians of 5.0 to 6.5 s.
 With real processes, in turn, `thin-uplinks` itself went from 10,349 / 6,176 / 6,669 / 7,014 to 3,680 / 2,563 / 4,918 / 4,861. One of those runs had a slower split, 3.6 s against 2.0.
 
 **Thrown away,** since each was within the noise or nearly so: more patience for a fetch; not repairing what is already in the child's stream; smaller portions beside a queue; larger hands.
