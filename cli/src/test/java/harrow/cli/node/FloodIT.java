@@ -57,7 +57,7 @@ class FloodIT {
       }
       flooding.get();
       double seconds = (System.nanoTime() - startNs) / 1e9;
-      JsonNode status = atVictim.say("{'op':'status'}").await("status");
+      JsonNode status = atVictim.status();
       System.out.printf(
           "%d packets from %d addresses in %.1f s; the node read %s; %d bytes drew %d;"
               + " peak memory %d to %d kB; %d messages stable%n",

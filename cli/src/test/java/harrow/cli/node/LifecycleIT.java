@@ -64,7 +64,7 @@ class LifecycleIT {
     String statement = Base64.getEncoder().encodeToString(machine.ca().revoke("thief").encode());
     ana.connect().say("{'op':'revoke','data':'" + statement + "'}").await("revoked");
     ana.kill();
-    JsonNode status = ana.start().connect().say("{'op':'status'}").await("status");
+    JsonNode status = ana.start().connect().status();
     assertThat(status.get("revoked").toString()).contains("thief");
   }
 

@@ -53,6 +53,10 @@ final class Line implements AutoCloseable {
     return event;
   }
 
+  JsonNode status() throws IOException {
+    return say("{'op':'status'}").await("status");
+  }
+
   JsonNode awaitMembers(int count) throws IOException {
     JsonNode view = await("view");
     while (view.path("members").size() != count) {

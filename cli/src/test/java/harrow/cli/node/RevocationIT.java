@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import harrow.cli.node.Machine.Device;
 import harrow.cli.node.Machine.Ended;
 import harrow.crypto.CredentialFiles;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Year;
@@ -55,14 +54,14 @@ class RevocationIT {
     try (Line atAna = ana.connect().join();
         Line atFuture = future.connect().join()) {
       atFuture.awaitMembers(2);
-      assertThat(status(atFuture).path("revoked").toString()).contains("thief");
+      assertThat(atFuture.status().path("revoked").toString()).contains("thief");
       try (Line atThief = thief.with("peer", future.listen).start().connect().join()) {
         assertThat(atThief.await("view").path("members")).hasSize(1);
-        while (!status(atThief).path("peers").toString().contains("revoked")) {
+        while (!atThief.status().path("peers").toString().contains("revoked")) {
           Thread.sleep(100);
         }
       }
-      assertThat(status(atAna).at("/groups/0/members").toString()).doesNotContain("thief");
+      assertThat(atAna.status().at("/groups/0/members").toString()).doesNotContain("thief");
     }
   }
 
@@ -87,7 +86,7 @@ class RevocationIT {
         }
         old = Files.readAllBytes(memory);
         revoke("thief", ana);
-        assertThat(status(atBo).path("revoked")).isEmpty();
+        assertThat(atBo.status().path("revoked")).isEmpty();
 
         relay.start();
         long healedNs = System.nanoTime();
@@ -108,7 +107,7 @@ class RevocationIT {
           view = atBo.await("view");
         }
         assertThat(view.path("members")).hasSize(2);
-        assertThat(status(atBo).path("revoked").toString()).contains("thief");
+        assertThat(atBo.status().path("revoked").toString()).contains("thief");
       }
     }
   }
@@ -146,9 +145,5 @@ class RevocationIT {
         .as("how far its clock is off")
         .isBetween(years - 1, years + 1);
     return device;
-  }
-
-  private static JsonNode status(Line line) throws IOException {
-    return line.say("{'op':'status'}").await("status");
   }
 }

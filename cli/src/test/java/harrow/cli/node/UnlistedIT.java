@@ -61,24 +61,20 @@ class UnlistedIT {
     try (Line atAna = ana.connect().join()) {
       atAna.awaitMembers(1);
       try (Heckler trudy = new Heckler(machine.device("trudy"), ana)) {
-        while (status(atAna).at("/counters/handshakes").asLong() == 0) {
+        while (atAna.status().at("/counters/handshakes").asLong() == 0) {
           trudy.heckle();
         }
         trudy.heckle();
       }
-      while (status(atAna).at("/counters/joins_unfinished").asLong() == 0) {
+      while (atAna.status().at("/counters/joins_unfinished").asLong() == 0) {
         Thread.sleep(100);
       }
       assertThat(ana.log()).contains("unfinished_join group=ops device=trudy");
     }
   }
 
-  private static JsonNode status(Line line) throws IOException {
-    return line.say("{'op':'status'}").await("status");
-  }
-
   private static JsonNode group(Line line) throws IOException {
-    return status(line).at("/groups/0");
+    return line.status().at("/groups/0");
   }
 
   private static String page(String address) throws IOException {
