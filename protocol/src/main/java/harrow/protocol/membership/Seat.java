@@ -290,8 +290,8 @@ final class Seat {
     boolean unlabelled = station.contact().site().isEmpty();
     boolean roomy = sharing.capacity() == 0 && links.hasRoomToSpare();
     boolean dear = unlabelled && roomy && tree.spanUs() >= Link.VERY_FAR_US;
-    // One distant site is no reason for all the others to crowd the root's uplink.
     boolean wasDear = shapedFor != null && shapedFor.dearLevels();
+    // One distant site is no reason for all the others to crowd the root's uplink.
     return new Shape.Terrain(links.isNetworkLarge(), dear && (wasDear || links.areOftenLong()));
   }
 

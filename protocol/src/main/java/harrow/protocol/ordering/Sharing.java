@@ -48,7 +48,7 @@ public final class Sharing {
     this.links = links;
   }
 
-  /** Takes the weight that the group has carried since the last poll. */
+  /** Takes the weight that the group has been offered since the last poll. */
   void poll(long weight, int farChildrenNow, long roundTripUs) {
     longWays = roundTripUs >= Link.VERY_FAR_US;
     long nowUs = agenda.nowUs();
