@@ -2,7 +2,6 @@ package harrow.protocol.link;
 
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
-import harrow.protocol.station.Contact;
 
 /** Decides what a link sends in a poll: segments, a probe, a bare acknowledgement, or nothing. */
 final class Dispatcher {
@@ -42,7 +41,7 @@ final class Dispatcher {
   }
 
   /** Sends what is due, and returns whether the link needs further polls. */
-  boolean flush(Stream stream, Contact contact) {
+  boolean flush(Stream stream) {
     long nowUs = agenda.nowUs();
     window.thrifty(detector.isThrifty(nowUs));
     detector.pressure(cadence.pressure(), nowUs);
@@ -52,7 +51,7 @@ final class Dispatcher {
     boolean probe = probeNow || (wanted && watch.probeAtUs(stream.outbound) <= nowUs);
     probeNow = false;
     if (probe) {
-      line.dialIfInDoubt(nowUs, contact);
+      line.dialIfInDoubt(nowUs);
     }
 
     boolean gathering = !probe && cadence.isGathering(stream.outbound);

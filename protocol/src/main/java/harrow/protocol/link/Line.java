@@ -6,7 +6,6 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.session.Session;
 import harrow.protocol.session.Sessions;
-import harrow.protocol.station.Contact;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +23,7 @@ final class Line {
   private static final int BOOTS_REMEMBERED = 64;
 
   private final Sessions sessions;
+  private final Peer peer;
   private final ArrayDeque<Session> open = new ArrayDeque<>(MAX_SESSIONS + 1);
   private final ArrayDeque<Long> retired = new ArrayDeque<>(0);
   private long heardUs = LONG_AGO;
@@ -31,8 +31,9 @@ final class Line {
   private int probesUnheard;
   private int dialsUnheard;
 
-  Line(Sessions sessions) {
+  Line(Sessions sessions, Peer peer) {
     this.sessions = sessions;
+    this.peer = peer;
   }
 
   /** The session to send in is the one last heard in, since the peer certainly has that one. */
@@ -50,7 +51,7 @@ final class Line {
   }
 
   /** Called beside each probe: dials, less and less often, if the session may be of no use. */
-  void dialIfInDoubt(long nowUs, Contact contact) {
+  void dialIfInDoubt(long nowUs) {
     Session session = current();
     boolean stale = nowUs - heardUs > STALE_US && probesUnheard++ > 0;
     long gapUs = session == null ? FIRST_REDIAL_US : 8 * FIRST_REDIAL_US;
@@ -62,7 +63,7 @@ final class Line {
             >= gapUs << Math.clamp(dialsUnheard - (session == null ? 2 : 0), 0, MAX_DOUBLINGS)) {
       dialledUs = nowUs;
       dialsUnheard++;
-      sessions.dial(nowUs, contact.address());
+      peer.forEachAddress(address -> sessions.dial(nowUs, address));
     }
   }
 

@@ -51,7 +51,7 @@ public final class Link {
     this.links = links;
     agenda = links.station.agenda;
     peer = new Peer(contact);
-    line = new Line(links.sessions);
+    line = new Line(links.sessions, peer);
     roundTrip = new RoundTrip(links.wayTo(contact.site()));
     knocker = new Knocker(roundTrip);
     window = new Window(roundTrip, links.pacer);
@@ -417,7 +417,7 @@ public final class Link {
   /** Sends what is due, and returns whether the link needs further polls. */
   boolean flush() {
     watch.review();
-    return dispatcher.flush(stream, contact());
+    return dispatcher.flush(stream);
   }
 
   void excuse(long pausedUs) {

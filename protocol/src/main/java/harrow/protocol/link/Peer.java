@@ -1,13 +1,22 @@
 package harrow.protocol.link;
 
 import harrow.crypto.Credential;
+import harrow.protocol.api.Address;
 import harrow.protocol.api.Status;
 import harrow.protocol.station.Contact;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Who is at the other end of a link: hearsay at first, and then what a handshake proved. */
 final class Peer {
+  /** One each from the roster and the directory, which may disagree. Overflow drops the oldest. */
+  private static final int MAX_HINTS = 2;
+
+  /** Where others have said that the peer is, since it last proved an address. */
+  private final ArrayDeque<Address> hints = new ArrayDeque<>(0);
+
   private Contact contact;
   private @Nullable Credential credential;
   private long boot;
@@ -16,16 +25,33 @@ final class Peer {
     this.contact = contact;
   }
 
-  /** Only a handshake changes a site that one has proved, since ranks follow from it. */
+  /**
+   * Only a handshake changes what one has proved (L1). A hint may be older than the proof or newer,
+   * and nothing says which, so its address is tried as well.
+   */
   void hinted(Contact hint) {
-    contact =
-        credential == null ? hint : new Contact(contact.name(), contact.site(), hint.address());
+    if (credential == null) {
+      contact = hint;
+    } else if (!hint.address().equals(contact.address())) {
+      hints.remove(hint.address());
+      hints.add(hint.address());
+      if (hints.size() > MAX_HINTS) {
+        hints.remove();
+      }
+    }
+  }
+
+  /** Visits every address that is worth a dial, the proved one first. */
+  void forEachAddress(Consumer<Address> visit) {
+    visit.accept(contact.address());
+    hints.forEach(visit);
   }
 
   void proved(Contact newContact, Credential newCredential, long newBoot) {
     contact = newContact;
     credential = newCredential;
     boot = newBoot;
+    hints.clear();
   }
 
   /** Whether a handshake is with another process than the last one was. */

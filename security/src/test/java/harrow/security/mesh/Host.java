@@ -34,6 +34,7 @@ public final class Host implements Effects {
   private final Set<String> groups = new HashSet<>();
   private final List<String> unfinishedJoins = new ArrayList<>();
   private final List<String> announced = new ArrayList<>();
+  private Address address;
   private Engine engine;
   private Memory disk;
   private boolean frozen;
@@ -42,6 +43,7 @@ public final class Host implements Effects {
   Host(Mesh mesh, Engine.Settings settings) {
     this.mesh = mesh;
     this.settings = settings;
+    address = settings.listen();
     restart(Memory.EMPTY);
   }
 
@@ -137,7 +139,11 @@ public final class Host implements Effects {
   }
 
   public Address address() {
-    return settings.listen();
+    return address;
+  }
+
+  void readdress(Address newAddress) {
+    address = newAddress;
   }
 
   public Contact contact() {

@@ -95,6 +95,13 @@ public final class Mesh {
     return members;
   }
 
+  /** Gives it another address, as DHCP would: its node runs on, and is not told. */
+  public void readdress(Host host, Address address) {
+    hosts.remove(host.address());
+    host.readdress(address);
+    hosts.put(address, host);
+  }
+
   /** Cuts these off from the rest, in place of any earlier split. */
   public void split(List<Host> side) {
     apart.clear();
