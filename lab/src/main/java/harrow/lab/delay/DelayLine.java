@@ -7,6 +7,7 @@ import harrow.lab.linux.Threads;
 import harrow.lab.linux.Tun;
 import harrow.lab.network.Conditions;
 import harrow.lab.network.Links;
+import harrow.lab.network.Losses;
 import harrow.lab.network.Network;
 import harrow.lab.network.UplinkQueue;
 import harrow.lab.plan.Plan;
@@ -49,7 +50,7 @@ public final class DelayLine implements AutoCloseable {
     StringBuilder setUp = new StringBuilder();
     for (int i = 0; i < streams.length; i++) {
       Tun tun = new Tun(DEVICE + i);
-      Wire wire = new Wire(gates, plan.dice().stream("lane", streams[i]));
+      Wire wire = new Wire(gates, new Losses(plan), plan.dice().stream("lane", streams[i]));
       Lane lane = new Lane(tun, wire, nodeOfIp, tickUs, () -> network, exit.apply(tun));
       lanes.add(lane);
       Threads.start("lane-" + i, lane::run);

@@ -85,7 +85,7 @@ final class Lane implements Runnable {
         Network now = network.get();
         // nftables would drop a cut packet on arrival, but only after it had loaded two uplinks.
         if (from != null && to != null && now.reaches(from.index(), to.index())) {
-          wire.send(nowUs, packet, from.site(), to.site(), now.links());
+          wire.send(nowUs, packet, from, to, now.links());
         }
       }
     }

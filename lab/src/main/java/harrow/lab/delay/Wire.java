@@ -2,7 +2,11 @@ package harrow.lab.delay;
 
 import harrow.lab.network.Conditions;
 import harrow.lab.network.Links;
+import harrow.lab.network.Losses;
+import harrow.lab.network.Uplink;
 import harrow.lab.network.UplinkQueue;
+import harrow.lab.plan.Plan;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalDouble;
@@ -30,25 +34,33 @@ final class Wire {
       new PriorityQueue<>(
           Comparator.comparingLong(Flight::dueUs).thenComparingLong(Flight::number));
   private final List<Gate> gates;
+  private final Losses losses;
   private final SplittableRandom random;
   private long numbered;
 
-  Wire(List<Gate> gates, SplittableRandom random) {
+  Wire(List<Gate> gates, Losses losses, SplittableRandom random) {
+    this.losses = losses;
     this.gates = gates;
     this.random = random;
   }
 
-  void send(long nowUs, byte[] packet, int fromSite, int toSite, Links links) {
+  void send(long nowUs, byte[] packet, Plan.Node from, Plan.Node to, Links links) {
+    int fromSite = from.site();
+    int toSite = to.site();
     boolean crosses = fromSite != toSite;
+    Uplink uplink = links.uplink(fromSite);
     OptionalLong leftUs =
         crosses
-            ? through(gates.get(fromSite).out(), links.uplinkKbitS(fromSite), nowUs, packet)
+            ? through(
+                gates.get(fromSite).out(), uplink.leavingKbitS(), uplink.queueMs(), nowUs, packet)
             : OptionalLong.of(nowUs);
     Conditions link = links.between(fromSite, toSite);
-    if (leftUs.isEmpty() || happens(link.lossPercent())) {
+    if (leftUs.isEmpty()
+        || !link.fits(packet.length, isFragment(packet))
+        || losses.loses(link, from, to, leftUs.getAsLong(), random)) {
       return;
     }
-    int entering = crosses && links.uplinkKbitS(toSite).isPresent() ? toSite : ARRIVED;
+    int entering = crosses && links.uplink(toSite).enteringKbitS().isPresent() ? toSite : ARRIVED;
     for (int copies = happens(link.duplicatePercent()) ? 2 : 1; copies > 0; copies--) {
       long oneWayUs = (long) (500 * (link.rttMs() + link.jitterMs() * random.nextDouble()));
       long heldUs = happens(link.reorderPercent()) ? random.nextLong(STRAGGLE_US) : 0;
@@ -64,7 +76,13 @@ final class Wire {
       if (site == ARRIVED) {
         receiver.accept(flight.packet(), flight.dueUs());
       } else {
-        through(gates.get(site).in(), links.uplinkKbitS(site), flight.dueUs(), flight.packet())
+        Uplink uplink = links.uplink(site);
+        through(
+                gates.get(site).in(),
+                uplink.enteringKbitS(),
+                uplink.queueMs(),
+                flight.dueUs(),
+                flight.packet())
             .ifPresent(
                 dueUs -> flights.add(new Flight(dueUs, numbered++, flight.packet(), ARRIVED)));
       }
@@ -77,10 +95,15 @@ final class Wire {
   }
 
   private static OptionalLong through(
-      UplinkQueue uplink, OptionalDouble cap, long atUs, byte[] packet) {
+      UplinkQueue uplink, OptionalDouble cap, double queueMs, long atUs, byte[] packet) {
     return cap.isPresent()
-        ? uplink.admit(atUs, packet.length, cap.getAsDouble())
+        ? uplink.admit(atUs, packet.length, cap.getAsDouble(), queueMs)
         : OptionalLong.of(atUs);
+  }
+
+  /** Reads the IPv4 header's flag for more fragments, and its fragment offset. */
+  private static boolean isFragment(byte[] packet) {
+    return (ByteBuffer.wrap(packet).getShort(6) & 0x3fff) != 0;
   }
 
   private boolean happens(double percent) {

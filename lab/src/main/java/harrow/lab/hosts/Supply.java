@@ -6,6 +6,7 @@ import harrow.lab.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** Who gives the links between machines their delay and loss. */
 public enum Supply {
@@ -38,6 +39,13 @@ public enum Supply {
         && scenario.events().stream().anyMatch(e -> e.action() instanceof Action.Degrade)) {
       gaps.add("degrade events: the network was given");
     }
+    if (this == GIVEN && qualities(scenario).anyMatch(quality -> quality.mtu().isPresent())) {
+      gaps.add("mtu: the network was given");
+    }
+    if (this == GIVEN
+        && qualities(scenario).anyMatch(quality -> quality.lossBurstMs().isPresent())) {
+      gaps.add("loss_burst_ms: the network was given");
+    }
     if (scenario.everyLink().stream().anyMatch(Link.Within.class::isInstance)
         && hosts.count() < hosts.plan().nodes().size()) {
       gaps.add("conditions within a site, between nodes of one machine");
@@ -47,5 +55,15 @@ public enum Supply {
       gaps.add("conditions between sites, where a machine holds nodes of more than one");
     }
     return gaps;
+  }
+
+  private static Stream<Link.Quality> qualities(Scenario scenario) {
+    return scenario.everyLink().stream()
+        .flatMap(link ->
+            switch (link) {
+              case Link.Between between -> Stream.of(between.quality());
+              case Link.Within within -> Stream.of(within.quality());
+              case Link.Uplink _ -> Stream.empty();
+            });
   }
 }

@@ -10,22 +10,19 @@ import java.util.OptionalDouble;
 
 /** The conditions between and within all sites, and their uplinks' caps. Immutable. */
 public final class Links {
-  /** An uplink queues this much traffic in each direction, and drops the rest. */
-  public static final long UPLINK_QUEUE_US = 250_000;
-
   /** What IPv4 and UDP add to every datagram. */
   public static final int HEADER_BYTES = 28;
 
   private final Conditions[][] conditions;
-  private final OptionalDouble[] uplinkKbitS;
+  private final Uplink[] uplinks;
 
   /** Applies the entries in order, so that later ones win. */
   public Links(Plan plan, List<Link> entries) {
     int sites = plan.sites().size();
     conditions = new Conditions[sites][sites];
     Arrays.stream(conditions).forEach(row -> Arrays.fill(row, Conditions.PERFECT));
-    uplinkKbitS = new OptionalDouble[sites];
-    Arrays.fill(uplinkKbitS, OptionalDouble.empty());
+    uplinks = new Uplink[sites];
+    Arrays.fill(uplinks, Uplink.UNCAPPED);
     for (Link entry : entries) {
       switch (entry) {
         case Link.Between(Selector one, Selector other, Link.Quality quality) ->
@@ -33,16 +30,16 @@ public final class Links {
         case Link.Within(Selector chosen, Link.Quality quality) ->
             plan.sites(chosen).stream()
                 .forEach(s -> conditions[s][s] = conditions[s][s].with(quality));
-        case Link.Uplink(Selector chosen, double kbitS) ->
-            plan.sites(chosen).stream().forEach(s -> uplinkKbitS[s] = OptionalDouble.of(kbitS));
+        case Link.Uplink uplink ->
+            plan.sites(uplink.sites()).stream().forEach(s -> uplinks[s] = uplinks[s].with(uplink));
       }
     }
   }
 
   private Links(Conditions[][] conditions) {
     this.conditions = conditions;
-    uplinkKbitS = new OptionalDouble[conditions.length];
-    Arrays.fill(uplinkKbitS, OptionalDouble.empty());
+    uplinks = new Uplink[conditions.length];
+    Arrays.fill(uplinks, Uplink.UNCAPPED);
   }
 
   public Links withoutUplinks() {
@@ -54,8 +51,13 @@ public final class Links {
     return conditions[site][otherSite];
   }
 
+  public Uplink uplink(int site) {
+    return uplinks[site];
+  }
+
+  /** The rate of the uplink's slower direction, or empty if neither is capped. */
   public OptionalDouble uplinkKbitS(int site) {
-    return uplinkKbitS[site];
+    return uplinks[site].slowerKbitS();
   }
 
   private void applyBetween(BitSet ones, BitSet others, Link.Quality quality) {

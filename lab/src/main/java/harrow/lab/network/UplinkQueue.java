@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 
 /** One direction of one site's uplink: a tail-drop queue, which threads may share. */
 public final class UplinkQueue {
+  private double lastStartUs;
   private double freeUs;
   private long zeroUs = Long.MAX_VALUE;
   private long[] bytesEachSecond = new long[0];
@@ -18,11 +19,15 @@ public final class UplinkQueue {
     zeroUs = nowUs;
   }
 
-  /** When the packet has passed, or empty if the queue was full. */
-  public synchronized OptionalLong admit(long nowUs, int bytes, double kbitS) {
-    boolean full = freeUs - nowUs > Links.UPLINK_QUEUE_US;
+  /**
+   * When the packet has passed, or empty if the queue was full. However short the queue is, one
+   * packet can wait behind the one that is being sent.
+   */
+  public synchronized OptionalLong admit(long nowUs, int bytes, double kbitS, double queueMs) {
+    boolean full = freeUs - nowUs > queueMs * 1000 && lastStartUs > nowUs;
     if (!full) {
-      freeUs = Math.max(freeUs, (double) nowUs) + bytes * 8_000.0 / kbitS;
+      lastStartUs = Math.max(freeUs, (double) nowUs);
+      freeUs = lastStartUs + bytes * 8_000.0 / kbitS;
     }
     if (nowUs >= zeroUs) {
       lastKbitS = kbitS;

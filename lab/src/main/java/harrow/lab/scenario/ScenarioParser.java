@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 public final class ScenarioParser {
   private static final int MAX_PAYLOAD_BYTES = 64 * 1024;
   private static final double MAX_MS = 600_000;
+  private static final double MAX_KBIT_S = 1e9;
+  private static final int MIN_MTU = 576;
   private static final double MAX_SKEW = 20;
   private static final String BUSIEST = "busiest:";
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
@@ -61,25 +63,46 @@ public final class ScenarioParser {
 
   private static Link link(Table link) {
     return switch (link.oneOf("between", "within", "uplink")) {
-      case "within" -> new Link.Within(link.selector("within"), quality(link));
-      case "uplink" -> new Link.Uplink(link.selector("uplink"), link.number("kbit_s", 1, 1e9));
+      case "within" -> new Link.Within(link.selector("within"), quality(link, OptionalInt.empty()));
+      case "uplink" -> uplink(link);
       default -> {
         List<Selector> ends = link.selectors("between");
         if (ends.size() != 2) {
           throw link.error("between", "must name two ends");
         }
-        yield new Link.Between(ends.get(0), ends.get(1), quality(link));
+        yield new Link.Between(ends.get(0), ends.get(1), quality(link, mtu(link)));
       }
     };
   }
 
-  private static Link.Quality quality(Table link) {
+  private static Link uplink(Table link) {
+    if (!link.has("kbit_s") && !link.has("out_kbit_s") && !link.has("queue_ms")) {
+      throw link.error("kbit_s", "is missing");
+    }
+    return new Link.Uplink(
+        link.selector("uplink"),
+        link.optionalNumber("kbit_s", 1, MAX_KBIT_S),
+        link.optionalNumber("out_kbit_s", 1, MAX_KBIT_S),
+        link.optionalNumber("queue_ms", MAX_MS));
+  }
+
+  private static OptionalInt mtu(Table link) {
+    OptionalInt mtu = link.optionalCount("mtu");
+    if (mtu.orElse(MIN_MTU) < MIN_MTU) {
+      throw link.error("mtu", "must be at least " + MIN_MTU);
+    }
+    return mtu;
+  }
+
+  private static Link.Quality quality(Table link, OptionalInt mtu) {
     return new Link.Quality(
         link.optionalNumber("rtt_ms", MAX_MS),
         link.optionalNumber("jitter_ms", MAX_MS),
         link.optionalNumber("loss_percent", 100),
         link.optionalNumber("duplicate_percent", 100),
-        link.optionalNumber("reorder_percent", 100));
+        link.optionalNumber("reorder_percent", 100),
+        link.optionalNumber("loss_burst_ms", Link.OUTAGE_BOUND_MS - 1),
+        mtu);
   }
 
   private static Scenario.Groups groups(Table group) {

@@ -119,7 +119,11 @@ final class Table {
   }
 
   OptionalDouble optionalNumber(String name, double max) {
-    return has(name) ? OptionalDouble.of(number(name, 0, max)) : OptionalDouble.empty();
+    return optionalNumber(name, 0, max);
+  }
+
+  OptionalDouble optionalNumber(String name, double min, double max) {
+    return has(name) ? OptionalDouble.of(number(name, min, max)) : OptionalDouble.empty();
   }
 
   /** A time in microseconds, from a key whose name ends in its unit. */

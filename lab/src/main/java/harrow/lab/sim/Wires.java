@@ -2,7 +2,9 @@ package harrow.lab.sim;
 
 import harrow.lab.network.Conditions;
 import harrow.lab.network.Links;
+import harrow.lab.network.Losses;
 import harrow.lab.network.Network;
+import harrow.lab.network.Uplink;
 import harrow.lab.network.UplinkQueue;
 import harrow.lab.plan.Plan;
 import harrow.lab.report.Measurements;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +34,7 @@ final class Wires {
   private final List<UplinkQueue> leaving = new ArrayList<>();
   private final List<UplinkQueue> entering = new ArrayList<>();
   private final Plan plan;
+  private final Losses losses;
 
   /** Replaced only between windows. */
   private Network network;
@@ -53,7 +57,7 @@ final class Wires {
       OptionalLong passedUs =
           inside
               ? OptionalLong.of(to.machine.thawedUs(atUs, from.machine.index))
-              : pass(entering, to, atUs, bytes.length);
+              : pass(entering, Uplink::enteringKbitS, to, atUs, bytes.length);
       inside = true;
       if (passedUs.isPresent() && passedUs.getAsLong() > atUs) {
         to.shard.add(passedUs.getAsLong(), this);
@@ -65,6 +69,7 @@ final class Wires {
 
   Wires(Plan plan, List<SimNode> nodes) {
     this.plan = plan;
+    this.losses = new Losses(plan);
     this.nodes = nodes;
     this.network = Network.initial(plan);
     this.siteOf = plan.nodes().stream().mapToInt(Plan.Node::site).toArray();
@@ -97,10 +102,17 @@ final class Wires {
     OptionalLong leftUs =
         siteOf[from.index] == siteOf[target]
             ? OptionalLong.of(nowUs)
-            : pass(leaving, from, nowUs, length);
+            : pass(leaving, Uplink::leavingKbitS, from, nowUs, length);
     Conditions link = network.links().between(siteOf[from.index], siteOf[target]);
     SplittableRandom random = from.luck;
-    if (leftUs.isEmpty() || happens(random, link.lossPercent())) {
+    if (leftUs.isEmpty()
+        || !link.fits(length + Links.HEADER_BYTES, false)
+        || losses.loses(
+            link,
+            plan.nodes().get(from.index),
+            plan.nodes().get(target),
+            leftUs.getAsLong(),
+            random)) {
       return;
     }
     long atUs =
@@ -124,12 +136,20 @@ final class Wires {
         .toList();
   }
 
-  private OptionalLong pass(List<UplinkQueue> queues, SimNode at, long nowUs, int length) {
+  private OptionalLong pass(
+      List<UplinkQueue> queues,
+      Function<Uplink, OptionalDouble> rate,
+      SimNode at,
+      long nowUs,
+      int length) {
     int site = siteOf[at.index];
-    OptionalDouble kbitS = network.links().uplinkKbitS(site);
+    Uplink uplink = network.links().uplink(site);
+    OptionalDouble kbitS = rate.apply(uplink);
     return kbitS.isEmpty()
         ? OptionalLong.of(nowUs)
-        : queues.get(site).admit(nowUs, length + Links.HEADER_BYTES, kbitS.getAsDouble());
+        : queues
+            .get(site)
+            .admit(nowUs, length + Links.HEADER_BYTES, kbitS.getAsDouble(), uplink.queueMs());
   }
 
   private static boolean happens(SplittableRandom random, double percent) {

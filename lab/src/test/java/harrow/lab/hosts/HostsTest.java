@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.assertj.core.data.Percentage;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,5 +58,14 @@ class HostsTest {
     assertThat(Supply.LAB.notApplied(hosts(plan, machines))).isEmpty();
     assertThat(deliveriesPerNode(plan))
         .isCloseTo(deliveriesPerNode(plan("relief-4000")), Percentage.withPercentage(2));
+  }
+
+  @Test
+  void whatTheMachinesCannotApplyIsNamed() throws IOException {
+    Hosts hosts = hosts(plan("narrow-radio"), 8);
+    assertThat(Supply.LAB.notApplied(hosts)).singleElement().asString().startsWith("uplink caps");
+    assertThat(Supply.GIVEN.notApplied(hosts))
+        .map(gap -> gap.split(":", 2)[0])
+        .containsExactly("uplink caps", "mtu", "loss_burst_ms");
   }
 }

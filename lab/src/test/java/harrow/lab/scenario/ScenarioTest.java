@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import harrow.lab.network.Conditions;
 import harrow.lab.network.Links;
 import harrow.lab.network.Network;
+import harrow.lab.network.Uplink;
 import harrow.lab.plan.Plan;
 import harrow.lab.schedule.Chronicle;
 import harrow.lab.schedule.Schedule;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +82,10 @@ class ScenarioTest {
           [[link]]; rtt_ms = 1                                         | link[1]: needs exactly one of
           [[link]]; uplink = '*'; kbit_s = 9; rtt_ms = 1               | link[1].rtt_ms: unknown key
           [[link]]; within = '*'; loss_percent = 101                   | link[1].loss_percent: must be a number from 0 to 100
+          [[link]]; uplink = '*'                                       | link[1].kbit_s: is missing
+          [[link]]; within = '*'; mtu = 900                            | link[1].mtu: unknown key
+          [[link]]; between = ['*', '*']; mtu = 575                    | link[1].mtu: must be at least 576
+          [[link]]; within = '*'; loss_burst_ms = 400                  | link[1].loss_burst_ms: must be a number from 0 to 399
           [[link]]; between = ['*', 'hq']                              | link[1].between: "hq" matches nothing
           [[traffic]]; groups = '*'; per_s = 1; bytes = 70000          | traffic[1].bytes: a payload is at most
           [[event]]; at_s = 1; do = 'explode'                          | event[1].do: "explode" is not an event
@@ -109,9 +115,21 @@ class ScenarioTest {
                 plan(
                     "[[link]]; between = ['*', '*']; rtt_ms = 40; loss_percent = 1; [[link]]; between = ['camp-0', 'camp-[12]']; rtt_ms = 90"))
             .links();
-    assertThat(links.between(2, 0)).isEqualTo(new Conditions(90, 0, 1, 0, 0));
+    assertThat(links.between(2, 0))
+        .isEqualTo(new Conditions(90, 0, 1, 0, 0, 0, Conditions.PERFECT.mtu()));
     assertThat(links.between(0, 3).rttMs()).isEqualTo(40);
     assertThat(links.between(0, 0)).isEqualTo(Conditions.PERFECT);
+  }
+
+  @Test
+  void aLaterUplinkOverridesOnlyWhatItNames() {
+    String first = "[[link]]; uplink = '*'; kbit_s = 900; out_kbit_s = 100;";
+    Links links =
+        Network.initial(plan(first + "[[link]]; uplink = 'camp-0'; queue_ms = 50")).links();
+    assertThat(links.uplink(0))
+        .isEqualTo(new Uplink(OptionalDouble.of(900), OptionalDouble.of(100), 50));
+    assertThat(links.uplink(1).queueMs()).isEqualTo(250);
+    assertThat(links.uplinkKbitS(0)).hasValue(100);
   }
 
   @Test

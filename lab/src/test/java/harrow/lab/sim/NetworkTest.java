@@ -8,6 +8,7 @@ import harrow.lab.scenario.ScenarioParser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +65,40 @@ class NetworkTest {
     assertThat(took(5, 15).getAverage()).isBetween(250_000.0, 275_000.0);
     assertThat(report.uplink().kbitSPeak()).isBetween(392.0, 408.0);
     assertThat(report.uplink().droppedPercent()).isBetween(48.0, 51.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void anUplinkQueuesAsLongAsItIsTold(String site) {
+    run("link = [{uplink = '" + site + "', kbit_s = 400, queue_ms = 2000}]", 1);
+    assertThat(took(5, 15).getAverage()).isBetween(2_000_000.0, 2_025_000.0);
+  }
+
+  @Test
+  void theRateForWhatLeavesDoesNotBindWhatEnters() {
+    run("link = [{uplink = 'a', kbit_s = 8000, out_kbit_s = 400}]", 1);
+    assertThat(took(5, 15).getCount()).isBetween(495L, 505L);
+    run("link = [{uplink = 'b', kbit_s = 8000, out_kbit_s = 400}]", 1);
+    assertThat(took(5, 15).getCount()).isEqualTo(1000);
+  }
+
+  @Test
+  void anMtuCountsTheHeaders() {
+    run("link = [{between = ['*', '*'], mtu = 1000}]", 1);
+    assertThat(took(5, 15).getCount()).isEqualTo(1000);
+    run("link = [{between = ['*', '*'], mtu = 999}]", 1);
+    assertThat(heard).isEmpty();
+  }
+
+  @Test
+  void lossesComeInBursts() {
+    run("link = [{between = ['*', '*'], loss_percent = 20, loss_burst_ms = 200}]", 1);
+    assertThat(took(0, 20).getCount()).isBetween(1400L, 1800L);
+    assertThat(
+            IntStream.range(1, heard.size())
+                .mapToLong(i -> heard.get(i).sentUs() - heard.get(i - 1).sentUs())
+                .filter(gapUs -> gapUs > 100_000))
+        .hasSizeBetween(10, 25);
   }
 
   @Test
