@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,21 +28,22 @@ import java.util.function.Consumer;
  *
  * <p><b>Back-pressure.</b> While the listener runs, nothing more is read. One that falls too far
  * behind gets all that the node buffered and then {@link Event.Left}, never a silent gap. In the
- * other direction, {@link #send} waits while {@value #WINDOW} sends have no outcome.
+ * other direction, {@link #send} waits while {@value #WINDOW} sends of the same priority have no
+ * outcome.
  *
  * <p><b>Reconnection.</b> If the node goes away, open sends end {@link Outcome.Unknown} and each
  * group ends with {@link Event.Left}. When the node is back the client joins those groups again, as
  * a new member that has missed whatever was sent meanwhile.
  */
 public final class Client implements AutoCloseable {
-  /** How many sends may be waiting for their outcomes. */
+  /** How many sends of each priority may be waiting for their outcomes. */
   public static final int WINDOW = 512;
 
   private static final Duration REDIAL = Duration.ofMillis(250);
 
   private final Path socket;
   private final Consumer<Event> listener;
-  private final Semaphore window = new Semaphore(WINDOW, true);
+  private final Map<Priority, Semaphore> windows = new ConcurrentHashMap<>();
   private final Set<String> toRejoin = ConcurrentHashMap.newKeySet();
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread reader =
@@ -101,7 +103,7 @@ public final class Client implements AutoCloseable {
       return trySend(send);
     }
     try {
-      window.acquire();
+      window(send).acquire();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return refused("interrupted while waiting to send");
@@ -111,7 +113,7 @@ public final class Client implements AutoCloseable {
 
   /** Sends like {@link #send}, but ends {@link Outcome.Refused} rather than wait for room. */
   public CompletableFuture<Outcome> trySend(Send send) {
-    return window.tryAcquire() ? start(send) : refused(WINDOW + " sends are already waiting");
+    return window(send).tryAcquire() ? start(send) : refused(WINDOW + " sends are already waiting");
   }
 
   /** Asks the node for its groups, peers and counters. */
@@ -139,16 +141,19 @@ public final class Client implements AutoCloseable {
     session.close();
   }
 
+  private Semaphore window(Send send) {
+    return windows.computeIfAbsent(send.priority(), _ -> new Semaphore(WINDOW, true));
+  }
+
   private CompletableFuture<Outcome> start(Send send) {
     Payload payload = send.resends() > 0 ? Repeats.mark(send.payload()) : send.payload();
     int bytes = payload.bytes().length;
     CompletableFuture<Outcome> outcome =
         bytes > Payload.MAX_BYTES
             ? refused(bytes + " bytes is over the limit of " + Payload.MAX_BYTES + ": split it up")
-            : attempt(
-                new Send(send.group(), payload, send.hold(), send.minMembers(), send.resends()));
+            : attempt(send.withPayload(payload));
     // A copy, so that a caller who cancels it cannot skip the release.
-    return outcome.whenComplete((_, _) -> window.release()).copy();
+    return outcome.whenComplete((_, _) -> window(send).release()).copy();
   }
 
   private CompletableFuture<Outcome> attempt(Send send) {

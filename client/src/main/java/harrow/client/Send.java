@@ -1,6 +1,7 @@
 package harrow.client;
 
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * A message, and how to send it.
@@ -8,8 +9,17 @@ import java.time.Duration;
  * @param hold how long it may wait for a rekey, or for {@code minMembers}; zero refuses instead
  * @param minMembers it is held until the view is this large
  * @param resends how many times it is sent again after coming back {@link Outcome.Unknown}
+ * @param priority one client's messages to a group keep their order only within a priority
+ * @param view the id of the only view that it may go out in, if any
  */
-public record Send(String group, Payload payload, Duration hold, int minMembers, int resends) {
+public record Send(
+    String group,
+    Payload payload,
+    Duration hold,
+    int minMembers,
+    int resends,
+    Priority priority,
+    Optional<String> view) {
   /** Rejects negative settings. */
   public Send {
     if (hold.isNegative() || minMembers < 1 || resends < 0) {
@@ -19,7 +29,8 @@ public record Send(String group, Payload payload, Duration hold, int minMembers,
 
   /** Returns a send that is held for up to 30 s, goes to a view of any size, and is sent once. */
   public static Send of(String group, Payload payload) {
-    return new Send(group, payload, Duration.ofSeconds(30), 1, 0);
+    return new Send(
+        group, payload, Duration.ofSeconds(30), 1, 0, Priority.NORMAL, Optional.empty());
   }
 
   /** Returns a send of text, as {@link #of} does. */
@@ -29,12 +40,12 @@ public record Send(String group, Payload payload, Duration hold, int minMembers,
 
   /** Returns this send with another limit on how long it is held. */
   public Send holdingFor(Duration hold) {
-    return new Send(group, payload, hold, minMembers, resends);
+    return new Send(group, payload, hold, minMembers, resends, priority, view);
   }
 
   /** Returns this send, held until the view has this many members, the sender included. */
   public Send toAtLeast(int members) {
-    return new Send(group, payload, hold, members, resends);
+    return new Send(group, payload, hold, members, resends, priority, view);
   }
 
   /**
@@ -44,6 +55,20 @@ public record Send(String group, Payload payload, Duration hold, int minMembers,
    * by members that joined since, and may arrive after messages that were sent later.
    */
   public Send resending(int times) {
-    return new Send(group, payload, hold, minMembers, times);
+    return new Send(group, payload, hold, minMembers, times, priority, view);
+  }
+
+  /** Returns this send with another priority. */
+  public Send withPriority(Priority priority) {
+    return new Send(group, payload, hold, minMembers, resends, priority, view);
+  }
+
+  /** Returns this send, refused unless it goes out in the view with this id. */
+  public Send onlyInView(String id) {
+    return new Send(group, payload, hold, minMembers, resends, priority, Optional.of(id));
+  }
+
+  Send withPayload(Payload payload) {
+    return new Send(group, payload, hold, minMembers, resends, priority, view);
   }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -24,7 +25,9 @@ final class Wire {
             .put("group", send.group())
             .put("ref", ref)
             .put("hold_ms", send.hold().toMillis())
-            .put("min_members", send.minMembers());
+            .put("min_members", send.minMembers())
+            .put("priority", send.priority().name().toLowerCase(Locale.ROOT));
+    send.view().ifPresent(view -> json.put("view", view));
     return switch (send.payload()) {
       case Payload.Text(String text) -> json.put("text", text);
       case Payload.Data(byte[] bytes) -> json.put("data", bytes);

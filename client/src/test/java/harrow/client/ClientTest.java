@@ -101,6 +101,26 @@ class ClientTest {
   }
 
   @Test
+  void aSendNamesItsPriorityAndItsViewOnlyIfItHasOne() throws Exception {
+    client.send(Send.text("g", "x").withPriority(Priority.BULK).onlyInView("v").resending(1));
+    JsonNode send = request();
+    assertThat(send.get("priority").asText()).isEqualTo("bulk");
+    assertThat(send.get("view").asText()).isEqualTo("v");
+    client.send(Send.text("g", "x"));
+    assertThat(request().has("view")).isFalse();
+  }
+
+  @Test
+  void aWindowFullOfBulkDoesNotHoldAnUrgentSend() throws Exception {
+    Send bulk = Send.text("g", "x").withPriority(Priority.BULK);
+    for (int i = 0; i < Client.WINDOW; i++) {
+      client.send(bulk);
+    }
+    assertThat(client.trySend(bulk).get()).isInstanceOf(Outcome.Refused.class);
+    assertThat(client.trySend(bulk.withPriority(Priority.URGENT))).isNotDone();
+  }
+
+  @Test
   void aRefusedJoinFailsWithTheReason() throws Exception {
     var joined = client.join("h");
     request();

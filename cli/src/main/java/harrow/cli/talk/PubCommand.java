@@ -8,12 +8,14 @@ import harrow.cli.front.Words;
 import harrow.client.Client;
 import harrow.client.Outcome;
 import harrow.client.Payload;
+import harrow.client.Priority;
 import harrow.client.Send;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Phaser;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +62,18 @@ public final class PubCommand implements Callable<Integer> {
       paramLabel = "SECONDS",
       description = "Give up on a held message after this long. Default: 30.")
   private double holdS = 30;
+
+  @Option(
+      names = "--priority",
+      paramLabel = "LEVEL",
+      description = "urgent, normal or bulk. Default: normal.")
+  private Priority priority = Priority.NORMAL;
+
+  @Option(
+      names = "--view",
+      paramLabel = "ID",
+      description = "Send only in this view, as status --json names it; else refuse.")
+  private @Nullable String view;
 
   @Option(names = "--resend", description = "Send again what ends unknown; sub drops repeats.")
   private boolean resend;
@@ -120,7 +134,15 @@ public final class PubCommand implements Callable<Integer> {
           label(line) + "too large: a message holds at most 64 KiB, so split it up");
     }
     Duration hold = Duration.ofMillis(Math.round(holdS * 1000));
-    Send send = new Send(group, Payload.of(bytes), hold, minMembers, resend ? RESENDS : 0);
+    Send send =
+        new Send(
+            group,
+            Payload.of(bytes),
+            hold,
+            minMembers,
+            resend ? RESENDS : 0,
+            priority,
+            Optional.ofNullable(view));
     open.register();
     var _ = client.send(send).thenAccept(outcome -> report(line, outcome));
   }

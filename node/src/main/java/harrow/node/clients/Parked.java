@@ -2,6 +2,7 @@ package harrow.node.clients;
 
 import harrow.protocol.api.Send;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -27,7 +28,8 @@ final class Parked {
   }
 
   void add(long nowUs, Send send) {
-    if (entries.size() >= MAX_SENDS || bytes >= MAX_BYTES) {
+    if (!Headroom.admits(send.priority(), entries.size(), MAX_SENDS)
+        || !Headroom.admits(send.priority(), bytes, MAX_BYTES)) {
       sends.refuse(group, send, "too many sends are held; wait for their outcomes");
     } else {
       entries.add(new Entry(send, nowUs));
@@ -48,15 +50,15 @@ final class Parked {
     refuse(entry -> entry.send.client() == session.id, reason);
   }
 
-  /** Removes all, in order, each with what is left of its time. */
+  /** Removes all, by priority and then in order of arrival, each with what is left of its time. */
   List<Send> release(long nowUs) {
     List<Send> released = new ArrayList<>();
     for (Entry entry : entries) {
       Send send = entry.send;
       long holdMs = Math.max(0, send.holdMs() - (nowUs - entry.sinceUs) / 1000);
-      released.add(
-          new Send(send.token(), send.client(), send.payload(), holdMs, send.minMembers()));
+      released.add(send.withHoldMs(holdMs));
     }
+    released.sort(Comparator.comparing(Send::priority));
     entries.clear();
     bytes = 0;
     return released;

@@ -2,6 +2,7 @@ package harrow.node.clients;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
 
 /** What a client asks of its node. */
 public sealed interface Request {
@@ -9,12 +10,24 @@ public sealed interface Request {
 
   record Leave(String group) implements Request {}
 
-  record Send(String group, String ref, Payload payload, long holdMs, int minMembers)
+  /** An empty view stands for any. */
+  record Send(
+      String group,
+      String ref,
+      Payload payload,
+      long holdMs,
+      int minMembers,
+      Priority priority,
+      String view)
       implements Request {
     public static final long DEFAULT_HOLD_MS = 30_000;
 
     public Send(String group, String ref, Payload payload) {
       this(group, ref, payload, DEFAULT_HOLD_MS, 0);
+    }
+
+    public Send(String group, String ref, Payload payload, long holdMs, int minMembers) {
+      this(group, ref, payload, holdMs, minMembers, Priority.NORMAL, "");
     }
   }
 

@@ -1,6 +1,7 @@
 package harrow.node.clients;
 
 import harrow.protocol.api.Event;
+import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import java.util.HashMap;
@@ -23,11 +24,11 @@ final class Sends {
   private long payloadBytes;
 
   /** An outcome is queued however full the client's buffer is, so only so many may be owed. */
-  boolean hasRoomFor(Session session) {
-    return owedBytes < MAX_OWED_BYTES
-        && session.owedBytes < session.allowanceBytes() / 2
-        && payloadBytes < MAX_PAYLOAD_BYTES
-        && session.payloadBytes < MAX_PAYLOAD_BYTES / 2;
+  boolean hasRoomFor(Session session, Priority priority) {
+    return Headroom.admits(priority, owedBytes, MAX_OWED_BYTES)
+        && Headroom.admits(priority, session.owedBytes, session.allowanceBytes() / 2)
+        && Headroom.admits(priority, payloadBytes, MAX_PAYLOAD_BYTES)
+        && Headroom.admits(priority, session.payloadBytes, MAX_PAYLOAD_BYTES / 2);
   }
 
   Send open(Session session, Request.Send request) {
@@ -36,7 +37,13 @@ final class Sends {
     open.put(++lastToken, send);
     count(send, 1);
     return new Send(
-        lastToken, session.id, request.payload(), request.holdMs(), request.minMembers());
+        lastToken,
+        session.id,
+        request.payload(),
+        request.holdMs(),
+        request.minMembers(),
+        request.priority(),
+        request.view());
   }
 
   void refuse(String group, Send send, String reason) {

@@ -141,7 +141,7 @@ public final class Switchboard {
 
   private void send(long nowUs, Session session, Request.Send request) {
     String group = request.group();
-    boolean room = sends.hasRoomFor(session);
+    boolean room = sends.hasRoomFor(session, request.priority());
     Send send = sends.open(session, request);
     Seat seat = seats.get(group);
     int size = send.payload().bytes().length;

@@ -12,6 +12,7 @@ import harrow.node.clients.Notice;
 import harrow.node.clients.Request;
 import harrow.node.udp.Addresses;
 import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import java.io.IOException;
 import java.util.Base64;
@@ -30,8 +31,19 @@ public final class RequestParser {
           .build();
 
   private static final Set<String> KNOWN =
-      Set.of("op", "group", "ref", "text", "data", "hold_ms", "min_members", "address");
+      Set.of(
+          "op",
+          "group",
+          "ref",
+          "text",
+          "data",
+          "hold_ms",
+          "min_members",
+          "priority",
+          "view",
+          "address");
   private static final int MAX_REF_CHARS = 1024;
+  private static final int MAX_VIEW_CHARS = 64;
 
   /** A string, a whole number, or else the kind of value that was there. */
   private final Map<String, Object> fields = new HashMap<>();
@@ -108,7 +120,30 @@ public final class RequestParser {
         ref,
         payload(),
         count("hold_ms", (int) Request.Send.DEFAULT_HOLD_MS),
-        count("min_members", 0));
+        count("min_members", 0),
+        priority(),
+        view());
+  }
+
+  private Priority priority() {
+    return switch (String.valueOf(fields.getOrDefault("priority", "normal"))) {
+      case "urgent" -> Priority.URGENT;
+      case "normal" -> Priority.NORMAL;
+      case "bulk" -> Priority.BULK;
+      default -> throw new IllegalArgumentException("'priority' must be urgent, normal or bulk");
+    };
+  }
+
+  /**
+   * An empty id is refused: taken for "any view", a script's unset variable would leak a message.
+   */
+  private String view() {
+    if (!fields.containsKey("view")) {
+      return "";
+    }
+    String view = string("view");
+    require(!view.isEmpty() && view.length() <= MAX_VIEW_CHARS, "'view' is not the id of a view");
+    return view;
   }
 
   private Payload payload() {

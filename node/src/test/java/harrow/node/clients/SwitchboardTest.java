@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.node.clients.Pair.Client;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
+import java.util.List;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +59,87 @@ class SwitchboardTest {
   void aSendThatMayNotBeHeldIsRefusedDuringALeave() {
     ana.leave().join().ask(new Request.Send(GROUP, "r", new Payload(new byte[1], false), 0, 0));
     assertThat(ana.await(Notice.Outcome.class).result()).isInstanceOf(Result.Refused.class);
+  }
+
+  private static Request.Send send(String ref, int bytes, Priority priority, String view) {
+    return new Request.Send(
+        GROUP, ref, new Payload(new byte[bytes], false), 9000, 0, priority, view);
+  }
+
+  @Test
+  void sendsHeldDuringALeaveGoOutByPriorityAndThenInOrder() {
+    ana.leave().join();
+    ana.ask(send("r", 4, Priority.BULK, "")).ask(send("r", 3, Priority.NORMAL, ""));
+    ana.ask(send("r", 1, Priority.URGENT, "")).ask(send("r", 2, Priority.URGENT, ""));
+    pair.runUntil(() -> !ana.session.awaitsOutcomes());
+    assertThat(ana.all(Notice.Message.class))
+        .map(notice -> notice.message().payload().bytes().length)
+        .containsExactly(1, 2, 3, 4);
+  }
+
+  @Test
+  void ofSendsHeldDuringALeaveAHigherPriorityIsRefusedLater() {
+    ana.leave().join();
+    assertEachPriorityFindsRoomAboveTheLast((priority, _) -> ana.ask(send("r", 1, priority, "")));
+  }
+
+  @Test
+  void ofAClientsOpenSendsAHigherPriorityIsRefusedLater() {
+    Payload payload = new Payload(new byte[Payload.MAX_BYTES], false);
+    assertEachPriorityFindsRoomAboveTheLast((priority, number) -> {
+      String group = GROUP + priority + number;
+      ana.ask(new Request.Join(group))
+          .ask(new Request.Send(group, "r", payload, 9000, 2, priority, ""));
+    });
+  }
+
+  private void assertEachPriorityFindsRoomAboveTheLast(BiConsumer<Priority, Integer> send) {
+    for (Priority priority : List.of(Priority.BULK, Priority.NORMAL, Priority.URGENT)) {
+      ana.heard.clear();
+      int sent = 0;
+      while (ana.all(Notice.Outcome.class).isEmpty()) {
+        send.accept(priority, sent++);
+      }
+      assertThat(sent).as("%s sends, up to the first refusal", priority).isGreaterThan(10);
+    }
+  }
+
+  @Test
+  void aSendForOneViewGoesOutInThatViewOrIsRefused() {
+    ana.ask(send("r", 1, Priority.NORMAL, first.view()));
+    assertThat(ana.await(Notice.Outcome.class).result())
+        .isEqualTo(new Result.Stable(first.view(), 1));
+
+    ana.heard.clear();
+    bo.leave();
+    pair.runUntil(() -> !ana.all(Notice.Rekeying.class).isEmpty());
+    ana.ask(send("r", 1, Priority.NORMAL, first.view()));
+    assertRefusedForItsView(ana.awaitMembers(1).view());
+  }
+
+  @Test
+  void aHeldSendForOneViewIsRefusedWhenThatViewIsReplaced() {
+    ana.heard.clear();
+    Payload payload = new Payload(new byte[1], false);
+    ana.ask(new Request.Send(GROUP, "r", payload, 30_000, 3, Priority.NORMAL, first.view()));
+    assertThat(ana.all(Notice.Outcome.class)).isEmpty();
+    bo.leave();
+    assertRefusedForItsView(ana.awaitMembers(1).view());
+  }
+
+  @Test
+  void aSendForOneViewDoesNotOutliveItsMembership() {
+    ana.heard.clear();
+    ana.leave().join().ask(send("r", 1, Priority.NORMAL, first.view()));
+    assertRefusedForItsView(ana.await(Notice.View.class).view().view());
+  }
+
+  private void assertRefusedForItsView(String nextView) {
+    assertThat(ana.await(Notice.Outcome.class).result())
+        .isInstanceOfSatisfying(
+            Result.Refused.class,
+            refused -> assertThat(refused.reason()).contains(first.view(), nextView));
+    assertThat(ana.all(Notice.Message.class)).isEmpty();
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import harrow.node.clients.Notice;
 import harrow.node.clients.Request;
+import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,17 @@ class RequestParserTest {
     assertThat(send.payload().bytes()).isEqualTo("é😀".getBytes(UTF_8));
     assertThat(send.payload().text()).isTrue();
     assertThat(send.holdMs()).isEqualTo(30_000);
+    assertThat(send.priority()).isEqualTo(Priority.NORMAL);
+    assertThat(send.view()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"urgent, URGENT", "normal, NORMAL", "bulk, BULK"})
+  void aSendTakesAPriorityAndAView(String word, Priority priority) throws BadRequest {
+    String line = "{'op':'send','group':'g','ref':'r','text':'','view':'v','priority':'%s'}";
+    var send = (Request.Send) parse(line.formatted(word));
+    assertThat(send.priority()).isEqualTo(priority);
+    assertThat(send.view()).isEqualTo("v");
   }
 
   @Test
@@ -61,6 +73,10 @@ class RequestParserTest {
           'text':'\\ud800'             | Unicode
           'text':'a','hold_ms':-1      | hold_ms
           'text':'a','min_members':1.5 | min_members
+          'text':'a','priority':'high' | urgent, normal or bulk
+          'text':'a','priority':1      | urgent, normal or bulk
+          'text':'a','view':''         | 'view'
+          'text':'a','view':7          | 'view'
           """)
   void aBadSendGetsItsOneOutcome(String fields, String reason) {
     var outcome = (Notice.Outcome) answer("{'op':'send','group':'g','ref':'r'," + fields + "}");

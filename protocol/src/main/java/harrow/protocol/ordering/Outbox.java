@@ -76,6 +76,9 @@ public final class Outbox {
     if (open == null) {
       obstacle = "the group was agreeing a new key";
       lookedAtView = 0;
+    } else if (!send.view().isEmpty() && !send.view().equals(open.label())) {
+      refuse(send, "it was only for view " + send.view() + ", and the view is now " + open.label());
+      return;
     } else if (open.roster().size() < send.minMembers()) {
       obstacle = "the view had fewer members than min_members";
     } else if (!open.pending().hasRoom()) {
