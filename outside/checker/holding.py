@@ -44,6 +44,14 @@ def min_members(history, seen):
                     yield Violation("sent in too small a view", [send.request.line, stay.view.line])
 
 
+def named_view(history, seen):
+    for send in history.sends.values():
+        if send.request.view and view_of(send):
+            seen["sent"] += 1
+            if view_of(send) != send.request.view:
+                yield Violation("sent in another view than it named", [send.request.line])
+
+
 def hold_ms(history, seen):
     pauses, stalls = history.spans("pause", "resume", "node"), history.spans("stall", "read", "client")
     for send in history.sends.values():

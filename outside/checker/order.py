@@ -51,11 +51,12 @@ def as_sent(history, seen):
 
 
 def sender_order(history, seen):
+    """One client's messages to a group keep their order within a priority."""
     latest = {}
     for stay in history.stays:
         for delivery in stay.deliveries:
             if send := history.sends.get(delivery.id):
-                stream = stay.client, stay.view.group, send.client
+                stream = stay.client, stay.view.group, send.client, send.request.priority or "normal"
                 sent_at, delivered_at = latest.get(stream, (0, 0))
                 if send.request.line < sent_at:
                     yield Violation("one client's messages changed places", [delivered_at, delivery.line])

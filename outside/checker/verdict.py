@@ -15,6 +15,7 @@ RULES = (
     *(outcomes.one_outcome, outcomes.stable_is_saved, outcomes.no_false_witness),
     *(outcomes.unknown_stays_behind, outcomes.refused_never_left),
     *(holding.held_while_rekeying, holding.not_to_the_departed, holding.min_members, holding.hold_ms),
+    holding.named_view,
     *(deadlines.deadlines, deadlines.steady, deadlines.leaves_end, deadlines.stall_is_brief),
     *(conduct.socket_manners, conduct.ends_have_causes, conduct.away_is_not_slow, conduct.leaves_no_trace),
 )

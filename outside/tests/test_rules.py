@@ -75,6 +75,7 @@ def named(device, at, by="a", revoked=()):
 
 PUT_OUT = repeat("revoked", 154, event="left", reason="slow")
 UNCONFIRMED = change("left", confirmed=False)
+SWAPPED = change("m1 b", id="m2"), change("m2 b", id="m1")
 BOTH_OF_V2 = ["a/1", "b/1"]
 ALL_OF_V1 = ["a/1", "b/1", "c/1"]
 
@@ -117,7 +118,8 @@ DOCTORED = {
     "text that became data": ("as_sent", "changed", change("m1 b", payload="data:9:m1")),
     "an impersonation": ("as_sent", "its sender", change("m1 b", **{"from": "c/1"})),
     "a message from nowhere": ("as_sent", "nobody sent", change("m1 b", id="m0")),
-    "overtaking": ("sender_order", "changed places", change("m1 b", id="m2"), change("m2 b", id="m1")),
+    "overtaking": ("sender_order", "changed places", *SWAPPED),
+    "overtaking within a priority": ("sender_order", "changed places", *SWAPPED, change("send m2", priority="normal")),
     "no outcome": ("one_outcome", "0 outcomes", drop("outcome m1")),
     "two outcomes": ("one_outcome", "2 outcomes", repeat("outcome m1", 5)),
     "stable lost on another side": ("stable_is_saved", "c lacks", drop("m2 c")),
@@ -131,6 +133,7 @@ DOCTORED = {
     "a held send under the old key": ("held_while_rekeying", "after its end", change("m5 a", view="v1")),
     "a send to a leaver": ("not_to_the_departed", "b/1", change("m9 a", view="v6")),
     "too small a view": ("min_members", "too small", change("send m5", min_members=3)),
+    "a send for the old view": ("named_view", "another view", change("send m5", view="v1")),
     "a late refusal": ("hold_ms", "longer", delay(2, "outcome m6")),
     "held in spite of hold_ms 0": ("hold_ms", "longer", change("send m5", hold_ms=0), delay(2, "v2 a")),
     "a slow split": ("deadlines", "split of g to ['c']", delay(5, "v3 c")),
@@ -180,6 +183,12 @@ class RulesTest(unittest.TestCase):
 
     def test_every_rule_is_shown_to_fail(self):
         self.assertEqual({case[0] for case in DOCTORED.values()}, {rule.__name__ for rule in verdict.RULES})
+
+    def test_a_higher_priority_may_overtake(self):
+        self.assertNotIn("sender_order", objections(*SWAPPED, change("send m2", priority="urgent")))
+
+    def test_a_send_may_go_out_in_the_view_that_it_named(self):
+        self.assertEqual(objections(change("send m1", view="v1")), {})
 
     def test_deadlines_may_be_used_to_the_full(self):
         self.assertEqual(objections(delay(4.9, "v3 c", "outcome m4"), delay(9.9, "v4 b")), {})

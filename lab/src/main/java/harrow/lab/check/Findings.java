@@ -40,6 +40,7 @@ public final class Findings {
   Spread waits = new Spread();
   Spread calmWaits = new Spread();
   Spread calmDeliveries = new Spread();
+  Spread urgentWaits = new Spread();
   Map<Integer, Spread> seconds = new TreeMap<>();
   Map<Integer, Aftermath> steps = new TreeMap<>();
   List<Timeline.Group> lanes = new ArrayList<>();
@@ -72,6 +73,7 @@ public final class Findings {
     waits.addAll(other.waits);
     calmWaits.addAll(other.calmWaits);
     calmDeliveries.addAll(other.calmDeliveries);
+    urgentWaits.addAll(other.urgentWaits);
     other.seconds.forEach(
         (second, spread) -> seconds.computeIfAbsent(second, _ -> new Spread()).addAll(spread));
     other.steps.forEach((step, theirs) -> {

@@ -75,6 +75,7 @@ final class Provenance {
     List<Send> span =
         IntStream.rangeClosed(run.first(), run.last())
             .mapToObj(serial -> new Send(seat, serial))
+            .filter(send -> send.sent().priority() == run.priority())
             .toList();
     List<Send> unrefused = span.stream().filter(send -> !send.ended(Outcome.Kind.REFUSED)).toList();
     // The ends of a run were certainly delivered, and so was all between if the count says so.

@@ -4,6 +4,7 @@ import harrow.lab.record.SeatRecord;
 import harrow.lab.record.Spread;
 import harrow.lab.schedule.Epoch;
 import harrow.lab.schedule.History;
+import harrow.protocol.api.Priority;
 
 /** Counts a group's messages and sorts their waits: in all, when calm, by second and by event. */
 final class Waits {
@@ -19,7 +20,10 @@ final class Waits {
       findings.resent += seat.sends().size() - seat.offered().size();
       for (SeatRecord.Offered message : seat.offered()) {
         findings.fates.merge(message.fate(), 1L, Long::sum);
-        if (message.fate() != SeatRecord.Fate.ABANDONED) {
+        if (message.fate() != SeatRecord.Fate.ABANDONED && message.fate() != SeatRecord.Fate.SHED) {
+          if (message.priority() == Priority.URGENT) {
+            findings.urgentWaits.add(message.waitUs());
+          }
           measure(evidence, findings, message.dueUs(), message.waitUs());
         }
       }

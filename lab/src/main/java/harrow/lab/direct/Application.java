@@ -139,7 +139,7 @@ public final class Application {
   public synchronized void offer(long nowUs, Arrival arrival) {
     Seat seat = seat(arrival.group());
     if (seat.ready()) {
-      seat.outbox.offer(nowUs, arrival.dueUs(), arrival.bytes());
+      seat.outbox.offer(nowUs, arrival);
     }
   }
 

@@ -8,6 +8,7 @@ import harrow.lab.record.SeatRecord;
 import harrow.lab.record.SeatRecord.Fate;
 import harrow.lab.record.Spread;
 import harrow.lab.record.Stamp;
+import harrow.lab.scenario.Handling;
 import harrow.lab.schedule.Epoch;
 import harrow.lab.schedule.History;
 import harrow.lab.schedule.Step;
@@ -15,27 +16,29 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
- * One sender's messages to one group: sends each again until it is confirmed, and times the wait.
+ * One sender's messages to one group: sends each again until it is confirmed, unless it is
+ * perishable, and times the wait.
  */
 final class Outbox {
-  private record Message(long dueUs, int bytes) {}
+  interface Transmitter {
+    void transmit(int serial, byte[] payload, Handling handling);
+  }
 
   /** Confirmed in a view that left out these nodes, so its wait runs on. */
-  private record Shrunk(Message message, Fate fate, long confirmedUs, List<Integer> absent) {}
+  private record Shrunk(Arrival message, Fate fate, long confirmedUs, List<Integer> absent) {}
 
   private final int node;
   private final History history;
   private final Rosters rosters;
   private final Recorder recorder;
-  private final BiConsumer<Integer, byte[]> transmit;
-  private final Map<Long, Message> open = new LinkedHashMap<>();
-  private final List<Message> refused = new ArrayList<>();
+  private final Transmitter transmitter;
+  private final Map<Long, Arrival> open = new LinkedHashMap<>();
+  private final List<Arrival> refused = new ArrayList<>();
   private final List<Shrunk> shrunk = new ArrayList<>();
   private final List<SeatRecord.Offered> done = new ArrayList<>();
 
@@ -46,22 +49,17 @@ final class Outbox {
 
   private Epoch lastEpoch;
 
-  Outbox(
-      int node,
-      History history,
-      Rosters rosters,
-      Recorder recorder,
-      BiConsumer<Integer, byte[]> transmit) {
+  Outbox(int node, History history, Rosters rosters, Recorder recorder, Transmitter transmitter) {
     this.node = node;
     this.history = history;
     this.lastEpoch = history.latest();
     this.rosters = rosters;
     this.recorder = recorder;
-    this.transmit = transmit;
+    this.transmitter = transmitter;
   }
 
-  void offer(long nowUs, long dueUs, int bytes) {
-    send(nowUs, new Message(dueUs, bytes));
+  void offer(long nowUs, Arrival message) {
+    send(nowUs, message);
   }
 
   boolean idle() {
@@ -69,22 +67,21 @@ final class Outbox {
   }
 
   void outcome(long nowUs, long serial, Outcome outcome) {
-    Message message = open.remove(serial);
+    Arrival message = open.remove(serial);
     if (message == null) {
       return;
     }
-    switch (outcome.kind()) {
-      case STABLE -> confirm(nowUs, message, Fate.STABLE, outcome.view());
-      case PARTIAL -> {
-        if (excused(outcome)) {
-          confirm(nowUs, message, Fate.PARTIAL, outcome.view());
-        } else {
-          send(nowUs, message);
-        }
-      }
-      case UNKNOWN -> send(nowUs, message);
+    if (outcome.kind() == Outcome.Kind.STABLE) {
+      confirm(nowUs, message, Fate.STABLE, outcome.view());
+    } else if (outcome.kind() == Outcome.Kind.PARTIAL && excused(outcome)) {
+      confirm(nowUs, message, Fate.PARTIAL, outcome.view());
+    } else if (message.handling().perishable()) {
+      giveUp(message, Fate.SHED);
+    } else if (outcome.kind() == Outcome.Kind.REFUSED) {
       // Sent again at the next tick, or a full queue would make a busy loop.
-      case REFUSED -> refused.add(message);
+      refused.add(message);
+    } else {
+      send(nowUs, message);
     }
   }
 
@@ -98,7 +95,7 @@ final class Outbox {
 
   void tick(long nowUs) {
     if (!refused.isEmpty()) {
-      List<Message> again = List.copyOf(refused);
+      List<Arrival> again = List.copyOf(refused);
       refused.clear();
       again.forEach(message -> send(nowUs, message));
     }
@@ -126,18 +123,22 @@ final class Outbox {
     return List.copyOf(done);
   }
 
-  private void send(long nowUs, Message message) {
+  private void send(long nowUs, Arrival message) {
     if (recorder.leaving()) {
       giveUp(message, Fate.ABANDONED);
       return;
     }
-    Stamp stamp = recorder.send(nowUs, message.dueUs());
+    Stamp stamp = recorder.send(nowUs, message.dueUs(), message.handling().priority());
     open.put((long) stamp.serial(), message);
-    transmit.accept(stamp.serial(), stamp.payload(message.bytes()));
+    transmitter.transmit(stamp.serial(), stamp.payload(message.bytes()), message.handling());
   }
 
-  private void giveUp(Message message, Fate fate) {
-    done.add(new SeatRecord.Offered(message.dueUs(), fate, Spread.INFINITE));
+  private void giveUp(Arrival message, Fate fate) {
+    finish(message, message.handling().perishable() ? Fate.SHED : fate, Spread.INFINITE);
+  }
+
+  private void finish(Arrival message, Fate fate, long waitUs) {
+    done.add(new SeatRecord.Offered(message.dueUs(), message.handling().priority(), fate, waitUs));
   }
 
   private boolean excused(Outcome partial) {
@@ -146,10 +147,10 @@ final class Outbox {
         .noneMatch(member -> history.togetherSince(node, rosters.nodeOf(member), sinceUs));
   }
 
-  private void confirm(long nowUs, Message message, Fate fate, String view) {
+  private void confirm(long nowUs, Arrival message, Fate fate, String view) {
     List<Integer> absent = absentFrom(view, nowUs);
     if (absent.isEmpty()) {
-      done.add(new SeatRecord.Offered(message.dueUs(), fate, nowUs - message.dueUs()));
+      finish(message, fate, nowUs - message.dueUs());
     } else {
       shrunk.add(new Shrunk(message, fate, nowUs, absent));
     }
@@ -178,11 +179,7 @@ final class Outbox {
     for (Shrunk each : shrunk) {
       each.absent().removeIf(found);
       if (each.absent().isEmpty()) {
-        done.add(
-            new SeatRecord.Offered(
-                each.message().dueUs(),
-                each.fate(),
-                endUs.applyAsLong(each) - each.message().dueUs()));
+        finish(each.message(), each.fate(), endUs.applyAsLong(each) - each.message().dueUs());
       }
     }
     shrunk.removeIf(each -> each.absent().isEmpty());

@@ -33,8 +33,8 @@ final class Seat {
             history,
             rosters,
             recorder,
-            (serial, payload) ->
-                Objects.requireNonNull(connection).send(this.group, serial, payload));
+            (serial, payload, handling) ->
+                Objects.requireNonNull(connection).send(this.group, serial, payload, handling));
   }
 
   void attach(long nowUs, Connection next) {

@@ -5,6 +5,7 @@ import harrow.lab.plan.Dice;
 import harrow.lab.plan.Plan;
 import harrow.lab.plan.Zipf;
 import harrow.lab.scenario.Action;
+import harrow.lab.scenario.Handling;
 import harrow.lab.schedule.Situation;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -111,6 +112,7 @@ final class Traffic {
       Source source = queue.remove();
       int group = source.demand.group();
       int bytes = source.demand.flow().bytes().draw(source.random);
+      Handling handling = source.demand.flow().handling();
       int first = source.ranked[source.zipf.rank(source.random.nextDouble(), source.ranked.length)];
       int standIn = source.random.nextInt(source.ranked.length);
       OptionalInt sender = choose(source, first, standIn, node -> now.canSend(node, group));
@@ -123,7 +125,8 @@ final class Traffic {
                     senders.isLocal(node)
                         && now.canSend(node, group)
                         && senders.isReady(node, group))
-            .ifPresent(node -> sink.accept(new Arrival((long) source.dueUs, node, group, bytes)));
+            .ifPresent(node ->
+                sink.accept(new Arrival((long) source.dueUs, node, group, bytes, handling)));
       }
       source.advance();
     }

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import harrow.lab.direct.Application;
 import harrow.lab.direct.Connection;
 import harrow.lab.linux.RunClock;
+import harrow.lab.scenario.Handling;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
@@ -66,9 +67,19 @@ final class Attachment implements Connection {
   }
 
   @Override
-  public void send(String group, long ref, byte[] payload) {
+  public void send(String group, long ref, byte[] payload, Handling handling) {
     String data = Base64.getEncoder().encodeToString(payload);
-    request("send", group, ",\"ref\":\"" + ref + "\",\"data\":\"" + data + "\"");
+    request("send", group, ",\"ref\":\"" + ref + "\",\"data\":\"" + data + "\"" + fields(handling));
+  }
+
+  /** Defaults are left out, so that a scenario without these keys runs on nodes without them. */
+  private static String fields(Handling handling) {
+    String hold = handling.perishable() ? ",\"hold_ms\":" + handling.holdMs().getAsInt() : "";
+    return switch (handling.priority()) {
+      case URGENT -> hold + ",\"priority\":\"urgent\"";
+      case NORMAL -> hold;
+      case BULK -> hold + ",\"priority\":\"bulk\"";
+    };
   }
 
   @Override

@@ -1,8 +1,11 @@
 package harrow.lab.record;
 
+import harrow.protocol.api.Priority;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Folds one member's deliveries in one view as they arrive. */
@@ -20,8 +23,8 @@ final class Folding {
   private long hash;
   private int delivered;
 
-  /** For each position in the roster: first serial, last serial, count. */
-  private final int[] runs;
+  /** For each priority seen, and each position in the roster: first serial, last serial, count. */
+  private final Map<Priority, int[]> runsByPriority = new EnumMap<>(Priority.class);
 
   Folding(long nowUs, ViewNotice notice, Rosters rosters) {
     view = notice.view();
@@ -31,18 +34,18 @@ final class Folding {
     roster = rosters.of(notice.members());
     movedWith = rosters.of(notice.movedWith());
     installedUs = nowUs;
-    runs = new int[3 * roster.size()];
   }
 
   long nextSeq() {
     return delivered + 1L;
   }
 
-  /** Returns whether the message comes after its sender's previous one. */
+  /** Returns whether the message comes after its sender's previous one of that priority. */
   boolean add(int sender, Stamp stamp) {
     hash = stamp.chain(hash);
     trail.write((int) hash);
     delivered++;
+    int[] runs = runsByPriority.computeIfAbsent(stamp.priority(), _ -> new int[3 * roster.size()]);
     int at = 3 * sender;
     boolean first = runs[at + 2]++ == 0;
     boolean inOrder = first || stamp.serial() > runs[at + 1];
@@ -55,12 +58,15 @@ final class Folding {
 
   SeatRecord.Tenure close() {
     List<SeatRecord.Run> senders = new ArrayList<>();
-    for (int at = 0; at < runs.length; at += 3) {
-      if (runs[at + 2] > 0) {
-        senders.add(
-            new SeatRecord.Run(roster.nodeAt(at / 3), runs[at], runs[at + 1], runs[at + 2]));
+    runsByPriority.forEach((priority, runs) -> {
+      for (int at = 0; at < runs.length; at += 3) {
+        if (runs[at + 2] > 0) {
+          senders.add(
+              new SeatRecord.Run(
+                  roster.nodeAt(at / 3), priority, runs[at], runs[at + 1], runs[at + 2]));
+        }
       }
-    }
+    });
     return new SeatRecord.Tenure(
         view,
         keyId,

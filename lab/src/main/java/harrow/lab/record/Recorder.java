@@ -3,6 +3,7 @@ package harrow.lab.record;
 import harrow.lab.plan.Plan;
 import harrow.lab.record.SeatRecord.Ending;
 import harrow.lab.record.SeatRecord.Sent;
+import harrow.protocol.api.Priority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -76,18 +77,19 @@ public final class Recorder {
   }
 
   /** Notes a send, and returns the stamp that its payload must carry. */
-  public Stamp send(long nowUs, long dueUs) {
+  public Stamp send(long nowUs, long dueUs, Priority priority) {
     boolean held = folding != null && folding.rekeyingUs != SeatRecord.NEVER;
     sends.add(
         new Sent(
             memberships.size(),
             tenures.size() + (held ? 1 : 0),
+            priority,
             nowUs,
             null,
             null,
             SeatRecord.NEVER));
     openSends++;
-    return new Stamp(group, node, sends.size() - 1, dueUs);
+    return new Stamp(group, node, sends.size() - 1, dueUs, priority);
   }
 
   public void view(long nowUs, ViewNotice notice) {
@@ -158,7 +160,7 @@ public final class Recorder {
           delivery(view, seq, from)
               + ": its message "
               + stamp.serial()
-              + " again, or after a later one");
+              + " again, or after a later one of its priority");
     }
     if (stamp.node() == node && stamp.serial() < sends.size()) {
       Sent sent = sends.get(stamp.serial());
@@ -168,6 +170,7 @@ public final class Recorder {
           new Sent(
               sent.membership(),
               sent.firstTenure(),
+              sent.priority(),
               sent.submittedUs(),
               echo,
               sent.outcome(),
@@ -191,6 +194,7 @@ public final class Recorder {
         new Sent(
             sent.membership(),
             sent.firstTenure(),
+            sent.priority(),
             sent.submittedUs(),
             sent.echo(),
             outcome,

@@ -1,5 +1,6 @@
 package harrow.lab.record;
 
+import harrow.protocol.api.Priority;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -74,8 +75,11 @@ public record SeatRecord(
     }
   }
 
-  /** The serials of the first and last message delivered from one node, and how many there were. */
-  public record Run(int node, int first, int last, int count) {}
+  /**
+   * The serials of the first and last message delivered from one node at one priority, and how many
+   * there were.
+   */
+  public record Run(int node, Priority priority, int first, int last, int count) {}
 
   /**
    * One send request.
@@ -87,6 +91,7 @@ public record SeatRecord(
   public record Sent(
       int membership,
       int firstTenure,
+      Priority priority,
       long submittedUs,
       @Nullable Echo echo,
       @Nullable Outcome outcome,
@@ -95,12 +100,14 @@ public record SeatRecord(
   public record Echo(String view, long seq) {}
 
   /** One message of the traffic, through all its resends. */
-  public record Offered(long dueUs, Fate fate, long waitUs) {}
+  public record Offered(long dueUs, Priority priority, Fate fate, long waitUs) {}
 
   public enum Fate {
     STABLE,
     PARTIAL,
     MISSED,
+    /** It was perishable, and was not confirmed. */
+    SHED,
     /** Its sender crashed, left or stopped reading before it was confirmed. */
     ABANDONED
   }

@@ -1,6 +1,8 @@
 package harrow.lab.record;
 
+import harrow.protocol.api.Priority;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -9,15 +11,16 @@ import java.util.Optional;
  *
  * @param serial counts this node's sends to this group, over all its lives
  */
-public record Stamp(int group, int node, int serial, long dueUs) {
+public record Stamp(int group, int node, int serial, long dueUs, Priority priority) {
   /** No payload can be shorter. */
   public static final int MIN_BYTES = 24;
 
   private static final int FIELD_BYTES = 20;
+  private static final List<Priority> PRIORITIES = List.of(Priority.values());
 
   public byte[] payload(int length) {
     ByteBuffer bytes = ByteBuffer.allocate(Math.max(MIN_BYTES, length));
-    bytes.putInt(group).putInt(node).putInt(serial).putLong(dueUs);
+    bytes.putInt(groupAndPriority()).putInt(node).putInt(serial).putLong(dueUs);
     long word = fingerprint(bytes.capacity());
     while (bytes.remaining() >= Long.BYTES) {
       bytes.putLong(word++);
@@ -34,7 +37,10 @@ public record Stamp(int group, int node, int serial, long dueUs) {
       return Optional.empty();
     }
     ByteBuffer bytes = ByteBuffer.wrap(payload);
-    Stamp stamp = new Stamp(bytes.getInt(), bytes.getInt(), bytes.getInt(), bytes.getLong());
+    int both = bytes.getInt();
+    Priority priority = PRIORITIES.get(Math.floorMod(both, PRIORITIES.size()));
+    int group = Math.floorDiv(both, PRIORITIES.size());
+    Stamp stamp = new Stamp(group, bytes.getInt(), bytes.getInt(), bytes.getLong(), priority);
     long word = stamp.fingerprint(payload.length);
     long wrong = 0;
     int at = FIELD_BYTES;
@@ -52,8 +58,13 @@ public record Stamp(int group, int node, int serial, long dueUs) {
     return mix(hash + ((long) node << 32 | serial) + 0x9e3779b97f4a7c15L);
   }
 
+  /** They share a field, so that the shortest payload still has four bytes to be checked by. */
+  private int groupAndPriority() {
+    return group * PRIORITIES.size() + priority.ordinal();
+  }
+
   private long fingerprint(int length) {
-    return mix(chain(dueUs) + ((long) group << 32 | length));
+    return mix(chain(dueUs) + ((long) groupAndPriority() << 32 | length));
   }
 
   /** SplitMix64's finaliser: this guards against mistakes, not against an adversary. */

@@ -27,6 +27,7 @@ public record Report(
     Percentiles waitMs,
     Percentiles calmWaitMs,
     Percentiles calmDeliveryMs,
+    Percentiles urgentWaitMs,
     Judged splitMs,
     Judged healMs,
     long needlessViews,
@@ -41,7 +42,8 @@ public record Report(
     return violations.getOrDefault("total", 0L) == 0;
   }
 
-  public record Messages(long offered, long stable, long partial, long resent, long missed) {}
+  public record Messages(
+      long offered, long stable, long partial, long resent, long missed, long shed) {}
 
   public record Percentiles(@Nullable Double p50, @Nullable Double p99, @Nullable Double max) {}
 

@@ -46,15 +46,19 @@ public final class ReportTable {
     line("%-16s %s", "wait", cells(report.waitMs()));
     line("%-16s %s", "calm wait", cells(report.calmWaitMs()));
     line("%-16s %s", "calm delivery", cells(report.calmDeliveryMs()));
+    if (report.urgentWaitMs().p50() != null) {
+      line("%-16s %s", "urgent wait", cells(report.urgentWaitMs()));
+    }
     line("%-16s %s   %d judged", "split", cells(report.splitMs()), report.splitMs().judged());
     line("%-16s %s   %d judged%n", "heal", cells(report.healMs()), report.healMs().judged());
     line(
-        "messages  %d offered, %d stable, %d partial, %d resent, %d missed; %d deliveries checked",
+        "messages  %d offered, %d stable, %d partial, %d resent, %d missed, %d shed; %d deliveries checked",
         messages.offered(),
         messages.stable(),
         messages.partial(),
         messages.resent(),
         messages.missed(),
+        messages.shed(),
         report.deliveries());
     Report.Rekey rekey = report.rekey();
     line(

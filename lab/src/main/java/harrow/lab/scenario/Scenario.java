@@ -33,7 +33,8 @@ public record Scenario(
       double groupSkew,
       double senderSkew,
       long fromUs,
-      long untilUs) {}
+      long untilUs,
+      Handling handling) {}
 
   /** One {@code [[event]]} entry. The verb is its {@code do}. */
   public record Event(

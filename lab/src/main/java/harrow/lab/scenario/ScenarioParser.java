@@ -2,6 +2,7 @@ package harrow.lab.scenario;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import harrow.protocol.api.Priority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,7 +127,23 @@ public final class ScenarioParser {
         flow.optionalNumber("group_skew", MAX_SKEW).orElse(0),
         flow.optionalNumber("sender_skew", MAX_SKEW).orElse(0),
         fromUs,
-        until(flow, "from_s", fromUs, durationUs));
+        until(flow, "from_s", fromUs, durationUs),
+        new Handling(priority(flow), holdMs(flow)));
+  }
+
+  private static Priority priority(Table flow) {
+    return switch (flow.has("priority") ? flow.text("priority") : "normal") {
+      case "urgent" -> Priority.URGENT;
+      case "normal" -> Priority.NORMAL;
+      case "bulk" -> Priority.BULK;
+      default -> throw flow.error("priority", "must be urgent, normal or bulk");
+    };
+  }
+
+  private static OptionalInt holdMs(Table flow) {
+    return flow.has("hold_ms")
+        ? OptionalInt.of((int) Math.round(flow.number("hold_ms", 0, MAX_MS)))
+        : OptionalInt.empty();
   }
 
   private static Scenario.Event event(Table event, long durationUs) {

@@ -114,7 +114,9 @@ final class InForce {
   private BitSet crowded(long atUs) {
     double[] kbitS = new double[plan.sites().size()];
     for (Demand demand : demands) {
-      if (demand.flow().fromUs() <= atUs && atUs < demand.flow().untilUs()) {
+      if (!demand.flow().handling().perishable()
+          && demand.flow().fromUs() <= atUs
+          && atUs < demand.flow().untilUs()) {
         BitSet sites = new BitSet();
         members.get(demand.group()).stream().forEach(node -> sites.set(plan.siteOf(node)));
         if (sites.cardinality() > 1) {

@@ -5,6 +5,7 @@ import harrow.lab.direct.Connection;
 import harrow.lab.record.KeyAudit;
 import harrow.lab.record.Outcome;
 import harrow.lab.record.ViewNotice;
+import harrow.lab.scenario.Handling;
 import harrow.node.clients.Notice;
 import harrow.node.clients.Outlet;
 import harrow.node.clients.Request;
@@ -47,8 +48,17 @@ final class ClientSocket implements Connection, Outlet {
   }
 
   @Override
-  public void send(String group, long ref, byte[] payload) {
-    request(new Request.Send(group, Long.toString(ref), new Payload(payload, false)));
+  public void send(String group, long ref, byte[] payload, Handling handling) {
+    int holdMs = handling.holdMs().orElse((int) Request.Send.DEFAULT_HOLD_MS);
+    request(
+        new Request.Send(
+            group,
+            Long.toString(ref),
+            new Payload(payload, false),
+            holdMs,
+            0,
+            handling.priority(),
+            ""));
   }
 
   @Override

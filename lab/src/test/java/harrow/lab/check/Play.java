@@ -14,6 +14,7 @@ import harrow.lab.record.ViewNotice;
 import harrow.lab.report.Measurements;
 import harrow.lab.report.Report;
 import harrow.lab.scenario.Disk;
+import harrow.lab.scenario.Handling;
 import harrow.lab.scenario.ScenarioParser;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -91,7 +92,7 @@ final class Play implements Stage {
               }
 
               @Override
-              public void send(String group, long ref, byte[] payload) {
+              public void send(String group, long ref, byte[] payload, Handling handling) {
                 sends.add(new Sent(node, ref, payload));
               }
 
@@ -155,7 +156,11 @@ final class Play implements Stage {
   }
 
   Sent send(int node) {
-    application(node).offer(nowUs, new Arrival(nowUs, node, 0, 100));
+    return send(node, Handling.DEFAULT);
+  }
+
+  Sent send(int node, Handling handling) {
+    application(node).offer(nowUs, new Arrival(nowUs, node, 0, 100, handling));
     return sends.getLast();
   }
 

@@ -34,7 +34,7 @@ class SafetyTest {
         play.view("left", 0, 1).view("right", 2).at(8).view("v2", 0, 1, 2).at(30).report();
 
     assertThat(report.detail().violations()).isEmpty();
-    assertThat(report.messages()).isEqualTo(new Report.Messages(2, 1, 1, 0, 0));
+    assertThat(report.messages()).isEqualTo(new Report.Messages(2, 1, 1, 0, 0, 0));
     assertThat(report.deliveries()).isEqualTo(5);
   }
 

@@ -14,7 +14,7 @@ class WaitsTest {
     Play.Sent again = play.at(2).outcome(first, Outcome.unknown("v1")).sends.getLast();
     Report report =
         play.at(2.5).deliver(again, 0, 1, 2).outcome(again, Outcome.stable("v1", 1)).report();
-    assertThat(report.messages()).isEqualTo(new Report.Messages(1, 1, 0, 1, 0));
+    assertThat(report.messages()).isEqualTo(new Report.Messages(1, 1, 0, 1, 0, 0));
     assertThat(report.waitMs().max()).isEqualTo(1500);
   }
 
@@ -27,7 +27,7 @@ class WaitsTest {
             .outcome(message, Outcome.partial("v1", 1, play.members(2)))
             .at(2)
             .report();
-    assertThat(report.messages()).isEqualTo(new Report.Messages(1, 0, 0, 1, 1));
+    assertThat(report.messages()).isEqualTo(new Report.Messages(1, 0, 0, 1, 1, 0));
     assertThat(report.waitMs().max()).isNull();
   }
 
@@ -43,7 +43,7 @@ class WaitsTest {
   void aMessageOfASenderThatCrashedIsNotMissed() {
     Play play = new Play("at_s = 1, do = 'crash', nodes = 'a.0'");
     play.send(0);
-    assertThat(play.at(2).report().messages()).isEqualTo(new Report.Messages(1, 0, 0, 0, 0));
+    assertThat(play.at(2).report().messages()).isEqualTo(new Report.Messages(1, 0, 0, 0, 0, 0));
   }
 
   @Test

@@ -88,6 +88,8 @@ class ScenarioTest {
           [[link]]; within = '*'; loss_burst_ms = 400                  | link[1].loss_burst_ms: must be a number from 0 to 399
           [[link]]; between = ['*', 'hq']                              | link[1].between: "hq" matches nothing
           [[traffic]]; groups = '*'; per_s = 1; bytes = 70000          | traffic[1].bytes: a payload is at most
+          [[traffic]]; groups='*'; per_s=1; bytes=9; priority = 'high' | traffic[1].priority: must be urgent, normal or bulk
+          [[traffic]]; groups='*'; per_s=1; bytes=9; hold_ms = -1      | traffic[1].hold_ms: must be a number from 0
           [[event]]; at_s = 1; do = 'explode'                          | event[1].do: "explode" is not an event
           [[event]]; at_s = 61; do = 'heal'                            | event[1].at_s: is after duration_s
           [[event]]; at_s = 1; do = 'crash'; nodes = 'busiest:x'       | event[1].nodes: "x" matches nothing
