@@ -26,8 +26,8 @@ import harrow.protocol.link.Links;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.membership.Group;
 import harrow.protocol.overlay.Lookout;
+import harrow.protocol.revocation.RevocationExchange;
 import harrow.protocol.station.Contact;
-import harrow.protocol.station.Revocations;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
@@ -69,6 +69,7 @@ public final class Engine implements Protocol {
   private final Settings settings;
   private final Station station;
   private final Links links;
+  private final RevocationExchange revocations;
   private final Lookout lookout;
   private final Directory directory;
   private final List<Group> groups = new ArrayList<>();
@@ -90,7 +91,9 @@ public final class Engine implements Protocol {
     station = new Station(settings.identity, contact, entropy, effects, nowUs);
     memory.revocations().forEach(station.revocations::offer);
     station.revocations.saved();
-    links = new Links(station, new Dispatch());
+    Dispatch dispatch = new Dispatch();
+    links = new Links(station, dispatch);
+    revocations = new RevocationExchange(station, links, this::enforceRevocations, dispatch::act);
     lookout = new Lookout(station, links);
     Set<Address> peers = new LinkedHashSet<>(settings.seeds);
     peers.addAll(memory.peers().subList(0, Math.min(PEERS_REMEMBERED, memory.peers().size())));
@@ -168,13 +171,9 @@ public final class Engine implements Protocol {
   @Override
   public void revoke(long nowUs, byte[] statement) {
     moveTo(nowUs);
-    Revocations.Verdict verdict = station.revocations.offer(statement);
-    if (verdict == Revocations.Verdict.FORGED) {
+    if (!revocations.learn(List.of(statement), null)) {
       throw new IllegalArgumentException(
           "that is not a revocation signed by this node's authority");
-    }
-    if (verdict == Revocations.Verdict.NEW) {
-      enforceRevocations();
     }
   }
 
@@ -293,27 +292,23 @@ public final class Engine implements Protocol {
     }
   }
 
-  /** R1, R2: tells every peer, hangs up on the revoked, and ends the views that list them. */
+  /** R2: hangs up on the revoked, and ends the views that list them. */
   private void enforceRevocations() {
     remember();
     links.expelRevoked();
     groups.forEach(Group::onRevocation);
-    for (Link link : links.all()) {
-      if (link.isInUse()) {
-        link.send(preambleFor(link), Urgency.URGENT);
-      }
-    }
     station.agenda.urgent();
-  }
-
-  private byte[] preambleFor(Link link) {
-    return Codec.encode(
-        new NodeFrame.Preamble(link.contact().address(), station.revocations.statements()));
   }
 
   private final class Dispatch implements Links.Listener {
     @Override
     public void onFrame(Link link, Reader bytes) {
+      if (!revocations.holdsBack(link, bytes)) {
+        act(link, bytes);
+      }
+    }
+
+    private void act(Link link, Reader bytes) {
       station.agenda.soon();
       try {
         Frame frame = Codec.decode(bytes);
@@ -360,7 +355,12 @@ public final class Engine implements Protocol {
 
     private void onNodeFrame(Link link, NodeFrame frame) {
       switch (frame) {
-        case NodeFrame.Preamble preamble -> onPreamble(preamble);
+        case NodeFrame.Preamble preamble -> {
+          station.seenAt(preamble.seenAt());
+          revocations.onPreamble(link, preamble);
+        }
+        case NodeFrame.Compare compare -> revocations.onCompare(link, compare);
+        case NodeFrame.Revoked revoked -> revocations.onRevoked(link, revoked);
         case NodeFrame.Beacon beacon -> directory.onBeacon(link, beacon);
         case NodeFrame.Warning warning -> lookout.onWarning(link, warning);
         case NodeFrame.Claim claim -> directory.onClaim(link, claim);
@@ -368,22 +368,9 @@ public final class Engine implements Protocol {
       }
     }
 
-    private void onPreamble(NodeFrame.Preamble preamble) {
-      station.seenAt(preamble.seenAt());
-      Revocations.Verdict verdict = Revocations.Verdict.KNOWN;
-      for (int i = 0;
-          i < preamble.revocations().size() && verdict != Revocations.Verdict.FORGED;
-          i++) {
-        verdict = station.revocations.offer(preamble.revocations().get(i));
-      }
-      if (!station.revocations.isSaved()) {
-        enforceRevocations();
-      }
-      MalformedException.require(verdict != Revocations.Verdict.FORGED, "a forged revocation");
-    }
-
     @Override
     public void onReset(Link link) {
+      revocations.onReset(link);
       directory.onReset(link);
       groups.forEach(group -> group.onReset(link));
     }
@@ -401,7 +388,7 @@ public final class Engine implements Protocol {
 
     @Override
     public byte[] preamble(Link link) {
-      return preambleFor(link);
+      return Codec.encode(revocations.preambleFor(link));
     }
   }
 }

@@ -25,7 +25,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.util.BitSet;
-import java.util.List;
 
 /** A granted device on a real link to one node. It asks for a new view, and answers no call. */
 final class Heckler implements Links.Listener, Effects, AutoCloseable {
@@ -82,7 +81,7 @@ final class Heckler implements Links.Listener, Effects, AutoCloseable {
 
   @Override
   public byte[] preamble(Link link) {
-    return Codec.encode(new Preamble(victim.address(), List.of()));
+    return Codec.encode(new Preamble(victim.address(), new byte[0]));
   }
 
   @Override

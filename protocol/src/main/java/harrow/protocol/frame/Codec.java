@@ -4,8 +4,10 @@ import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
 import harrow.protocol.frame.NodeFrame.Beacon;
 import harrow.protocol.frame.NodeFrame.Claim;
+import harrow.protocol.frame.NodeFrame.Compare;
 import harrow.protocol.frame.NodeFrame.Preamble;
 import harrow.protocol.frame.NodeFrame.Referral;
+import harrow.protocol.frame.NodeFrame.Revoked;
 import harrow.protocol.frame.NodeFrame.Warning;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
@@ -37,6 +39,7 @@ import harrow.protocol.wire.Writer;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Frames as bytes: a length, a type, the group's name if it has one, and the fields. */
 public final class Codec {
@@ -70,7 +73,9 @@ public final class Codec {
           Dismiss.class,
           Shared.class,
           Want.class,
-          Warning.class);
+          Warning.class,
+          Compare.class,
+          Revoked.class);
 
   private static final Map<Class<?>, Integer> TYPES = new IdentityHashMap<>();
 
@@ -102,7 +107,7 @@ public final class Codec {
       case 0 -> new Submit(in.id(), Entry.readAll(in));
       case 1 -> Ordered.read(in);
       case 2 -> new Ack(in.id(), in.number());
-      case 3 -> new Preamble(in.address(), in.list(Preamble.MAX_REVOCATIONS, Reader::blob));
+      case 3 -> new Preamble(in.address(), in.blob());
       case 4 -> new Beacon(in.id(), in.number(), in.flag(), in.upTo(Integer.MAX_VALUE));
       case 5 -> new Claim(in.text(), Contact.read(in), in.flag());
       case 6 -> new Referral(in.text(), in.text(), in.list(Referral.MAX_RIVALS, Contact::read));
@@ -127,8 +132,18 @@ public final class Codec {
       case 25 -> Shared.read(in);
       case 26 -> new Want(in.id(), in.number(), in.number());
       case 27 -> new Warning(in.text());
+      case 28 -> new Compare(in.upTo(Integer.MAX_VALUE), in.id(), in.blob());
+      case 29 ->
+          new Revoked(
+              in.oneOf(Revoked.Why.values()), in.list(Revoked.MAX_STATEMENTS, Reader::blob));
       default -> throw new MalformedException("unknown frame");
     };
+  }
+
+  /** The kind of frame that the bytes after a length claim to be, or null if there is none. */
+  public static @Nullable Class<?> kindOf(byte[] bytes) {
+    int type = bytes.length == 0 ? -1 : bytes[0];
+    return type >= 0 && type < KINDS.size() ? KINDS.get(type) : null;
   }
 
   @SuppressWarnings("EnumOrdinal")

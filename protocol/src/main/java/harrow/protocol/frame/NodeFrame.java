@@ -13,14 +13,50 @@ public sealed interface NodeFrame extends Frame {
     return Urgency.ROUTINE;
   }
 
-  /** First in every stream, and again when there is news: where I see you, and who is revoked. */
-  record Preamble(Address seenAt, List<byte[]> revocations) implements NodeFrame {
+  /**
+   * First in every stream, and again after much news: where I see you, and a digest of my
+   * revocations, which is empty if I have none.
+   */
+  record Preamble(Address seenAt, byte[] revocations) implements NodeFrame {
+    @Override
+    public void write(Writer out) {
+      out.address(seenAt).blob(revocations);
+    }
+  }
+
+  /** Your digest of revocations is not mine. I have that many, and this is a sketch of them. */
+  record Compare(int count, long salt, byte[] sketch) implements NodeFrame {
+    @Override
+    public void write(Writer out) {
+      out.number(count).id(salt).blob(sketch);
+    }
+
+    @Override
+    public Urgency urgency() {
+      return Urgency.URGENT;
+    }
+  }
+
+  /** Signed revocations, unasked or in answer to a {@link Compare}. */
+  record Revoked(Why why, List<byte[]> statements) implements NodeFrame {
     /** About as many as fit in a frame. */
-    static final int MAX_REVOCATIONS = 8192;
+    static final int MAX_STATEMENTS = 8192;
+
+    /** Why these were sent. */
+    public enum Why {
+      NEWS,
+      ALL_YOU_LACK,
+      SKETCH_TOO_SMALL
+    }
 
     @Override
     public void write(Writer out) {
-      out.address(seenAt).list(revocations, (statement, w) -> w.blob(statement));
+      out.number(Codec.codeOf(why)).list(statements, (statement, w) -> w.blob(statement));
+    }
+
+    @Override
+    public Urgency urgency() {
+      return Urgency.URGENT;
     }
   }
 

@@ -399,7 +399,8 @@ public final class Link {
     }
   }
 
-  void abandon() {
+  /** Resets the link, if a stream has begun. */
+  public void abandon() {
     detector.forget();
     reset(isInUse() ? stream.epoch + 1 : stream.epoch);
   }

@@ -1,14 +1,18 @@
 package harrow.protocol.station;
 
 import harrow.crypto.Authority;
+import harrow.crypto.Hash;
 import harrow.crypto.Revocation;
 import java.nio.ByteBuffer;
-import java.util.HashSet;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The newest revocation known for each name. Only the authority can make it grow. */
 public final class Revocations {
@@ -19,9 +23,12 @@ public final class Revocations {
     FORGED
   }
 
+  private static final int DIGEST_BYTES = 16;
+
   private final Authority authority;
   private final Map<String, Revocation> byName = new TreeMap<>();
-  private final Set<ByteBuffer> checkedBefore = new HashSet<>();
+  private final Map<Long, Revocation> byFingerprint = new TreeMap<>();
+  private byte @Nullable [] digest = new byte[0];
   private boolean saved = true;
 
   Revocations(Authority authority) {
@@ -29,8 +36,9 @@ public final class Revocations {
   }
 
   public Verdict offer(byte[] statement) {
-    // Every link repeats the whole list, so spare the signature check where we can.
-    if (checkedBefore.contains(ByteBuffer.wrap(statement))) {
+    // News comes from every side, so spare the signature check where we can.
+    long fingerprint = fingerprintOf(statement);
+    if (byFingerprint.containsKey(fingerprint)) {
       return Verdict.KNOWN;
     }
     Optional<Revocation> checked = authority.checkRevocation(statement);
@@ -38,11 +46,15 @@ public final class Revocations {
       return Verdict.FORGED;
     }
     Revocation revocation = checked.get();
-    checkedBefore.add(ByteBuffer.wrap(revocation.encode()));
     if (covers(revocation.name(), revocation.generation())) {
       return Verdict.KNOWN;
     }
-    byName.put(revocation.name(), revocation);
+    Revocation superseded = byName.put(revocation.name(), revocation);
+    if (superseded != null) {
+      byFingerprint.remove(fingerprintOf(superseded.encode()));
+    }
+    byFingerprint.put(fingerprint, revocation);
+    digest = null;
     saved = false;
     return Verdict.NEW;
   }
@@ -54,6 +66,38 @@ public final class Revocations {
 
   public List<byte[]> statements() {
     return byName.values().stream().map(Revocation::encode).toList();
+  }
+
+  /** The statements of those fingerprints that are known here. */
+  public List<byte[]> statements(Set<Long> fingerprints) {
+    return fingerprints.stream()
+        .map(byFingerprint::get)
+        .filter(Objects::nonNull)
+        .map(Revocation::encode)
+        .toList();
+  }
+
+  /** A number for each statement. It covers the signature, so only the authority can foresee it. */
+  public Set<Long> fingerprints() {
+    return Collections.unmodifiableSet(byFingerprint.keySet());
+  }
+
+  /** The same at any two nodes that hold the same statements, and empty if there are none. */
+  public byte[] digest() {
+    if (digest == null) {
+      ByteBuffer sorted = ByteBuffer.allocate(count() * Long.BYTES);
+      fingerprints().forEach(sorted::putLong);
+      digest = Arrays.copyOf(Hash.of("harrow revocations", sorted.array()), DIGEST_BYTES);
+    }
+    return digest.clone();
+  }
+
+  private static long fingerprintOf(byte[] statement) {
+    return ByteBuffer.wrap(Hash.of("harrow revocation", statement)).getLong();
+  }
+
+  public int count() {
+    return byName.size();
   }
 
   public List<String> names() {

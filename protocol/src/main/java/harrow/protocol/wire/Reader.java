@@ -76,6 +76,11 @@ public final class Reader {
     return Arrays.copyOfRange(bytes, position - length, position);
   }
 
+  /** A copy of all that is left, which stays unread. */
+  public byte[] peekRest() {
+    return Arrays.copyOfRange(bytes, position, end);
+  }
+
   public byte[] blob() {
     return raw(upTo(remaining()));
   }

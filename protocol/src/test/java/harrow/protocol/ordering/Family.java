@@ -62,7 +62,7 @@ final class Family {
 
     @Override
     public byte[] preamble(Link to) {
-      return Codec.encode(new Preamble(peer.address(), List.of()));
+      return Codec.encode(new Preamble(peer.address(), new byte[0]));
     }
   }
 }

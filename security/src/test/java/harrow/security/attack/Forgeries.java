@@ -9,8 +9,10 @@ import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
 import harrow.protocol.frame.NodeFrame.Beacon;
 import harrow.protocol.frame.NodeFrame.Claim;
+import harrow.protocol.frame.NodeFrame.Compare;
 import harrow.protocol.frame.NodeFrame.Preamble;
 import harrow.protocol.frame.NodeFrame.Referral;
+import harrow.protocol.frame.NodeFrame.Revoked;
 import harrow.protocol.frame.NodeFrame.Warning;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
@@ -81,7 +83,11 @@ final class Forgeries {
     List<Frame> frames = inRollCall(siege, attempt);
     frames.addAll(
         List.of(
-            new Preamble(itself.address(), List.of(new byte[80])),
+            new Revoked(Revoked.Why.NEWS, List.of(new byte[80])),
+            new Preamble(itself.address(), new byte[16]),
+            new Compare(1, 0, new byte[36]),
+            // Without this, all the forgeries that follow would only be held back.
+            new Revoked(Revoked.Why.ALL_YOU_LACK, List.of()),
             new Beacon(0, 1, false, 1),
             new Claim(GROUP, itself, true),
             new Referral(GROUP, siege.root().name(), List.of(itself)),

@@ -11,7 +11,7 @@ import harrow.crypto.Identity;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
-import harrow.protocol.frame.NodeFrame.Preamble;
+import harrow.protocol.frame.NodeFrame.Revoked;
 import harrow.protocol.wire.Writer;
 import harrow.security.mesh.Caller;
 import harrow.security.mesh.Host;
@@ -194,7 +194,7 @@ class RevocationTest {
     members.forEach(Host::forgetEvents);
     assertThatThrownBy(() -> bystander.revoke(forged)).hasMessageContaining("authority");
     Implant hand = new Implant(bystander);
-    members.forEach(member -> hand.say(member, new Preamble(member.address(), List.of(forged))));
+    members.forEach(member -> hand.say(member, new Revoked(Revoked.Why.NEWS, List.of(forged))));
     mesh.runFor(DEADLINE_US);
     for (Host member : members) {
       assertThat(member.count(Counter.FRAMES_REJECTED)).isPositive();
@@ -208,7 +208,7 @@ class RevocationTest {
   }
 
   private static Host ignoreRevocations(Host thief) {
-    new Implant(thief).rewrite(Preamble.class, news -> new Preamble(news.seenAt(), List.of()));
+    new Implant(thief).rewrite(Revoked.class, news -> new Revoked(news.why(), List.of()));
     return thief;
   }
 

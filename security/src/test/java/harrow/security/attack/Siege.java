@@ -11,6 +11,7 @@ import harrow.protocol.api.Result;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.NodeFrame.Preamble;
+import harrow.protocol.frame.NodeFrame.Revoked;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.ordering.View;
@@ -68,7 +69,7 @@ final class Siege {
     intruder.forgetEvents();
     hand = new Implant(intruder);
     // It takes no notice of its own revocation.
-    hand.record(sentToIntruder, frame -> !(frame instanceof Preamble));
+    hand.record(sentToIntruder, frame -> !(frame instanceof Preamble || frame instanceof Revoked));
     mesh.runFor(SECOND);
   }
 

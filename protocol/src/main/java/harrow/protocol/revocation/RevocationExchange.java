@@ -1,0 +1,197 @@
+package harrow.protocol.revocation;
+
+import static harrow.protocol.wire.MalformedException.require;
+
+import harrow.protocol.api.Counter;
+import harrow.protocol.frame.Codec;
+import harrow.protocol.frame.NodeFrame.Compare;
+import harrow.protocol.frame.NodeFrame.Preamble;
+import harrow.protocol.frame.NodeFrame.Revoked;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.link.Urgency;
+import harrow.protocol.station.Revocations;
+import harrow.protocol.station.Station;
+import harrow.protocol.wire.Reader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sees that a node has a peer's revocations before it acts on anything else that the peer says
+ * (R1). A stream begins with a digest of them. If that is not the node's own, it holds the peer's
+ * frames back and sends a {@link Sketch}, from which the peer works out what the node lacks.
+ */
+public final class RevocationExchange {
+  /** 288 bytes, which show up to five differences nineteen times in twenty. */
+  private static final int FIRST_CELLS = 24;
+
+  /** A statement is about as long as this many cells, and each sketch is as many times the last. */
+  private static final int GROWTH = 8;
+
+  /** More news than fills a packet is announced by a digest, since the peer may well have it. */
+  private static final int MAX_NEWS = 12;
+
+  /** For each link. Overflow resets it. */
+  private static final int MAX_HELD_BYTES = 2 * Link.MAX_FRAME_BYTES;
+
+  private static final int HELD_FRAME_OVERHEAD_BYTES = 32;
+
+  /** The frames of a peer that may know of revocations that this node does not. */
+  private static final class Wait {
+    final ArrayDeque<byte[]> held = new ArrayDeque<>();
+    byte[] digest = new byte[0];
+    int heldBytes;
+    int cells = FIRST_CELLS;
+  }
+
+  private final Station station;
+  private final Revocations known;
+  private final Links links;
+  private final Runnable enforce;
+  private final BiConsumer<Link, Reader> deliver;
+  private final Map<Link, Wait> waits = new LinkedHashMap<>();
+
+  /**
+   * @param enforce run whenever a revocation has been learned
+   * @param deliver given each frame that was held back, in order
+   */
+  public RevocationExchange(
+      Station station, Links links, Runnable enforce, BiConsumer<Link, Reader> deliver) {
+    this.station = station;
+    this.known = station.revocations;
+    this.links = links;
+    this.enforce = enforce;
+    this.deliver = deliver;
+  }
+
+  public Preamble preambleFor(Link link) {
+    return new Preamble(link.contact().address(), known.digest());
+  }
+
+  /** Keeps a frame for later if the peer's revocations are still awaited, and says if it did. */
+  public boolean holdsBack(Link link, Reader frame) {
+    Wait wait = waits.get(link);
+    if (wait == null) {
+      return false;
+    }
+    byte[] bytes = frame.peekRest();
+    Class<?> kind = Codec.kindOf(bytes);
+    if (kind == Preamble.class || kind == Compare.class || kind == Revoked.class) {
+      return false;
+    }
+    wait.held.add(bytes);
+    wait.heldBytes += bytes.length + HELD_FRAME_OVERHEAD_BYTES;
+    if (wait.heldBytes > MAX_HELD_BYTES) {
+      station.counters.count(Counter.FRAMES_REJECTED);
+      link.abandon();
+    }
+    return true;
+  }
+
+  public void onPreamble(Link link, Preamble preamble) {
+    byte[] digest = preamble.revocations();
+    Wait wait = waits.get(link);
+    if (wait == null && digest.length > 0 && !Arrays.equals(digest, known.digest())) {
+      wait = new Wait();
+      waits.put(link, wait);
+      ask(link, wait.cells);
+    }
+    if (wait != null) {
+      // An answer that is yet to come follows this in the stream, and so covers it as well.
+      wait.digest = digest;
+    }
+  }
+
+  private void ask(Link link, int cells) {
+    long salt = station.entropy.nextLong();
+    Sketch sketch = Sketch.empty(salt, cells);
+    known.fingerprints().forEach(sketch::toggle);
+    new Compare(known.count(), salt, sketch.bytes()).sendTo(link);
+  }
+
+  public void onCompare(Link link, Compare compare) {
+    Sketch sketch = new Sketch(compare.salt(), compare.sketch());
+    known.fingerprints().forEach(sketch::toggle);
+    Optional<Set<Long>> difference = sketch.drain();
+    if (difference.isPresent()) {
+      new Revoked(Revoked.Why.ALL_YOU_LACK, known.statements(difference.get())).sendTo(link);
+    } else if (known.count() <= sketch.cells() || compare.count() <= known.count() / 2) {
+      // The whole list is no longer than the next sketch would be, or half of it is needed anyway.
+      new Revoked(Revoked.Why.ALL_YOU_LACK, known.statements()).sendTo(link);
+    } else {
+      new Revoked(Revoked.Why.SKETCH_TOO_SMALL, List.of()).sendTo(link);
+    }
+  }
+
+  public void onRevoked(Link link, Revoked revoked) {
+    require(learn(revoked.statements(), link), "a forged revocation");
+    Wait wait = waits.get(link);
+    if (wait != null && revoked.why() == Revoked.Why.ALL_YOU_LACK) {
+      release(link, wait);
+    } else if (wait != null && revoked.why() == Revoked.Why.SKETCH_TOO_SMALL) {
+      require(known.count() > wait.cells / 2, "the whole list was due");
+      wait.cells *= GROWTH;
+      ask(link, wait.cells);
+    }
+  }
+
+  /** Takes statements up to the first that is forged, and returns whether none was. */
+  public boolean learn(List<byte[]> statements, @Nullable Link source) {
+    List<byte[]> news = new ArrayList<>();
+    Revocations.Verdict verdict = Revocations.Verdict.KNOWN;
+    for (int i = 0; i < statements.size() && verdict != Revocations.Verdict.FORGED; i++) {
+      verdict = known.offer(statements.get(i));
+      if (verdict == Revocations.Verdict.NEW) {
+        news.add(statements.get(i));
+      }
+    }
+    if (!news.isEmpty()) {
+      announce(news, source);
+      enforce.run();
+      releaseThoseCaughtUpWith();
+    }
+    return verdict != Revocations.Verdict.FORGED;
+  }
+
+  private void announce(List<byte[]> news, @Nullable Link source) {
+    for (Link link : links.all()) {
+      if (link.isInUse() && link != source) {
+        var frame =
+            news.size() > MAX_NEWS ? preambleFor(link) : new Revoked(Revoked.Why.NEWS, news);
+        link.send(Codec.encode(frame), Urgency.URGENT);
+      }
+    }
+  }
+
+  private void releaseThoseCaughtUpWith() {
+    for (Link link : List.copyOf(waits.keySet())) {
+      Wait wait = waits.get(link);
+      if (wait != null && Arrays.equals(wait.digest, known.digest())) {
+        release(link, wait);
+      }
+    }
+  }
+
+  private void release(Link link, Wait wait) {
+    // A frame may reset the link, which empties the queue.
+    while (!wait.held.isEmpty()) {
+      deliver.accept(link, new Reader(wait.held.remove()));
+    }
+    waits.remove(link);
+  }
+
+  public void onReset(Link link) {
+    Wait wait = waits.remove(link);
+    if (wait != null) {
+      wait.held.clear();
+    }
+  }
+}
