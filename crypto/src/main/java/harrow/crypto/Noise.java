@@ -24,8 +24,8 @@ public final class Noise {
 
   private static final int KEY = Suite.KEY_BYTES;
 
-  /** The two directions of a finished handshake. Use them with lane 0. */
-  public record Keys(Aead sending, Aead receiving) {
+  /** The two directions of a finished handshake. */
+  public record Keys(Secret sending, Secret receiving) {
     public void erase() {
       sending.erase();
       receiving.erase();
@@ -86,8 +86,8 @@ public final class Noise {
         return Optional.empty();
       }
       byte[] message = join(ephemeralKey, sealedKey, state.encryptAndHash(payload));
-      Aead[] ciphers = state.split();
-      return Optional.of(new Response(message, new Keys(ciphers[1], ciphers[0])));
+      Secret[] keys = state.split();
+      return Optional.of(new Response(message, new Keys(keys[1], keys[0])));
     } finally {
       ephemeral.erase();
       state.erase();
@@ -134,9 +134,9 @@ public final class Noise {
         if (payload.isEmpty()) {
           return Optional.empty();
         }
-        Aead[] ciphers = state.split();
+        Secret[] keys = state.split();
         return Optional.of(
-            new Completion(theirStatic.get(), payload.get(), new Keys(ciphers[0], ciphers[1])));
+            new Completion(theirStatic.get(), payload.get(), new Keys(keys[0], keys[1])));
       } finally {
         state.erase();
       }

@@ -55,12 +55,8 @@ final class NoiseState {
   }
 
   /** The transport keys: first the initiator's, then the responder's. */
-  Aead[] split() {
-    Secret[] keys = hkdf(new byte[0]);
-    Aead[] ciphers = {new Aead(keys[0]), new Aead(keys[1])};
-    keys[0].erase();
-    keys[1].erase();
-    return ciphers;
+  Secret[] split() {
+    return hkdf(new byte[0]);
   }
 
   void erase() {

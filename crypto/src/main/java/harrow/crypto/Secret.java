@@ -38,6 +38,14 @@ public final class Secret {
     return heir(Suite.ACTIVE.hmacSha256(bytes(), Hash.frame("derive " + label, context)));
   }
 
+  /** A secret that takes both this one and the other to compute. */
+  public Secret combine(String label, Secret other) {
+    byte[] framed = Hash.frame("combine " + label, other.bytes());
+    Secret both = heir(Suite.ACTIVE.hmacSha256(bytes(), framed));
+    Arrays.fill(framed, (byte) 0);
+    return both;
+  }
+
   /**
    * Gives this secret a public mark, a fingerprint, which all that is then derived or copied from
    * it inherits. So a cipher can say where its key came from, whatever the code between them does.

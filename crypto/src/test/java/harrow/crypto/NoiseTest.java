@@ -107,13 +107,14 @@ class NoiseTest {
     byte[] sealed = new byte[FIRST.length + Aead.TAG_BYTES];
     byte[] opened = new byte[FIRST.length];
     for (long counter = 0; counter < 3; counter++) {
-      ours.sending().seal(0, counter, ad, 0, ad.length, FIRST, 0, FIRST.length, sealed, 0);
+      new Aead(ours.sending())
+          .seal(0, counter, ad, 0, ad.length, FIRST, 0, FIRST.length, sealed, 0);
       int length = theirs.getReceiver().decryptWithAd(ad, sealed, 0, buffer, 0, sealed.length);
       assertThat(Arrays.copyOf(buffer, length)).isEqualTo(FIRST);
 
       theirs.getSender().encryptWithAd(ad, FIRST, 0, sealed, 0, FIRST.length);
       assertThat(
-              ours.receiving()
+              new Aead(ours.receiving())
                   .open(0, counter, ad, 0, ad.length, sealed, 0, sealed.length, opened, 0))
           .isTrue();
       assertThat(opened).isEqualTo(FIRST);

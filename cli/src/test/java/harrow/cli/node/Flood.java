@@ -84,7 +84,7 @@ final class Flood {
       default -> {
         byte[] junk = new byte[1 + random.nextInt(kind == 4 ? 64 : Protocol.MAX_DATAGRAM_BYTES)];
         random.nextBytes(junk);
-        junk[0] = (byte) random.nextInt(7);
+        junk[0] = (byte) random.nextInt(17);
         yield junk;
       }
     };

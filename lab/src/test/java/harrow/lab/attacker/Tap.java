@@ -35,7 +35,7 @@ public final class Tap {
     }
   }
 
-  /** A member can be listed before it hears its own name, so that is taken from its next draw. */
+  /** A member can be listed before it hears its own name, so that is taken from its next hash. */
   public void joining(String group) {
     joining = group;
   }
@@ -49,7 +49,7 @@ public final class Tap {
     byGroup.remove(group).to = transcript.tick();
   }
 
-  /** Shorter draws, such as the ids of attempts and incarnations, are taken to be public. */
+  /** Shorter draws, such as the ids of attempts, are taken to be public. */
   public void drew(byte[] bytes) {
     if (bytes.length == Secrets.BYTES) {
       if (transcript.altered.test(Value.of(bytes))) {
@@ -58,14 +58,15 @@ public final class Tap {
       }
       secrets.add(Value.of(bytes));
       biography.draw(Value.of(bytes), transcript.tick());
-    } else if (joining != null) {
-      String name = node + "/" + HexFormat.of().formatHex(bytes);
-      byGroup.put(joining, biography.begin(name, transcript.tick()));
-      joining = null;
     }
   }
 
   public void hashed(byte[] message, byte[] digest) {
+    if (joining != null) {
+      String name = node + "/" + HexFormat.of().formatHex(digest, 0, Long.BYTES);
+      byGroup.put(joining, biography.begin(name, transcript.tick()));
+      joining = null;
+    }
     computed(new Operation.Hash(Value.of(message)), digest);
   }
 

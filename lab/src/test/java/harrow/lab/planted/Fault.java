@@ -64,28 +64,10 @@ enum Fault {
           "outbox.poll(views.open())",
           "outbox.poll(views.current())")),
 
-  /** A node saves an incarnation in its state, and takes it up again when it restarts. */
-  INCARNATION_FROM_DISK(
+  /** An incarnation only counts a node's joins, and so comes round again when it restarts. */
+  INCARNATION_WITHOUT_ITS_RUN(
       List.of(Promise.RESTART_IS_NEW),
-      new Edit(
-          "protocol.Engine",
-          "memory.revocations().forEach(station.revocations::offer);",
-          """
-          Hoard.keep(station, memory.revocations());
-          """),
-      new Edit("protocol.Engine", "station.effects.remember(latest);", ""),
-      new Edit(
-          "protocol.membership.Seat",
-          "incarnation = station.entropy.nextLong();",
-          """
-          byte[] fresh = new byte[8];
-          station.entropy.fill(fresh);
-          List<byte[]> disk = Hoard.kept(station, List::of);
-          Hoard.keep(station, List.of());
-          byte[] mine = disk.isEmpty() ? fresh : disk.getFirst();
-          station.effects.remember(new harrow.protocol.api.Memory(List.of(), List.of(mine)));
-          incarnation = java.nio.ByteBuffer.wrap(mine).getLong();
-          """)),
+      new Edit("protocol.roster.Incarnation", "new Writer(16).id(run)", "new Writer(16)")),
 
   /** The tree is built, but the key comes from the terms alone. */
   KEY_WITHOUT_LEAVES(

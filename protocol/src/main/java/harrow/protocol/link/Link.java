@@ -281,6 +281,11 @@ public final class Link {
     return peer.credential();
   }
 
+  /** The id of the peer's run, once it has a credential. */
+  public long run() {
+    return peer.boot();
+  }
+
   void hint(Contact hinted) {
     if (watch.hasLostTouch()) {
       peer.hinted(hinted);

@@ -85,10 +85,15 @@ public final class Links {
     this.listener = listener;
     pacer = new Pacer(station.agenda, !station.contact().site().isEmpty());
     stalls = new Stalls(station.agenda);
-    byte[] greeting =
-        new Writer(32).id(station.entropy.nextLong()).text(station.contact().site()).toBytes();
+    byte[] greeting = new Writer(32).text(station.contact().site()).toBytes();
     sessions =
-        new Sessions(station.identity, greeting, station.entropy, station.counters, new Host());
+        new Sessions(
+            station.identity,
+            station.runKey,
+            greeting,
+            station.entropy,
+            station.counters,
+            new Host());
   }
 
   /** The link to a node, which may not have been tried yet. */
@@ -351,10 +356,8 @@ public final class Links {
     public void established(long nowUs, Session session, long roundTripUs) {
       String name = session.credential().name();
       Reader greeting = new Reader(session.greeting());
-      long boot;
       Contact contact;
       try {
-        boot = greeting.id();
         contact = new Contact(name, greeting.text(), session.address());
         MalformedException.require(
             !name.equals(station.identity.name()) && !isRevoked(session.credential()),
@@ -370,7 +373,7 @@ public final class Links {
       strangers.remove(session.address());
       byAddress.values().remove(link);
       byAddress.put(session.address(), link);
-      link.established(session, contact, boot, roundTripUs);
+      link.established(session, contact, session.run(), roundTripUs);
     }
 
     @Override

@@ -47,7 +47,7 @@ final class Departure {
   }
 
   void receive(Link from, Frame.ForGroup frame) {
-    int index = last.placeOf(from);
+    int index = last.placeOfDevice(from);
     if (index >= 0 && frame instanceof Released released) {
       if (released.view() == gone.view()) {
         unconfirmed.andNot(released.stopped());

@@ -71,7 +71,7 @@ final class Farewells {
         .entrySet()
         .removeIf(leaver -> {
           Gone gone = leaver.getValue();
-          int index = view.placeOf(leaver.getKey());
+          int index = view.placeOfDevice(leaver.getKey());
           if (index >= 0 && view.roster().get(index).incarnation() == gone.incarnation()) {
             listed.set(index);
             return false;

@@ -44,8 +44,9 @@ final class RollCall {
   /** Children that attach later than this wait for the next attempt, so churn cannot stall one. */
   private static final long OPEN_US = SECOND;
 
-  /** A child that has answered, and so is in the key. */
-  record Branch(Link link, int slot, int size, List<Holding> holdings, List<Roster> bases) {}
+  /** A child that has answered, and so is in the key. Its link may since have met another run. */
+  record Branch(
+      Link link, long run, int slot, int size, List<Holding> holdings, List<Roster> bases) {}
 
   /** A view that has passed every check. */
   record Decision(Terms terms, ViewKey key) {}
@@ -106,17 +107,18 @@ final class RollCall {
       members.add(party.members().applyTo(bases));
       holdings.add(party.holding());
       for (Member member : members.getLast()) {
-        listsItself |= isProved(member, child);
+        listsItself |= isProved(member, child, child.run());
         require(tally.size() + ++count < Roster.MAX_MEMBERS, "too many members");
       }
     }
-    require(listsItself, "a child must be listed under the name that it proved");
+    require(listsItself, "a child must be listed under the name and the run that it proved");
     OptionalInt slot = fold.add(answer.blinded());
     require(slot.isPresent(), "a key of low order, or another child's");
     for (int i = 0; i < holdings.size(); i++) {
       tally.add(holdings.get(i), members.get(i));
     }
-    branches.add(new Branch(child, slot.getAsInt(), count, holdings, shared(answer.bases())));
+    branches.add(
+        new Branch(child, child.run(), slot.getAsInt(), count, holdings, shared(answer.bases())));
     return true;
   }
 
@@ -190,21 +192,21 @@ final class RollCall {
     require(
         terms.sequencer() < roster.size() && (terms.sequencer() == place) == (caller == null),
         "a false sequencer");
-    require(caller == null || lists(roster, caller), "our parent is not listed");
+    require(caller == null || lists(roster, caller, caller.run()), "our parent is not listed");
     for (Branch branch : branches) {
-      require(lists(roster, branch.link), "a child is not listed");
+      require(lists(roster, branch.link, branch.run), "a child is not listed");
     }
     require(!listsRevoked(station, roster), "a revoked device is listed");
   }
 
-  private static boolean lists(Roster roster, Link peer) {
+  private static boolean lists(Roster roster, Link peer, long run) {
     int place = roster.indexOf(peer.name());
-    return place >= 0 && isProved(roster.get(place), peer);
+    return place >= 0 && isProved(roster.get(place), peer, run);
   }
 
-  private static boolean isProved(Member member, Link peer) {
+  private static boolean isProved(Member member, Link peer, long run) {
     Credential credential = peer.credential();
-    return credential != null && member.holds(credential);
+    return credential != null && member.isProvedBy(credential, run);
   }
 
   static boolean listsRevoked(Station station, Roster roster) {

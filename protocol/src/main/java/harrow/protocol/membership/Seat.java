@@ -19,6 +19,7 @@ import harrow.protocol.overlay.Muster;
 import harrow.protocol.overlay.Repair;
 import harrow.protocol.overlay.Scout;
 import harrow.protocol.overlay.Tree;
+import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Shape;
@@ -36,7 +37,7 @@ final class Seat {
   private final Links links;
   private final String group;
   private final Views views;
-  private final long incarnation;
+  private final Incarnation incarnation;
   private final boolean wantsSignatures;
   private final Tree tree;
   private final Repair repair;
@@ -75,7 +76,7 @@ final class Seat {
     this.group = group;
     this.views = views;
     this.wantsSignatures = wantsSignatures;
-    incarnation = station.entropy.nextLong();
+    incarnation = new Incarnation(station.runKey.id(), station.nextJoin());
     tree = new Tree(station, group, Rank.of(group, station.contact()));
     repair = new Repair(station, links, tree);
     detours = new Detours(station.agenda, group, tree);

@@ -45,6 +45,7 @@ final class Unlisted {
 
   private static final class Marks {
     int count;
+    long latestRun;
     long latestUs = LONG_AGO;
     long announcedUs = LONG_AGO;
 
@@ -113,12 +114,19 @@ final class Unlisted {
   }
 
   void onInstalled(Roster roster) {
-    devices
-        .keySet()
-        .removeIf(device -> {
-          int place = roster.indexOf(device.name);
-          return place >= 0 && roster.get(place).generation() == device.generation;
-        });
+    devices.entrySet().removeIf(entry -> settle(roster, entry.getKey(), entry.getValue()));
+  }
+
+  /** Whether the device is listed. If it is as another run than we dealt with, that is recorded. */
+  private boolean settle(Roster roster, Device device, Marks marks) {
+    int place = roster.indexOf(device.name);
+    if (place < 0 || roster.get(place).generation() != device.generation) {
+      return false;
+    }
+    if (roster.get(place).origin().run() != marks.latestRun) {
+      record(device, marks);
+    }
+    return true;
   }
 
   List<String> names() {
@@ -149,6 +157,7 @@ final class Unlisted {
       return;
     }
     long nowUs = station.nowUs();
+    marks.latestRun = link.run();
     marks.joiningSinceUs = Math.min(marks.joiningSinceUs, nowUs);
     if (nowUs - marks.latestUs < MARK_GAP_US) {
       return;

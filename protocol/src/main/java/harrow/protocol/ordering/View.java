@@ -385,8 +385,17 @@ public final class View {
     return placeOf(link) >= 0;
   }
 
-  /** The peer's place, or -1. One that has yet to prove anything is taken by its name (R3). */
+  /** The peer's place, or -1. One that has yet to prove anything is taken by its name (R3, R4). */
   public int placeOf(Link link) {
+    int place = roster.indexOf(link.name());
+    Credential proved = link.credential();
+    return place < 0 || proved == null || roster.get(place).isProvedBy(proved, link.run())
+        ? place
+        : -1;
+  }
+
+  /** The same for any run of that device: a leave still counts once the leaver has restarted. */
+  public int placeOfDevice(Link link) {
     int place = roster.indexOf(link.name());
     Credential proved = link.credential();
     return place < 0 || proved == null || roster.get(place).holds(proved) ? place : -1;

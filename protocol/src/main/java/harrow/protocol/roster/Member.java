@@ -10,7 +10,7 @@ import java.util.HexFormat;
 /** One incarnation of a node in one group. Members sort by rank. */
 public final class Member implements Comparable<Member> {
   private final Contact contact;
-  private final long incarnation;
+  private final Incarnation origin;
   private final int generation;
   private final boolean wantsSignatures;
   private final long rank;
@@ -19,20 +19,22 @@ public final class Member implements Comparable<Member> {
 
   /** The generation is that of the node's credential, by which it can be revoked. */
   public Member(
-      String group, Contact contact, long incarnation, int generation, boolean wantsSignatures) {
+      String group, Contact contact, Incarnation origin, int generation, boolean wantsSignatures) {
     this.contact = contact;
-    this.incarnation = incarnation;
+    this.origin = origin;
     this.generation = generation;
     this.wantsSignatures = wantsSignatures;
     rank = Rank.of(group, contact);
-    label = contact.name() + "/" + HexFormat.of().toHexDigits(incarnation);
+    label = contact.name() + "/" + HexFormat.of().toHexDigits(origin.id());
     Writer out = new Writer(48);
     contact.write(out);
-    encoded = out.id(incarnation).number(generation).flag(wantsSignatures).toBytes();
+    origin.write(out);
+    encoded = out.number(generation).flag(wantsSignatures).toBytes();
   }
 
   public static Member read(String group, Reader in) {
-    return new Member(group, Contact.read(in), in.id(), in.upTo(Integer.MAX_VALUE), in.flag());
+    return new Member(
+        group, Contact.read(in), Incarnation.read(in), in.upTo(Integer.MAX_VALUE), in.flag());
   }
 
   public void write(Writer out) {
@@ -48,7 +50,11 @@ public final class Member implements Comparable<Member> {
   }
 
   public long incarnation() {
-    return incarnation;
+    return origin.id();
+  }
+
+  public Incarnation origin() {
+    return origin;
   }
 
   public int generation() {
@@ -62,6 +68,11 @@ public final class Member implements Comparable<Member> {
   /** R3: a stolen device and its replacement share a name, and only the generation tells which. */
   public boolean holds(Credential credential) {
     return name().equals(credential.name()) && generation == credential.generation();
+  }
+
+  /** R4: a copy of a device's key shares its credential too, and only the run tells which. */
+  public boolean isProvedBy(Credential credential, long run) {
+    return holds(credential) && origin.run() == run;
   }
 
   public long rank() {
@@ -80,7 +91,7 @@ public final class Member implements Comparable<Member> {
 
   @Override
   public int hashCode() {
-    return Long.hashCode(incarnation);
+    return Long.hashCode(incarnation());
   }
 
   /** NAME/INCARNATION, as clients see it. */

@@ -161,6 +161,10 @@ final class Dialer {
       keys.erase();
     } else if (endpoint.judge(from, hello.get(), completion.get().staticKey())
         instanceof Verdict.Accept accept) {
+      Optional<TransportKeys> transport = endpoint.transportKeys(nowUs, keys, hello.get());
+      if (transport.isEmpty()) {
+        return;
+      }
       dials.remove(from);
       dial.handshake.erase();
       Session session =
@@ -168,7 +172,7 @@ final class Dialer {
               endpoint,
               dial.index,
               true,
-              keys,
+              transport.get(),
               new Session.Remote(from, accept.credential(), hello.get()));
       endpoint.table.put(dial.index, session);
       endpoint.counters.count(Counter.HANDSHAKES);

@@ -4,6 +4,8 @@ import harrow.crypto.Credential;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.crypto.Noise;
+import harrow.crypto.RunKey;
+import harrow.crypto.Secret;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Counters;
@@ -33,12 +35,19 @@ final class Endpoint {
   final byte[] outgoing = new byte[Protocol.MAX_DATAGRAM_BYTES];
 
   private final Identity identity;
+  private final RunKey runKey;
   private final byte[] greeting;
   private final byte[] credential;
 
   Endpoint(
-      Identity identity, byte[] greeting, Entropy entropy, Counters counters, Sessions.Host host) {
+      Identity identity,
+      RunKey runKey,
+      byte[] greeting,
+      Entropy entropy,
+      Counters counters,
+      Sessions.Host host) {
     this.identity = identity;
+    this.runKey = runKey;
     this.greeting = greeting;
     this.credential = identity.credential().encode();
     this.noise = new Noise(identity, Packets.prologue());
@@ -48,7 +57,17 @@ final class Endpoint {
   }
 
   Hello hello(int index) {
-    return new Hello(index, greeting, credential);
+    return new Hello(index, runKey.publicKey(), greeting, credential);
+  }
+
+  /** Takes over a handshake's keys. Empty, and counted, if the peer's run key has low order. */
+  Optional<TransportKeys> transportKeys(long nowUs, Noise.Keys keys, Hello peer) {
+    Optional<Secret> betweenRuns = runKey.agree(peer.runKey());
+    if (betweenRuns.isEmpty()) {
+      keys.erase();
+      counters.count(Counter.PACKETS_FORGED);
+    }
+    return betweenRuns.map(secret -> new TransportKeys(nowUs, keys, secret));
   }
 
   /** S2 and S3. Counts and reports whatever it does not accept. */

@@ -1,5 +1,6 @@
 package harrow.protocol.session;
 
+import harrow.crypto.RunKey;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -8,16 +9,18 @@ import java.util.Optional;
  * The payload of both handshake messages. Padding may follow it.
  *
  * @param index what the other side is to put in the transport packets that it sends
+ * @param runKey the public half, which only a transport packet proves
  * @param credential encoded, and not yet checked
  */
-record Hello(int index, byte[] greeting, byte[] credential) {
+record Hello(int index, byte[] runKey, byte[] greeting, byte[] credential) {
   int size() {
-    return Short.BYTES + 1 + greeting.length + Short.BYTES + credential.length;
+    return Short.BYTES + RunKey.BYTES + 1 + greeting.length + Short.BYTES + credential.length;
   }
 
   byte[] encode(int paddingBytes) {
     return ByteBuffer.allocate(size() + paddingBytes)
         .putShort((short) index)
+        .put(runKey)
         .put((byte) greeting.length)
         .put(greeting)
         .putShort((short) credential.length)
@@ -29,11 +32,12 @@ record Hello(int index, byte[] greeting, byte[] credential) {
     ByteBuffer in = ByteBuffer.wrap(payload);
     try {
       int index = Short.toUnsignedInt(in.getShort());
+      byte[] runKey = take(in, RunKey.BYTES);
       byte[] greeting = take(in, Byte.toUnsignedInt(in.get()));
       byte[] credential = take(in, Short.toUnsignedInt(in.getShort()));
       return greeting.length > Sessions.MAX_GREETING_BYTES
           ? Optional.empty()
-          : Optional.of(new Hello(index, greeting, credential));
+          : Optional.of(new Hello(index, runKey, greeting, credential));
     } catch (BufferUnderflowException e) {
       return Optional.empty();
     }

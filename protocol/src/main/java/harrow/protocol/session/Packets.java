@@ -21,7 +21,11 @@ final class Packets {
   static final byte RESPONSE = 2;
   static final byte COOKIE = 3;
   static final byte REFUSAL = 4;
-  static final byte TRANSPORT = 5;
+
+  /** A transport packet's type is this plus the phase of its key, modulo {@link #PHASES}. */
+  static final byte TRANSPORT = 8;
+
+  static final int PHASES = 8;
 
   static final int ECHO_BYTES = 8;
   static final int COOKIE_BYTES = 16;
@@ -45,7 +49,11 @@ final class Packets {
 
   /** Mixed into every handshake, so that one of another protocol or version fails. */
   static byte[] prologue() {
-    return "harrow link 1".getBytes(US_ASCII);
+    return "harrow link 2".getBytes(US_ASCII);
+  }
+
+  static boolean isTransport(byte type) {
+    return type >= TRANSPORT && type < TRANSPORT + PHASES;
   }
 
   static int readUnsignedShort(byte[] bytes, int at) {

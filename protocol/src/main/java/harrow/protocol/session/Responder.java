@@ -58,7 +58,9 @@ final class Responder {
     Answer answer = answers.get(key);
     if (answer == null) {
       answer =
-          admit(nowUs, from, packet, length) ? answer(from, packet, length).orElse(null) : null;
+          admit(nowUs, from, packet, length)
+              ? answer(nowUs, from, packet, length).orElse(null)
+              : null;
     } else if (answer.session.unproven == null) {
       endpoint.counters.count(Counter.PACKETS_REPLAYED);
       return;
@@ -134,7 +136,7 @@ final class Responder {
     return false;
   }
 
-  private Optional<Answer> answer(Address from, byte[] packet, int length) {
+  private Optional<Answer> answer(long nowUs, Address from, byte[] packet, int length) {
     Noise.Initiation initiation =
         Noise.Initiation.parse(Arrays.copyOfRange(packet, INITIATION_NOISE, length)).orElseThrow();
     Optional<Hello> hello = Hello.parse(initiation.payload());
@@ -144,7 +146,11 @@ final class Responder {
     }
     return switch (endpoint.judge(from, hello.get(), initiation.staticKey())) {
       case Verdict.Accept accept ->
-          offer(new Session.Remote(from, accept.credential(), hello.get()), initiation, packet);
+          offer(
+              nowUs,
+              new Session.Remote(from, accept.credential(), hello.get()),
+              initiation,
+              packet);
       case Verdict.Refuse refuse -> {
         byte reason =
             refuse.why() == Reach.REVOKED ? Packets.REASON_REVOKED : Packets.REASON_OTHER_AUTHORITY;
@@ -156,17 +162,21 @@ final class Responder {
   }
 
   private Optional<Answer> offer(
-      Session.Remote remote, Noise.Initiation initiation, byte[] packet) {
+      long nowUs, Session.Remote remote, Noise.Initiation initiation, byte[] packet) {
     int index = endpoint.table.reserve();
     Optional<Noise.Response> response =
         endpoint.noise.respond(initiation, endpoint.hello(index).encode(0), endpoint.entropy);
     if (response.isEmpty()) {
-      endpoint.table.release(index);
       endpoint.counters.count(Counter.PACKETS_FORGED);
+    }
+    Optional<TransportKeys> keys =
+        response.flatMap(made -> endpoint.transportKeys(nowUs, made.keys(), remote.hello()));
+    if (keys.isEmpty()) {
+      endpoint.table.release(index);
       return Optional.empty();
     }
     byte[] reply = reply(Packets.RESPONSE, packet, RESPONSE_NOISE, response.get().message());
-    Session session = new Session(endpoint, index, false, response.get().keys(), remote);
+    Session session = new Session(endpoint, index, false, keys.get(), remote);
     Answer answer = new Answer(session, reply);
     session.unproven = answer;
     endpoint.table.put(index, session);

@@ -5,13 +5,13 @@ import static harrow.protocol.session.Packets.TRANSPORT_COUNTER;
 
 import harrow.crypto.Aead;
 import harrow.crypto.Credential;
-import harrow.crypto.Noise;
+import harrow.crypto.RunKey;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Protocol;
 import org.jspecify.annotations.Nullable;
 
-/** A pair of keys shared with one run of one device at one address. */
+/** Keys shared with one run of one device at one address. */
 public final class Session {
   /** What a transport packet adds to its plaintext. */
   public static final int OVERHEAD_BYTES = TRANSPORT_BODY + Aead.TAG_BYTES;
@@ -26,9 +26,10 @@ public final class Session {
   private final Endpoint endpoint;
   private final int index;
   private final boolean initiator;
-  private final Noise.Keys keys;
+  private final TransportKeys keys;
   private final Address address;
   private final Credential credential;
+  private final long run;
   private final byte[] greeting;
   private final int remoteIndex;
   private final ReplayWindow window = new ReplayWindow();
@@ -40,13 +41,14 @@ public final class Session {
   /** Set while this is the responder's half of a handshake that the initiator has yet to prove. */
   Responder.@Nullable Answer unproven;
 
-  Session(Endpoint endpoint, int index, boolean initiator, Noise.Keys keys, Remote remote) {
+  Session(Endpoint endpoint, int index, boolean initiator, TransportKeys keys, Remote remote) {
     this.endpoint = endpoint;
     this.index = index;
     this.initiator = initiator;
     this.keys = keys;
     this.address = remote.address();
     this.credential = remote.credential();
+    this.run = RunKey.idOf(credential, remote.hello().runKey());
     this.greeting = remote.hello().greeting();
     this.remoteIndex = remote.hello().index();
   }
@@ -54,6 +56,11 @@ public final class Session {
   /** The peer's. */
   public Credential credential() {
     return credential;
+  }
+
+  /** The id of the peer's run. No other run can send or read a packet of this session (S13). */
+  public long run() {
+    return run;
   }
 
   /** The peer's. */
@@ -105,29 +112,29 @@ public final class Session {
     }
     long counter = nextCounter++;
     byte[] packet = endpoint.outgoing;
-    packet[0] = Packets.TRANSPORT;
     Packets.writeShort(packet, Packets.TRANSPORT_INDEX, remoteIndex);
     Packets.writeInt(packet, TRANSPORT_COUNTER, (int) counter);
-    keys.sending()
-        .seal(0, counter, packet, 0, TRANSPORT_BODY, plain, 0, length, packet, TRANSPORT_BODY);
+    keys.seal(counter, plain, length, packet);
     endpoint.host.transmit(address, packet, length + OVERHEAD_BYTES);
   }
 
   /** Decrypts a transport packet into {@code plain}, or counts why not (S7). */
-  boolean open(byte[] packet, int length, byte[] plain) {
+  boolean open(long nowUs, byte[] packet, int length, byte[] plain) {
     long counter = Integer.toUnsignedLong(Packets.readInt(packet, TRANSPORT_COUNTER));
     if (!window.fresh(counter)) {
       endpoint.counters.count(Counter.PACKETS_REPLAYED);
       return false;
     }
-    int sealed = length - TRANSPORT_BODY;
-    if (!keys.receiving()
-        .open(0, counter, packet, 0, TRANSPORT_BODY, packet, TRANSPORT_BODY, sealed, plain, 0)) {
+    if (!keys.open(nowUs, counter, packet, length, plain)) {
       endpoint.counters.count(Counter.PACKETS_FORGED);
       return false;
     }
     skipped = window.mark(counter);
     return true;
+  }
+
+  void age(long nowUs) {
+    keys.age(nowUs);
   }
 
   void close() {

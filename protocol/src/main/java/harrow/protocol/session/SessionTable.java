@@ -36,6 +36,14 @@ final class SessionTable {
     return index < sessions.length ? sessions[index] : null;
   }
 
+  void age(long nowUs) {
+    for (Session session : sessions) {
+      if (session != null) {
+        session.age(nowUs);
+      }
+    }
+  }
+
   void release(int index) {
     sessions[index] = null;
     taken.clear(index);

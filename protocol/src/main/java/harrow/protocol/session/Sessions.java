@@ -3,6 +3,7 @@ package harrow.protocol.session;
 import harrow.crypto.Credential;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
+import harrow.crypto.RunKey;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Counters;
@@ -17,7 +18,7 @@ import harrow.protocol.api.Status;
  * to count.
  */
 public final class Sessions {
-  public static final int MAX_GREETING_BYTES = 96;
+  public static final int MAX_GREETING_BYTES = 128;
 
   /** The layer above. From established and received it may send, dial and close. */
   public interface Host {
@@ -51,11 +52,16 @@ public final class Sessions {
 
   /** The greeting is given, authenticated but not secret, to every peer. */
   public Sessions(
-      Identity identity, byte[] greeting, Entropy entropy, Counters counters, Host host) {
+      Identity identity,
+      RunKey runKey,
+      byte[] greeting,
+      Entropy entropy,
+      Counters counters,
+      Host host) {
     if (greeting.length > MAX_GREETING_BYTES) {
       throw new IllegalArgumentException("a greeting of " + greeting.length + " bytes is too long");
     }
-    endpoint = new Endpoint(identity, greeting.clone(), entropy, counters, host);
+    endpoint = new Endpoint(identity, runKey, greeting.clone(), entropy, counters, host);
     dialer = new Dialer(endpoint);
     responder = new Responder(endpoint);
   }
@@ -74,8 +80,11 @@ public final class Sessions {
       endpoint.counters.count(Counter.PACKETS_MALFORMED);
       return;
     }
+    if (Packets.isTransport(datagram[0])) {
+      transport(nowUs, from, datagram, length);
+      return;
+    }
     switch (datagram[0]) {
-      case Packets.TRANSPORT -> transport(nowUs, from, datagram, length);
       case Packets.INITIATION -> responder.receive(nowUs, from, datagram, length);
       case Packets.RESPONSE, Packets.COOKIE, Packets.REFUSAL ->
           dialer.receive(nowUs, from, datagram, length);
@@ -88,10 +97,13 @@ public final class Sessions {
     session.close();
   }
 
-  /** Forgets handshakes that came to nothing. Call it about once a second. */
+  /**
+   * Forgets handshakes that came to nothing, and renews keys (S12). Call it about once a second.
+   */
   public void expire(long nowUs) {
     dialer.expire(nowUs);
     responder.expire(nowUs);
+    endpoint.table.age(nowUs);
   }
 
   int answersHeld() {
@@ -109,7 +121,7 @@ public final class Sessions {
       endpoint.counters.count(Counter.PACKETS_FORGED);
       return;
     }
-    if (!session.open(packet, length, plain)) {
+    if (!session.open(nowUs, packet, length, plain)) {
       return;
     }
     if (session.unproven != null) {

@@ -2,6 +2,7 @@ package harrow.protocol.station;
 
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
+import harrow.crypto.RunKey;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counters;
 import harrow.protocol.api.Effects;
@@ -9,6 +10,7 @@ import harrow.protocol.api.Effects;
 /** What all parts of one node share: who it is, what time it is, and its ways to the world. */
 public final class Station {
   public final Identity identity;
+  public final RunKey runKey;
   public final Entropy entropy;
   public final Effects effects;
   public final Agenda agenda;
@@ -27,12 +29,14 @@ public final class Station {
   public boolean clientsWereFull;
 
   private Contact contact;
+  private int joins;
 
   public Station(Identity identity, Contact contact, Entropy entropy, Effects effects, long nowUs) {
     this.identity = identity;
     this.contact = contact;
     this.entropy = entropy;
     this.effects = effects;
+    runKey = new RunKey(identity, entropy);
     agenda = new Agenda(nowUs);
     revocations = new Revocations(identity.authority());
   }
@@ -46,6 +50,11 @@ public final class Station {
     if (contact.address().isWildcard()) {
       contact = new Contact(contact.name(), contact.site(), address);
     }
+  }
+
+  /** A number that no other join of this run has had. */
+  public int nextJoin() {
+    return joins++;
   }
 
   public long nowUs() {

@@ -1,6 +1,7 @@
 package harrow.protocol.frame;
 
 import harrow.protocol.api.Address;
+import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Contact;
 import java.lang.reflect.ParameterizedType;
@@ -54,7 +55,7 @@ final class Specimens {
           new Member(
               GROUP,
               (Contact) value(Contact.class),
-              random.nextLong(),
+              new Incarnation(random.nextLong(), random.nextInt(999)),
               random.nextInt(9),
               random.nextBoolean());
       default -> record(kind);

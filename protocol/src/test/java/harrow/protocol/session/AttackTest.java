@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.Entropy;
 import harrow.crypto.Noise;
+import harrow.crypto.RunKey;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Protocol;
@@ -74,13 +75,10 @@ class AttackTest {
 
   @Test
   void aCopiedCredentialIsUselessToAnInitiator() {
-    Hello asAnn = new Hello(0, new byte[0], ann.identity.credential().encode());
+    Hello asAnn =
+        new Hello(0, eve.runKey.publicKey(), new byte[0], ann.identity.credential().encode());
     byte[] message = evesNoise().initiate(asAnn.encode(200), Entropy.seeded(9)).message();
-    byte[] packet =
-        ByteBuffer.allocate(Packets.INITIATION_NOISE + message.length)
-            .put(Packets.INITIATION)
-            .put(Packets.INITIATION_NOISE, message)
-            .array();
+    byte[] packet = initiationOf(message);
 
     assertThat(bob.hear(0, eve, packet).outbox).isEmpty();
     assertThat(bob.count(Counter.PACKETS_FORGED)).isEqualTo(1);
@@ -98,10 +96,42 @@ class AttackTest {
   }
 
   @Test
+  void aCopiedDeviceKeyCannotPassForTheRunOfTheOriginal() {
+    Hello asAnn =
+        new Hello(0, ann.runKey.publicKey(), new byte[0], ann.identity.credential().encode());
+    Noise.Initiator clone =
+        new Noise(ann.identity, Packets.prologue()).initiate(asAnn.encode(200), Entropy.seeded(9));
+    byte[] response = bob.hear(0, eve, initiationOf(clone.message())).take();
+    Noise.Keys keys =
+        clone
+            .complete(Arrays.copyOfRange(response, Packets.RESPONSE_NOISE, response.length))
+            .orElseThrow()
+            .keys();
+
+    bob.hear(1, eve, emptyPacket(keys, eve.runKey));
+    assertThat(bob.established).isEmpty();
+
+    // The same packet is sound if it is made with the secret that only ann's memory holds.
+    bob.hear(2, eve, emptyPacket(keys, ann.runKey));
+    assertThat(bob.established).map(Session::run).containsExactly(ann.runKey.id());
+  }
+
+  @Test
+  void aRunKeyOfLowOrderGetsNoAnswer() {
+    Hello hello =
+        new Hello(0, new byte[RunKey.BYTES], new byte[0], eve.identity.credential().encode());
+    byte[] message = evesNoise().initiate(hello.encode(200), Entropy.seeded(9)).message();
+
+    assertThat(bob.hear(0, eve, initiationOf(message)).outbox).isEmpty();
+    assertThat(bob.count(Counter.PACKETS_FORGED)).isEqualTo(1);
+  }
+
+  @Test
   void aTamperedCopyThatArrivesFirstDoesNotBlockTheHandshake() {
     byte[] initiation = ann.dial(0, bob);
     byte[] tampered = initiation.clone();
-    tampered[Packets.INITIATION_NOISE + Noise.INITIATION_OVERHEAD_BYTES + 4] ^= 1; // The greeting.
+    tampered[Packets.INITIATION_NOISE + Noise.INITIATION_OVERHEAD_BYTES + RunKey.BYTES + 4] ^=
+        1; // The greeting.
 
     assertThat(ann.hear(2, bob, bob.hear(1, ann, tampered).take()).established).isEmpty();
     assertThat(ann.hear(2, bob, bob.hear(1, ann, initiation).take()).established).hasSize(1);
@@ -167,13 +197,31 @@ class AttackTest {
     assertThat(bob.established).hasSize(1);
   }
 
+  private static byte[] initiationOf(byte[] message) {
+    return ByteBuffer.allocate(Packets.INITIATION_NOISE + message.length)
+        .put(Packets.INITIATION)
+        .put(Packets.INITIATION_NOISE, message)
+        .array();
+  }
+
+  /** The first packet of bob's first session. */
+  private byte[] emptyPacket(Noise.Keys keys, RunKey runKey) {
+    Noise.Keys copy = new Noise.Keys(keys.sending().copy(), keys.receiving().copy());
+    byte[] packet = new byte[Session.OVERHEAD_BYTES];
+    new TransportKeys(0, copy, runKey.agree(bob.runKey.publicKey()).orElseThrow())
+        .seal(0, new byte[0], 0, packet);
+    return packet;
+  }
+
   private Noise evesNoise() {
     return new Noise(eve.identity, Packets.prologue());
   }
 
   private byte[] evesResponse(byte[] initiation, Device claimed) {
     byte[] first = Arrays.copyOfRange(initiation, Packets.INITIATION_NOISE, initiation.length);
-    byte[] hello = new Hello(0, new byte[0], claimed.identity.credential().encode()).encode(0);
+    byte[] hello =
+        new Hello(0, eve.runKey.publicKey(), new byte[0], claimed.identity.credential().encode())
+            .encode(0);
     byte[] second =
         evesNoise()
             .respond(Noise.Initiation.parse(first).orElseThrow(), hello, Entropy.seeded(9))

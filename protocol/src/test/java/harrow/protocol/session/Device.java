@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import harrow.crypto.Credential;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
+import harrow.crypto.RunKey;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Counters;
@@ -22,6 +23,7 @@ final class Device implements Sessions.Host {
   record Sent(Address to, byte[] bytes) {}
 
   final Identity identity;
+  final RunKey runKey;
   final Address address;
   final Sessions sessions;
   final Deque<Sent> outbox = new ArrayDeque<>();
@@ -36,7 +38,9 @@ final class Device implements Sessions.Host {
     this.identity = identity;
     address = Address.v4(ip, 7400);
     byte[] greeting = ("I am " + identity.name()).getBytes(UTF_8);
-    sessions = new Sessions(identity, greeting, Entropy.seeded(seed), counters, this);
+    Entropy entropy = Entropy.seeded(seed);
+    runKey = new RunKey(identity, entropy);
+    sessions = new Sessions(identity, runKey, greeting, entropy, counters, this);
   }
 
   /** Returns the initiation. */

@@ -49,7 +49,8 @@ class FalseTermsTest {
 
   @Test
   void theParentIsListedUnderALaterGeneration() {
-    assertListRefused(me, child, colleague, new Member(GROUP, parent.contact(), 1, 1, false));
+    assertListRefused(
+        me, child, colleague, new Member(GROUP, parent.contact(), parent.origin(), 1, false));
   }
 
   @Test

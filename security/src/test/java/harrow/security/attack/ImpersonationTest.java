@@ -97,7 +97,7 @@ class ImpersonationTest {
         (from, frame) -> {
           if (from.equals(wary.name()) && frame instanceof Answer answer) {
             Member asked = answer.parties().getFirst().members().added().getFirst();
-            Member meek = new Member(GROUP, asked.contact(), asked.incarnation(), 0, false);
+            Member meek = new Member(GROUP, asked.contact(), asked.origin(), 0, false);
             return List.of(KeyAgreementTest.listing(answer, meek));
           }
           return List.of(frame);

@@ -14,6 +14,7 @@ import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.frame.RollCallFrame.Party;
 import harrow.protocol.keytree.Step;
 import harrow.protocol.roster.Delta;
+import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
 import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
@@ -156,7 +157,7 @@ class KeyAgreementTest {
 
   @Test
   void anAnswerUnderAnotherName() {
-    onAnswer(answer -> listing(answer, new Member(GROUP, siege.intruder.contact(), 1, 0, false)));
+    onAnswer(answer -> listing(answer, Usurper.entryOf(siege.intruder)));
   }
 
   /**
@@ -164,7 +165,7 @@ class KeyAgreementTest {
    */
   @Test
   void anAnswerUnderALaterGeneration() {
-    long incarnation = siege.view.roster().get(1).incarnation();
+    Incarnation incarnation = siege.view.roster().get(1).origin();
     onAnswer(answer -> listing(answer, new Member(GROUP, victim.contact(), incarnation, 9, false)));
   }
 

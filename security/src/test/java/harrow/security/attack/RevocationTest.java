@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Identity;
+import harrow.crypto.RunKey;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
@@ -172,10 +173,11 @@ class RevocationTest {
     Host root = members.getFirst();
     byte[] revocation = revocationOf(thief);
     Identity replacement = mesh.enrol(thief.name(), GROUP);
-    byte[] greeting = new Writer(16).id(1).text("").toBytes();
+    byte[] greeting = new Writer(16).text("").toBytes();
+    RunKey runKey = new RunKey(replacement, mesh.entropy);
     thief.freeze(true);
-    Caller stolen = new Caller(mesh, thief.identity(), greeting, root);
-    new Caller(mesh, replacement, greeting, root);
+    Caller stolen = new Caller(mesh, thief.identity(), runKey, greeting, root);
+    new Caller(mesh, replacement, runKey, greeting, root);
     root.revoke(revocation);
     mesh.runFor(DEADLINE_US);
     long forged = root.count(Counter.PACKETS_FORGED);

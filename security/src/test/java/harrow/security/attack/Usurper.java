@@ -19,6 +19,7 @@ import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.keytree.Fold;
 import harrow.protocol.keytree.Step;
 import harrow.protocol.roster.Delta;
+import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.wire.Writer;
@@ -49,7 +50,8 @@ final class Usurper {
   }
 
   static Member entryOf(Host host) {
-    return new Member(GROUP, host.contact(), 1, 0, false);
+    return new Member(
+        GROUP, host.contact(), new Incarnation(host.runKey().id(), Integer.MAX_VALUE), 0, false);
   }
 
   void seize(Cause cause) {

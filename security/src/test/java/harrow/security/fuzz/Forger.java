@@ -7,6 +7,7 @@ import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.NodeFrame;
 import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.StreamFrame;
+import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Contact;
@@ -128,7 +129,12 @@ final class Forger {
       case "Address" -> choices.oneOf(addresses);
       case "BitSet" -> bits();
       case "Member" ->
-          new Member(GROUP, (Contact) invent(Contact.class), number(), 0, choices.below(2) == 1);
+          new Member(
+              GROUP,
+              (Contact) invent(Contact.class),
+              new Incarnation(number(), 0),
+              0,
+              choices.below(2) == 1);
       default -> throw new LinkageError("teach the forger to make a " + kind);
     };
   }

@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
 import harrow.crypto.Identity;
+import harrow.crypto.RunKey;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counters;
 import harrow.protocol.api.Status;
@@ -20,9 +21,14 @@ public final class Caller implements Sessions.Host {
 
   /** It takes the mesh's eavesdropping over until the handshake is done. */
   public Caller(Mesh mesh, Identity identity, byte[] greeting, Host callee) {
+    this(mesh, identity, new RunKey(identity, mesh.entropy), greeting, callee);
+  }
+
+  public Caller(Mesh mesh, Identity identity, RunKey runKey, byte[] greeting, Host callee) {
     this.mesh = mesh;
     address = Address.v4((int) mesh.entropy.nextLong(), 9);
-    Sessions sessions = new Sessions(identity, greeting, mesh.entropy, new Counters(), this);
+    Sessions sessions =
+        new Sessions(identity, runKey, greeting, mesh.entropy, new Counters(), this);
     mesh.eavesdrop(
         sent -> sessions.receive(mesh.nowUs(), sent.from(), sent.bytes(), sent.bytes().length));
     sessions.dial(mesh.nowUs(), callee.address());

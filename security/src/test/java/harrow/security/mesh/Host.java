@@ -4,6 +4,7 @@ import static harrow.security.mesh.Mesh.GROUP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harrow.crypto.Identity;
+import harrow.crypto.RunKey;
 import harrow.protocol.Engine;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
@@ -16,6 +17,7 @@ import harrow.protocol.api.Send;
 import harrow.protocol.api.Status;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.station.Contact;
+import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -152,6 +154,10 @@ public final class Host implements Effects {
 
   public long rank() {
     return Rank.of(GROUP, contact());
+  }
+
+  public RunKey runKey() {
+    return Fields.get(engine(), Station.class).runKey;
   }
 
   public Engine engine() {

@@ -1,0 +1,96 @@
+package harrow.protocol.session;
+
+import static harrow.protocol.session.Packets.PHASES;
+import static harrow.protocol.session.Packets.TRANSPORT_BODY;
+
+import harrow.crypto.Aead;
+import harrow.crypto.Noise;
+import harrow.crypto.Secret;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's keys, which move to a new phase every two minutes without a packet being sent (S12).
+ * Each end moves by its own clock, or as soon as it hears that the other has.
+ */
+final class TransportKeys {
+  /** It must exceed the lag between the two ends' handshakes, plus the age of any packet. */
+  static final long PHASE_US = 120_000_000;
+
+  private final Ratchet sending;
+  private final Ratchet receiving;
+
+  /** For packets that were on their way, and for a peer whose clock is a little behind. */
+  private @Nullable Aead previous;
+
+  private int phase;
+  private long phaseBeganUs;
+
+  /** Only the holders of the two run keys know their secret (S13). Erases both arguments. */
+  TransportKeys(long nowUs, Noise.Keys keys, Secret betweenRuns) {
+    sending = new Ratchet(keys.sending().combine("link", betweenRuns));
+    receiving = new Ratchet(keys.receiving().combine("link", betweenRuns));
+    keys.erase();
+    betweenRuns.erase();
+    phaseBeganUs = nowUs;
+  }
+
+  /** Writes the packet's first byte, and its body. The rest of the header must be there. */
+  void seal(long counter, byte[] plain, int length, byte[] packet) {
+    packet[0] = (byte) (Packets.TRANSPORT + phase);
+    sending
+        .cipher()
+        .seal(0, counter, packet, 0, TRANSPORT_BODY, plain, 0, length, packet, TRANSPORT_BODY);
+  }
+
+  /** Only an authentic packet moves the phase. */
+  boolean open(long nowUs, long counter, byte[] packet, int length, byte[] plain) {
+    int ahead = Math.floorMod(packet[0] - Packets.TRANSPORT - phase, PHASES);
+    if (ahead == 0) {
+      return open(receiving.cipher(), counter, packet, length, plain);
+    }
+    if (ahead == PHASES - 1) {
+      return previous != null && open(previous, counter, packet, length, plain);
+    }
+    Aead later = receiving.peek(ahead);
+    boolean authentic = open(later, counter, packet, length, plain);
+    later.erase();
+    if (authentic) {
+      for (int i = 0; i < ahead; i++) {
+        step();
+      }
+      phaseBeganUs = nowUs;
+    }
+    return authentic;
+  }
+
+  void age(long nowUs) {
+    for (; nowUs - phaseBeganUs >= PHASE_US; phaseBeganUs += PHASE_US) {
+      step();
+    }
+  }
+
+  void erase() {
+    sending.erase();
+    receiving.erase();
+    erasePrevious();
+  }
+
+  private void step() {
+    sending.step().erase();
+    erasePrevious();
+    previous = receiving.step();
+    phase = (phase + 1) % PHASES;
+  }
+
+  private void erasePrevious() {
+    if (previous != null) {
+      previous.erase();
+    }
+  }
+
+  private static boolean open(Aead cipher, long counter, byte[] packet, int length, byte[] plain) {
+    int sealed = length - TRANSPORT_BODY;
+    return cipher.open(
+        0, counter, packet, 0, TRANSPORT_BODY, packet, TRANSPORT_BODY, sealed, plain, 0);
+  }
+}
