@@ -16,6 +16,11 @@ public final class Authority {
     return Credential.parse(encoded).filter(_ -> Statement.signedBy(publicKey, encoded));
   }
 
+  /** The same for {@link Credential#encodeWithoutDhKey}. It passes only with the key it names. */
+  public Optional<Credential> check(byte[] withoutDhKey, byte[] dhKey) {
+    return Credential.withDhKey(withoutDhKey, dhKey).flatMap(this::check);
+  }
+
   /** Empty unless the bytes are a revocation that this authority signed. */
   public Optional<Revocation> checkRevocation(byte[] encoded) {
     return Revocation.parse(encoded).filter(_ -> Statement.signedBy(publicKey, encoded));

@@ -14,7 +14,7 @@ import java.util.Optional;
  * <p>It has no dates, so a wrong clock locks nobody out. It ends by {@link Revocation}.
  */
 public final class Credential {
-  /** The largest encoding, chosen so that a handshake fits one datagram. */
+  /** The largest encoding, chosen so that a handshake message fits three small datagrams. */
   public static final int MAX_BYTES = 1000;
 
   private final byte[] encoded;
@@ -95,6 +95,34 @@ public final class Credential {
 
   public byte[] encode() {
     return encoded.clone();
+  }
+
+  /** For a handshake, which carries {@link #dhKey} anyway. */
+  public byte[] encodeWithoutDhKey() {
+    int at = dhKeyOffset(encoded);
+    return ByteBuffer.allocate(encoded.length - dhKey.length)
+        .put(encoded, 0, at)
+        .put(encoded, at + dhKey.length, encoded.length - at - dhKey.length)
+        .array();
+  }
+
+  /** Undoes {@link #encodeWithoutDhKey}. Empty if the bytes end before the key's place. */
+  static Optional<byte[]> withDhKey(byte[] rest, byte[] dhKey) {
+    if (rest.length < 2 || rest.length < dhKeyOffset(rest)) {
+      return Optional.empty();
+    }
+    int at = dhKeyOffset(rest);
+    return Optional.of(
+        ByteBuffer.allocate(rest.length + dhKey.length)
+            .put(rest, 0, at)
+            .put(dhKey)
+            .put(rest, at, rest.length - at)
+            .array());
+  }
+
+  /** It follows the kind, the name's length, the name and the generation. */
+  private static int dhKeyOffset(byte[] encoded) {
+    return 2 + Byte.toUnsignedInt(encoded[1]) + Integer.BYTES;
   }
 
   /** Tells this credential from any other, in 32 hexadecimal digits. */

@@ -14,6 +14,7 @@ import harrow.protocol.api.Status.Reach;
 import harrow.protocol.session.Endpoint.Verdict;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 
@@ -25,8 +26,8 @@ final class Dialer {
   /** Beyond this, the dial that was repeated least recently is forgotten. */
   static final int MAX_DIALS = 4096;
 
-  /** How much longer than our own the responder's credential may be without costing a cookie. */
-  private static final int SLACK_BYTES = 128;
+  /** How much longer than our own the responder's hello may be without costing a cookie. */
+  private static final int SLACK_BYTES = 32;
 
   private static final int PADDING_BYTES =
       (RESPONSE_NOISE + Noise.RESPONSE_OVERHEAD_BYTES)
@@ -41,8 +42,10 @@ final class Dialer {
     final Noise.Initiator handshake;
     final byte[] packet;
     final long startedUs;
+    final Pieces response = new Pieces(Pieces.Kind.RESPONSE);
     long repeatedUs;
     int answersLeft;
+    boolean hasCookie;
     boolean cookieSent;
 
     Dial(int index, Noise.Initiator handshake, long nowUs) {
@@ -89,7 +92,9 @@ final class Dialer {
         return;
       }
       int index = endpoint.table.reserve();
-      byte[] payload = endpoint.hello(index).encode(PADDING_BYTES);
+      Hello hello = endpoint.hello(index);
+      int room = Pieces.MAX_PACKET_BYTES - INITIATION_NOISE - Noise.INITIATION_OVERHEAD_BYTES;
+      byte[] payload = hello.encode(Math.clamp(room - hello.size(), 0, PADDING_BYTES));
       dial = new Dial(index, endpoint.noise.initiate(payload, endpoint.entropy), nowUs);
     }
     dials.putLast(to, dial);
@@ -99,7 +104,7 @@ final class Dialer {
     send(nowUs, to, dial);
   }
 
-  /** Takes a response, a cookie or a refusal. */
+  /** Takes a response, a piece of one, a cookie or a refusal. */
   void receive(long nowUs, Address from, byte[] packet, int length) {
     if (!wellFormed(packet, length)) {
       endpoint.counters.count(Counter.PACKETS_MALFORMED);
@@ -111,6 +116,10 @@ final class Dialer {
       endpoint.counters.count(Counter.PACKETS_REPLAYED);
     } else if (packet[0] == Packets.COOKIE) {
       onCookie(nowUs, from, dial, packet);
+    } else if (packet[0] == Packets.RESPONSE_PIECE) {
+      dial.response
+          .add(packet, length)
+          .ifPresent(whole -> receive(nowUs, from, whole, whole.length));
     } else if (dial.answersLeft == 0) {
       endpoint.counters.count(Counter.HANDSHAKES_SHED);
     } else {
@@ -135,12 +144,14 @@ final class Dialer {
     return switch (packet[0]) {
       case Packets.COOKIE -> length == ANSWER_BODY + COOKIE_BYTES;
       case Packets.REFUSAL -> length == ANSWER_BODY + 1;
+      case Packets.RESPONSE_PIECE -> Pieces.Kind.RESPONSE.isPiece(packet, length);
       default -> length >= RESPONSE_NOISE + Noise.RESPONSE_OVERHEAD_BYTES;
     };
   }
 
   private void onCookie(long nowUs, Address from, Dial dial, byte[] packet) {
     System.arraycopy(packet, ANSWER_BODY, dial.packet, Packets.INITIATION_COOKIE, COOKIE_BYTES);
+    dial.hasCookie = true;
     if (!dial.cookieSent) {
       dial.cookieSent = true;
       send(nowUs, from, dial);
@@ -187,7 +198,12 @@ final class Dialer {
 
   private void send(long nowUs, Address to, Dial dial) {
     Packets.writeInt(dial.packet, Packets.INITIATION_STAMP, dial.stamp(nowUs));
-    endpoint.host.transmit(to, dial.packet, dial.packet.length);
+    List<byte[]> datagrams = Pieces.Kind.INITIATION.cut(dial.packet);
+    if (datagrams.size() > 1 && !dial.hasCookie) {
+      // No piece would be kept without a cookie, and a bare header is enough to ask for one.
+      datagrams = List.of(Pieces.Kind.INITIATION.header(dial.packet));
+    }
+    datagrams.forEach(datagram -> endpoint.host.transmit(to, datagram, datagram.length));
   }
 
   private void forgetOldest() {

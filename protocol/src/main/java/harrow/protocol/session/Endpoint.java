@@ -11,7 +11,6 @@ import harrow.protocol.api.Counter;
 import harrow.protocol.api.Counters;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Status.Reach;
-import java.util.Arrays;
 import java.util.Optional;
 
 /** This node as its handshakes and sessions see it: who it is, and whom it accepts. */
@@ -49,7 +48,7 @@ final class Endpoint {
     this.identity = identity;
     this.runKey = runKey;
     this.greeting = greeting;
-    this.credential = identity.credential().encode();
+    this.credential = identity.credential().encodeWithoutDhKey();
     this.noise = new Noise(identity, Packets.prologue());
     this.entropy = entropy;
     this.counters = counters;
@@ -72,15 +71,11 @@ final class Endpoint {
 
   /** S2 and S3. Counts and reports whatever it does not accept. */
   Verdict judge(Address from, Hello hello, byte[] staticKey) {
-    Optional<Credential> checked = identity.authority().check(hello.credential());
+    Optional<Credential> checked = identity.authority().check(hello.credential(), staticKey);
     if (checked.isEmpty()) {
       return refuse(from, Reach.OTHER_AUTHORITY);
     }
     Credential peer = checked.get();
-    if (!Arrays.equals(peer.dhKey(), staticKey)) {
-      counters.count(Counter.PACKETS_FORGED);
-      return new Verdict.Ignore();
-    }
     if (host.revoked(peer)) {
       return refuse(from, Reach.REVOKED);
     }

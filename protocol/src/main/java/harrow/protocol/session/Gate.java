@@ -54,6 +54,22 @@ final class Gate {
     if (!amplifies && unproven.take(nowUs)) {
       return Decision.SERVE;
     }
+    return askForCookie(nowUs);
+  }
+
+  /**
+   * The same for a piece of an initiation, which is kept only for a proved address (S14).
+   *
+   * @param first whether no other piece is held for that address
+   */
+  Decision admitPiece(long nowUs, Address from, byte[] cookie, boolean first) {
+    if (!proves(nowUs, from, cookie)) {
+      return askForCookie(nowUs);
+    }
+    return !first || host(from).take(nowUs) ? Decision.SERVE : Decision.DROP;
+  }
+
+  private Decision askForCookie(long nowUs) {
     return cookies.wins(nowUs) ? Decision.ASK_FOR_COOKIE : Decision.DROP;
   }
 

@@ -10,7 +10,7 @@ import java.util.Optional;
  *
  * @param index what the other side is to put in the transport packets that it sends
  * @param runKey the public half, which only a transport packet proves
- * @param credential encoded, and not yet checked
+ * @param credential encoded without the handshake's static key, and not yet checked
  */
 record Hello(int index, byte[] runKey, byte[] greeting, byte[] credential) {
   int size() {

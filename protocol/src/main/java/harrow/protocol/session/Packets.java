@@ -3,7 +3,7 @@ package harrow.protocol.session;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 /**
- * The layout of the five datagrams, in bytes. Numbers are big-endian.
+ * The layout of the datagrams, in bytes. Numbers are big-endian.
  *
  * <pre>
  * initiation  type 1, stamp 4, cookie 16, first Noise message
@@ -13,7 +13,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
  * transport   type 1, receiver's index 2, counter 4, ciphertext, tag 16
  * </pre>
  *
- * The echo is the start of the initiator's ephemeral key. The stamp is the initiator's own, and
+ * An initiation or a response that is too long for a narrow path is cut into {@link Pieces}.
+ *
+ * <p>The echo is the start of the initiator's ephemeral key. The stamp is the initiator's own, and
  * comes back unchanged, so that it can tell which of its repeats was answered.
  */
 final class Packets {
@@ -21,6 +23,8 @@ final class Packets {
   static final byte RESPONSE = 2;
   static final byte COOKIE = 3;
   static final byte REFUSAL = 4;
+  static final byte INITIATION_PIECE = 5;
+  static final byte RESPONSE_PIECE = 6;
 
   /** A transport packet's type is this plus the phase of its key, modulo {@link #PHASES}. */
   static final byte TRANSPORT = 8;

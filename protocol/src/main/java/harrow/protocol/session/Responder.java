@@ -38,15 +38,24 @@ final class Responder {
     }
   }
 
+  /** Beyond this, the unfinished initiation that grew least recently is forgotten (S14). */
+  static final int MAX_UNFINISHED = 1024;
+
+  private record Unfinished(long echo, Pieces pieces, long grewUs) {}
+
   private final Endpoint endpoint;
   private final Gate gate;
   private final int responseBytes;
   private final SequencedMap<String, Answer> answers = new LinkedHashMap<>();
+  private final SequencedMap<Address, Unfinished> unfinished = new LinkedHashMap<>();
 
   Responder(Endpoint endpoint) {
     this.endpoint = endpoint;
     this.gate = new Gate(endpoint.entropy);
-    this.responseBytes = RESPONSE_NOISE + Noise.RESPONSE_OVERHEAD_BYTES + endpoint.hello(0).size();
+    byte[] response =
+        new byte[RESPONSE_NOISE + Noise.RESPONSE_OVERHEAD_BYTES + endpoint.hello(0).size()];
+    responseBytes =
+        Pieces.Kind.RESPONSE.cut(response).stream().mapToInt(piece -> piece.length).sum();
   }
 
   void receive(long nowUs, Address from, byte[] packet, int length) {
@@ -70,9 +79,36 @@ final class Responder {
       answer.sentUs = nowUs;
       answer.copies++;
       System.arraycopy(packet, Packets.INITIATION_STAMP, answer.packet, ANSWER_BODY, Integer.BYTES);
-      send(from, answer.packet);
+      Pieces.Kind.RESPONSE.cut(answer.packet).forEach(piece -> send(from, piece));
       if (answers.size() > MAX_ANSWERS) {
         forgetOldest();
+      }
+    }
+  }
+
+  /** A bare header, which is how a dialler asks for its cookie, comes here too. */
+  void receivePiece(long nowUs, Address from, byte[] piece, int length) {
+    Pieces.Kind kind = Pieces.Kind.INITIATION;
+    boolean bare = length == kind.headerBytes;
+    if (!bare && !kind.isPiece(piece, length)) {
+      endpoint.counters.count(Counter.PACKETS_MALFORMED);
+      return;
+    }
+    Unfinished held = unfinished.get(from);
+    if (!obey(nowUs, from, piece, gate.admitPiece(nowUs, from, cookieIn(piece), held == null))
+        || bare) {
+      return;
+    }
+    long echo = ByteBuffer.wrap(piece).getLong(INITIATION_NOISE);
+    Pieces pieces = held != null && held.echo == echo ? held.pieces : new Pieces(kind);
+    Optional<byte[]> whole = pieces.add(piece, length);
+    if (whole.isPresent()) {
+      unfinished.remove(from);
+      receive(nowUs, from, whole.get(), whole.get().length);
+    } else {
+      unfinished.putLast(from, new Unfinished(echo, pieces, nowUs));
+      if (unfinished.size() > MAX_UNFINISHED) {
+        unfinished.pollFirstEntry();
       }
     }
   }
@@ -96,9 +132,14 @@ final class Responder {
   }
 
   void expire(long nowUs) {
+    unfinished.values().removeIf(held -> nowUs - held.grewUs > PATIENCE_US);
     while (!answers.isEmpty() && nowUs - answers.firstEntry().getValue().sentUs > PATIENCE_US) {
       forgetOldest();
     }
+  }
+
+  int unfinishedHeld() {
+    return unfinished.size();
   }
 
   int held() {
@@ -121,11 +162,19 @@ final class Responder {
   }
 
   private boolean admit(long nowUs, Address from, byte[] packet, int length) {
-    byte[] cookie = Arrays.copyOfRange(packet, INITIATION_COOKIE, INITIATION_NOISE);
     Gate.Decision decision =
         endpoint.table.full()
             ? Gate.Decision.DROP
-            : gate.admit(nowUs, from, cookie, responseBytes > length);
+            : gate.admit(nowUs, from, cookieIn(packet), responseBytes > length);
+    return obey(nowUs, from, packet, decision);
+  }
+
+  private static byte[] cookieIn(byte[] packet) {
+    return Arrays.copyOfRange(packet, INITIATION_COOKIE, INITIATION_NOISE);
+  }
+
+  /** Returns whether the packet is to be served. */
+  private boolean obey(long nowUs, Address from, byte[] packet, Gate.Decision decision) {
     if (decision == Gate.Decision.SERVE) {
       return true;
     }

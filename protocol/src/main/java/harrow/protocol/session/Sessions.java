@@ -86,7 +86,8 @@ public final class Sessions {
     }
     switch (datagram[0]) {
       case Packets.INITIATION -> responder.receive(nowUs, from, datagram, length);
-      case Packets.RESPONSE, Packets.COOKIE, Packets.REFUSAL ->
+      case Packets.INITIATION_PIECE -> responder.receivePiece(nowUs, from, datagram, length);
+      case Packets.RESPONSE, Packets.RESPONSE_PIECE, Packets.COOKIE, Packets.REFUSAL ->
           dialer.receive(nowUs, from, datagram, length);
       default -> endpoint.counters.count(Counter.PACKETS_MALFORMED);
     }
@@ -104,6 +105,10 @@ public final class Sessions {
     dialer.expire(nowUs);
     responder.expire(nowUs);
     endpoint.table.age(nowUs);
+  }
+
+  int unfinishedHeld() {
+    return responder.unfinishedHeld();
   }
 
   int answersHeld() {

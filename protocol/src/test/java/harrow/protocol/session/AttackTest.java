@@ -76,12 +76,15 @@ class AttackTest {
   @Test
   void aCopiedCredentialIsUselessToAnInitiator() {
     Hello asAnn =
-        new Hello(0, eve.runKey.publicKey(), new byte[0], ann.identity.credential().encode());
+        new Hello(
+            0, eve.runKey.publicKey(), new byte[0], ann.identity.credential().encodeWithoutDhKey());
     byte[] message = evesNoise().initiate(asAnn.encode(200), Entropy.seeded(9)).message();
     byte[] packet = initiationOf(message);
 
-    assertThat(bob.hear(0, eve, packet).outbox).isEmpty();
-    assertThat(bob.count(Counter.PACKETS_FORGED)).isEqualTo(1);
+    assertThat(bob.hear(0, eve, packet).outbox)
+        .map(sent -> sent.bytes()[0])
+        .containsExactly(Packets.REFUSAL);
+    assertThat(bob.sessions.answersHeld()).isZero();
   }
 
   @Test
@@ -98,7 +101,8 @@ class AttackTest {
   @Test
   void aCopiedDeviceKeyCannotPassForTheRunOfTheOriginal() {
     Hello asAnn =
-        new Hello(0, ann.runKey.publicKey(), new byte[0], ann.identity.credential().encode());
+        new Hello(
+            0, ann.runKey.publicKey(), new byte[0], ann.identity.credential().encodeWithoutDhKey());
     Noise.Initiator clone =
         new Noise(ann.identity, Packets.prologue()).initiate(asAnn.encode(200), Entropy.seeded(9));
     byte[] response = bob.hear(0, eve, initiationOf(clone.message())).take();
@@ -119,7 +123,8 @@ class AttackTest {
   @Test
   void aRunKeyOfLowOrderGetsNoAnswer() {
     Hello hello =
-        new Hello(0, new byte[RunKey.BYTES], new byte[0], eve.identity.credential().encode());
+        new Hello(
+            0, new byte[RunKey.BYTES], new byte[0], eve.identity.credential().encodeWithoutDhKey());
     byte[] message = evesNoise().initiate(hello.encode(200), Entropy.seeded(9)).message();
 
     assertThat(bob.hear(0, eve, initiationOf(message)).outbox).isEmpty();
@@ -182,7 +187,7 @@ class AttackTest {
       byte[] packet = Arrays.copyOf(sample, length);
       packet[random.nextInt(length)] ^= (byte) (1 + random.nextInt(255));
       if (random.nextInt(8) == 0) {
-        packet[0] = (byte) (Packets.COOKIE + random.nextInt(2));
+        packet[0] = (byte) (Packets.COOKIE + random.nextInt(4));
       }
       Address from = random.nextBoolean() ? ann.address : eve.address;
       bob.hear(nowUs, from, packet);
@@ -220,7 +225,11 @@ class AttackTest {
   private byte[] evesResponse(byte[] initiation, Device claimed) {
     byte[] first = Arrays.copyOfRange(initiation, Packets.INITIATION_NOISE, initiation.length);
     byte[] hello =
-        new Hello(0, eve.runKey.publicKey(), new byte[0], claimed.identity.credential().encode())
+        new Hello(
+                0,
+                eve.runKey.publicKey(),
+                new byte[0],
+                claimed.identity.credential().encodeWithoutDhKey())
             .encode(0);
     byte[] second =
         evesNoise()

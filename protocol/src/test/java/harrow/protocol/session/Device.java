@@ -35,9 +35,12 @@ final class Device implements Sessions.Host {
   private final Counters counters = new Counters();
 
   Device(Identity identity, int ip, long seed) {
+    this(identity, ip, seed, ("I am " + identity.name()).getBytes(UTF_8));
+  }
+
+  Device(Identity identity, int ip, long seed, byte[] greeting) {
     this.identity = identity;
     address = Address.v4(ip, 7400);
-    byte[] greeting = ("I am " + identity.name()).getBytes(UTF_8);
     Entropy entropy = Entropy.seeded(seed);
     runKey = new RunKey(identity, entropy);
     sessions = new Sessions(identity, runKey, greeting, entropy, counters, this);

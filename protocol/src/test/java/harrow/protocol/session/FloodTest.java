@@ -88,8 +88,11 @@ class FloodTest {
     assertThat(cookie[0]).isEqualTo(Packets.COOKIE);
     assertThat(big.hear(0, eve, withCookie).take()[0]).isEqualTo(Packets.COOKIE);
     assertThat(devices.restart(big).hear(0, ann, withCookie).take()[0]).isEqualTo(Packets.COOKIE);
-    byte[] response = big.hear(61_000_000, ann, withCookie).take();
-    assertThat(ann.hear(61_000_000, big, response).established).hasSize(1);
+    big.hear(61_000_000, ann, withCookie);
+    while (!big.outbox.isEmpty()) {
+      ann.hear(61_000_000, big, big.take());
+    }
+    assertThat(ann.established).hasSize(1);
 
     big.sessions.expire(121_000_000);
     assertThat(big.hear(121_000_000, ann, withCookie).take()[0]).isEqualTo(Packets.COOKIE);
