@@ -32,7 +32,7 @@ import picocli.CommandLine.Spec;
     name = "run",
     description = {
       "Run a scenario, and write report.json and report.html.",
-      "Exits 0 only if no promise was broken."
+      "Exits 0 only if no promise was broken, no message missed and no view needless."
     },
     footer = "%nExample:%n  harrow lab run scenarios/first-split.toml --on sim --out /tmp/first")
 final class RunCommand implements Callable<Integer> {

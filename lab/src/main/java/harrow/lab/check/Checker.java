@@ -47,12 +47,14 @@ public final class Checker {
     Provenance.check(evidence, clockAheadUs);
     Outcomes.check(evidence);
     checkFormed(evidence);
-    Deadlines.check(evidence, findings);
+    Touches touches = new Touches(evidence);
+    Deadlines.check(evidence, touches, findings);
+    findings.needlessViews += NeedlessViews.count(evidence, touches);
     findings.evictions += Evictions.count(evidence);
     Waits.measure(evidence, findings);
     findings.add(Lanes.of(evidence));
     if (evidence.history.epochs().getFirst().disturbed()) {
-      findings.neverAtRest.add(evidence.group.name());
+      findings.beyondLimits.add(evidence.group.name());
     }
   }
 
@@ -64,7 +66,7 @@ public final class Checker {
   /** A run that never began has no epoch to judge. */
   private static void checkFormed(Evidence evidence) {
     int[] members = evidence.group.members().stream().mapToInt(node -> node).toArray();
-    Side all = new Side(evidence, members, evidence.zeroUs + 1);
+    Side all = new Side(evidence, members, members, evidence.zeroUs + 1);
     if (evidence.zeroUs == evidence.endUs
         && all.hasWitnesses()
         && all.agreedBy(evidence.zeroUs).isEmpty()) {

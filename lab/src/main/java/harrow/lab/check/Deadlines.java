@@ -10,6 +10,7 @@ import harrow.lab.schedule.Epoch;
 import harrow.lab.schedule.History;
 import harrow.lab.schedule.Situation;
 import harrow.lab.schedule.Step;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -25,69 +26,63 @@ final class Deadlines {
   private final Findings findings;
   private final List<Epoch> epochs;
 
-  /** For each epoch, when its restarted nodes had accepted clients; otherwise its start. */
-  private final long[] touchedUs;
+  private final Touches touches;
 
   /** The nodes whose sides had a heal to finish when the last epoch ended. */
   private BitSet healing = new BitSet();
 
-  private Deadlines(Evidence evidence, Findings findings) {
+  private Deadlines(Evidence evidence, Touches touches, Findings findings) {
     this.evidence = evidence;
     this.findings = findings;
     this.epochs = evidence.history.epochs();
-    this.touchedUs = IntStream.range(0, epochs.size()).mapToLong(this::touchedUs).toArray();
+    this.touches = touches;
   }
 
-  static void check(Evidence evidence, Findings findings) {
-    Deadlines deadlines = new Deadlines(evidence, findings);
+  static void check(Evidence evidence, Touches touches, Findings findings) {
+    Deadlines deadlines = new Deadlines(evidence, touches, findings);
     IntStream.range(0, deadlines.epochs.size()).forEach(deadlines::checkEpoch);
     deadlines.checkLeaves();
-    findings.needlessViews +=
-        evidence.views.values().stream().filter(view -> deadlines.needless(view.firstUs())).count();
-  }
-
-  boolean needless(long installedUs) {
-    Epoch epoch = evidence.history.at(installedUs);
-    return installedUs > evidence.zeroUs
-        && !epoch.disturbed()
-        && lastTouchUs(epochs.indexOf(epoch)) + History.QUIET_US <= installedUs;
   }
 
   private void checkEpoch(int index) {
     Epoch epoch = epochs.get(index);
-    long fromUs = lastTouchUs(index);
-    long untilUs = index + 1 < epochs.size() ? epochs.get(index + 1).startUs() : evidence.endUs;
+    long fromUs = touches.lastTouchUs(index);
+    long untilUs = touches.untilUs(index);
     Epoch before = epochs.get(Math.max(0, index - 1));
     boolean grows = epoch.sides().stream().anyMatch(nodes -> grew(before, nodes));
-    boolean alone =
-        fromUs == touchedUs[index] && before.startUs() != epoch.startUs() && !epoch.disturbed();
     BitSet stillHealing = new BitSet();
     for (int[] nodes : epoch.sides()) {
-      Side side = new Side(evidence, nodes, untilUs);
+      int[] core = epoch.core(epoch.sideOf(nodes[0]));
+      Side side = new Side(evidence, nodes, core, untilUs);
       if (!side.hasWitnesses()) {
         continue;
       }
       boolean unfinished =
-          grew(before, nodes) || before.disturbed() || Arrays.stream(nodes).anyMatch(healing::get);
+          grew(before, nodes)
+              || Arrays.stream(core).anyMatch(node -> healing.get(node) || before.excuses(node));
       boolean heal = grows || unfinished;
-      boolean judged =
-          alone && changed(before, nodes) && fromUs + (heal ? HEAL_US : SPLIT_US) <= untilUs;
-      boolean kept = !judged || judge(epoch.step().orElseThrow(), side, heal, fromUs, untilUs);
-      long restUs = Math.max(fromUs + History.QUIET_US, evidence.zeroUs);
-      if (kept && !epoch.disturbed() && restUs <= untilUs && evidence.zeroUs < untilUs) {
+      long deadlineUs =
+          fromUs + evidence.history.deadlineUs(index, heal ? HEAL_US : SPLIT_US, core);
+      boolean kept = true;
+      if (changed(before, nodes) && touches.alone(index) && deadlineUs <= untilUs) {
+        kept = judge(epoch.step().orElseThrow(), side, heal, fromUs, deadlineUs);
+      } else if (changed(before, nodes)) {
+        findings.unjudged(epoch.step().orElseThrow(), heal);
+      }
+      long restUs = Math.max(touches.restUs(index, core), evidence.zeroUs);
+      if (kept && restUs <= untilUs && evidence.zeroUs < untilUs) {
         checkAtRest(side, restUs);
       }
       if (unfinished && side.agreedBy(untilUs).isEmpty()) {
-        Arrays.stream(nodes).forEach(stillHealing::set);
+        Arrays.stream(core).forEach(stillHealing::set);
       }
     }
     healing = stillHealing;
   }
 
-  private boolean judge(Step step, Side side, boolean heal, long fromUs, long untilUs) {
-    long deadlineUs = fromUs + (heal ? HEAL_US : SPLIT_US);
+  private boolean judge(Step step, Side side, boolean heal, long fromUs, long deadlineUs) {
     OptionalLong inTime = side.agreedBy(deadlineUs);
-    OptionalLong agreed = inTime.isPresent() ? inTime : side.agreedBy(untilUs);
+    OptionalLong agreed = inTime.isPresent() ? inTime : side.agreedBy(side.untilUs);
     findings.judged(
         step,
         heal,
@@ -96,9 +91,11 @@ final class Deadlines {
       evidence.breach(
           Promise.DEADLINES,
           deadlineUs,
-          "%d s after \"%s\", a side of %d had no view of its own (%s): %s"
+          "%s s after \"%s\", a side of %d had no view of its own (%s): %s"
               .formatted(
-                  (deadlineUs - fromUs) / 1_000_000,
+                  BigDecimal.valueOf((deadlineUs - fromUs) / 1000, 3)
+                      .stripTrailingZeros()
+                      .toPlainString(),
                   step.describe(),
                   side.size(),
                   agreed.isPresent()
@@ -141,17 +138,17 @@ final class Deadlines {
   }
 
   private boolean undisturbed(int leaver, long askedUs) {
-    int index = epochs.indexOf(evidence.history.at(askedUs));
+    int index = evidence.history.indexAt(askedUs);
     long startUs = epochs.get(index).startUs();
-    long untilUs = index + 1 < epochs.size() ? epochs.get(index + 1).startUs() : evidence.endUs;
+    long restUs = startUs + evidence.history.deadlineUs(index, History.QUIET_US, leaver);
     // What befalls the leaver itself no longer touches the group, but it can lose the answer.
     return index > 0
-        && !epochs.get(index - 1).disturbed()
+        && !epochs.get(index - 1).excuses(leaver)
         && epochs.get(index - 1).sideOf(leaver) != Epoch.NO_SIDE
-        && lastTouchUs(index - 1) + History.QUIET_US <= startUs
-        && startUs + History.QUIET_US <= untilUs
+        && touches.restUs(index - 1, leaver) <= startUs
+        && restUs <= touches.untilUs(index)
         && evidence.steps.stream()
-            .filter(step -> step.atUs() >= startUs && step.atUs() < startUs + History.QUIET_US)
+            .filter(step -> step.atUs() >= startUs && step.atUs() < restUs)
             .noneMatch(step -> troubles(step.after(), leaver, epochs.get(index - 1)));
   }
 
@@ -165,7 +162,9 @@ final class Deadlines {
             .anyMatch(other ->
                 was.reaches(leaver, other) != is.reaches(leaver, other)
                     || was.reaches(other, leaver) != is.reaches(other, leaver)
-                    || situation.rough(evidence.plan.siteOf(leaver), evidence.plan.siteOf(other)));
+                    || before.grade(leaver, other)
+                        != situation.grade(
+                            evidence.plan.siteOf(leaver), evidence.plan.siteOf(other)));
   }
 
   private static boolean grew(Epoch before, int[] side) {
@@ -176,40 +175,5 @@ final class Deadlines {
 
   private static boolean changed(Epoch before, int[] side) {
     return grew(before, side) || before.sides().get(before.sideOf(side[0])).length != side.length;
-  }
-
-  /** A node that is slow to restart touches the group after later events do. */
-  private long lastTouchUs(int index) {
-    return Arrays.stream(touchedUs, 0, index + 1).max().orElseThrow();
-  }
-
-  private long touchedUs(int index) {
-    Epoch epoch = epochs.get(index);
-    long untilUs = epoch.startUs();
-    for (int[] side : epoch.sides()) {
-      for (int node : side) {
-        if (index > 0 && epochs.get(index - 1).isDown(node)) {
-          untilUs = Math.max(untilUs, acceptedUs(node, index));
-        }
-      }
-    }
-    return untilUs;
-  }
-
-  /** When a node that this epoch restarted accepted its client, unless it crashed again first. */
-  private long acceptedUs(int node, int index) {
-    long startUs = epochs.get(index).startUs();
-    long nextCrashUs =
-        epochs.stream()
-            .skip(index)
-            .filter(later -> later.sideOf(node) == Epoch.NO_SIDE)
-            .mapToLong(Epoch::startUs)
-            .findFirst()
-            .orElse(evidence.endUs);
-    return evidence.memberships(node).stream()
-        .mapToLong(Membership::joinedUs)
-        .filter(joinedUs -> joinedUs >= startUs && joinedUs < nextCrashUs)
-        .findFirst()
-        .orElse(startUs);
   }
 }

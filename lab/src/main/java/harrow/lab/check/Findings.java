@@ -27,6 +27,8 @@ public final class Findings {
     Spread heals = new Spread();
     Spread waits = new Spread();
     long slow;
+    long unjudgedSplits;
+    long unjudgedHeals;
   }
 
   Violations violations = Violations.none();
@@ -38,13 +40,14 @@ public final class Findings {
   long auditedViews;
   long unaudited;
   Spread waits = new Spread();
+  Spread hitWaits = new Spread();
   Spread calmWaits = new Spread();
   Spread calmDeliveries = new Spread();
   Spread urgentWaits = new Spread();
   Map<Integer, Spread> seconds = new TreeMap<>();
   Map<Integer, Aftermath> steps = new TreeMap<>();
   List<Timeline.Group> lanes = new ArrayList<>();
-  List<String> neverAtRest = new ArrayList<>();
+  List<String> beyondLimits = new ArrayList<>();
   RekeyCost rekey = RekeyCost.NONE;
   Map<String, Long> counters = new TreeMap<>();
   List<Integer> peers = new ArrayList<>();
@@ -71,6 +74,7 @@ public final class Findings {
     auditedViews += other.auditedViews;
     unaudited += other.unaudited;
     waits.addAll(other.waits);
+    hitWaits.addAll(other.hitWaits);
     calmWaits.addAll(other.calmWaits);
     calmDeliveries.addAll(other.calmDeliveries);
     urgentWaits.addAll(other.urgentWaits);
@@ -82,9 +86,11 @@ public final class Findings {
       ours.heals.addAll(theirs.heals);
       ours.waits.addAll(theirs.waits);
       ours.slow += theirs.slow;
+      ours.unjudgedSplits += theirs.unjudgedSplits;
+      ours.unjudgedHeals += theirs.unjudgedHeals;
     });
     other.lanes.forEach(this::add);
-    neverAtRest.addAll(other.neverAtRest);
+    beyondLimits.addAll(other.beyondLimits);
     rekey = rekey.plus(other.rekey);
     other.counters.forEach((name, value) -> counters.merge(name, value, Long::sum));
     peers.addAll(other.peers);
@@ -104,6 +110,12 @@ public final class Findings {
   void judged(Step step, boolean heal, long tookUs) {
     Aftermath aftermath = aftermath(step.index());
     (heal ? aftermath.heals : aftermath.splits).add(tookUs);
+  }
+
+  void unjudged(Step step, boolean heal) {
+    Aftermath aftermath = aftermath(step.index());
+    aftermath.unjudgedHeals += heal ? 1 : 0;
+    aftermath.unjudgedSplits += heal ? 0 : 1;
   }
 
   Aftermath aftermath(int step) {

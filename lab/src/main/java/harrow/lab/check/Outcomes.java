@@ -6,7 +6,6 @@ import harrow.lab.record.Rosters;
 import harrow.lab.record.SeatRecord;
 import harrow.lab.record.SeatRecord.Ending;
 import harrow.lab.record.SeatRecord.Membership;
-import harrow.lab.schedule.Epoch;
 import harrow.lab.schedule.History;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -55,10 +54,9 @@ final class Outcomes {
   private static void checkStillOpen(Evidence evidence, Send send) {
     Membership membership = send.membership();
     long longAgoUs = evidence.endUs - History.QUIET_US;
-    Epoch last = evidence.history.latest();
     boolean overdue =
         membership.ending() == Ending.OPEN
-            ? !last.disturbed() && Math.max(last.startUs(), send.sent().submittedUs()) <= longAgoUs
+            ? hadQuiet(evidence, send)
             : !stoppedReading(membership)
                 && membership.endedUs() <= longAgoUs
                 && !unreadSince(send);
@@ -72,6 +70,16 @@ final class Outcomes {
           "%s had its outcome only at %s, after the end"
               .formatted(send.describe(), evidence.time(send.sent().endedUs())));
     }
+  }
+
+  /** Whether the send was open, with its group untouched, for as long as a heal may take. */
+  private static boolean hadQuiet(Evidence evidence, Send send) {
+    History history = evidence.history;
+    int node = send.seat().node();
+    long quietUs = history.deadlineUs(history.epochs().size() - 1, History.QUIET_US, node);
+    return !history.latest().excuses(node)
+        && Math.max(history.latest().startUs(), send.sent().submittedUs()) + quietUs
+            <= evidence.endUs;
   }
 
   /** A send that crossed with {@code left} has its outcome after it, if the client reads on. */
@@ -142,15 +150,16 @@ final class Outcomes {
   }
 
   private static boolean mayHaveInstalledUnseen(Evidence evidence, String member, long outcomeUs) {
+    int node = evidence.rosters.nodeOf(member);
     Membership membership = evidence.incarnations.get(member);
     if (membership == null) {
-      return evidence.memberships(evidence.rosters.nodeOf(member)).stream()
+      return evidence.memberships(node).stream()
           .anyMatch(each -> each.me().isEmpty() && stoppedReading(each));
     }
     // A client that was once stalled reads old views late, so their times prove nothing.
     return stoppedReading(membership)
         && (membership.tenures().getLast().installedUs() <= outcomeUs
-            || evidence.history.epochs().stream().anyMatch(Epoch::disturbed));
+            || evidence.steps.stream().anyMatch(step -> step.after().stalled().get(node)));
   }
 
   private static String claim(Send send) {

@@ -13,21 +13,27 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 
-/** What the members of one side installed, up to the group's next touch. */
+/**
+ * What the core of one side installed, up to the group's next touch. A view counts as exact whether
+ * or not it lists the side's excused members.
+ */
 final class Side {
   private final Evidence evidence;
   private final int[] nodes;
 
-  /** Views must list all the nodes, but only these have records to show. */
+  private final int[] core;
+
+  /** Views must list all of the core, but only these have records to show. */
   private final int[] witnesses;
 
-  private final long untilUs;
+  final long untilUs;
   private final Map<String, Boolean> exact = new HashMap<>();
 
-  Side(Evidence evidence, int[] nodes, long untilUs) {
+  Side(Evidence evidence, int[] nodes, int[] core, long untilUs) {
     this.evidence = evidence;
     this.nodes = nodes;
-    this.witnesses = Arrays.stream(nodes).filter(node -> !evidence.unrecorded.get(node)).toArray();
+    this.core = core;
+    this.witnesses = Arrays.stream(core).filter(node -> !evidence.unrecorded.get(node)).toArray();
     this.untilUs = untilUs;
   }
 
@@ -48,7 +54,7 @@ final class Side {
 
   /** The first view installed after this time that does not list exactly the side. */
   Optional<Tenure> wrongViewAfter(long timeUs) {
-    return Arrays.stream(nodes)
+    return Arrays.stream(core)
         .boxed()
         .flatMap(node -> installed(node, untilUs).stream())
         .filter(tenure -> tenure.installedUs() > timeUs && !isExact(tenure))
@@ -116,6 +122,6 @@ final class Side {
 
   private boolean isExact(Tenure tenure) {
     return exact.computeIfAbsent(
-        tenure.view(), view -> evidence.view(view).roster().listsExactly(nodes));
+        tenure.view(), view -> evidence.view(view).roster().fits(core, nodes));
   }
 }

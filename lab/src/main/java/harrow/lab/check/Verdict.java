@@ -62,12 +62,14 @@ public record Verdict(Report report, Timeline timeline) {
             found.fates.getOrDefault(Fate.SHED, 0L)),
         found.deliveries,
         percentiles(found.waits),
+        percentiles(found.hitWaits),
         percentiles(found.calmWaits),
         percentiles(found.calmDeliveries),
         percentiles(found.urgentWaits),
-        judged(splits),
-        judged(heals),
+        judged(splits, found.steps.values().stream().mapToLong(step -> step.unjudgedSplits).sum()),
+        judged(heals, found.steps.values().stream().mapToLong(step -> step.unjudgedHeals).sum()),
         found.needlessViews,
+        found.evictions,
         rekey(found.rekey),
         measured.node(seconds(run)),
         measured.uplink(seconds(run)),
@@ -84,8 +86,8 @@ public record Verdict(Report report, Timeline timeline) {
           new Report.Aftermath(
               seconds(run, step.atUs()),
               step.describe(),
-              judged(after.splits),
-              judged(after.heals),
+              judged(after.splits, after.unjudgedSplits),
+              judged(after.heals, after.unjudgedHeals),
               percentiles(after.waits),
               after.slow));
     }
@@ -100,7 +102,6 @@ public record Verdict(Report report, Timeline timeline) {
                     seconds(run, each.atUs()),
                     each.text()))
             .toList(),
-        found.evictions,
         found.auditedViews,
         events,
         Report.MeanMax.of(
@@ -165,10 +166,10 @@ public record Verdict(Report report, Timeline timeline) {
 
   private static List<String> notes(Findings found, Measurements measured) {
     List<String> notes = new ArrayList<>(measured.notes());
-    if (!found.neverAtRest.isEmpty()) {
+    if (!found.beyondLimits.isEmpty()) {
       notes.add(
-          "The links start out beyond the deadlines' limits, so nothing is judged meanwhile, for "
-              + Rosters.some(found.neverAtRest));
+          "The links start out beyond the deadlines' limits, which doubles them or excuses members, in "
+              + Rosters.some(found.beyondLimits));
     }
     if (found.unaudited > 0) {
       notes.add(
@@ -195,14 +196,21 @@ public record Verdict(Report report, Timeline timeline) {
         cost.packetsMax());
   }
 
-  private static Report.Percentiles percentiles(Spread spread) {
+  public static Report.Percentiles percentiles(Spread spread) {
     return new Report.Percentiles(
-        spread.percentileMs(50), spread.percentileMs(99), spread.percentileMs(100));
+        spread.percentileMs(50),
+        spread.percentileMs(99),
+        spread.percentileMs(99.9),
+        spread.percentileMs(100));
   }
 
-  private static Report.Judged judged(Spread spread) {
+  private static Report.Judged judged(Spread spread, long unjudged) {
     return new Report.Judged(
-        spread.count(), spread.percentileMs(50), spread.percentileMs(99), spread.percentileMs(100));
+        spread.count(),
+        unjudged,
+        spread.percentileMs(50),
+        spread.percentileMs(99),
+        spread.percentileMs(100));
   }
 
   /** Never 0, since rates are divided by it. */

@@ -6,7 +6,7 @@ import harrow.lab.schedule.Epoch;
 import harrow.lab.schedule.History;
 import harrow.protocol.api.Priority;
 
-/** Counts a group's messages and sorts their waits: in all, when calm, by second and by event. */
+/** Counts a group's messages and sorts their waits: in all, calm, hit, by second and by event. */
 final class Waits {
   /** A message due just before a cut is still on its way when the cut comes. */
   private static final long IN_FLIGHT_US = 500_000;
@@ -18,6 +18,7 @@ final class Waits {
   static void measure(Evidence evidence, Findings findings) {
     for (SeatRecord seat : evidence.seats.values()) {
       findings.resent += seat.sends().size() - seat.offered().size();
+      Hits hits = new Hits(evidence, seat);
       for (SeatRecord.Offered message : seat.offered()) {
         findings.fates.merge(message.fate(), 1L, Long::sum);
         if (message.fate() != SeatRecord.Fate.ABANDONED && message.fate() != SeatRecord.Fate.SHED) {
@@ -25,6 +26,9 @@ final class Waits {
             findings.urgentWaits.add(message.waitUs());
           }
           measure(evidence, findings, message.dueUs(), message.waitUs());
+          if (hits.hit(message)) {
+            findings.hitWaits.add(message.waitUs());
+          }
         }
       }
       seat.memberships()

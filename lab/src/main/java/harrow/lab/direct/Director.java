@@ -211,6 +211,7 @@ public final class Director {
         && nowUs >= lastUs() - DRAIN_US
         && nowUs >= lastStepUs + History.QUIET_US
         && playing().schedule().nextUs() >= lastUs()
+        && plan.groups().stream().allMatch(group -> nowUs >= chronicle.of(group.index()).restUs())
         && applications.values().stream().allMatch(Application::idle);
   }
 

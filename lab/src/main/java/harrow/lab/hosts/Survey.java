@@ -1,5 +1,6 @@
 package harrow.lab.hosts;
 
+import harrow.lab.check.Verdict;
 import harrow.lab.real.Strain;
 import harrow.lab.record.Spread;
 import harrow.lab.report.Machines;
@@ -83,8 +84,7 @@ record Survey(Hosts hosts, Supply supply, Map<Integer, Summary> summaries, Set<I
     }
     return new Machines.Paths(
         sent,
-        new Report.Percentiles(
-            roundTrips.percentileMs(50), roundTrips.percentileMs(99), roundTrips.percentileMs(100)),
+        Verdict.percentiles(roundTrips),
         sent == 0 ? null : 100 * (1 - Math.sqrt((double) roundTrips.count() / sent)));
   }
 

@@ -5,9 +5,9 @@ import harrow.lab.report.Report;
 import java.util.Optional;
 
 /**
- * A scenario that broke a promise or missed a message.
+ * A scenario that broke a promise, missed a message or installed a needless view.
  *
- * @param kind the gravest promise that it broke, or "missed"
+ * @param kind the gravest promise that it broke, or else "missed" or "needless"
  */
 public record Failure(Draft draft, String kind, String what) {
   static Optional<Failure> in(Draft draft, Report report) {
@@ -18,9 +18,13 @@ public record Failure(Draft draft, String kind, String what) {
       }
     }
     long missed = report.messages().missed();
-    return missed == 0
+    if (missed > 0) {
+      return Optional.of(new Failure(draft, "missed", missed + " messages were never confirmed"));
+    }
+    return report.passed()
         ? Optional.empty()
-        : Optional.of(new Failure(draft, "missed", missed + " messages were never confirmed"));
+        : Optional.of(
+            new Failure(draft, "needless", report.needlessViews() + " views were needless"));
   }
 
   /** A file that {@code harrow lab run} replays, with what went wrong at its top. */

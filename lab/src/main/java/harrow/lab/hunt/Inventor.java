@@ -163,7 +163,7 @@ final class Inventor {
       moments.addAll(List.of(atS, atS + forS));
       healS = Math.max(healS, atS + forS);
     }
-    // A stall or a rough link that lasted would touch its groups to the end, and excuse everything.
+    // A stall or a rough link that lasted would excuse the members behind it to the end.
     return entries.stream().map(this::endByHeal).toList();
   }
 

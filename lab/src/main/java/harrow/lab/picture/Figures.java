@@ -10,18 +10,28 @@ import java.util.List;
 /** The words and numbers around the drawing. */
 record Figures(Report report) {
   Markup heading() {
-    long broken = report.violations().getOrDefault("total", 0L);
     Markup out = new Markup().add("<h1>{}", report.scenario());
     if (report.passed()) {
       out.add("<span class=\"verdict\">no promise broken</span></h1>");
     } else {
-      out.add("<span class=\"verdict broken\">{}</span></h1>", counted(broken, "violation"));
+      out.add("<span class=\"verdict broken\">{}</span></h1>", failure());
     }
     out.add("<p>{} in {}, ", counted(report.nodes(), "node"), counted(report.groups(), "group"));
     out.add(
         "on {}; seed {}, load {}</p>", report.on(), report.seed(), Double.toString(report.load()));
     return out.add(
         "{}{}{}", tiles(), list("broken", report.detail().violations()), list("", notes()));
+  }
+
+  /** The gravest reason why the run failed. */
+  private String failure() {
+    long broken = report.violations().getOrDefault("total", 0L);
+    if (broken > 0) {
+      return counted(broken, "violation");
+    }
+    return report.messages().missed() > 0
+        ? counted(report.messages().missed(), "missed message")
+        : counted(report.needlessViews(), "needless view");
   }
 
   private Markup tiles() {

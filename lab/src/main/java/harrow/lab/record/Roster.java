@@ -52,7 +52,9 @@ public final class Roster {
     return nodeSet.get(node);
   }
 
-  public boolean listsExactly(int[] side) {
-    return side.length == size() && Arrays.stream(side).allMatch(nodeSet::get);
+  /** Whether it lists all of the core and nobody from outside the side, and no node twice. */
+  public boolean fits(int[] core, int[] side) {
+    return Arrays.stream(core).allMatch(nodeSet::get)
+        && Arrays.stream(side).filter(nodeSet::get).count() == size();
   }
 }

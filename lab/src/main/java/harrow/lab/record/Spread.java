@@ -81,9 +81,12 @@ public final class Spread {
     return infinite;
   }
 
-  /** In milliseconds, by nearest rank; null if it is infinite or there is no sample. */
-  public @Nullable Double percentileMs(int percent) {
-    long rank = Math.ceilDiv(count() * percent, 100);
+  /**
+   * In milliseconds, by nearest rank to a tenth of a percent; null if it is infinite or there is no
+   * sample.
+   */
+  public @Nullable Double percentileMs(double percent) {
+    long rank = Math.ceilDiv(count() * Math.round(percent * 10), 1000);
     if (rank == 0 || rank > finite.getTotalCount()) {
       return null;
     }

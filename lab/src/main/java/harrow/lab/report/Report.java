@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * What report.json holds, under the same names in snake case. A figure that is infinite, or of
  * which there was no sample, is null.
  *
+ * @param evictions views that left out a member of the one before, which had been within reach for
+ *     10 s
  * @param notes whatever else a reader must know, such as that the machine was the bottleneck
  */
 public record Report(
@@ -25,12 +27,14 @@ public record Report(
     Messages messages,
     long deliveries,
     Percentiles waitMs,
+    Percentiles hitWaitMs,
     Percentiles calmWaitMs,
     Percentiles calmDeliveryMs,
     Percentiles urgentWaitMs,
     Judged splitMs,
     Judged healMs,
     long needlessViews,
+    long evictions,
     Rekey rekey,
     Node node,
     Uplink uplink,
@@ -38,17 +42,30 @@ public record Report(
     Detail detail,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Machines machines) {
 
+  /** Whether no promise was broken, no message was missed and no view was needless. */
   public boolean passed() {
-    return violations.getOrDefault("total", 0L) == 0;
+    return violations.getOrDefault("total", 0L) == 0
+        && messages.missed() == 0
+        && needlessViews == 0;
   }
 
   public record Messages(
       long offered, long stable, long partial, long resent, long missed, long shed) {}
 
-  public record Percentiles(@Nullable Double p50, @Nullable Double p99, @Nullable Double max) {}
+  public record Percentiles(
+      @Nullable Double p50, @Nullable Double p99, @Nullable Double p999, @Nullable Double max) {}
 
+  /**
+   * The times of splits or of heals.
+   *
+   * @param unjudged changed sides whose group was touched again before the deadline
+   */
   public record Judged(
-      long judged, @Nullable Double p50, @Nullable Double p99, @Nullable Double max) {}
+      long judged,
+      long unjudged,
+      @Nullable Double p50,
+      @Nullable Double p99,
+      @Nullable Double max) {}
 
   public record Rekey(
       double dhMean,
@@ -78,15 +95,12 @@ public record Report(
    *
    * @param formedS from the start of the nodes until time 0
    * @param violations the first few of each promise, in words
-   * @param evictions views that left out a member of the one before, which had been within reach
-   *     for 10 s
    * @param auditedViews views whose members' key audits were checked
    * @param counters the nodes' own counters after time 0, summed
    */
   public record Detail(
       double formedS,
       List<String> violations,
-      long evictions,
       long auditedViews,
       List<Aftermath> events,
       MeanMax packetsPerS,

@@ -43,14 +43,15 @@ public final class ReportTable {
         report.groups(),
         detail.formedS());
     line("%-16s %8s %8s %8s", "ms", "p50", "p99", "max");
-    line("%-16s %s", "wait", cells(report.waitMs()));
+    line("%-16s %s   p99.9 %s", "wait", cells(report.waitMs()), cell(report.waitMs().p999()));
+    line("%-16s %s", "hit wait", cells(report.hitWaitMs()));
     line("%-16s %s", "calm wait", cells(report.calmWaitMs()));
     line("%-16s %s", "calm delivery", cells(report.calmDeliveryMs()));
     if (report.urgentWaitMs().p50() != null) {
       line("%-16s %s", "urgent wait", cells(report.urgentWaitMs()));
     }
-    line("%-16s %s   %d judged", "split", cells(report.splitMs()), report.splitMs().judged());
-    line("%-16s %s   %d judged%n", "heal", cells(report.healMs()), report.healMs().judged());
+    line("%-16s %s   %s", "split", cells(report.splitMs()), share(report.splitMs()));
+    line("%-16s %s   %s%n", "heal", cells(report.healMs()), share(report.healMs()));
     line(
         "messages  %d offered, %d stable, %d partial, %d resent, %d missed, %d shed; %d deliveries checked",
         messages.offered(),
@@ -69,7 +70,7 @@ public final class ReportTable {
         rekey.packetsMean(),
         rekey.packetsMax(),
         report.needlessViews(),
-        detail.evictions());
+        report.evictions());
     line(
         "a node    %.0f packets/s (max %.0f), %.0f kbit/s (max %.0f), %.0f peers (max %.0f)",
         detail.packetsPerS().mean(),
@@ -135,6 +136,8 @@ public final class ReportTable {
       return;
     }
     Map<String, Long> broken = new LinkedHashMap<>(report.violations());
+    broken.put("missed messages", report.messages().missed());
+    broken.put("needless views", report.needlessViews());
     broken.values().removeIf(count -> count == 0);
     line("%nPROMISES WERE BROKEN: %s", broken);
     report.detail().violations().stream()
@@ -149,11 +152,19 @@ public final class ReportTable {
   }
 
   private static String cells(Report.Judged times) {
-    return cells(new Report.Percentiles(times.p50(), times.p99(), times.max()));
+    return cells(times.p50(), times.p99(), times.max());
   }
 
   private static String cells(Report.Percentiles times) {
-    return "%8s %8s %8s".formatted(cell(times.p50()), cell(times.p99()), cell(times.max()));
+    return cells(times.p50(), times.p99(), times.max());
+  }
+
+  private static String cells(@Nullable Double p50, @Nullable Double p99, @Nullable Double max) {
+    return "%8s %8s %8s".formatted(cell(p50), cell(p99), cell(max));
+  }
+
+  private static String share(Report.Judged times) {
+    return times.judged() + " of " + (times.judged() + times.unjudged()) + " judged";
   }
 
   private static String cell(@Nullable Double ms) {

@@ -2,40 +2,56 @@ package harrow.lab.schedule;
 
 import harrow.lab.network.Network;
 import harrow.lab.plan.Plan;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** One group from one touch until the next: who runs, and on which side. Immutable. */
+/**
+ * One group from one touch until the next: who runs, and on which side. Immutable.
+ *
+ * <p>A <em>cluster</em> is a largest set of reading members that chains of links join, leaving out
+ * the links on which the deadlines have lapsed. The largest cluster of a side is its <em>core</em>,
+ * which is held to the deadlines. The rest of the side is excused. Usually the core is the side.
+ */
 public final class Epoch {
-  public static final int NO_SIDE = -1;
+  public static final int NO_SIDE = Components.NONE;
 
   private final Plan plan;
   private final @Nullable Step step;
   private final Situation situation;
   private final int[] up;
-  private final int[] sideOf;
-  private final List<int[]> sides = new ArrayList<>();
-  private final boolean rough;
-  private final boolean stalled;
+  private final Components sides;
+  private final Components clusters;
+  private final int[][] cores;
+  private final BitSet stretchedSides = new BitSet();
+  private final boolean disturbed;
+  private final long messageUs;
 
   Epoch(Plan plan, int group, @Nullable Step step, Situation situation) {
     this.plan = plan;
     this.step = step;
     this.situation = situation;
-    this.up = up(group, situation);
-    this.sideOf = new int[up.length];
-    this.rough = anyRough(situation);
-    this.stalled = Arrays.stream(up).anyMatch(situation.stalled()::get);
-    Arrays.fill(sideOf, NO_SIDE);
-    for (int i = 0; i < up.length; i++) {
-      if (sideOf[i] == NO_SIDE && !situation.longPaused().get(up[i])) {
-        gather(i);
+    up = up(group, situation);
+    disturbed = beyondLimits(up) || Arrays.stream(up).anyMatch(situation.stalled()::get);
+    sides = new Components(up, node -> !situation.longPaused().get(node), this::linked);
+    clusters = disturbed ? new Components(up, this::reads, this::linkedWell) : sides;
+    cores = new int[sides.all().size()][0];
+    for (int[] cluster : clusters.all()) {
+      int side = sides.of(cluster[0]);
+      if (cluster.length > cores[side].length) {
+        cores[side] = cluster;
+        stretchedSides.set(side, beyondLimits(cluster));
       }
     }
+    int[] sites = sitesOf(situation.members().get(group).stream().toArray());
+    messageUs =
+        Arrays.stream(sites)
+            .mapToLong(site -> sites.length > 1 ? situation.uplinks().get(site).messageUs() : 0)
+            .max()
+            .orElse(0);
   }
 
   /** The step that began it; empty for the first. */
@@ -50,13 +66,27 @@ public final class Epoch {
 
   /** Each side's nodes, ascending. */
   public List<int[]> sides() {
-    return sides;
+    return sides.all();
   }
 
   /** {@link #NO_SIDE} for a node that is down, paused or no member. */
   public int sideOf(int node) {
-    int at = Arrays.binarySearch(up, node);
-    return at < 0 ? NO_SIDE : sideOf[at];
+    return sides.of(node);
+  }
+
+  /** The nodes of a side that are not excused, ascending. */
+  public int[] core(int side) {
+    return cores[side];
+  }
+
+  /** Whether this member is stalled, or behind a link on which the deadlines have lapsed. */
+  public boolean excuses(int node) {
+    return sideOf(node) != NO_SIDE && Arrays.binarySearch(cores[sideOf(node)], node) < 0;
+  }
+
+  /** Of the path between two nodes. */
+  public Grade grade(int node, int other) {
+    return situation.grade(plan.siteOf(node), plan.siteOf(other));
   }
 
   /** The network without its brief cuts. */
@@ -68,27 +98,31 @@ public final class Epoch {
     return situation.down().get(node);
   }
 
-  /**
-   * Whether a stall, or conditions beyond the deadlines' limits, touch the group all through it.
-   */
+  /** Whether any member is stalled, or any link between members is beyond the limits. */
   public boolean disturbed() {
-    return rough || stalled;
+    return disturbed;
   }
 
-  /** Whether both run and read, on one side, with no rough link between them. */
+  /** Whether both are in one cluster. */
   public boolean together(int node, int other) {
-    return sideOf(node) != NO_SIDE
-        && sideOf(node) == sideOf(other)
-        && !situation.stalled().get(node)
-        && !situation.stalled().get(other)
-        && !situation.rough(plan.siteOf(node), plan.siteOf(other));
+    return clusters.of(node) != Components.NONE && clusters.of(node) == clusters.of(other);
+  }
+
+  /** Whether a link within the core of this node's side is beyond the limits. */
+  boolean stretches(int node) {
+    return sideOf(node) != NO_SIDE && stretchedSides.get(sideOf(node));
+  }
+
+  /** The longest that a message in flight takes on the uplink of any member. */
+  long messageUs() {
+    return messageUs;
   }
 
   boolean touchedBy(int group, Situation next) {
     return !Arrays.equals(up, up(group, next))
         || differs(situation.longPaused(), next.longPaused())
         || differs(situation.stalled(), next.stalled())
-        || rough != anyRough(next)
+        || anyPair(up, (one, other) -> situation.grade(one, other) != next.grade(one, other))
         || relinked(next.lasting());
   }
 
@@ -109,31 +143,31 @@ public final class Epoch {
     return false;
   }
 
-  private boolean anyRough(Situation in) {
-    int[] sites = Arrays.stream(up).map(plan::siteOf).distinct().toArray();
-    return Arrays.stream(sites)
-        .anyMatch(one -> Arrays.stream(sites).anyMatch(other -> in.rough(one, other)));
+  private boolean reads(int node) {
+    return !situation.longPaused().get(node) && !situation.stalled().get(node);
   }
 
-  /** Makes a side of all that a chain of two-way links joins to this member. */
-  private void gather(int first) {
-    Network network = situation.lasting();
-    int[] found = new int[up.length];
-    int count = 0;
-    found[count++] = up[first];
-    sideOf[first] = sides.size();
-    for (int visited = 0; visited < count && count < up.length; visited++) {
-      for (int i = first + 1; i < up.length; i++) {
-        if (sideOf[i] == NO_SIDE
-            && !situation.longPaused().get(up[i])
-            && network.reaches(found[visited], up[i])
-            && network.reaches(up[i], found[visited])) {
-          sideOf[i] = sides.size();
-          found[count++] = up[i];
-        }
-      }
-    }
-    sides.add(Arrays.stream(found, 0, count).sorted().toArray());
+  private boolean linked(int node, int other) {
+    return lasting().reaches(node, other) && lasting().reaches(other, node);
+  }
+
+  private boolean linkedWell(int node, int other) {
+    return linked(node, other) && grade(node, other) != Grade.LAPSED;
+  }
+
+  private boolean beyondLimits(int[] nodes) {
+    return anyPair(nodes, (one, other) -> situation.grade(one, other) != Grade.WITHIN);
+  }
+
+  /** Tries every pair of these nodes' sites. */
+  private boolean anyPair(int[] nodes, BiPredicate<Integer, Integer> test) {
+    int[] sites = sitesOf(nodes);
+    return Arrays.stream(sites)
+        .anyMatch(one -> Arrays.stream(sites).anyMatch(other -> test.test(one, other)));
+  }
+
+  private int[] sitesOf(int[] nodes) {
+    return Arrays.stream(nodes).map(plan::siteOf).distinct().toArray();
   }
 
   private static int[] up(int group, Situation in) {

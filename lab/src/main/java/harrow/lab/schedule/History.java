@@ -1,6 +1,7 @@
 package harrow.lab.schedule;
 
 import harrow.lab.plan.Plan;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -61,7 +62,27 @@ public final class History {
     return true;
   }
 
-  private int indexAt(long timeUs) {
+  /**
+   * What a deadline comes to for these nodes in an epoch. The links of the epoch before count too,
+   * since they set how soon a member can notice the change.
+   */
+  public long deadlineUs(int index, long plainUs, int... nodes) {
+    Epoch epoch = epochs.get(index);
+    Epoch before = epochs.get(Math.max(0, index - 1));
+    boolean stretched =
+        Arrays.stream(nodes).anyMatch(node -> before.stretches(node) || epoch.stretches(node));
+    return (stretched ? 2 * plainUs : plainUs) + epoch.messageUs();
+  }
+
+  /** When the last of the latest epoch's deadlines ends. */
+  public long restUs() {
+    int index = epochs.size() - 1;
+    Epoch epoch = epochs.get(index);
+    int[] nodes = epoch.sides().stream().flatMapToInt(Arrays::stream).toArray();
+    return epoch.startUs() + deadlineUs(index, QUIET_US, nodes);
+  }
+
+  public int indexAt(long timeUs) {
     int index = epochs.size() - 1;
     while (epochs.get(index).startUs() > timeUs) {
       index--;

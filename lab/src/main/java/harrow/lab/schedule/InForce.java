@@ -108,30 +108,7 @@ final class InForce {
         stalled,
         List.copyOf(members),
         offsetsUs,
-        crowded(atUs));
-  }
-
-  private BitSet crowded(long atUs) {
-    double[] kbitS = new double[plan.sites().size()];
-    for (Demand demand : demands) {
-      if (!demand.flow().handling().perishable()
-          && demand.flow().fromUs() <= atUs
-          && atUs < demand.flow().untilUs()) {
-        BitSet sites = new BitSet();
-        members.get(demand.group()).stream().forEach(node -> sites.set(plan.siteOf(node)));
-        if (sites.cardinality() > 1) {
-          sites.stream()
-              .forEach(
-                  site -> kbitS[site] += demand.perS() * demand.flow().bytes().mean() * 8 / 1000);
-        }
-      }
-    }
-    BitSet crowded = new BitSet();
-    for (int site = 0; site < kbitS.length; site++) {
-      crowded.set(
-          site, 2 * kbitS[site] >= links.uplinkKbitS(site).orElse(Double.POSITIVE_INFINITY));
-    }
-    return crowded;
+        UplinkLoad.of(plan, links, demands, members, atUs));
   }
 
   private void relink() {

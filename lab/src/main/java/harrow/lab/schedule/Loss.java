@@ -50,7 +50,7 @@ final class Loss {
             InForce.minus(was.stalled(), lost),
             was.members(),
             was.clockOffsetsUs(),
-            was.crowded());
+            was.uplinks());
     return new Step(
         index, step.atUs(), step.occurrence(), step.undoing(), step.what(), step.disk(), after);
   }

@@ -78,9 +78,10 @@ public final class Schedule {
       case DO -> Optional.of(perform(item));
       case UNDO -> inForce.undo(item.occurrence()).map(fault -> undo(item, fault));
       case TRAFFIC ->
-          inForce.situation(item.atUs()).crowded().equals(now.crowded())
+          UplinkLoad.grades(inForce.situation(item.atUs()).uplinks())
+                  .equals(UplinkLoad.grades(now.uplinks()))
               ? Optional.empty()
-              : Optional.of(step(item, "the traffic crosses half of an uplink", Disk.KEPT));
+              : Optional.of(step(item, "the traffic crosses a limit of an uplink", Disk.KEPT));
     };
   }
 
@@ -118,9 +119,7 @@ public final class Schedule {
         now);
   }
 
-  /**
-   * A burst that crowds an uplink suspends the deadlines as a degrade does, so it is a step too.
-   */
+  /** A burst that crowds an uplink acts on the deadlines as a degrade does, so it is a step too. */
   private static Item trafficChange(long atUs) {
     Scenario.Event none =
         new Scenario.Event(

@@ -1,6 +1,5 @@
 package harrow.lab.schedule;
 
-import harrow.lab.network.Conditions;
 import harrow.lab.network.Network;
 import harrow.lab.plan.Plan;
 import java.util.BitSet;
@@ -12,7 +11,7 @@ import java.util.List;
  * @param lasting the network without the cuts that are so brief that they must be ridden out
  * @param longPaused the paused nodes, likewise
  * @param members for each group, the nodes whose applications want to be in it, down or not
- * @param crowded the sites whose uplinks one copy of the traffic fills by half or more
+ * @param uplinks for each site
  */
 public record Situation(
     Network network,
@@ -23,10 +22,7 @@ public record Situation(
     BitSet stalled,
     List<BitSet> members,
     long[] clockOffsetsUs,
-    BitSet crowded) {
-  private static final double MAX_ROUND_TRIP_MS = 650;
-  private static final double MAX_LOSS_PERCENT = 3;
-
+    List<UplinkLoad> uplinks) {
   public static Situation initial(Plan plan) {
     return new InForce(plan).situation(0);
   }
@@ -38,11 +34,11 @@ public record Situation(
         && !stalled.get(node);
   }
 
-  /** Whether the way between two sites, or within one, is worse than the deadlines allow for. */
-  public boolean rough(int site, int otherSite) {
-    Conditions link = network.links().between(site, otherSite);
-    return link.rttMs() + link.jitterMs() > MAX_ROUND_TRIP_MS
-        || link.lossPercent() > MAX_LOSS_PERCENT
-        || (site != otherSite && (crowded.get(site) || crowded.get(otherSite)));
+  /** Of the path between two sites, their uplinks included, or of the links within one. */
+  public Grade grade(int site, int otherSite) {
+    Grade link = Grade.ofLink(network.links().between(site, otherSite));
+    return site == otherSite
+        ? link
+        : link.worse(uplinks.get(site).grade()).worse(uplinks.get(otherSite).grade());
   }
 }

@@ -48,6 +48,8 @@ class DeadlinesTest {
     Report report = new Play(CUT_B + ", for_s = 4").at(40).report();
     assertThat(report.passed()).isTrue();
     assertThat(report.splitMs().judged()).isZero();
+    assertThat(report.splitMs().unjudged()).isEqualTo(2);
+    assertThat(report.healMs().unjudged()).isZero();
     assertThat(report.healMs().max()).isZero();
   }
 
@@ -107,7 +109,7 @@ class DeadlinesTest {
   }
 
   @Test
-  void aRoughLinkSuspendsTheDeadlinesWhileItLasts() {
+  void aRoughLinkExcusesThoseBehindItOnlyWhileItLasts() {
     String rough = "at_s = 20, do = 'degrade', between = ['a', 'b'], loss_percent = 20, for_s = 20";
     assertThat(
             new Play(rough)
@@ -119,6 +121,21 @@ class DeadlinesTest {
                 .violations())
         .isEmpty();
     assertThat(new Play(rough).at(35).view("left", 0, 1).at(60).violations()).hasSize(1);
+  }
+
+  @Test
+  void aHealThatAnotherTouchFollowsIsCountedAsUnjudged() {
+    Play play = new Play(CUT_B + ", for_s = 1, every_s = 5, until_s = 26");
+    Report.Judged heals = play.at(40).report().healMs();
+    assertThat(heals.judged()).isEqualTo(1);
+    assertThat(heals.unjudged()).isEqualTo(1);
+  }
+
+  @Test
+  void theSameMembersMayRenewTheirKeyAfterHalfAnHour() {
+    Play play = new Play().at(1800).view("v2", 0, 1, 2).at(3599).view("v3", 0, 1, 2);
+    assertThat(play.report().needlessViews()).isEqualTo(1);
+    assertThat(new Play().at(1800).view("fewer", 0, 1).report().needlessViews()).isEqualTo(1);
   }
 
   @Test

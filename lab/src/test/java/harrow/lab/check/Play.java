@@ -52,11 +52,16 @@ final class Play implements Stage {
 
   /** Each event is the inside of an inline TOML table. */
   Play(String... events) {
+    this(List.of(), events);
+  }
+
+  /** The keys are further lines of the scenario, such as its links. */
+  Play(List<String> keys, String... events) {
     String schedule =
         Arrays.stream(events)
             .map(event -> "{" + event + "}")
             .collect(Collectors.joining(", ", "event = [", "]"));
-    plan = Plan.of(ScenarioParser.parse(CAST + schedule), 1);
+    plan = Plan.of(ScenarioParser.parse(CAST + schedule + "\n" + String.join("\n", keys)), 1);
     director = new Director(plan, this, _ -> true);
     director.start();
     IntStream.range(0, 3).forEach(this::accept);

@@ -47,6 +47,46 @@ class WaitsTest {
   }
 
   @Test
+  void aMessageIsHitIfItIsOpenBetweenATouchAndItsSendersNextView() {
+    Play play = new Play("at_s = 20, do = 'isolate', sites = 'b'");
+    confirm(play, 10, 19, "v1", 1, 0, 1, 2);
+    confirm(play, 19.5, 20.5, "v1", 2, 0, 1, 2);
+    play.at(22).view("left", 0, 1).view("right", 2);
+    confirm(play, 23, 23.1, "left", 1, 0, 1);
+    Report.Percentiles hit = play.at(40).report().hitWaitMs();
+    assertThat(hit.p50()).isEqualTo(1000);
+    assertThat(hit.max()).isEqualTo(1000);
+  }
+
+  @Test
+  void aTouchThatNeedsNoViewHitsNothing() {
+    Play play =
+        new Play("at_s = 1, do = 'isolate', sites = 'b'", "at_s = 20, do = 'crash', sites = 'b'");
+    play.at(2).view("left", 0, 1).view("right", 2);
+    confirm(play, 25, 26, "left", 1, 0, 1);
+    assertThat(play.at(40).report().hitWaitMs().p50()).isNull();
+  }
+
+  @Test
+  void aLateViewHitsAllThatWaitedForIt() {
+    Play play = new Play("at_s = 20, do = 'isolate', sites = 'b'");
+    Play.Sent message = play.at(31).send(0);
+    play.at(33).view("left", 0, 1).deliver(message, 0, 1);
+    play.outcome(message, Outcome.stable("left", 1));
+    assertThat(play.report().hitWaitMs().max()).isEqualTo(2000);
+  }
+
+  @Test
+  void oneSlowMessageInFiveHundredShowsOnlyInTheFurthestPercentile() {
+    Play play = new Play();
+    for (int seq = 1; seq < 500; seq++) {
+      confirm(play, 1, 1, "v1", seq, 0, 1, 2);
+    }
+    confirm(play, 1, 3, "v1", 500, 0, 1, 2);
+    assertThat(play.report().waitMs()).isEqualTo(new Report.Percentiles(0.0, 0.0, 2000.0, 2000.0));
+  }
+
+  @Test
   void calmEndsFiveSecondsBeforeATouch() {
     Play play = new Play("at_s = 20, do = 'isolate', sites = 'b'");
     Play.Sent calm = play.at(14.9).send(0);
@@ -57,5 +97,11 @@ class WaitsTest {
     assertThat(report.waitMs().max()).isEqualTo(900);
     assertThat(report.calmWaitMs().max()).isEqualTo(100);
     assertThat(report.calmDeliveryMs().max()).isEqualTo(100);
+  }
+
+  private static void confirm(
+      Play play, double sentS, double stableS, String view, int seq, int... members) {
+    Play.Sent message = play.at(sentS).send(0);
+    play.at(stableS).deliver(message, members).outcome(message, Outcome.stable(view, seq));
   }
 }

@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -31,12 +30,7 @@ class RegressionTest {
 
     assertThat(report.detail().violations()).isEmpty();
     assertThat(report.messages().missed()).isZero();
-  }
-
-  @Test
-  void aMoveAsAFadeEndsChangesNoView() throws IOException {
-    assertThat(run(Path.of("../scenarios/regressions/fade-and-move.toml")).needlessViews())
-        .isZero();
+    assertThat(report.needlessViews()).isZero();
   }
 
   private static Report run(Path file) throws IOException {

@@ -93,8 +93,8 @@ class PictureTest {
   }
 
   private String write(List<String> violations, Timeline timeline) throws IOException {
-    var waits = new Report.Percentiles(90.0, 1700.0, null);
-    var judged = new Report.Judged(3, 1200.0, 2100.0, 2300.0);
+    var waits = new Report.Percentiles(90.0, 1700.0, null, null);
+    var judged = new Report.Judged(3, 0, 1200.0, 2100.0, 2300.0);
     var spread = new Report.MeanMax(1, 2);
     Report report =
         new Report(
@@ -112,14 +112,16 @@ class PictureTest {
             waits,
             waits,
             waits,
+            waits,
             judged,
             judged,
+            0,
             0,
             new Report.Rekey(1, 2, 3, 4, 5),
             new Report.Node(null, null, null, 1),
             new Report.Uplink(null, null, null),
             List.of(),
-            new Report.Detail(1, violations, 0, 0, List.of(), spread, spread, spread, Map.of()),
+            new Report.Detail(1, violations, 0, List.of(), spread, spread, spread, Map.of()),
             null);
     Path file = dir.resolve("report.html");
     Picture.write(report, timeline, file);

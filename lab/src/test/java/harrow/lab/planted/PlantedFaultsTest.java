@@ -74,7 +74,7 @@ class PlantedFaultsTest {
         found.add(promise);
       }
     }
-    if (shared.detail().evictions() > 0) {
+    if (shared.evictions() > 0) {
       found.add(Fault.Symptom.EVICTION);
     }
     return found;

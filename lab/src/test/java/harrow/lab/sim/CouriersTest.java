@@ -51,7 +51,7 @@ class CouriersTest {
 
     assertThat(report.detail().violations()).isEmpty();
     assertThat(report.messages().missed()).isZero();
-    assertThat(report.detail().evictions()).isZero();
+    assertThat(report.evictions()).isZero();
     assertThat(report.splitMs().judged()).isOne();
     assertThat(report.waitMs().p99()).isLessThanOrEqualTo(5000);
   }

@@ -13,14 +13,14 @@ class PatienceTest {
 
   @Test
   void aSmallNetworkTakesAFreezeForACrash() {
-    assertThat(among(2).detail().evictions()).isPositive();
+    assertThat(among(2).evictions()).isPositive();
   }
 
   @Test
   void aLargeOneWaitsAndStillSplitsInTime() {
     Report report = among(20);
 
-    assertThat(report.detail().evictions()).isZero();
+    assertThat(report.evictions()).isZero();
     assertThat(report.detail().violations()).isEmpty();
     assertThat(report.splitMs().judged()).isEqualTo(1);
   }
