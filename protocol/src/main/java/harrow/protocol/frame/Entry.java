@@ -20,6 +20,15 @@ public record Entry(int sender, long counter, byte[] sealed) {
 
   private static final int MAX_IN_FRAME = 4096;
 
+  /** Says nothing, and is there only to be acknowledged (O13). No sealed message is empty. */
+  public static Entry marker(int sender, long counter) {
+    return new Entry(sender, counter, new byte[0]);
+  }
+
+  public boolean isMarker() {
+    return sealed.length == 0;
+  }
+
   /** What it counts for against windows and bounds. */
   public int weight() {
     return sealed.length + OVERHEAD_BYTES;

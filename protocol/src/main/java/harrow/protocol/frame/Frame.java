@@ -17,6 +17,17 @@ public sealed interface Frame permits Frame.ForGroup, StreamFrame, NodeFrame {
   Urgency urgency();
 
   default void sendTo(Link link) {
-    link.send(Codec.encode(this), urgency());
+    if (!(link.isFlooded() && isHint())) {
+      link.send(Codec.encode(this), urgency());
+    }
+  }
+
+  /** V15: a hint is repeated for as long as it matters, so one may be dropped. */
+  private boolean isHint() {
+    return this instanceof TreeFrame.Hello
+        || this instanceof TreeFrame.Sighted
+        || this instanceof TreeFrame.Nudge
+        || this instanceof NodeFrame.Claim
+        || this instanceof NodeFrame.Referral;
   }
 }

@@ -14,6 +14,12 @@ import java.util.List;
 public sealed interface RollCallFrame extends Frame.ForGroup {
   int MAX_BASES = 2;
 
+  /**
+   * How many leavers the holdings of one answer or install may name together: as many as if four
+   * views of the greatest size had emptied. With it, the longest of either fits a frame (V15).
+   */
+  int MAX_DEPARTED = 4 * Roster.MAX_MEMBERS;
+
   long attempt();
 
   @Override

@@ -12,7 +12,7 @@ import java.util.List;
  */
 final class ShareTree {
   /** A copath is a row of these: which side the sibling is on, then the sibling. */
-  private static final int RUNG_BYTES = 1 + Hash.BYTES;
+  static final int RUNG_BYTES = 1 + Hash.BYTES;
 
   private final List<List<byte[]>> rows = new ArrayList<>();
 

@@ -43,6 +43,11 @@ public final class ViewKey {
     return sealed + 1;
   }
 
+  /** Uses up the next counter without sealing anything, and returns it. */
+  public long skipCounter() {
+    return ++sealed;
+  }
+
   public byte[] seal(int myPlace, byte[] plain) {
     return seal(myPlace, ++sealed, plain);
   }

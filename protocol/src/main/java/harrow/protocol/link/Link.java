@@ -3,6 +3,7 @@ package harrow.protocol.link;
 import static harrow.protocol.station.Agenda.MS;
 
 import harrow.crypto.Credential;
+import harrow.protocol.api.Counter;
 import harrow.protocol.api.Status;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
@@ -63,8 +64,15 @@ public final class Link {
     dispatcher = new Dispatcher(links, line, roundTrip, window, detector, watch);
   }
 
-  /** Queues a frame, whose array may be shared and is never changed. */
+  /**
+   * Queues a frame, whose array may be shared and is never changed. One that is too long is counted
+   * and dropped, since the peer would reset the link for all its groups (V15).
+   */
   public void send(byte[] frame, Urgency urgency) {
+    if (frame.length - LENGTH_BYTES > MAX_FRAME_BYTES) {
+      links.station.counters.count(Counter.FRAMES_REJECTED);
+      return;
+    }
     if (stream.outbound.isUnused()) {
       stream.add(links.listener.preamble(this), Urgency.ROUTINE);
     }
@@ -130,6 +138,11 @@ public final class Link {
   /** Whether it is not so far behind that a copy for it had better be dropped. */
   public boolean isKeepingUp() {
     return stream.outbound.queuedBytes() < Math.max(MAX_COPIES_BYTES, window.bytes());
+  }
+
+  /** V15: whether whatever is passed on for another node must wait, lest the queue overflow. */
+  public boolean isFlooded() {
+    return stream.outbound.queuedBytes() > Stream.FLOODED_BYTES;
   }
 
   /** L12: for a while, bytes are dearer on this link than time. */

@@ -8,6 +8,9 @@ final class Stream {
   /** Overflow resets the link. The groups' own windows keep honest traffic well below it. */
   private static final long MAX_QUEUED_BYTES = 12 << 20;
 
+  /** With this much queued, nothing is added that another node's frames could multiply (V15). */
+  static final int FLOODED_BYTES = 2 << 20;
+
   /** With this much queued, the groups are asked to keep their messages. */
   static final int BACKLOG_BYTES = 2 << 10;
 

@@ -2,6 +2,7 @@ package harrow.protocol.membership;
 
 import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
+import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Link;
 import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Member;
@@ -12,14 +13,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Sees off members that have told this one that they are leaving (V11). */
+/** Sees off members that are leaving (V11), and ends any view that lists one (V14). */
 final class Farewells {
   private static final int VIEWS_REMEMBERED = 4;
 
   private final Views views;
   private final Map<Link, Gone> leavers = new LinkedHashMap<>();
 
-  private record Past(Roster roster, List<Member> departed) {}
+  private record Past(Roster roster, BitSet leavers) {
+    void note(BitSet more) {
+      leavers.or(more.get(0, roster.size()));
+    }
+
+    List<Member> departed() {
+      return roster.select(leavers);
+    }
+  }
 
   private final LinkedHashMap<Long, Past> recent = new LinkedHashMap<>();
 
@@ -32,6 +41,29 @@ final class Farewells {
     review();
   }
 
+  /** A child says who has left, perhaps of a view that has ended here or is yet to be installed. */
+  void onReport(Link from, Report report) {
+    View view = views.current();
+    if (view == null || report.departed().isEmpty() || !view.lists(from)) {
+      return;
+    }
+    Past past = recent.get(report.view());
+    if (report.view() == view.id()) {
+      views.noteDeparted(report.departed());
+    } else if (past != null) {
+      past.note(report.departed());
+      endIfListed(past, view);
+    }
+  }
+
+  /** Whether that peer, which the view lists, is known to have left. */
+  boolean hasLeft(Link peer, View view) {
+    int place = view.placeOf(peer);
+    Gone gone = leavers.get(peer);
+    return (gone != null && view.roster().get(place).incarnation() == gone.incarnation())
+        || (view == views.current() && views.departed().get(place));
+  }
+
   /** The leavers that still wait for our word. */
   Set<Link> unanswered() {
     return leavers.keySet();
@@ -41,12 +73,27 @@ final class Farewells {
   void onInstalled(Views.Succession succession) {
     View old = succession.old();
     if (old != null) {
-      recent.put(old.id(), new Past(old.roster(), old.roster().select(succession.departed())));
+      Past past = new Past(old.roster(), new BitSet());
+      past.note(succession.departed());
+      recent.put(old.id(), past);
       if (recent.size() > VIEWS_REMEMBERED) {
         recent.pollFirstEntry();
       }
     }
+    recent.values().forEach(past -> endIfListed(past, succession.next()));
     review();
+  }
+
+  /**
+   * V14. The leaver is not noted as one of this view too, or one false report of a leave would be
+   * handed on from view to view, and end them all.
+   */
+  private void endIfListed(Past past, View view) {
+    for (Member leaver : past.departed()) {
+      if (view.roster().indexOf(leaver) >= 0) {
+        views.end();
+      }
+    }
   }
 
   /** The members of a past view that have left, or have come to one that is without the leaver. */
@@ -56,7 +103,7 @@ final class Farewells {
       return new BitSet();
     }
     BitSet stopped = past.roster.placesOf(current.roster().members());
-    recent.values().forEach(other -> stopped.or(past.roster.placesOf(other.departed)));
+    recent.values().forEach(other -> stopped.or(past.roster.placesOf(other.departed())));
     return stopped;
   }
 

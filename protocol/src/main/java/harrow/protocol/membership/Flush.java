@@ -74,6 +74,7 @@ final class Flush {
   private final List<RollCall.Branch> branches;
   private final Map<Long, Source> byView = new HashMap<>();
   private int fetchedWeight;
+  private boolean heldBack;
 
   /** The log is that of the view which this member comes from. */
   Flush(String group, RollCall rollCall, List<Origin> origins, long myView, Log myLog) {
@@ -176,6 +177,14 @@ final class Flush {
     }
   }
 
+  /** V15: goes on with what a flooded link had no room for. */
+  void resume() {
+    if (heldBack) {
+      heldBack = false;
+      byView.values().forEach(this::serve);
+    }
+  }
+
   /** Passes on what has come so far, so that the hops of a long tail overlap. */
   private void serve(Source source) {
     if (source.feeds.isEmpty()) {
@@ -186,7 +195,7 @@ final class Flush {
     Map<Long, byte[]> frames = new HashMap<>();
     source.feeds.forEach((link, feed) -> {
       feed.sent = Math.max(feed.sent, source.held.start());
-      while (feed.sent < source.end()) {
+      while (feed.sent < source.end() && !link.isFlooded()) {
         List<Entry> batch = source.batchAfter(feed.sent);
         link.send(
             frames.computeIfAbsent(
@@ -194,6 +203,7 @@ final class Flush {
             Urgency.URGENT);
         feed.sent += batch.size();
       }
+      heldBack |= feed.sent < source.end();
     });
   }
 

@@ -246,8 +246,17 @@ final class Rekey {
     }
   }
 
+  void childLeft(Link child) {
+    if (rollCall != null) {
+      rollCall.withholdInstall(child);
+    }
+  }
+
   /** Takes whatever step the attempt is ready for. */
   void advance() {
+    if (flush != null) {
+      flush.resume();
+    }
     finishFlush();
     if (lapsed != null && station.agenda.due(lapsed.untilUs)) {
       abandonRollCall();
@@ -256,6 +265,7 @@ final class Rekey {
     if (current == null) {
       return;
     }
+    current.passCallOn();
     Link caller = current.caller();
     boolean orphaned =
         caller == null ? !tentative && tree.parent() != null : tree.uplink(caller) != callersEdge;
@@ -276,7 +286,7 @@ final class Rekey {
 
   private void answer(RollCall current, Link caller) {
     View view = views.current();
-    if ((view == null || !view.awaitsCouriers()) && !detours.areAwaited()) {
+    if ((view == null || !view.awaitsCouriers()) && !detours.areAwaited() && !caller.isFlooded()) {
       current.answer(caller, me.get(), views.pause());
     }
   }
@@ -347,6 +357,11 @@ final class Rekey {
             terms.sequencer(),
             decision.key(),
             sharing);
+    if (terms.origins().stream()
+        .anyMatch(other -> other != origin && !other.holding().departed().isEmpty())) {
+      // V14: without that view's roster we cannot tell whether its leavers are listed.
+      view.holdSends();
+    }
     for (Tree.Child child : tree.children()) {
       if (child.answered == current.attempt() && current.sizeBelow(child.link) > 0) {
 

@@ -97,6 +97,9 @@ final class Reporter {
 
   /** Tells a parent what has changed. An acknowledgement never runs ahead of its report (O4). */
   static void tell(Tree.Uplink uplink, Report summary) {
+    if (uplink.link.isFlooded()) {
+      return;
+    }
     if (uplink.reported == null || !uplink.reported.saysTheSameAs(summary)) {
       uplink.reported = summary;
       uplink.acknowledged = summary.acknowledged();

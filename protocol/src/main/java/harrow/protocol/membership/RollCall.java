@@ -26,6 +26,8 @@ import harrow.protocol.wire.Writer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +60,9 @@ final class RollCall {
   private final Fold fold;
   private final Tally tally = new Tally();
   private final Set<Link> awaited = new LinkedHashSet<>();
+  private final Set<Link> uncalled = new LinkedHashSet<>();
   private final Set<Link> called = new LinkedHashSet<>();
+  private final Set<Link> left = new HashSet<>();
   private final List<Branch> branches = new ArrayList<>();
   private final long startUs;
   private boolean answered;
@@ -83,15 +87,34 @@ final class RollCall {
         && station.nowUs() - startUs < OPEN_US
         && sizeBelow(child) == 0
         && awaited.add(child)) {
-      called.add(child);
-      new Call(call.group(), call.attempt(), call.cause(), call.depth() + 1, idsOf(bases))
-          .sendTo(child);
+      uncalled.add(child);
+      passCallOn();
+    }
+  }
+
+  /** V15: the call waits for a flooded link, and is dropped if another takes its place. */
+  void passCallOn() {
+    for (Iterator<Link> each = uncalled.iterator(); each.hasNext(); ) {
+      Link child = each.next();
+      if (awaited.contains(child) && !child.isFlooded()) {
+        each.remove();
+        called.add(child);
+        new Call(call.group(), call.attempt(), call.cause(), call.depth() + 1, idsOf(bases))
+            .sendTo(child);
+      }
     }
   }
 
   /** Stops waiting for a child. One that has answered stays in: it can compute the key (V4). */
   void excuse(Link child) {
     awaited.remove(child);
+  }
+
+  /** V14: a child that has left stays in the key, but is not given the steps that lead to it. */
+  void withholdInstall(Link child) {
+    if (sizeBelow(child) > 0) {
+      left.add(child);
+    }
   }
 
   /** Returns whether the child was folded in. Throws if its answer cannot be right. */
@@ -106,12 +129,14 @@ final class RollCall {
     for (Party party : answer.parties()) {
       members.add(party.members().applyTo(bases));
       holdings.add(party.holding());
+      require(!members.getLast().isEmpty(), "a party of nobody");
       for (Member member : members.getLast()) {
         listsItself |= isProved(member, child, child.run());
         require(tally.size() + ++count < Roster.MAX_MEMBERS, "too many members");
       }
     }
     require(listsItself, "a child must be listed under the name and the run that it proved");
+    require(tally.hasRoomFor(holdings), "too many leavers");
     OptionalInt slot = fold.add(answer.blinded());
     require(slot.isPresent(), "a key of low order, or another child's");
     for (int i = 0; i < holdings.size(); i++) {
@@ -218,6 +243,9 @@ final class RollCall {
   private void relay(Terms terms, byte[] commitment, List<Step> mine) {
     Map<List<Roster>, Delta> deltas = new HashMap<>();
     for (Branch branch : branches) {
+      if (left.contains(branch.link)) {
+        continue;
+      }
       Delta delta =
           deltas.computeIfAbsent(
               branch.bases, shared -> Delta.between(shared, terms.roster().members()));

@@ -86,12 +86,12 @@ final class Seat {
     orphans = new Orphans(tree, views, repair, merge, muster, detours);
     sharing = new Sharing(station.agenda, links);
     rekey = new Rekey(station, group, tree, views, sharing, detours, this::me, this::onInstalled);
-    traffic = new Traffic(station, tree, views, rekey);
+    farewells = new Farewells(views);
+    traffic = new Traffic(station, tree, views, rekey, farewells);
     reporter = new Reporter(station.agenda, group, tree, views);
     alarms = new Alarms(station.agenda);
     coordinator = new Coordinator(station.agenda, tree, muster, alarms, knowsPeers);
     headStart = new HeadStart(station.agenda, tree, repair, rekey, coordinator);
-    farewells = new Farewells(views);
     unlisted = new Unlisted(station, group, tree, views);
   }
 
@@ -117,6 +117,7 @@ final class Seat {
       case LeaveFrame.Gone gone -> {
         // Its last acknowledgement may have come in the same packet, and still counts.
         pass();
+        rekey.childLeft(from);
         part(from);
         farewells.onGone(from, gone);
       }
@@ -129,6 +130,7 @@ final class Seat {
       case TreeFrame.Hello hello -> merge.onHello(from, hello);
       case TreeFrame.Sighted sighted -> merge.onSighted(sighted);
       case TreeFrame.Absent _ -> {
+        holdSendsFor(from);
         part(from);
         scout.onAbsent(from);
       }
@@ -143,7 +145,9 @@ final class Seat {
       case Lead lead -> onLead(from, lead);
       case Report report -> traffic.onReport(from, report);
       case Alarm alarm -> {
-        if (traffic.viewFor(from, alarm.view()) != null) {
+        View view = traffic.viewFor(from, alarm.view());
+        if (view != null) {
+          view.holdSends();
           raise(alarm);
         }
       }
@@ -166,6 +170,7 @@ final class Seat {
   /** The link has failed, which is a verdict on whoever hung by it. */
   void onReset(Link link) {
     unlisted.onReset(link);
+    holdSendsFor(link);
     View view = newest();
     if (rekey.hasFoldedIn(link)) {
       lostOnceFolded.add(link);
@@ -185,6 +190,15 @@ final class Seat {
     }
   }
 
+  /** O13: that peer has been given up, or says that it is not in the group. */
+  private void holdSendsFor(Link peer) {
+    for (View view : new View[] {views.current(), rekey.coming()}) {
+      if (view != null && view.lists(peer)) {
+        view.holdSends();
+      }
+    }
+  }
+
   private void raise(Alarm alarm) {
     alarms.raise(alarm);
     passAlarms();
@@ -192,7 +206,7 @@ final class Seat {
 
   private void passAlarms() {
     Tree.Uplink parent = tree.parent();
-    Alarm alarm = parent == null ? null : alarms.newsFor(parent);
+    Alarm alarm = parent == null || parent.link.isFlooded() ? null : alarms.newsFor(parent);
     if (parent != null && alarm != null) {
       if (!rekey.isUnderWay()) {
         Reporter.tell(parent, reporter.summary());
@@ -267,6 +281,11 @@ final class Seat {
     alarms.clear();
     coordinator.viewInstalled(!lost.isEmpty());
     farewells.onInstalled(succession);
+    for (Tree.Child child : tree.children()) {
+      if (child.report != null) {
+        farewells.onReport(child.link, child.report);
+      }
+    }
     unlisted.onInstalled(view.roster());
     BitSet doomed = new BitSet();
     for (Link link : lostOnceFolded) {
@@ -276,6 +295,7 @@ final class Seat {
     }
     lostOnceFolded.clear();
     if (!doomed.isEmpty()) {
+      view.holdSends();
       raise(new Alarm(group, view.id(), doomed));
     }
   }

@@ -1,5 +1,6 @@
 package harrow.protocol.membership;
 
+import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.frame.RollCallFrame.Party;
@@ -7,6 +8,7 @@ import harrow.protocol.roster.Delta;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,18 @@ final class Tally {
 
   int size() {
     return size;
+  }
+
+  /** V15: whether these can be added, and then our own, without naming too many leavers. */
+  boolean hasRoomFor(List<Holding> holdings) {
+    Map<Long, Holding> merged = new HashMap<>();
+    byView.forEach((view, count) -> merged.put(view, count.holding));
+    holdings.forEach(holding -> merged.merge(holding.view(), holding, Holding::with));
+    int departed = 0;
+    for (Holding holding : merged.values()) {
+      departed += holding.departed().cardinality();
+    }
+    return departed + Roster.MAX_MEMBERS <= RollCallFrame.MAX_DEPARTED;
   }
 
   List<Party> parties(List<Roster> bases) {

@@ -1,5 +1,8 @@
 package harrow.protocol.membership;
 
+import static harrow.protocol.wire.MalformedException.require;
+
+import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.wire.Writer;
@@ -9,6 +12,18 @@ import java.util.List;
  * All that a root decides about a view. The key is bound to it, so nobody can be told otherwise.
  */
 record Terms(Roster roster, int sequencer, List<Origin> origins) {
+  /** V15: throws unless an install of them fits a frame, whatever its receiver holds already. */
+  Terms {
+    int movers = 0;
+    int departed = 0;
+    for (Origin origin : origins) {
+      movers += origin.movers().cardinality();
+      departed += origin.holding().departed().cardinality();
+    }
+    require(movers <= roster.size(), "more movers than members");
+    require(departed <= RollCallFrame.MAX_DEPARTED, "too many leavers");
+  }
+
   byte[] encode() {
     return new Writer(128)
         .raw(roster.digest())

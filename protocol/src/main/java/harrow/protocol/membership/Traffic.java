@@ -15,13 +15,15 @@ final class Traffic {
   private final Tree tree;
   private final Views views;
   private final Rekey rekey;
+  private final Farewells farewells;
   private long satedView;
 
-  Traffic(Station station, Tree tree, Views views, Rekey rekey) {
+  Traffic(Station station, Tree tree, Views views, Rekey rekey, Farewells farewells) {
     this.station = station;
     this.tree = tree;
     this.views = views;
     this.rekey = rekey;
+    this.farewells = farewells;
   }
 
   /** Returns whether the frame was for a view of this group. */
@@ -67,14 +69,12 @@ final class Traffic {
     child.report = report;
     child.answered = 0;
     View view = viewFor(from, report.view());
-    if (view == null) {
+    if (view == null || farewells.hasLeft(from, view)) {
       unfollow(from);
-      return;
+    } else {
+      view.followers().update(from, report);
     }
-    view.followers().update(from, report);
-    if (view == views.current()) {
-      views.noteDeparted(report.departed());
-    }
+    farewells.onReport(from, report);
   }
 
   void unfollow(Link link) {

@@ -26,7 +26,7 @@ final class Views {
   /**
    * A view was installed.
    *
-   * @param departed the members of the old view that have left politely
+   * @param departed the members of the old view that the terms, or this member, know to have left
    */
   record Succession(@Nullable View old, View next, BitSet departed) {}
 
@@ -155,6 +155,8 @@ final class Views {
       aftermath = new Aftermath(old);
       aftermath.settle(origin.holding().floor(), movers);
     }
+    BitSet leavers = (BitSet) departed.clone();
+    leavers.or(origin.holding().departed());
     current = next;
     open = true;
     departed = new BitSet();
@@ -178,7 +180,7 @@ final class Views {
             (cause == Cause.DOUBT ? Cause.LOSS : cause).name().toLowerCase(Locale.ROOT)));
     next.throttle(throttled);
     next.resume();
-    return new Succession(old, next, origin.holding().departed());
+    return new Succession(old, next, leavers);
   }
 
   void poll() {

@@ -28,6 +28,7 @@ final class Envelopes {
   private final boolean signed;
   private final long[] lastOpened;
   private final Map<Integer, Credential> credentials = new HashMap<>();
+  private boolean sentCredential;
 
   Envelopes(Identity identity, ViewKey key, Roster roster, int me) {
     this.identity = identity;
@@ -50,12 +51,18 @@ final class Envelopes {
     long counter = key.nextCounter();
     Writer plain = new Writer(payload.bytes().length + 1).flag(payload.text());
     if (signed) {
-      if (counter == 1) {
+      if (!sentCredential) {
+        sentCredential = true;
         plain.blob(identity.credential().encode());
       }
       plain.blob(identity.sign(LABEL, statement(me, counter, payload)));
     }
     return new Entry(me, counter, key.seal(me, plain.raw(payload.bytes()).toBytes()));
+  }
+
+  /** It takes a counter, so that it is repeated and numbered as a message is (O2). */
+  Entry marker() {
+    return Entry.marker(me, key.skipCounter());
   }
 
   /** Empty for a forgery or a repeat. Given one order, every member comes to the same verdict. */
@@ -79,7 +86,7 @@ final class Envelopes {
 
   private Payload read(Entry entry, Reader in) {
     boolean text = in.flag();
-    if (signed && entry.counter() == 1) {
+    if (signed && lastOpened[entry.sender()] == 0) {
       identity
           .authority()
           .check(in.blob())

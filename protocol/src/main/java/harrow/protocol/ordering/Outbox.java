@@ -56,7 +56,9 @@ public final class Outbox {
       return;
     }
     boolean mayGo =
-        open != null && (open.id() != lookedAtView || (wantsRoom && open.pending().hasRoom()));
+        open != null
+            && open.admitsSend()
+            && (open.id() != lookedAtView || (wantsRoom && open.pending().hasRoom()));
     if (mayGo || station.agenda.due(firstExpiryUs)) {
       waiting.clear();
       weight = 0;
@@ -79,6 +81,9 @@ public final class Outbox {
     } else if (!send.view().isEmpty() && !send.view().equals(open.label())) {
       refuse(send, "it was only for view " + send.view() + ", and the view is now " + open.label());
       return;
+    } else if (!open.admitsSend()) {
+      obstacle = "a member of the view may have departed";
+      lookedAtView = 0;
     } else if (open.roster().size() < send.minMembers()) {
       obstacle = "the view had fewer members than min_members";
     } else if (!open.pending().hasRoom()) {

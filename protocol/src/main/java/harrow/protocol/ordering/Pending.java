@@ -75,6 +75,11 @@ public final class Pending {
     unorderedWeight += entry.weight();
   }
 
+  /** A marker is repeated until it is numbered, and has no outcome. */
+  void addMarker(Entry marker) {
+    add(0, marker);
+  }
+
   void ordered(long counter, long position, long seq) {
     Unordered first = unordered.peek();
     if (first != null && first.entry.counter() == counter) {
@@ -83,7 +88,11 @@ public final class Pending {
       }
       unordered.remove();
       unorderedWeight -= first.entry.weight();
-      ordered.add(new Ordered(first.token, first.entry.weight(), position, seq));
+      if (first.entry.isMarker()) {
+        weight -= first.entry.weight();
+      } else {
+        ordered.add(new Ordered(first.token, first.entry.weight(), position, seq));
+      }
       progressUs = station.nowUs();
     }
   }
@@ -125,7 +134,10 @@ public final class Pending {
   /** The view is over here, and what has not come back never will. */
   public void abandonUnordered() {
     while (!unordered.isEmpty()) {
-      end(unordered.remove().token, new Result.Unknown(view));
+      Unordered lost = unordered.remove();
+      if (!lost.entry.isMarker()) {
+        end(lost.token, new Result.Unknown(view));
+      }
     }
   }
 

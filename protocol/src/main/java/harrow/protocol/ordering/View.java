@@ -46,6 +46,7 @@ public final class View {
   private final Followers followers;
   private final Pending pending;
   private final Upward upward = new Upward();
+  private final SendHold hold = new SendHold();
 
   /** Null at all members but one, and there too once it has answered a call. */
   private @Nullable Sequencer numbering;
@@ -139,6 +140,22 @@ public final class View {
     submit(entry);
   }
 
+  /** O13: a member may have departed. Nothing more is sealed unless all prove to be there. */
+  public void holdSends() {
+    hold.impose();
+  }
+
+  boolean admitsSend() {
+    return hold.admitsSend();
+  }
+
+  private void sendMarker() {
+    Entry marker = envelopes.marker();
+    hold.onMarkerSent(marker.counter());
+    pending.addMarker(marker);
+    submit(marker);
+  }
+
   /** O2: the way to the sequencer has changed, so what was on it may be lost. */
   public void resubmit() {
     resubmitting = true;
@@ -161,6 +178,9 @@ public final class View {
     if (resubmitting || ((parent == null || parent.room() > 0) && pending.isStuck())) {
       resubmitting = false;
       pending.unordered().forEach(this::submit);
+    }
+    if (hold.needsMarker() && !ending) {
+      sendMarker();
     }
     if (parent != null && sharing.capacity() > 0 && parent.isFar()) {
       parent.economise();
@@ -205,6 +225,9 @@ public final class View {
     deliver();
     if (delivering && followers.covered().cardinality() == roster.size()) {
       stable = Math.max(stable, acknowledged());
+    }
+    if (hold.onStable(stable)) {
+      station.agenda.soon();
     }
     pending.confirmUpTo(stable);
     log.dropUpTo(stable);
@@ -294,6 +317,13 @@ public final class View {
 
   private void deliverNext() {
     Entry entry = log.get(++delivered);
+    if (entry.isMarker()) {
+      if (entry.sender() == me) {
+        pending.ordered(entry.counter(), delivered, seq);
+        hold.onMarkerOrdered(entry.counter(), delivered);
+      }
+      return;
+    }
     Optional<Payload> payload = envelopes.open(entry);
     if (payload.isEmpty()) {
       station.counters.count(Counter.FRAMES_REJECTED);

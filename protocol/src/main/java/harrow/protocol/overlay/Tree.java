@@ -230,7 +230,7 @@ public final class Tree {
     route += changed ? 1 : 0;
     rerouted = false;
     for (Child child : children) {
-      if (!child.led) {
+      if (!child.led && !child.link.isFlooded()) {
         child.led = true;
         child.toldView = view;
         new Lead(group, place, root(), view, open, held, route, (int) span.us(), capacity)

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Counter;
 import harrow.protocol.frame.RollCallFrame.Cause;
+import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** V6: installs that lead to their commitment, and in each of which one thing is false. */
 class FalseTermsTest {
@@ -98,6 +102,20 @@ class FalseTermsTest {
   @Test
   void aNewcomerIsSaidToHaveBeenThereAllAlong() {
     assertOriginsRefused(usurper.origin(roster, 1, 1, me, parent));
+  }
+
+  /** V15: the victim adds a step to what it passes on, so that must leave room in a frame. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOriginsArePadded(boolean withLeavers) {
+    BitSet all = new BitSet();
+    all.set(0, Roster.MAX_MEMBERS);
+    Holding holding = new Holding(1, 0, 0, withLeavers ? all : new BitSet());
+    Origin padding = new Origin(holding, withLeavers ? new BitSet() : all);
+
+    assertOriginsRefused(origin, padding, padding, padding, padding, padding);
+
+    assertThat(stowaway.received).noneMatch(Install.class::isInstance);
   }
 
   private void assertListRefused(Member... listed) {

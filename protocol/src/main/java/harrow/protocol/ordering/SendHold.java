@@ -1,0 +1,59 @@
+package harrow.protocol.ordering;
+
+/**
+ * Keeps a member from sealing in a view while another member may have departed from it (O13).
+ *
+ * <p>The hold ends with the view, or on proof that everyone is still there. Old acknowledgements
+ * prove nothing, and an idle group sends no new ones, so the holder puts a marker into the order.
+ * The marker is numbered after the hold began, so when it is stable, every member has acknowledged
+ * something since then. It travels as a message does, and so needs no timer and no rule of its own
+ * for a tree that is being mended. It goes out only for a send that is waiting: most verdicts are
+ * right, and markers from every quiet group would delay the new views on a thin uplink.
+ */
+final class SendHold {
+  private static final long UNNUMBERED = Long.MAX_VALUE;
+
+  /** A member was given up after the latest marker went out, which therefore proves too little. */
+  private boolean owesMarker;
+
+  private boolean sendIsWaiting;
+
+  /** The counter of the one marker that is under way, or 0. */
+  private long counter;
+
+  private long position = UNNUMBERED;
+
+  void impose() {
+    owesMarker = true;
+  }
+
+  /** Asked only for a send that is waiting. If the answer is no, the proof is sought. */
+  boolean admitsSend() {
+    sendIsWaiting = owesMarker;
+    return !owesMarker && counter == 0;
+  }
+
+  boolean needsMarker() {
+    return sendIsWaiting && counter == 0;
+  }
+
+  void onMarkerSent(long markersCounter) {
+    owesMarker = false;
+    sendIsWaiting = false;
+    counter = markersCounter;
+    position = UNNUMBERED;
+  }
+
+  void onMarkerOrdered(long markersCounter, long markersPosition) {
+    if (markersCounter == counter) {
+      position = markersPosition;
+    }
+  }
+
+  /** Returns whether the marker under way has just become stable. */
+  boolean onStable(long stable) {
+    boolean proved = counter != 0 && stable >= position;
+    counter = proved ? 0 : counter;
+    return proved;
+  }
+}

@@ -1,0 +1,86 @@
+package harrow.protocol.frame;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harrow.crypto.Hash;
+import harrow.protocol.api.Address;
+import harrow.protocol.frame.RollCallFrame.Answer;
+import harrow.protocol.frame.RollCallFrame.Holding;
+import harrow.protocol.frame.RollCallFrame.Install;
+import harrow.protocol.frame.RollCallFrame.Origin;
+import harrow.protocol.frame.RollCallFrame.Party;
+import harrow.protocol.frame.TreeFrame.Place;
+import harrow.protocol.keytree.Step;
+import harrow.protocol.link.Link;
+import harrow.protocol.roster.Delta;
+import harrow.protocol.roster.Incarnation;
+import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Contact;
+import harrow.protocol.wire.MalformedException;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** V15: whatever a relay accepts, it can pass on, with every member spelled out. */
+class LongestFramesTest {
+  private static final String LONG_NAME = "n".repeat(64);
+  private static final long LONG_NUMBER = (1L << 56) - 1;
+  private static final int MOST = Roster.MAX_MEMBERS;
+
+  private final Contact contact = new Contact(LONG_NAME, LONG_NAME, Address.of(new byte[16], 1));
+  private final Member member =
+      new Member(
+          LONG_NAME, contact, new Incarnation(1, Integer.MAX_VALUE), Integer.MAX_VALUE, true);
+  private final Holding holding =
+      new Holding(1, LONG_NUMBER, LONG_NUMBER, farApart(RollCallFrame.MAX_DEPARTED / MOST));
+
+  @Test
+  void theLongestAnswerFits() {
+    Party party = new Party(holding, new Delta(1, new BitSet(), List.of(member)));
+    List<Party> parties = Collections.nCopies(MOST, party);
+
+    assertFits(new Answer(LONG_NAME, 1, new byte[Step.KEY_BYTES], parties, List.of(1L, 2L)));
+  }
+
+  @Test
+  void theLongestInstallFits() {
+    Step step = new Step(new byte[Step.KEY_BYTES], new byte[Step.MAX_SEALED_BYTES]);
+
+    assertFits(
+        new Install(
+            LONG_NAME,
+            1,
+            new Delta(1, new BitSet(), Collections.nCopies(MOST, member)),
+            MOST - 1,
+            Collections.nCopies(MOST, new Origin(holding, farApart(1))),
+            new byte[Hash.BYTES],
+            Collections.nCopies(Place.MAX_DEPTH + 1, step)));
+  }
+
+  @Test
+  void aPaddedStepIsRefused() {
+    Writer out = new Writer(0);
+    new Step(new byte[Step.KEY_BYTES], new byte[Step.MAX_SEALED_BYTES + 1]).write(out);
+
+    assertThatThrownBy(() -> Step.read(new Reader(out.toBytes())))
+        .isInstanceOf(MalformedException.class);
+  }
+
+  private static void assertFits(Frame frame) {
+    assertThat(Codec.encode(frame).length).isLessThanOrEqualTo(Link.MAX_FRAME_BYTES);
+  }
+
+  /** Each takes three bytes, which is the most that one can. */
+  private static BitSet farApart(int count) {
+    BitSet set = new BitSet();
+    for (int i = 1; i <= count; i++) {
+      set.set(200 * i);
+    }
+    return set;
+  }
+}
