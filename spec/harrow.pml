@@ -10,6 +10,7 @@
 #include "promises.pml"
 #include "order.pml"
 #include "dismissal.pml"
+#include "departure.pml"
 #include "rollcall.pml"
 
 proctype Member(byte me) {
@@ -31,6 +32,13 @@ end:
 
   :: dismiss()
   :: takeDismissal()
+
+#if DEPARTURES
+  :: leave()        :: hearOfLeave()
+  :: giveUp(LEFT)   :: giveUp(RIGHT)
+  :: endHold()
+  :: seal()
+#endif
 
   :: split()
   :: crash()

@@ -21,7 +21,7 @@ inline begin(a, deferring) {
 /* V1: anyone may take itself for a root, at any time. */
 inline callRoll() {
   d_step {
-    attempts < ATTEMPTS ->
+    attempts < ATTEMPTS && !HAS_LEFT ->
     attempts++;
     root[attempts] = me;
     begin(attempts, false)
@@ -31,7 +31,7 @@ inline callRoll() {
 /* Attempts have no order: a late call displaces a newer one, unless it was answered before (V2). */
 inline takeCall(a, deferring) {
   d_step {
-    a <= attempts && a != my.attempt && root[a] != me && cutOff != ONLY(me) &&
+    a <= attempts && a != my.attempt && root[a] != me && cutOff != ONLY(me) && !HAS_LEFT &&
     (!part(a, me).answered || WEAKEN == ANSWERED_TWICE) && (!deferring || HAS_INSTALL) ->
     begin(a, deferring)
   }
@@ -52,6 +52,7 @@ inline giveUpFetch() {
 inline foldChild() {
   check(oneLeafEach, (mine.listed & child.listed) == NOBODY);
   mine.leaves = mine.leaves | child.leaves;
+  mine.departed = mine.departed || child.departed;
   if
   :: WEAKEN == DROPPED_MEMBER && node[i].view == NO_VIEW
   :: else ->
@@ -87,6 +88,7 @@ inline answer(children) {
     mine.answered = true;
     mine.origin = my.view;
     mine.listed = ONLY(me);
+    mine.departed = my.told;
     drawLeaf();
     if
     :: my.view == FIRST ->
@@ -183,6 +185,7 @@ inline install() {
     :: my.fetching && my.attempt != 0 -> my.ended = true
     :: else -> my.attempt = 0; my.phase = OPEN; my.ended = false
     fi;
+    endIfLeaverIsListed();
     my.fetching = 0;
     my.stopped = false;
     forgetReports();

@@ -16,6 +16,9 @@
 #ifndef SIGNED
 #define SIGNED false
 #endif
+#ifndef DEPARTURES
+#define DEPARTURES 0
+#endif
 
 #define MEMBERS   3
 #define SEQUENCER 0
@@ -58,6 +61,7 @@ typedef Node {
   unsigned delivered : 2;  /* of those; kept through a crash, for the checks alone */
   unsigned usurped   : 3;  /* positions at which it holds what the sequencer did not number */
   unsigned stopped   : 1;  /* it has answered, and so numbers no more */
+  unsigned told      : 1;  /* it knows of the leave */
 
   /* Its last report, as its parent holds it. */
   unsigned parent       : 2;
@@ -74,6 +78,7 @@ typedef Part {
   unsigned movers    : 3;  /* those of its subtree who come from the first view, */
   unsigned floor     : 2;  /* the least that they delivered there, */
   unsigned cut       : 2;  /* and the most */
+  unsigned departed  : 1;  /* someone in its subtree knew of the leave when it answered */
   unsigned installed : 1;
   unsigned dismissed : 1   /* by the root */
 }
@@ -100,7 +105,8 @@ bit crashed;
 hidden byte i, set, least
 
 inline forget(answer) {
-  answer.listed = NOBODY; answer.leaves = 0; answer.movers = NOBODY; answer.floor = 0; answer.cut = 0
+  answer.listed = NOBODY; answer.leaves = 0; answer.movers = NOBODY; answer.floor = 0; answer.cut = 0;
+  answer.departed = false
 }
 
 /* A report counts only in the view that it was made in. */
@@ -123,13 +129,14 @@ inline split() {
   d_step { SPLITS && WITHIN(cutOff, ONLY(me)) -> cutOff = cutOff ^ ONLY(me) }
 }
 
+inline stop() {
+  crashed = true;
+  my.view = NO_VIEW; my.phase = OPEN; my.attempt = 0; my.held = 0; my.stopped = false;
+  my.fetching = 0; my.ended = false;
+  forgetReports()
+}
+
 /* It may stay down, or answer a call as a new member. What it had sent may still arrive. */
 inline crash() {
-  d_step {
-    !crashed ->
-    crashed = true;
-    my.view = NO_VIEW; my.phase = OPEN; my.attempt = 0; my.held = 0; my.stopped = false;
-    my.fetching = 0; my.ended = false;
-    forgetReports()
-  }
+  d_step { !crashed -> stop() }
 }

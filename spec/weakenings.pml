@@ -17,6 +17,10 @@
 #define ANSWER_WHILE_FETCHING   14
 #define REPORT_OF_ANOTHER_VIEW  15
 #define ANSWERED_TWICE          16
+#define LEAVER_IN_THE_TERMS_IGNORED 17
+#define LEAVE_FORGOTTEN_AT_INSTALL  18
+#define NO_HOLD_AFTER_VERDICT       19
+#define HOLD_ENDED_BY_OLD_ACK       20
 #ifndef WEAKEN
 #define WEAKEN                  0
 #endif
@@ -33,6 +37,9 @@
 #define VIEW_AFTER_DISMISSAL    9
 #define DEFERRED_ANSWER         10
 #define EARLY_REPORT            11
+#define VIEW_WITH_A_LEAVER            12
+#define SEALING_AFTER_A_LEAVE         13
+#define SEALING_AFTER_A_WRONG_VERDICT 14
 #ifndef SEEK
 #define SEEK                    0
 #endif

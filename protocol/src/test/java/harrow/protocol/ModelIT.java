@@ -16,7 +16,8 @@ class ModelIT {
   enum Scope {
     ONE_ATTEMPT("-DMESSAGES=3", "-DATTEMPTS=1"),
     TWO_ATTEMPTS("-DMESSAGES=1", "-DATTEMPTS=2", "-DREPORTS=0", "-DSPLITS=0"),
-    SIGNED("-DMESSAGES=2", "-DATTEMPTS=1", "-DSPLITS=0", "-DSIGNED=1");
+    SIGNED("-DMESSAGES=2", "-DATTEMPTS=1", "-DSPLITS=0", "-DSIGNED=1"),
+    DEPARTURES("-DMESSAGES=1", "-DATTEMPTS=1", "-DSPLITS=0", "-DDEPARTURES=1");
 
     private final List<String> options;
 
@@ -51,7 +52,11 @@ class ModelIT {
     "TWO_ATTEMPTS, DISMISSAL_UNDOES_TWO,    stoppedSending",
     "TWO_ATTEMPTS, ANSWER_WHILE_FETCHING,   movedTogether",
     "ONE_ATTEMPT,  REPORT_OF_ANOTHER_VIEW,  partialIsSaved",
-    "TWO_ATTEMPTS, ANSWERED_TWICE,          oneLeafEach"
+    "TWO_ATTEMPTS, ANSWERED_TWICE,          oneLeafEach",
+    "DEPARTURES,   LEAVER_IN_THE_TERMS_IGNORED, heldOrRefused",
+    "DEPARTURES,   LEAVE_FORGOTTEN_AT_INSTALL,  heldOrRefused",
+    "DEPARTURES,   NO_HOLD_AFTER_VERDICT,       heldOrRefused",
+    "DEPARTURES,   HOLD_ENDED_BY_OLD_ACK,       heldOrRefused"
   })
   void aWeakenedRuleBreaksAPromise(Scope scope, String form, String promise) throws Exception {
     assertThat(check(scope, "-DWEAKEN=" + form).output).contains("assertion violated " + promise);
@@ -69,7 +74,10 @@ class ModelIT {
     "ONE_ATTEMPT,  STABLE_AFTER_DISMISSAL",
     "TWO_ATTEMPTS, VIEW_AFTER_DISMISSAL",
     "TWO_ATTEMPTS, DEFERRED_ANSWER",
-    "ONE_ATTEMPT,  EARLY_REPORT"
+    "ONE_ATTEMPT,  EARLY_REPORT",
+    "DEPARTURES,   VIEW_WITH_A_LEAVER",
+    "DEPARTURES,   SEALING_AFTER_A_LEAVE",
+    "DEPARTURES,   SEALING_AFTER_A_WRONG_VERDICT"
   })
   void theModelReaches(Scope scope, String situation) throws Exception {
     assertThat(check(scope, "-DSEEK=" + situation).output)
