@@ -73,6 +73,7 @@ public record Verdict(Report report, Timeline timeline) {
         rekey(found.rekey),
         measured.node(seconds(run)),
         measured.uplink(seconds(run)),
+        freezes(run),
         notes(found, measured),
         detail(run, found, measured),
         machines);
@@ -162,6 +163,17 @@ public record Verdict(Report report, Timeline timeline) {
               + " bytes: they were padded, so that each can be checked");
     }
     return notApplied;
+  }
+
+  private static List<Report.Freeze> freezes(Recording run) {
+    return run.chronicle().freezes().stream()
+        .map(each ->
+            new Report.Freeze(
+                run.plan().nodes().get(each.firstNode()).name(),
+                each.nodes(),
+                seconds(run, each.fromUs()),
+                (each.untilUs() - each.fromUs()) / 1e6))
+        .toList();
   }
 
   private static List<String> notes(Findings found, Measurements measured) {

@@ -24,7 +24,7 @@ final class Docket {
   Docket(Hosts hosts, Recording local, Note.Roll roll) {
     this.hosts = hosts;
     this.roll = roll;
-    run = withLosses(hosts, local, roll.lostUs());
+    run = withLosses(hosts, local, roll.lostUs()).withFreezes(roll.freezes());
     // From the far end, which spares machine 0 in a large run.
     List<Integer> judges =
         IntStream.range(0, hosts.count())

@@ -3,6 +3,7 @@ package harrow.lab.hosts;
 import harrow.lab.check.Findings;
 import harrow.lab.linux.RunClock;
 import harrow.lab.record.Recording;
+import harrow.lab.schedule.Freeze;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,13 +54,18 @@ final class Gathering {
     for (int round = 0; round < ROUNDS && !unjudged.isEmpty(); round++) {
       lostUs.putAll(hub.lostUs());
       Note.Roll roll =
-          new Note.Roll(self * ROUNDS + round, Map.copyOf(lostUs), List.copyOf(unjudged));
+          new Note.Roll(
+              self * ROUNDS + round, Map.copyOf(lostUs), freezes(), List.copyOf(unjudged));
       Set<Integer> judges = new Docket(hosts, local, roll).groupsByJudge().keySet();
       progress.accept(
           "checking %d groups on %d machines".formatted(unjudged.size(), judges.size()));
       hub.announce(roll);
       await(List.copyOf(judges), JUDGEMENT_PATIENCE_US);
     }
+  }
+
+  List<Freeze> freezes() {
+    return summaries.values().stream().flatMap(summary -> summary.freezes().stream()).toList();
   }
 
   /** Until each of these machines has filed its note, or is lost. */

@@ -102,6 +102,7 @@ public final class HostsRun {
                 ofNodes,
                 result.notApplied(),
                 result.strain(),
+                result.freezes(),
                 formedUs,
                 hubs.clockAheadUs(),
                 probes.paths())));
@@ -194,7 +195,7 @@ public final class HostsRun {
         new Survey(hosts, terms.supply(), gathering.summaries, gathering.lostUs.keySet());
     Verdict verdict =
         Verdict.of(
-            Docket.withLosses(hosts, local, gathering.lostUs),
+            Docket.withLosses(hosts, local, gathering.lostUs).withFreezes(gathering.freezes()),
             gathering.findings,
             survey.measurements(),
             survey.machines());

@@ -3,6 +3,7 @@ package harrow.lab.hosts;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import harrow.lab.check.Findings;
 import harrow.lab.record.SeatRecord;
+import harrow.lab.schedule.Freeze;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,8 +31,11 @@ sealed interface Note {
 
   record Finished(Summary summary) implements Note {}
 
-  /** When each lost machine was last heard, and the groups that have yet to be judged. */
-  record Roll(int round, Map<Integer, Long> lostUs, List<Integer> groups) implements Note {}
+  /**
+   * When each lost machine was last heard, all freezes, and the groups that have yet to be judged.
+   */
+  record Roll(int round, Map<Integer, Long> lostUs, List<Freeze> freezes, List<Integer> groups)
+      implements Note {}
 
   /** One machine's records of the groups that the receiver judges, and how its clock stands. */
   record Seats(int round, long clockAheadUs, List<SeatRecord> seats) implements Note {}

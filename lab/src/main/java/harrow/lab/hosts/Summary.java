@@ -3,6 +3,7 @@ package harrow.lab.hosts;
 import harrow.lab.check.Findings;
 import harrow.lab.real.Strain;
 import harrow.lab.report.Measurements;
+import harrow.lab.schedule.Freeze;
 import java.util.List;
 
 /**
@@ -17,6 +18,7 @@ record Summary(
     Findings findings,
     List<String> notApplied,
     Strain strain,
+    List<Freeze> freezes,
     long formedUs,
     long clockAheadUs,
     List<Probes.Path> paths) {}

@@ -45,6 +45,15 @@ public final class Proc {
     return new Cores((total - idle) * TICK_US, total * TICK_US);
   }
 
+  /** How long the calling thread has waited for a core, or 0 on a kernel that does not say. */
+  public static long runQueueUs() {
+    try {
+      return numbers(Files.readString(Path.of("/proc/thread-self/schedstat")))[1] / 1000;
+    } catch (IOException notKept) {
+      return 0;
+    }
+  }
+
   public static long availableMemoryMb() {
     return kilobytes(read("/proc/meminfo"), "MemAvailable:") / 1024;
   }

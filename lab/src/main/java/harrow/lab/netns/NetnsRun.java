@@ -47,7 +47,7 @@ public final class NetnsRun {
     Setting setting = new Setting(plan, endpoints, all, command, scratch, logs, TICK_US);
     Performance.Result result = perform(setting, progress);
     return new Run(
-        result.recording(),
+        result.recording().withFreezes(result.freezes()),
         new Measurements(
             "netns",
             result.notApplied(),

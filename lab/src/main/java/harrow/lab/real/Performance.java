@@ -5,6 +5,7 @@ import harrow.lab.direct.Director;
 import harrow.lab.linux.RunClock;
 import harrow.lab.record.Recording;
 import harrow.lab.report.Measurements;
+import harrow.lab.schedule.Freeze;
 import harrow.lab.schedule.Step;
 import java.io.IOException;
 import java.util.List;
@@ -22,7 +23,8 @@ public final class Performance implements AutoCloseable {
       Map<Integer, Measurements.Node> nodes,
       List<Measurements.Uplink> uplinks,
       List<String> notApplied,
-      Strain strain) {}
+      Strain strain,
+      List<Freeze> freezes) {}
 
   private static final long SECOND_US = 1_000_000;
   private static final long FORMING_POLL_US = 200_000;
@@ -42,6 +44,7 @@ public final class Performance implements AutoCloseable {
   private final Consumer<String> progress;
   private final Testbed testbed;
   private final Director director;
+  private final FreezeWatch freezeWatch;
   private long zeroUs = Long.MAX_VALUE;
   private int stepsShown;
 
@@ -54,6 +57,7 @@ public final class Performance implements AutoCloseable {
     this.progress = progress;
     testbed = new Testbed(setting, shaping, busiest);
     director = testbed.director;
+    freezeWatch = new FreezeWatch(setting.local());
   }
 
   public Director director() {
@@ -84,6 +88,7 @@ public final class Performance implements AutoCloseable {
   /** Makes this time 0. The lead and the tally are those of {@link Busiest#watch}. */
   public void begin(long zeroUs, long leadUs, Busiest.Tally tally) {
     this.zeroUs = zeroUs;
+    freezeWatch.start();
     director.begin(zeroUs);
     busiest.watch(zeroUs, leadUs, testbed.firewall, director.chronicle(), tally);
   }
@@ -131,13 +136,20 @@ public final class Performance implements AutoCloseable {
       RunClock.sleepUntil(RunClock.nowUs() + LAST_READING_US);
     }
     Result result =
-        new Result(director.finish(endUs), nodes, uplinks, testbed.notApplied(), strain);
+        new Result(
+            director.finish(endUs),
+            nodes,
+            uplinks,
+            testbed.notApplied(),
+            strain,
+            freezeWatch.freezes());
     testbed.fleet.close();
     return result;
   }
 
   @Override
   public void close() {
+    freezeWatch.close();
     testbed.close();
   }
 

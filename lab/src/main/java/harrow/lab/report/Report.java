@@ -38,6 +38,7 @@ public record Report(
     Rekey rekey,
     Node node,
     Uplink uplink,
+    List<Freeze> freezes,
     List<String> notes,
     Detail detail,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Machines machines) {
@@ -82,6 +83,9 @@ public record Report(
 
   public record Uplink(
       @Nullable Double kbitSMean, @Nullable Double kbitSPeak, @Nullable Double droppedPercent) {}
+
+  /** A whole machine stood still, which paused this many nodes, from the named one on. */
+  public record Freeze(String firstNode, int nodes, double atS, double forS) {}
 
   public record MeanMax(double mean, double max) {
     public static MeanMax of(DoubleStream values) {

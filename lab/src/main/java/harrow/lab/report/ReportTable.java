@@ -130,6 +130,12 @@ public final class ReportTable {
 
   private void verdict(Report report) {
     report.notApplied().forEach(what -> line("not applied: %s", what));
+    if (!report.freezes().isEmpty()) {
+      line(
+          "freezes: %d, the longest of %.1f s; they count as pauses, and report.json lists them",
+          report.freezes().size(),
+          report.freezes().stream().mapToDouble(Report.Freeze::forS).max().orElseThrow());
+    }
     report.notes().forEach(note -> line("note: %s", note));
     if (report.passed()) {
       line("%nNo promise was broken.");

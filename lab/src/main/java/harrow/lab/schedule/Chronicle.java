@@ -15,6 +15,7 @@ public final class Chronicle {
   private final List<Step> steps = new ArrayList<>();
   private final Map<Integer, History> histories = new HashMap<>();
   private final BitSet lost = new BitSet();
+  private final List<Freeze> freezes = new ArrayList<>();
 
   public Chronicle(Plan plan) {
     this.plan = plan;
@@ -51,6 +52,19 @@ public final class Chronicle {
     }
     pending.forEach((atUs, nodes) -> revised.lose(zeroUs, atUs, nodes));
     return revised;
+  }
+
+  /** The finished run again, in which these freezes have paused their nodes. */
+  public Chronicle withFreezes(long zeroUs, List<Freeze> seen) {
+    Chronicle revised = new Chronicle(plan);
+    revised.steps.addAll(Freeze.overlay(plan, zeroUs, initial, steps(), seen));
+    revised.lost.or(lost());
+    revised.freezes.addAll(seen);
+    return revised;
+  }
+
+  public List<Freeze> freezes() {
+    return List.copyOf(freezes);
   }
 
   public synchronized List<Step> steps() {

@@ -51,7 +51,6 @@ final class Loss {
             was.members(),
             was.clockOffsetsUs(),
             was.uplinks());
-    return new Step(
-        index, step.atUs(), step.occurrence(), step.undoing(), step.what(), step.disk(), after);
+    return step.placed(index, after);
   }
 }

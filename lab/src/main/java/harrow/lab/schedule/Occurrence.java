@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  */
 public record Occurrence(Scenario.Event event, long startUs, long endUs, String draw) {
   public static final long NEVER = Long.MAX_VALUE;
-  private static final long BRIEF_US = 500_000;
+  static final long BRIEF_US = 500_000;
 
   /** All of a scenario's, in order of their starts. */
   public static List<Occurrence> of(Plan plan) {

@@ -22,6 +22,11 @@ public record Step(
     return occurrence.draw().equals(Loss.KEY);
   }
 
+  /** The same step, with another place among the steps and another truth after it. */
+  Step placed(int newIndex, Situation newAfter) {
+    return new Step(newIndex, atUs, occurrence, undoing, what, disk, newAfter);
+  }
+
   public String describe() {
     return undoing ? "undo " + what : what;
   }

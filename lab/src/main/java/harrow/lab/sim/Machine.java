@@ -2,7 +2,10 @@ package harrow.lab.sim;
 
 import harrow.lab.plan.Plan;
 import harrow.lab.scenario.Hazards;
+import harrow.lab.schedule.Freeze;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 
@@ -33,12 +36,32 @@ final class Machine {
     hazards = plan.scenario().hazards();
     jvm = new Jvm(hazards.warming());
     core.host(jvm);
-    stalls =
-        new Spells(plan.dice().stream("stalls", index), hazards.stallEveryUs(), hazards.stallUs());
+    stalls = stalls(plan, index);
     freezes =
         new Spells(
             plan.dice().stream("freezes", index), hazards.freezeEveryUs(), hazards.freezeUs());
     luck = plan.dice().stream("hazards", node);
+  }
+
+  /** The long stalls of every machine's processor, which a thread of the lab would have seen. */
+  static List<Freeze> longStalls(Plan plan, long endUs) {
+    List<Freeze> found = new ArrayList<>();
+    int each = plan.scenario().hazards().nodesEach();
+    for (int node = 0; node < plan.nodes().size(); node += each) {
+      int first = node;
+      int nodes = Math.min(each, plan.nodes().size() - first);
+      stalls(plan, plan.machineOf(first))
+          .forEachBefore(
+              endUs, (fromUs, untilUs) -> found.add(new Freeze(first, nodes, fromUs, untilUs)));
+    }
+    found.removeIf(stall -> stall.untilUs() - stall.fromUs() <= Freeze.BRIEF_US);
+    return found;
+  }
+
+  private static Spells stalls(Plan plan, int index) {
+    Hazards hazards = plan.scenario().hazards();
+    return new Spells(
+        plan.dice().stream("stalls", index), hazards.stallEveryUs(), hazards.stallUs());
   }
 
   void started(long nowUs) {

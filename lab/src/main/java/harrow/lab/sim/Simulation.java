@@ -62,7 +62,9 @@ public final class Simulation {
     if (form()) {
       play();
     }
-    return new Run(director.finish(nowUs), stage.measured());
+    Recording recording = director.finish(nowUs);
+    return new Run(
+        recording.withFreezes(Machine.longStalls(recording.plan(), nowUs)), stage.measured());
   }
 
   private boolean form() {

@@ -1,6 +1,7 @@
 package harrow.lab.sim;
 
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 
 /** Spells of standing still, at random times and of random lengths. Time must not go back. */
 final class Spells {
@@ -20,9 +21,22 @@ final class Spells {
   /** The earliest time, from now on, that is outside a spell. */
   long overUs(long nowUs) {
     while (meanGapUs > 0 && endUs <= nowUs) {
-      startUs = endUs + 1 + (long) (-StrictMath.log(1 - dice.nextDouble()) * meanGapUs);
-      endUs = startUs + dice.nextLong(longestUs + 1);
+      next();
     }
     return startUs <= nowUs ? Math.max(nowUs, endUs) : nowUs;
+  }
+
+  /** Goes through all the spells that start before this time, giving the start and end of each. */
+  void forEachBefore(long timeUs, BiConsumer<Long, Long> action) {
+    if (meanGapUs > 0) {
+      for (next(); startUs < timeUs; next()) {
+        action.accept(startUs, endUs);
+      }
+    }
+  }
+
+  private void next() {
+    startUs = endUs + 1 + (long) (-StrictMath.log(1 - dice.nextDouble()) * meanGapUs);
+    endUs = startUs + dice.nextLong(longestUs + 1);
   }
 }

@@ -4,6 +4,7 @@ import harrow.lab.check.Checker;
 import harrow.lab.check.Findings;
 import harrow.lab.record.Recording;
 import harrow.lab.record.SeatRecord;
+import harrow.lab.schedule.Freeze;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -22,12 +23,20 @@ public final class SharedChecking {
   private SharedChecking() {}
 
   public static Findings judge(Recording run, int machines) {
+    return judge(run, machines, List.of());
+  }
+
+  /** For a recording that does not yet know of these freezes, which the roll tells the judges. */
+  public static Findings judge(Recording run, int machines, List<Freeze> freezes) {
     Hosts hosts =
         new Hosts(run.plan(), Collections.nCopies(machines, InetAddress.getLoopbackAddress()), 0);
     Recording bare =
         new Recording(run.plan(), run.chronicle(), run.zeroUs(), run.endUs(), Map.of(), List.of());
     Docket docket =
-        new Docket(hosts, bare, new Note.Roll(0, Map.of(), List.copyOf(run.seats().keySet())));
+        new Docket(
+            hosts,
+            bare,
+            posted(new Note.Roll(0, Map.of(), freezes, List.copyOf(run.seats().keySet()))));
     Findings all = new Findings();
     for (List<Integer> groups : docket.groupsByJudge().values()) {
       Findings findings = new Findings();

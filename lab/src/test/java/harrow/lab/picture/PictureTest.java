@@ -121,6 +121,7 @@ class PictureTest {
             new Report.Node(null, null, null, 1),
             new Report.Uplink(null, null, null),
             List.of(),
+            List.of(),
             new Report.Detail(1, violations, 0, List.of(), spread, spread, spread, Map.of()),
             null);
     Path file = dir.resolve("report.html");
