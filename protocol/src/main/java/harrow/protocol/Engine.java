@@ -25,6 +25,7 @@ import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.membership.Group;
+import harrow.protocol.membership.Observer;
 import harrow.protocol.overlay.Lookout;
 import harrow.protocol.revocation.RevocationExchange;
 import harrow.protocol.station.Contact;
@@ -67,6 +68,7 @@ public final class Engine implements Protocol {
   private static final long PROBE_GAP_US = 250 * MS;
 
   private final Settings settings;
+  private final Observer observer;
   private final Station station;
   private final Links links;
   private final RevocationExchange revocations;
@@ -85,6 +87,17 @@ public final class Engine implements Protocol {
   private long probedUs = LONG_AGO;
 
   public Engine(Settings settings, Memory memory, Entropy entropy, Effects effects, long nowUs) {
+    this(settings, memory, entropy, effects, Observer.NONE, nowUs);
+  }
+
+  public Engine(
+      Settings settings,
+      Memory memory,
+      Entropy entropy,
+      Effects effects,
+      Observer observer,
+      long nowUs) {
+    this.observer = observer;
     this.settings = settings;
     this.memory = memory;
     Contact contact = new Contact(settings.identity.name(), settings.site, settings.listen);
@@ -129,7 +142,8 @@ public final class Engine implements Protocol {
             .filter(link -> link.isLively() && link.mayJoin(name))
             .limit(PEERS_GREETED)
             .toList();
-    Group group = new Group(station, links, name, signed, knowsPeers || !links.all().isEmpty());
+    Group group =
+        new Group(station, links, name, signed, knowsPeers || !links.all().isEmpty(), observer);
     groups.add(group);
     peers.forEach(group::greet);
     station.agenda.soon();

@@ -129,6 +129,11 @@ public final class Application {
     }
   }
 
+  /** Only the simulator can see this, since it takes what the node knew as it sealed. */
+  public synchronized void sealedWrongly(long nowUs, String how) {
+    violations.add(Promise.HELD_OR_REFUSED, nowUs, name() + " " + how);
+  }
+
   /** The node ended by itself, or could not start. */
   public synchronized void failed(long nowUs, String how) {
     violations.add(Promise.NODE_FAILURE, nowUs, name() + ": " + how);

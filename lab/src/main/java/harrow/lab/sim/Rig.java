@@ -9,6 +9,7 @@ import harrow.protocol.api.Effects;
 import harrow.protocol.api.Memory;
 import harrow.protocol.api.Protocol;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * What runs on each simulated node. A test may wrap the entropy, the effects (and so tap every
@@ -23,6 +24,7 @@ public interface Rig {
    * One start of one node.
    *
    * @param life how many times it has started before
+   * @param sealedWrongly is told when the node breaks promise 5, and how
    */
   record Boot(
       Plan.Node node,
@@ -31,6 +33,7 @@ public interface Rig {
       Address listen,
       List<Address> seeds,
       Memory memory,
+      Consumer<String> sealedWrongly,
       long nowUs) {}
 
   Protocol start(Boot boot, Entropy entropy, Effects effects);
@@ -39,6 +42,12 @@ public interface Rig {
     Engine.Settings settings =
         new Engine.Settings(
             boot.identity(), boot.listen(), boot.node().label(), boot.seeds(), List.of());
-    return new Engine(settings, boot.memory(), entropy, effects, boot.nowUs());
+    return new Engine(
+        settings,
+        boot.memory(),
+        entropy,
+        effects,
+        new SealCheck(boot.sealedWrongly()),
+        boot.nowUs());
   }
 }

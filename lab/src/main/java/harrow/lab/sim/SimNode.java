@@ -102,6 +102,7 @@ final class SimNode {
             address,
             node.seeds().stream().map(Addresses::of).toList(),
             disk,
+            how -> application().sealedWrongly(shard.nowUs(), how),
             shard.nowUs());
     Entropy entropy =
         Entropy.seeded(

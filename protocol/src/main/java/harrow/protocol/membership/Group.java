@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Send;
 import harrow.protocol.api.Status;
@@ -22,6 +23,7 @@ import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Station;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One membership of one group, from its join to the end of its leave. */
@@ -40,6 +42,7 @@ public final class Group {
   private final Views views;
   private final Outbox outbox;
   private final Seat seat;
+  private final Observer observer;
   private long steerUs = LONG_AGO;
   private long steeredUs;
   private long passUs = NEVER;
@@ -51,10 +54,16 @@ public final class Group {
 
   /** A node that knows no peers need not look for the group before it makes a view of one. */
   public Group(
-      Station station, Links links, String name, boolean wantsSignatures, boolean knowsPeers) {
+      Station station,
+      Links links,
+      String name,
+      boolean wantsSignatures,
+      boolean knowsPeers,
+      Observer observer) {
     this.station = station;
     this.links = links;
     this.name = name;
+    this.observer = observer;
     views = new Views(station, name);
     outbox = new Outbox(station, name);
     seat = new Seat(station, links, name, views, wantsSignatures, knowsPeers);
@@ -76,6 +85,7 @@ public final class Group {
     if (departure != null) {
       departure.receive(from, frame);
     } else {
+      observe(view -> observer.onFrame(view, from, frame));
       seat.receive(from, frame);
     }
   }
@@ -89,6 +99,7 @@ public final class Group {
 
   public void onReset(Link link) {
     if (departure == null) {
+      observe(view -> observer.onReset(view, link));
       seat.onReset(link);
     }
   }
@@ -118,7 +129,9 @@ public final class Group {
     if (leaveUs != NEVER) {
       outbox.refuse(send, "this node is leaving the group");
     } else {
+      long sealed = station.counters.get(Counter.MESSAGES_SENT);
       outbox.offer(send, views.open());
+      observeSealsSince(sealed);
     }
   }
 
@@ -192,7 +205,22 @@ public final class Group {
   }
 
   private void releaseHeld() {
+    long sealed = station.counters.get(Counter.MESSAGES_SENT);
     outbox.poll(views.open());
+    observeSealsSince(sealed);
+  }
+
+  private void observeSealsSince(long sealed) {
+    if (station.counters.get(Counter.MESSAGES_SENT) > sealed) {
+      observe(observer::onSealed);
+    }
+  }
+
+  private void observe(Consumer<View> tell) {
+    View view = views.current();
+    if (view != null) {
+      tell.accept(view);
+    }
   }
 
   private boolean isDrained() {
