@@ -5,11 +5,16 @@ import harrow.client.Outcome;
 import harrow.client.Payload;
 import java.util.Collection;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Names, outcomes and payloads as a person would say them. */
 public final class Words {
   private static final int MOST_NAMES = 8;
-  private static final int KEY_DIGITS = 8;
+
+  /** 96 bits. A root can try keys until two ids are alike, which takes the square root: 2^48. */
+  private static final int KEY_DIGITS = 24;
+
+  private static final Pattern DIGIT_GROUP = Pattern.compile("(.{6})(?=.)");
 
   private Words() {}
 
@@ -31,8 +36,10 @@ public final class Words {
     return n + " " + noun + (n == 1 ? "" : "s");
   }
 
+  /** What people compare: the start of an id, in groups of six digits. */
   public static String key(String keyId) {
-    return keyId.substring(0, Math.min(keyId.length(), KEY_DIGITS));
+    String digits = keyId.substring(0, Math.min(keyId.length(), KEY_DIGITS));
+    return DIGIT_GROUP.matcher(digits).replaceAll("$1-");
   }
 
   public static String outcome(Outcome outcome) {

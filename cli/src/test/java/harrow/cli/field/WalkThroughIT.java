@@ -20,7 +20,8 @@ class WalkThroughIT {
   private static final Pattern STEP =
       Pattern.compile("(?m)^(ana|ben|cho)\\$ (.*)\\n((?:(?!```|\\w+\\$ ).*\\n)*)");
   private static final Pattern VARYING =
-      Pattern.compile("\\b[0-9a-f]{8}\\b|[0-9.]+ ms|\\d\\d:\\d\\d:\\d\\d|\u2026| +");
+      Pattern.compile(
+          "\\b[0-9a-f]{6}(?:-[0-9a-f]{6}){3}\\b|[0-9.]+ ms|\\d\\d:\\d\\d:\\d\\d|\u2026| +");
 
   @Test
   void theReadmeWorksAsWritten(@TempDir Path dir) throws IOException {
