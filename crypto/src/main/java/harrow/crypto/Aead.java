@@ -19,7 +19,7 @@ public final class Aead {
 
   /** Copies the key; the caller still erases its own. */
   public Aead(Secret key) {
-    gcm = Suite.ACTIVE.aes256Gcm(key.bytes());
+    gcm = key.lend(Suite.ACTIVE::aes256Gcm);
     origin = key.origin();
   }
 

@@ -3,6 +3,7 @@ package harrow.crypto;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** SHA-256 under a label, so that a hash made for one purpose is useless for any other. */
 public final class Hash {
@@ -11,7 +12,11 @@ public final class Hash {
   private Hash() {}
 
   public static byte[] of(String label, byte[]... parts) {
-    return Suite.ACTIVE.sha256(frame(label, parts));
+    byte[] framed = frame(label, parts);
+    byte[] hash = Suite.ACTIVE.sha256(framed);
+    // The parts may be secret.
+    Arrays.fill(framed, (byte) 0);
+    return hash;
   }
 
   /** Puts its length before the label and each part: no two argument lists give the same bytes. */

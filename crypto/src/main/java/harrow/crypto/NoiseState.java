@@ -76,14 +76,14 @@ final class NoiseState {
     return cipher;
   }
 
+  /** Wipes the material. */
   private Secret[] hkdf(byte[] material) {
-    byte[] extracted = Suite.ACTIVE.hmacSha256(chain.bytes(), material);
-    byte[] first = Suite.ACTIVE.hmacSha256(extracted, new byte[] {1});
+    Secret extracted = new Secret(chain.hmac(material));
+    byte[] first = extracted.hmac(new byte[] {1});
     byte[] block = Arrays.copyOf(first, first.length + 1);
     block[first.length] = 2;
-    byte[] second = Suite.ACTIVE.hmacSha256(extracted, block);
-    Arrays.fill(extracted, (byte) 0);
-    Arrays.fill(block, (byte) 0);
-    return new Secret[] {new Secret(first), new Secret(second)};
+    Secret[] outputs = {new Secret(first), new Secret(extracted.hmac(block))};
+    extracted.erase();
+    return outputs;
   }
 }

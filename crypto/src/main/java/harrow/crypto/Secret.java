@@ -5,21 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Thirty-two secret bytes that never print and can be erased. Any use after erasure throws. */
 public final class Secret {
-  public static final int BYTES = 32;
+  public static final int BYTES = OffHeap.BYTES;
 
-  private final byte[] bytes;
-  private boolean erased;
+  private final OffHeap bytes;
   private long origin;
 
-  /** Takes the array over. */
+  /** Wipes the array. */
   Secret(byte[] bytes) {
-    if (bytes.length != BYTES) {
-      throw new IllegalArgumentException("a secret has " + BYTES + " bytes, not " + bytes.length);
-    }
-    this.bytes = bytes;
+    this.bytes = new OffHeap(bytes);
   }
 
   public static Secret random(Entropy entropy) {
@@ -35,15 +32,12 @@ public final class Secret {
 
   /** An independent secret for each label and context: HMAC-SHA256 keyed with this one. */
   public Secret derive(String label, byte[]... context) {
-    return heir(Suite.ACTIVE.hmacSha256(bytes(), Hash.frame("derive " + label, context)));
+    return heir(hmac(Hash.frame("derive " + label, context)));
   }
 
   /** A secret that takes both this one and the other to compute. */
   public Secret combine(String label, Secret other) {
-    byte[] framed = Hash.frame("combine " + label, other.bytes());
-    Secret both = heir(Suite.ACTIVE.hmacSha256(bytes(), framed));
-    Arrays.fill(framed, (byte) 0);
-    return both;
+    return heir(hmac(other.lend(second -> Hash.frame("combine " + label, second))));
   }
 
   /**
@@ -62,12 +56,12 @@ public final class Secret {
 
   /** A public tag over the parts, which only a holder of this secret can make. */
   public byte[] authenticate(String label, byte[]... parts) {
-    return Suite.ACTIVE.hmacSha256(bytes(), Hash.frame("tag " + label, parts));
+    return hmac(Hash.frame("tag " + label, parts));
   }
 
   /** The X25519 public key of this secret. */
   public byte[] blind() {
-    return Suite.ACTIVE.x25519Base(bytes());
+    return lend(Suite.ACTIVE::x25519Base);
   }
 
   /**
@@ -76,21 +70,20 @@ public final class Secret {
    * @return empty if the key has the wrong length, or low order, which would fix the result
    */
   public Optional<Secret> agree(byte[] publicKey) {
-    byte[] scalar = bytes();
     byte[] shared = new byte[BYTES];
-    return publicKey.length == BYTES && Suite.ACTIVE.x25519(scalar, publicKey, shared)
+    return publicKey.length == BYTES
+            && lend(scalar -> Suite.ACTIVE.x25519(scalar, publicKey, shared))
         ? Optional.of(new Secret(shared))
         : Optional.empty();
   }
 
   public Secret copy() {
-    return heir(bytes().clone());
+    return heir(bytes());
   }
 
   /** Overwrites the bytes. Erasing twice is harmless. */
   public void erase() {
-    Arrays.fill(bytes, (byte) 0);
-    erased = true;
+    bytes.erase();
   }
 
   long origin() {
@@ -103,11 +96,20 @@ public final class Secret {
     return heir;
   }
 
+  /** Wipes the message, which may hold secrets too. */
+  byte[] hmac(byte[] message) {
+    byte[] tag = lend(key -> Suite.ACTIVE.hmacSha256(key, message));
+    Arrays.fill(message, (byte) 0);
+    return tag;
+  }
+
+  <T> T lend(Function<byte[], T> use) {
+    return bytes.lend(use);
+  }
+
+  /** A copy, which the caller wipes. */
   byte[] bytes() {
-    if (erased) {
-      throw new IllegalStateException("secret used after it was erased");
-    }
-    return bytes;
+    return bytes.copy();
   }
 
   @Override

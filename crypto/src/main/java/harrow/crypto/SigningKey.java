@@ -7,7 +7,7 @@ final class SigningKey {
 
   SigningKey(Secret seed) {
     this.seed = seed;
-    this.publicKey = Suite.ACTIVE.ed25519Public(seed.bytes());
+    this.publicKey = seed.lend(Suite.ACTIVE::ed25519Public);
   }
 
   byte[] publicKey() {
@@ -15,7 +15,7 @@ final class SigningKey {
   }
 
   byte[] sign(String label, byte[] message) {
-    return Suite.ACTIVE.ed25519Sign(seed.bytes(), publicKey, Hash.frame(label, message));
+    return seed.lend(key -> Suite.ACTIVE.ed25519Sign(key, publicKey, Hash.frame(label, message)));
   }
 
   static boolean verify(byte[] publicKey, String label, byte[] message, byte[] signature) {

@@ -5,7 +5,7 @@ import static harrow.crypto.NativeCall.NULL;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
-import java.util.Arrays;
+import java.lang.ref.Reference;
 import java.util.Optional;
 
 /** The suite in libsodium, which needs no warming up: the first rekey is as fast as any other. */
@@ -132,12 +132,14 @@ final class SodiumSuite implements Suite {
     return hasAes ? new SodiumGcm(key.clone()) : new JavaSuite().aes256Gcm(key);
   }
 
-  /** Expands its key for every packet, and so owns no native memory. */
+  /** Expands its key for every packet, and so keeps nothing but the key. */
   private final class SodiumGcm implements Gcm {
-    private final byte[] key;
+    private final OffHeap key;
+    private final long address;
 
     SodiumGcm(byte[] key) {
-      this.key = key;
+      this.key = new OffHeap(key);
+      address = this.key.segment().address();
     }
 
     @Override
@@ -157,17 +159,10 @@ final class SodiumSuite implements Suite {
         long header = call.put(ad, adOff, adLen);
         require(
             call.invoke(
-                encrypt,
-                text,
-                NULL,
-                text,
-                len,
-                header,
-                adLen,
-                NULL,
-                call.put(nonce),
-                key(call, key)));
+                encrypt, text, NULL, text, len, header, adLen, NULL, call.put(nonce), address));
         call.get(text, out, outOff, len + TAG_BYTES);
+      } finally {
+        Reference.reachabilityFence(key);
       }
     }
 
@@ -186,27 +181,20 @@ final class SodiumSuite implements Suite {
         long text = call.put(in, inOff, len);
         long header = call.put(ad, adOff, adLen);
         if (call.invoke(
-                decrypt,
-                text,
-                NULL,
-                NULL,
-                text,
-                len,
-                header,
-                adLen,
-                call.put(nonce),
-                key(call, key))
+                decrypt, text, NULL, NULL, text, len, header, adLen, call.put(nonce), address)
             != 0) {
           return false;
         }
         call.get(text, out, outOff, len - TAG_BYTES);
         return true;
+      } finally {
+        Reference.reachabilityFence(key);
       }
     }
 
     @Override
     public void erase() {
-      Arrays.fill(key, (byte) 0);
+      key.erase();
     }
   }
 

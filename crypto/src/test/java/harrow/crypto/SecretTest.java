@@ -49,13 +49,11 @@ class SecretTest {
   }
 
   @Test
-  void erasingWipesTheBytesAndSparesCopies() {
-    byte[] inside = secret.bytes();
+  void erasingEndsAllUseAndSparesCopies() {
     byte[] blinded = secret.blind();
     Secret copy = secret.copy();
     secret.erase();
 
-    assertThat(inside).containsOnly(0);
     assertThatIllegalStateException().isThrownBy(secret::blind);
     assertThatIllegalStateException().isThrownBy(() -> secret.derive("a"));
     assertThat(copy.blind()).isEqualTo(blinded);

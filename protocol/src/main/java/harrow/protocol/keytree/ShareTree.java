@@ -1,6 +1,7 @@
 package harrow.protocol.keytree;
 
 import harrow.crypto.Hash;
+import harrow.crypto.OffHeap;
 import harrow.crypto.Secret;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,23 +15,23 @@ final class ShareTree {
   /** A copath is a row of these: which side the sibling is on, then the sibling. */
   static final int RUNG_BYTES = 1 + Hash.BYTES;
 
-  private final List<List<byte[]>> rows = new ArrayList<>();
+  private final List<List<OffHeap>> rows = new ArrayList<>();
 
-  /** Takes the shares over, and erases them with itself. */
+  /** Wipes the arrays, and erases the shares with itself. */
   ShareTree(List<byte[]> shares) {
-    rows.add(shares);
+    rows.add(shares.stream().map(OffHeap::new).toList());
     while (rows.getLast().size() > 1) {
-      List<byte[]> below = rows.getLast();
-      List<byte[]> row = new ArrayList<>();
+      List<OffHeap> below = rows.getLast();
+      List<OffHeap> row = new ArrayList<>();
       for (int i = 0; i < below.size(); i += 2) {
-        row.add(i + 1 < below.size() ? join(below.get(i), below.get(i + 1)) : below.get(i));
+        row.add(i + 1 < below.size() ? parentOf(below.get(i), below.get(i + 1)) : below.get(i));
       }
       rows.add(row);
     }
   }
 
   Secret top() {
-    return secretOf(rows.getLast().getFirst());
+    return rows.getLast().getFirst().lend(ShareTree::secretOf);
   }
 
   byte[] copath(int share) {
@@ -40,7 +41,9 @@ final class ShareTree {
       int sibling = (share >> level) ^ 1;
       if (sibling < rows.get(level).size()) {
         copath[length] = (byte) (sibling & 1);
-        System.arraycopy(rows.get(level).get(sibling), 0, copath, length + 1, Hash.BYTES);
+        byte[] hash = rows.get(level).get(sibling).copy();
+        System.arraycopy(hash, 0, copath, length + 1, Hash.BYTES);
+        wipe(hash);
         length += RUNG_BYTES;
       }
     }
@@ -66,13 +69,17 @@ final class ShareTree {
   }
 
   void erase() {
-    for (List<byte[]> row : rows) {
-      row.forEach(ShareTree::wipe);
+    for (List<OffHeap> row : rows) {
+      row.forEach(OffHeap::erase);
     }
   }
 
   static void wipe(byte[] bytes) {
     Arrays.fill(bytes, (byte) 0);
+  }
+
+  private static OffHeap parentOf(OffHeap left, OffHeap right) {
+    return new OffHeap(left.lend(first -> right.lend(second -> join(first, second))));
   }
 
   private static byte[] join(byte[] left, byte[] right) {
