@@ -34,7 +34,8 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
     LEAVE,
     LOSS,
     RETRY,
-    DOUBT
+    DOUBT,
+    AGE
   }
 
   /** Down the tree. The bases name the rosters that the sender holds. */

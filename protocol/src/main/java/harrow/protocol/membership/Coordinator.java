@@ -39,6 +39,14 @@ final class Coordinator {
   /** Attempts that fail at once must not follow each other at once. */
   private static final long RETRY_GAP_US = 100 * MS;
 
+  /**
+   * K7: a view is renewed at an age between these two, set by its id so that groups which formed
+   * together do not all rekey together. That leaves five minutes of the hour for the roll call.
+   */
+  private static final long EARLIEST_RENEWAL_US = 40 * 60 * SECOND;
+
+  private static final long LATEST_RENEWAL_US = 55 * 60 * SECOND;
+
   private static final int MAX_DOUBLINGS = 6;
 
   private final Agenda agenda;
@@ -54,6 +62,7 @@ final class Coordinator {
   private long unheardSinceUs = NEVER;
   private long neededSinceUs = NEVER;
   private long splitUs = LONG_AGO;
+  private long installedUs;
   private long grewUs;
   private int size;
 
@@ -69,6 +78,7 @@ final class Coordinator {
   }
 
   void viewInstalled(boolean lostMembers) {
+    installedUs = agenda.nowUs();
     splitUs = lostMembers ? agenda.nowUs() : splitUs;
     calledUs = LONG_AGO;
     standDown();
@@ -142,7 +152,7 @@ final class Coordinator {
       // A tree can turn over without losing anyone, and messages only travel towards its root.
       case NONE ->
           view.isSequencer() || summary.covered().cardinality() < view.roster().size()
-              ? null
+              ? renewal(view)
               : Cause.RETRY;
       case MERGE ->
           hasGathered(size >= staying + expected || agenda.nowUs() - splitUs < AFTER_SPLIT_US)
@@ -150,6 +160,11 @@ final class Coordinator {
               : null;
       case FROZEN -> hasGathered(true) ? Cause.RETRY : null;
     };
+  }
+
+  private @Nullable Cause renewal(View view) {
+    long spreadUs = Math.floorMod(view.id(), LATEST_RENEWAL_US - EARLIEST_RENEWAL_US);
+    return agenda.due(installedUs + EARLIEST_RENEWAL_US + spreadUs) ? Cause.AGE : null;
   }
 
   boolean isAlarmedSince(long timeUs) {

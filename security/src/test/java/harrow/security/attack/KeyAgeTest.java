@@ -1,0 +1,95 @@
+package harrow.security.attack;
+
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.Aead;
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Event;
+import harrow.protocol.link.Links;
+import harrow.security.mesh.Fields;
+import harrow.security.mesh.Host;
+import harrow.security.mesh.Mesh;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** K7 and S12: an attacker records a quiet group, and reads a member's memory later. */
+class KeyAgeTest {
+  private static final long MINUTE = 60 * SECOND;
+
+  /** A transport packet's type, index and counter. */
+  private static final int HEADER_BYTES = 7;
+
+  private final Mesh mesh = new Mesh(5);
+  private final List<Host> members = mesh.group("ana", "bo", "cy");
+  private final Host victim = members.getLast();
+
+  @Test
+  void aViewsKeyIsRenewedWithinTheHourAndNotInItsFirstHalf() {
+    for (int renewal = 0; renewal < 3; renewal++) {
+      String key = victim.view(GROUP).keyId();
+      mesh.runFor(30 * MINUTE);
+      assertThat(victim.view(GROUP).keyId()).isEqualTo(key);
+      List<String> before = victim.view(GROUP).members();
+      victim.forgetEvents();
+
+      mesh.await(30 * MINUTE, "a new key", () -> !victim.all(Event.View.class).isEmpty());
+      assertThat(victim.view(GROUP).keyId()).isNotEqualTo(key);
+      assertThat(victim.view(GROUP).cause()).isEqualTo("age");
+      assertThat(victim.view(GROUP).movedWith()).isEqualTo(before);
+    }
+    assertThat(victim.count(Counter.LINKS_DOWN)).isZero();
+  }
+
+  @Test
+  void memoryOpensNoPacketThatIsFourMinutesOld() {
+    mesh.runFor(5 * SECOND);
+    List<byte[]> tape = new ArrayList<>();
+    mesh.eavesdrop(sent -> {
+      if (sent.to().equals(victim.address())) {
+        tape.add(sent.bytes());
+      }
+    });
+    members.getFirst().send(GROUP, "soon forgotten");
+    mesh.runFor(SECOND);
+    mesh.eavesdrop(_ -> {});
+    long handshakes = victim.count(Counter.HANDSHAKES);
+    assertThat(tape).isNotEmpty().allMatch(this::memoryOpens);
+
+    mesh.runFor(4 * MINUTE);
+    assertThat(tape).noneMatch(this::memoryOpens);
+    assertThat(victim.count(Counter.HANDSHAKES)).isEqualTo(handshakes);
+  }
+
+  private boolean memoryOpens(byte[] packet) {
+    long counter = ByteBuffer.wrap(packet).getInt(HEADER_BYTES - Integer.BYTES);
+    int sealed = packet.length - HEADER_BYTES;
+    return Fields.<Links>named(victim.engine(), "links").all().stream()
+        .flatMap(link -> Fields.<Collection<?>>named(Fields.named(link, "line"), "open").stream())
+        .flatMap(session -> receivingCiphers(Fields.named(session, "keys")))
+        .anyMatch(cipher ->
+            cipher.open(
+                0,
+                counter,
+                packet,
+                0,
+                HEADER_BYTES,
+                packet,
+                HEADER_BYTES,
+                sealed,
+                new byte[sealed],
+                0));
+  }
+
+  private static Stream<Aead> receivingCiphers(Object keys) {
+    Aead current = Fields.named(Fields.named(keys, "receiving"), "cipher");
+    Aead previous = Fields.named(keys, "previous");
+    return Stream.of(current, previous).filter(Objects::nonNull);
+  }
+}
