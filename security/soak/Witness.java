@@ -1,9 +1,9 @@
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_void;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
@@ -18,123 +18,166 @@ import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.ProtectionDomain;
-import java.util.Arrays;
 import java.util.HexFormat;
 
 /**
- * A Java agent that writes down every secret of the key tree and of the sessions as it is made, and
- * every erasure, so that the soak knows what to look for. It keeps none of them. A node has no switch of its own that prints a secret.
+ * A Java agent that writes down every secret as it is made and as it is erased, so that the soak
+ * knows what to look for. A node has no switch of its own that prints a secret.
+ *
+ * <p>It allocates nothing for a secret. Its callers have secrets in arrays just then, and a
+ * collection that it caused would leave copies of them behind.
  */
 public final class Witness implements ClassFileTransformer {
-  private static final String KEY_TREE = "harrow.protocol.keytree";
-  private static final String SESSIONS = "harrow.protocol.session";
-  private static PrintStream out;
+  private static final int SECRET_BYTES = 32;
+  private static final ClassDesc SELF = ClassDesc.of("Witness");
+  private static final ThreadLocal<Doing> DOING = ThreadLocal.withInitial(Doing::new);
+  private static final byte[] LINE = new byte[128];
+  private static FileOutputStream out;
+  private static Field slot;
+
+  private static final class Doing {
+    /** Whether the last class to be entered, of those that make secrets, was a key tree's. */
+    boolean keyTree;
+
+    /** The drill abandons its engines, whose keys come from a fixed seed and protect nothing. */
+    boolean drill;
+  }
 
   public static void premain(String directory, Instrumentation jvm) throws IOException {
-    Path file = Path.of(directory, System.getenv("HARROW_LAB_NODE"));
-    out = new PrintStream(new FileOutputStream(file.toFile()), true);
+    out = new FileOutputStream(Path.of(directory, System.getenv("HARROW_LAB_NODE")).toFile());
     jvm.addTransformer(new Witness());
   }
 
   @Override
   public byte[] transform(
       ClassLoader loader, String name, Class<?> old, ProtectionDomain domain, byte[] code) {
+    if (name == null) {
+      return null;
+    } else if (name.startsWith("harrow/protocol/keytree/")) {
+      code = onEntry(code, null, "inKeyTree");
+    } else if (name.matches("harrow/protocol/session/.*|harrow/crypto/(RunKey|DeviceKey)")) {
+      return onEntry(code, null, "elsewhere");
+    }
     return switch (name) {
-      case "harrow/crypto/Secret" -> hook(code, "<init>", "secret");
-      case "harrow/crypto/OffHeap" -> hookErasure(hook(code, "<init>", "stored"));
-      case "harrow/protocol/keytree/ViewKey" -> hook(code, "<init>", "view");
-      case "harrow/protocol/keytree/Exchange" -> hook(code, "share", "share");
-      case "harrow/protocol/keytree/ShareTree" -> hook(code, "join", "share");
-      case null, default -> null;
+      case "harrow/crypto/OffHeap" -> onEntry(onReturn(code, "<init>", "made"), "erase", "erased");
+      case "harrow/node/drill/Drill" -> onExit(onEntry(code, "run", "drilling"));
+      case "harrow/protocol/keytree/ViewKey" -> onReturn(code, "<init>", "view");
+      case "harrow/protocol/keytree/Exchange" -> onReturn(code, "share", "share");
+      case "harrow/protocol/keytree/ShareTree" -> onReturn(code, "join", "share");
+      default -> name.startsWith("harrow/protocol/keytree/") ? code : null;
     };
   }
 
-  /** Passes what a constructor has made, or what a method returns, to one of ours. */
-  private static byte[] hook(byte[] code, String method, String callback) {
-    return ClassFile.of()
-        .transformClass(
-            ClassFile.of().parse(code),
-            ClassTransform.transformingMethodBodies(
-                model -> model.methodName().equalsString(method),
-                (body, instruction) -> {
-                  if (instruction instanceof ReturnInstruction) {
-                    (method.equals("<init>") ? body.aload(0) : body.dup())
-                        .invokestatic(
-                            ClassDesc.of("Witness"),
-                            callback,
-                            MethodTypeDesc.of(CD_void, CD_Object));
-                  }
-                  body.with(instruction);
-                }));
-  }
-
-  /** Passes an OffHeap to {@link #erasing} before it is overwritten. */
-  private static byte[] hookErasure(byte[] code) {
-    CodeTransform first =
+  /** Calls one of ours first in that method, or in all. Only erase passes its object. */
+  private static byte[] onEntry(byte[] code, String method, String callback) {
+    return edit(
+        code,
+        method,
         new CodeTransform() {
           @Override
           public void atStart(CodeBuilder body) {
-            body.aload(0)
-                .invokestatic(
-                    ClassDesc.of("Witness"), "erasing", MethodTypeDesc.of(CD_void, CD_Object));
+            call("erase".equals(method) ? body.aload(0) : body.aconst_null(), callback);
           }
 
           @Override
           public void accept(CodeBuilder body, CodeElement element) {
             body.with(element);
           }
-        };
+        });
+  }
+
+  /** Passes what a constructor has made, or what a method returns, to one of ours. */
+  private static byte[] onReturn(byte[] code, String method, String callback) {
+    return edit(code, method, (body, instruction) -> {
+      if (instruction instanceof ReturnInstruction) {
+        call(method.equals("<init>") ? body.aload(0) : body.dup(), callback);
+      }
+      body.with(instruction);
+    });
+  }
+
+  private static byte[] onExit(byte[] drill) {
+    return edit(drill, "run", (body, instruction) -> {
+      if (instruction instanceof ReturnInstruction) {
+        call(body.aconst_null(), "drilled");
+      }
+      body.with(instruction);
+    });
+  }
+
+  private static byte[] edit(byte[] code, String method, CodeTransform change) {
     return ClassFile.of()
         .transformClass(
             ClassFile.of().parse(code),
             ClassTransform.transformingMethodBodies(
-                model -> model.methodName().equalsString("erase"), first));
+                model -> method == null || model.methodName().equalsString(method), change));
   }
 
-  public static void secret(Object secret) throws ReflectiveOperationException {
-    if (isCalledFrom(KEY_TREE)) {
-      write("secret", field(secret, "bytes"));
+  private static void call(CodeBuilder body, String callback) {
+    body.invokestatic(SELF, callback, MethodTypeDesc.of(CD_void, CD_Object));
+  }
+
+  public static void inKeyTree(Object unused) {
+    DOING.get().keyTree = true;
+  }
+
+  public static void elsewhere(Object unused) {
+    DOING.get().keyTree = false;
+  }
+
+  public static void drilling(Object unused) {
+    DOING.get().drill = true;
+  }
+
+  public static void drilled(Object unused) {
+    DOING.remove();
+  }
+
+  /** A link's key is written for each copy, since its cipher keeps one of its own. */
+  public static void made(Object offHeap) throws Exception {
+    write(DOING.get().keyTree ? "secret " : "link ", slotOf(offHeap));
+  }
+
+  public static void erased(Object offHeap) throws Exception {
+    write("erased ", slotOf(offHeap));
+  }
+
+  public static void share(Object bytes) throws IOException {
+    write("secret ", bytes);
+  }
+
+  /** The last secret before this line is that view's message key. */
+  public static void view(Object key) throws Exception {
+    if (!DOING.get().drill) {
+      String keyId = (String) key.getClass().getMethod("keyId").invoke(key);
+      out.write(("view " + keyId + "\n").getBytes(US_ASCII));
     }
   }
 
-  /** A link's key is counted for each copy, since its cipher keeps one of its own. */
-  public static void stored(Object offHeap) throws ReflectiveOperationException {
-    if (!isCalledFrom(KEY_TREE) && isCalledFrom(SESSIONS)) {
-      write("link", offHeap);
+  private static Object slotOf(Object offHeap) throws ReflectiveOperationException {
+    if (slot == null) {
+      Field field = offHeap.getClass().getDeclaredField("slot");
+      field.setAccessible(true);
+      slot = field;
     }
+    return slot.get(offHeap);
   }
 
-  public static void erasing(Object offHeap) throws ReflectiveOperationException {
-    write("erased", offHeap);
-  }
-
-  private static boolean isCalledFrom(String prefix) {
-    return StackWalker.getInstance()
-        .walk(stack -> stack.anyMatch(frame -> frame.getClassName().startsWith(prefix)));
-  }
-
-  private static void write(String kind, Object offHeap) throws ReflectiveOperationException {
-    if (field(offHeap, "slot") instanceof ByteBuffer slot) {
-      byte[] bytes = new byte[slot.capacity()];
-      slot.get(0, bytes);
-      String hex = HexFormat.of().formatHex(bytes);
-      Arrays.fill(bytes, (byte) 0);
-      out.println(kind + " " + hex);
+  /** The secret is an array, a buffer, or null if it has been erased already. */
+  private static synchronized void write(String kind, Object secret) throws IOException {
+    if (secret == null || DOING.get().drill) {
+      return;
     }
-  }
-
-  private static Object field(Object owner, String name) throws ReflectiveOperationException {
-    Field field = owner.getClass().getDeclaredField(name);
-    field.setAccessible(true);
-    return field.get(owner);
-  }
-
-  public static void share(Object bytes) {
-    out.println("secret " + HexFormat.of().formatHex((byte[]) bytes));
-  }
-
-  /** The secret on the line before this one is that view's message key. */
-  public static void view(Object key) throws ReflectiveOperationException {
-    out.println("view " + key.getClass().getMethod("keyId").invoke(key));
+    int length = 0;
+    for (; length < kind.length(); length++) {
+      LINE[length] = (byte) kind.charAt(length);
+    }
+    for (int i = 0; i < SECRET_BYTES; i++) {
+      byte value = secret instanceof byte[] array ? array[i] : ((ByteBuffer) secret).get(i);
+      LINE[length++] = (byte) HexFormat.of().toHighHexDigit(value);
+      LINE[length++] = (byte) HexFormat.of().toLowHexDigit(value);
+    }
+    LINE[length++] = '\n';
+    out.write(LINE, 0, length);
   }
 }
