@@ -63,8 +63,12 @@ final class Deadlines {
       boolean heal = grows || unfinished;
       long deadlineUs =
           fromUs + evidence.history.deadlineUs(index, heal ? HEAL_US : SPLIT_US, core);
+      // A side that did without the allowance for a large message is judged without it too.
+      boolean decided =
+          deadlineUs <= untilUs
+              || (deadlineUs - epoch.messageUs() <= untilUs && side.agreedBy(untilUs).isPresent());
       boolean kept = true;
-      if (changed(before, nodes) && touches.alone(index) && deadlineUs <= untilUs) {
+      if (changed(before, nodes) && touches.alone(index) && decided) {
         kept = judge(epoch.step().orElseThrow(), side, heal, fromUs, deadlineUs);
       } else if (changed(before, nodes)) {
         findings.unjudged(epoch.step().orElseThrow(), heal);

@@ -114,7 +114,7 @@ public final class Epoch {
   }
 
   /** The longest that a message in flight takes on the uplink of any member. */
-  long messageUs() {
+  public long messageUs() {
     return messageUs;
   }
 
