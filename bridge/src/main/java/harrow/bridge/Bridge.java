@@ -46,9 +46,9 @@ public final class Bridge implements AutoCloseable {
   private final ChannelFuture bound;
 
   private Bridge(Path socket, InetSocketAddress listen, Consumer<String> log) throws IOException {
-    broker = new Broker(log);
-    client = Client.connect(socket, this::pass);
     Groups groups = new NodeGroups();
+    broker = new Broker(log, groups, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    client = Client.connect(socket, this::pass);
     bound =
         new ServerBootstrap()
             .group(loop)

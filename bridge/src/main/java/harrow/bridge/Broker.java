@@ -11,18 +11,25 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Hands what the groups deliver to the MQTT clients. Only the event loop calls it. */
 final class Broker {
   private final Consumer<String> log;
+  private final Groups groups;
+  private final LongSupplier clock;
+  private final Map<String, Reconciliation> reconciliations = new HashMap<>();
   private final Map<String, Session> sessions = new HashMap<>();
   private final Retained retained = new Retained();
   private final Repeats repeats = new Repeats();
 
-  Broker(Consumer<String> log) {
+  /** The clock counts milliseconds from any start, and never runs backwards. */
+  Broker(Consumer<String> log, Groups groups, LongSupplier clock) {
     this.log = log;
+    this.groups = groups;
+    this.clock = clock;
   }
 
   void attach(String clientId, Session session) {
@@ -37,7 +44,7 @@ final class Broker {
   }
 
   List<Publication> retained(String filter) {
-    return retained.matching(filter, nowS());
+    return retained.matching(filter, clock.getAsLong());
   }
 
   void log(String line) {
@@ -47,7 +54,10 @@ final class Broker {
   void on(Event event) {
     switch (event) {
       case Event.Message message -> repeats.admit(message).ifPresent(this::deliver);
-      case Event.View view -> publishView(view.group(), describe(view).getBytes(UTF_8));
+      case Event.View view -> {
+        reconcile(view);
+        publishView(view.group(), describe(view).getBytes(UTF_8));
+      }
       case Event.Left left -> {
         // Dropping the subscribers is how MQTT can tell them of a gap.
         log("out of " + left.group() + ": " + left.reason());
@@ -61,18 +71,42 @@ final class Broker {
     }
   }
 
+  private void reconcile(Event.View view) {
+    Optional.ofNullable(reconciliations.remove(view.group())).ifPresent(Reconciliation::end);
+    if (view.nextSeq() == 1) {
+      reconciliations.put(
+          view.group(), new Reconciliation(view, clock.getAsLong(), retained, groups));
+    } else {
+      // What it missed of this view may have replaced any value, and will not be said again in it.
+      retained.forget(view.group());
+    }
+  }
+
   private void deliver(Event.Message message) {
-    route(Envelope.unwrap(message.group(), message.payload()));
+    Optional<Reconciliation> current = Optional.ofNullable(reconciliations.get(message.group()));
+    switch (Envelope.unwrap(message.group(), message.payload())) {
+      case Publication publication -> route(publication, message.view(), message.seq());
+      case Envelope.Digest digest -> current.ifPresent(each -> each.onDigest(digest));
+      case Envelope.Again again ->
+          current.flatMap(each -> each.onAgain(again)).ifPresent(this::offer);
+    }
   }
 
   private void publishView(String group, byte[] body) {
-    route(new Publication(Topics.VIEWS + group, body, 1, true, MqttProperties.NO_PROPERTIES, ""));
+    route(
+        new Publication(Topics.VIEWS + group, body, 1, true, MqttProperties.NO_PROPERTIES, ""),
+        "",
+        0);
   }
 
-  private void route(Publication publication) {
+  private void route(Publication publication, String view, long seq) {
     if (publication.retain()) {
-      retained.keep(publication, nowS());
+      retained.keep(new Retained.Value(publication, view + "/" + seq, clock.getAsLong(), view));
     }
+    offer(publication);
+  }
+
+  private void offer(Publication publication) {
     List.copyOf(sessions.values()).forEach(session -> session.offer(publication));
   }
 
@@ -83,9 +117,5 @@ final class Broker {
     view.members().forEach(m -> json.withArrayProperty("members").add(m.toString()));
     view.movedWith().forEach(m -> json.withArrayProperty("moved_with").add(m.toString()));
     return json.toString();
-  }
-
-  private static long nowS() {
-    return TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
   }
 }

@@ -35,6 +35,21 @@ final class Envelope {
   private static final Map<String, Integer> NUMBERS =
       Map.of("format", PAYLOAD_FORMAT_INDICATOR, "expiry_s", PUBLICATION_EXPIRY_INTERVAL);
 
+  /** Centuries, and far from overflowing. */
+  private static final long MOST_AGE_MS = 1L << 44;
+
+  /** What {@link Again} may add to a retained publication's envelope. */
+  static final int AGAIN_BYTES = 128;
+
+  /** What a message of the group means to a bridge. */
+  sealed interface Content permits Publication, Digest, Again {}
+
+  /** Stands for the retained values that a bridge held when the view began. */
+  record Digest(String digest, String bridge) implements Content {}
+
+  /** A retained value for those who missed it, with its age when the view began. */
+  record Again(Publication publication, String id, long ageMs) implements Content {}
+
   private Envelope() {}
 
   static Payload wrap(Publication publication) {
@@ -46,8 +61,23 @@ final class Envelope {
         && !isEnvelope(body)) {
       return body;
     }
+    return new Payload.Text(describe(publication).toString());
+  }
+
+  static Payload wrap(Again again) {
+    ObjectNode json = describe(again.publication());
+    return new Payload.Text(json.put("again", again.id()).put("age_ms", again.ageMs()).toString());
+  }
+
+  static Payload wrap(String group, Digest digest) {
+    ObjectNode json = JSON.createObjectNode().put("mqtt", group);
+    json.put("retained_digest", digest.digest()).put("bridge", digest.bridge());
+    return new Payload.Text(json.toString());
+  }
+
+  private static ObjectNode describe(Publication publication) {
     ObjectNode json = JSON.createObjectNode().put("mqtt", publication.topic());
-    switch (body) {
+    switch (Payload.of(publication.body())) {
       case Payload.Text(String text) -> json.put("text", text);
       case Payload.Data(byte[] bytes) -> json.put("data", bytes);
     }
@@ -59,11 +89,11 @@ final class Envelope {
       json.put("origin", publication.origin());
     }
     writeProperties(publication.properties(), json);
-    return new Payload.Text(json.toString());
+    return json;
   }
 
   /** Any member can send anything, so what is not a sound envelope for its group is a bare body. */
-  static Publication unwrap(String group, Payload payload) {
+  static Content unwrap(String group, Payload payload) {
     Publication bare =
         new Publication(group, payload.bytes(), 1, false, MqttProperties.NO_PROPERTIES, "");
     if (!isEnvelope(payload)) {
@@ -75,13 +105,23 @@ final class Envelope {
       if (!Topics.isName(topic) || !Topics.firstLevel(topic).equals(group)) {
         return bare;
       }
-      return new Publication(
-          topic,
-          json.has("data") ? base64(json.get("data")) : json.path("text").asText().getBytes(UTF_8),
-          Math.clamp(json.path("qos").asInt(1), 0, 1),
-          json.path("retain").asBoolean(),
-          readProperties(json),
-          json.path("origin").asText());
+      if (json.has("retained_digest")) {
+        return new Digest(json.get("retained_digest").asText(), json.path("bridge").asText());
+      }
+      Publication publication =
+          new Publication(
+              topic,
+              json.has("data")
+                  ? base64(json.get("data"))
+                  : json.path("text").asText().getBytes(UTF_8),
+              Math.clamp(json.path("qos").asInt(1), 0, 1),
+              json.path("retain").asBoolean(),
+              readProperties(json),
+              json.path("origin").asText());
+      long ageMs = Math.clamp(json.path("age_ms").asLong(), 0, MOST_AGE_MS);
+      return json.has("again")
+          ? new Again(publication, json.get("again").asText(), ageMs)
+          : publication;
     } catch (IOException | IllegalArgumentException unsound) {
       return bare;
     }

@@ -94,9 +94,10 @@ final class Outbox {
   private void start(Entry entry) {
     Optional<String> refusal = entry.joined.join();
     Payload payload = Envelope.wrap(entry.publication);
+    int room = Payload.MAX_BYTES - (entry.publication.retain() ? Envelope.AGAIN_BYTES : 0);
     if (refusal.isPresent()) {
       entry.verdict = new Verdict(PubAck.NOT_AUTHORIZED, refusal.get());
-    } else if (payload.bytes().length > Payload.MAX_BYTES) {
+    } else if (payload.bytes().length > room) {
       entry.verdict = new Verdict(PubAck.QUOTA_EXCEEDED, "over 64 KiB with its topic: split it up");
     } else {
       boolean atLeastOnce = entry.publication.qos() == 1;

@@ -11,7 +11,8 @@ import java.util.List;
  * @param origin the publisher's client id if it asked not to hear itself, and otherwise empty
  */
 record Publication(
-    String topic, byte[] body, int qos, boolean retain, MqttProperties properties, String origin) {
+    String topic, byte[] body, int qos, boolean retain, MqttProperties properties, String origin)
+    implements Envelope.Content {
 
   String group() {
     return Topics.firstLevel(topic);

@@ -2,53 +2,75 @@ package harrow.bridge;
 
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 
-/** The last retained message that this bridge saw on each topic. Overflow drops the oldest. */
+/** The last retained message that this bridge knows on each topic. Overflow drops the oldest. */
 final class Retained {
   private static final long MOST_BYTES = 8 << 20;
   private static final int ENTRY_BYTES = 256;
 
-  private record Kept(Publication publication, long bytes, long sinceS) {}
+  /**
+   * A topic's value. An empty body has cleared the topic, and is kept so that a bridge which missed
+   * it cannot bring the old value back.
+   *
+   * @param id the view and number under which it was first delivered
+   * @param sinceMs when that was, on this bridge's clock
+   * @param datedIn the view in which every bridge was last told of it
+   */
+  record Value(Publication publication, String id, long sinceMs, String datedIn) {
+    /** Returns it with the time that it has left, or nothing if it has expired. */
+    Optional<Publication> servedAt(long nowMs) {
+      if (publication.properties().getProperty(MqttProperties.PUBLICATION_EXPIRY_INTERVAL)
+          instanceof IntegerProperty expiry) {
+        long leftS = Integer.toUnsignedLong(expiry.value()) - (nowMs - sinceMs) / 1000;
+        return leftS > 0 ? Optional.of(expiringIn(leftS, publication)) : Optional.empty();
+      }
+      return Optional.of(publication);
+    }
 
-  private final SequencedMap<String, Kept> byTopic = new LinkedHashMap<>();
+    private long bytes() {
+      return (long) ENTRY_BYTES + id.length() + publication.packetBytes(1);
+    }
+  }
+
+  private final SequencedMap<String, Value> byTopic = new LinkedHashMap<>();
   private long bytes;
 
-  /** An empty body clears its topic. */
-  void keep(Publication publication, long nowS) {
-    Kept old = byTopic.remove(publication.topic());
-    bytes -= old == null ? 0 : old.bytes();
-    if (publication.body().length > 0) {
-      Kept kept = new Kept(publication, (long) ENTRY_BYTES + publication.packetBytes(1), nowS);
-      byTopic.put(publication.topic(), kept);
-      bytes += kept.bytes();
-    }
+  void keep(Value value) {
+    remove(value.publication().topic());
+    byTopic.put(value.publication().topic(), value);
+    bytes += value.bytes();
     while (bytes > MOST_BYTES) {
       bytes -= byTopic.pollFirstEntry().getValue().bytes();
     }
   }
 
-  List<Publication> matching(String filter, long nowS) {
-    List<Publication> found = new ArrayList<>();
-    for (Kept kept : byTopic.values()) {
-      Publication publication = kept.publication();
-      if (!Topics.matches(filter, publication.topic())) {
-        continue;
-      }
-      if (publication.properties().getProperty(MqttProperties.PUBLICATION_EXPIRY_INTERVAL)
-          instanceof IntegerProperty expiry) {
-        long leftS = Integer.toUnsignedLong(expiry.value()) - (nowS - kept.sinceS());
-        if (leftS > 0) {
-          found.add(expiringIn(leftS, publication));
-        }
-      } else {
-        found.add(publication);
-      }
-    }
-    return found;
+  void forget(String group) {
+    of(group).forEach(value -> remove(value.publication().topic()));
+  }
+
+  private void remove(String topic) {
+    Value old = byTopic.remove(topic);
+    bytes -= old == null ? 0 : old.bytes();
+  }
+
+  Optional<Value> on(String topic) {
+    return Optional.ofNullable(byTopic.get(topic));
+  }
+
+  List<Value> of(String group) {
+    return byTopic.values().stream().filter(v -> v.publication().group().equals(group)).toList();
+  }
+
+  List<Publication> matching(String filter, long nowMs) {
+    return byTopic.values().stream()
+        .filter(value -> value.publication().body().length > 0)
+        .filter(value -> Topics.matches(filter, value.publication().topic()))
+        .flatMap(value -> value.servedAt(nowMs).stream())
+        .toList();
   }
 
   private static Publication expiringIn(long seconds, Publication old) {

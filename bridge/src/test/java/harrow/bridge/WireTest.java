@@ -31,27 +31,26 @@ class WireTest {
 
   private final List<Sent> sent = new ArrayList<>();
   private final List<String> log = new ArrayList<>();
-  private final Broker broker = new Broker(log::add);
+  private final Groups groups =
+      new Groups() {
+        @Override
+        public CompletableFuture<Optional<String>> join(String group) {
+          return CompletableFuture.completedFuture(
+              group.equals("g") ? Optional.empty() : Optional.of("not granted"));
+        }
+
+        @Override
+        public CompletableFuture<Outcome> send(Send send) {
+          sent.add(new Sent(send, new CompletableFuture<>()));
+          return sent.getLast().outcome();
+        }
+      };
+  private final Broker broker = new Broker(log::add, groups, () -> 0);
   private EmbeddedChannel channel = dial();
 
   private EmbeddedChannel dial() {
     EmbeddedChannel dialled = new EmbeddedChannel();
-    Bridge.serve(
-        dialled.pipeline(),
-        broker,
-        new Groups() {
-          @Override
-          public CompletableFuture<Optional<String>> join(String group) {
-            return CompletableFuture.completedFuture(
-                group.equals("g") ? Optional.empty() : Optional.of("not granted"));
-          }
-
-          @Override
-          public CompletableFuture<Outcome> send(Send send) {
-            sent.add(new Sent(send, new CompletableFuture<>()));
-            return sent.getLast().outcome();
-          }
-        });
+    Bridge.serve(dialled.pipeline(), broker, groups);
     return dialled;
   }
 

@@ -31,7 +31,7 @@ public final class MqttFuzzer implements Groups {
           .parseHex("101000044d5154540502000000" + "00037e7e7e" + "82090001000003672f2300");
 
   private final List<String> log = new ArrayList<>();
-  private final Broker broker = new Broker(log::add);
+  private final Broker broker = new Broker(log::add, this, () -> 0);
   private final Queue<Send> sent = new ArrayDeque<>();
   private final List<Throwable> unwritable = new ArrayList<>();
   private long seq;

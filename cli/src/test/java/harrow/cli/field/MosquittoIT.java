@@ -61,6 +61,23 @@ class MosquittoIT {
         .containsExactly("ops/river/level before", "ops/river/level far", "ops/river/level after");
   }
 
+  @Test
+  void afterAHealEveryBridgeRetainsTheLatestValue() {
+    String publish = "mosquitto_pub -q 1 -r -t ops/well/depth -m ";
+    subscribe(field.ben, "-t ops/none").kill();
+    Job dashboard = subscribe(field.cho, "-t ops/well/depth");
+    field.ana.run(publish + "4.2");
+    field.isolate(field.cho);
+    field.ana.sees(2);
+    field.ana.run(publish + "9.9");
+
+    field.heal();
+    dashboard.shows("depth 4.2\n").shows("depth 9.9\n").kill();
+    for (Laptop laptop : field.laptops()) {
+      assertThat(laptop.run("mosquitto_sub -t ops/well/depth -C 1").out()).isEqualTo("9.9\n");
+    }
+  }
+
   /** Longer than the bridge's queues, of 128 publications and of 256 events. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})

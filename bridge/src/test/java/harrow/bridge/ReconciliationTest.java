@@ -1,0 +1,179 @@
+package harrow.bridge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.client.Event;
+import harrow.client.Member;
+import harrow.client.Outcome;
+import harrow.client.Payload;
+import harrow.client.Send;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three bridges whose clocks began years apart. The test plays the group {@code g}. */
+class ReconciliationTest {
+  private record Sent(Send send, CompletableFuture<Outcome> outcome) {}
+
+  private final Queue<Sent> sent = new ArrayDeque<>();
+  private final Peer ana = new Peer("ana", 0);
+  private final Peer ben = new Peer("ben", 1L << 36);
+  private final Peer cho = new Peer("cho", -1L << 36);
+  private final List<Peer> all = List.of(ana, ben, cho);
+  private long nowMs;
+  private int views;
+  private int seq;
+
+  ReconciliationTest() {
+    view(ana, ben, cho);
+    publish("4.2", ana, ben, cho);
+    view(ana, ben);
+    view(cho);
+    deliverAll(ana, ben);
+  }
+
+  @Test
+  void aValueThatOneSideMissedReplacesItsStaleOne() {
+    publish("9.9", ana, ben);
+    heal();
+    assertThat(all).allMatch(peer -> peer.serves("9.9"));
+  }
+
+  @Test
+  void whenBothSidesPublishedTheLaterWins() {
+    publish("5.0", ana, ben);
+    publish("6.0", ana, ben);
+    publish("7.0", cho);
+    heal();
+    assertThat(all).allMatch(peer -> peer.serves("7.0"));
+  }
+
+  @Test
+  void aClearedTopicStaysClear() {
+    publish("", cho);
+    heal();
+    assertThat(all).allMatch(Peer::serves);
+  }
+
+  @Test
+  void whatIsPublishedAfterTheHealBeatsWhatIsSentAgain() {
+    publish("9.9", cho);
+    view(ana, ben, cho);
+    publish("1.0", ana, ben, cho);
+    deliverAll(ana, ben, cho);
+    assertThat(all).allMatch(peer -> peer.serves("1.0"));
+  }
+
+  /** Ben's clock makes his value younger than Cho's, or older, while Ana's says the opposite. */
+  @ParameterizedTest
+  @ValueSource(ints = {-3000, 3000})
+  void bridgesAgreeThoughTheirClocksOrderTheValuesDifferently(int driftMs) {
+    publish(driftMs < 0 ? "5.0" : "6.0", driftMs < 0 ? new Peer[] {ana, ben} : new Peer[] {cho});
+    publish(driftMs < 0 ? "6.0" : "5.0", driftMs < 0 ? new Peer[] {cho} : new Peer[] {ana, ben});
+    ben.offsetMs += driftMs;
+    view(cho, ana, ben);
+    deliverAll(cho, ana, ben);
+    assertThat(all).allMatch(peer -> peer.serves(driftMs < 0 ? "6.0" : "5.0"));
+  }
+
+  @Test
+  void aBridgeThatHadNothingLearnsTheValue() {
+    Peer dev = new Peer("dev", 0);
+    view(ana, dev);
+    deliverAll(ana, dev);
+    assertThat(dev.serves("4.2")).isTrue();
+  }
+
+  @Test
+  void bridgesThatAgreeSendOnlyTheirDigests() {
+    publish("9.9", ana, ben);
+    heal();
+    view(ana, ben, cho);
+    assertThat(deliverAll(ana, ben, cho)).isEqualTo(3);
+  }
+
+  @Test
+  void aBridgeThatComesLateIntoAViewDropsWhatMayBeStale() {
+    cho.broker.on(
+        new Event.View("g", "late", cho.me, List.of(ana.me, cho.me), List.of(cho.me), "key", 5));
+    assertThat(cho.serves()).isTrue();
+  }
+
+  private void heal() {
+    view(ana, ben, cho);
+    deliverAll(ana, ben, cho);
+  }
+
+  private void view(Peer... side) {
+    nowMs += 1000;
+    String id = "v" + ++views;
+    List<Member> members = Stream.of(side).map(peer -> peer.me).toList();
+    for (Peer peer : side) {
+      peer.view = id;
+      peer.broker.on(new Event.View("g", id, peer.me, members, List.of(peer.me), "key", 1));
+    }
+  }
+
+  private void publish(String text, Peer... side) {
+    nowMs += 1000;
+    deliver(
+        new Payload.Text("{\"mqtt\":\"g/level\",\"text\":\"%s\",\"retain\":true}".formatted(text)),
+        side);
+  }
+
+  private int deliverAll(Peer... side) {
+    int count = 0;
+    for (Sent next; (next = sent.poll()) != null; count++) {
+      assertThat(next.send().view()).contains(side[0].view);
+      deliver(next.send().payload(), side);
+      next.outcome().complete(new Outcome.Stable(side[0].view, seq, List.of()));
+    }
+    return count;
+  }
+
+  private void deliver(Payload payload, Peer... side) {
+    seq++;
+    for (Peer peer : side) {
+      peer.broker.on(new Event.Message("g", peer.view, seq, ana.me, payload));
+    }
+  }
+
+  private final class Peer implements Groups {
+    final Member me;
+    final Broker broker;
+    long offsetMs;
+    String view = "";
+
+    Peer(String name, long startMs) {
+      me = Member.parse(name + "/1");
+      offsetMs = startMs;
+      broker = new Broker(_ -> {}, this, () -> nowMs + offsetMs);
+    }
+
+    boolean serves(String... values) {
+      return broker.retained("g/#").stream()
+          .map(publication -> new String(publication.body(), UTF_8))
+          .toList()
+          .equals(List.of(values));
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> join(String group) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    @Override
+    public CompletableFuture<Outcome> send(Send send) {
+      Sent entry = new Sent(send, new CompletableFuture<>());
+      sent.add(entry);
+      return entry.outcome();
+    }
+  }
+}
