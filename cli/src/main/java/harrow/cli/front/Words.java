@@ -6,6 +6,7 @@ import harrow.client.Payload;
 import java.util.Collection;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Names, outcomes and payloads as a person would say them. */
 public final class Words {
@@ -42,22 +43,38 @@ public final class Words {
     return DIGIT_GROUP.matcher(digits).replaceAll("$1-");
   }
 
-  public static String outcome(Outcome outcome) {
+  /** Takes the names that the node misses from the group, who were in no position to get it. */
+  public static String outcome(Outcome outcome, List<String> away) {
     return switch (outcome) {
-      case Outcome.Stable stable when stable.alone() ->
-          Ink.WARN.on("stable, but you are alone: no one else heard it");
-      case Outcome.Stable stable ->
-          Ink.GOOD.on("stable: reached all " + stable.reached().size() + " members");
-      case Outcome.Partial partial ->
-          Ink.WARN.on(
-              "partial: reached %d of %d members; missing %s"
-                  .formatted(
-                      partial.reached().size(),
-                      partial.reached().size() + partial.missing().size(),
-                      list(names(partial.missing()))));
+      case Outcome.Confirmed confirmed -> confirmed(confirmed, away);
       case Outcome.Unknown _ -> Ink.BAD.on("unknown: it may not have arrived; send it again");
       case Outcome.Refused refused -> Ink.BAD.on("refused: " + refused.reason());
     };
+  }
+
+  private static String confirmed(Outcome.Confirmed outcome, List<String> away) {
+    List<String> reached = names(outcome.reached());
+    List<String> missing =
+        Stream.concat(
+                names(outcome.missing()).stream(),
+                away.stream().filter(name -> !reached.contains(name)))
+            .distinct()
+            .sorted()
+            .toList();
+    boolean stable = outcome instanceof Outcome.Stable;
+    if (stable && outcome.alone()) {
+      String who = missing.isEmpty() ? "" : "; missing " + list(missing);
+      return Ink.WARN.on("stable, but you are alone: no one else heard it" + who);
+    } else if (stable && missing.isEmpty()) {
+      return Ink.GOOD.on("stable: reached all " + reached.size() + " members");
+    }
+    return Ink.WARN.on(
+        "%s: reached %d of %d members; missing %s"
+            .formatted(
+                stable ? "stable" : "partial",
+                reached.size(),
+                reached.size() + missing.size(),
+                list(missing)));
   }
 
   /** Returns one line in which another member's control characters cannot drive the terminal. */

@@ -73,7 +73,8 @@ final class ChatRoom {
   synchronized void settled(Line line, Outcome outcome) {
     open.remove(line);
     redraw();
-    print(Ink.BOLD.on(name + ":") + " " + line.text + "  [" + Words.outcome(outcome) + "]");
+    String ending = Words.outcome(outcome, narrator.away(group));
+    print(Ink.BOLD.on(name + ":") + " " + line.text + "  [" + ending + "]");
   }
 
   private void heard(Event.Message message) {

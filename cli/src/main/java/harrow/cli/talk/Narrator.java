@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -17,7 +18,7 @@ import java.util.function.Predicate;
 final class Narrator {
   private final Function<String, List<String>> missingFrom;
   private final Map<String, Event.View> views = new HashMap<>();
-  private final Map<String, List<String>> lost = new HashMap<>();
+  private final Map<String, List<String>> lost = new ConcurrentHashMap<>();
 
   /** Takes a way to learn which names are gone from a group without having left it. */
   Narrator(Function<String, List<String>> missingFrom) {
@@ -51,9 +52,14 @@ final class Narrator {
     };
   }
 
+  /** The names that were missing from a group at the last view told. Any thread may ask. */
+  List<String> away(String group) {
+    return lost.getOrDefault(group, List.of());
+  }
+
   private String change(Event.View view) {
     List<String> missing = missingFrom.apply(view.group());
-    List<String> wasLost = lost.getOrDefault(view.group(), List.of());
+    List<String> wasLost = away(view.group());
     lost.put(view.group(), missing);
     Event.View before = views.put(view.group(), view);
     String key = Words.key(view.keyId());

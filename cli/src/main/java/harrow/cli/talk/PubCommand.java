@@ -30,6 +30,7 @@ import picocli.CommandLine.Parameters;
     header = "Send a message, and say who got it.",
     description = {
       "Without MESSAGE, sends each line of standard input.",
+      "Names those who are missing from the group, and so did not get it.",
       "Exits 0 only if every message was confirmed: stable, or partial."
     },
     footerHeading = "%nExamples:%n",
@@ -84,6 +85,7 @@ public final class PubCommand implements Callable<Integer> {
   @Mixin private final NodeOption node = new NodeOption();
 
   private final Phaser open = new Phaser(1);
+  private Narrator narrator = new Narrator(_ -> List.of());
   private volatile boolean allConfirmed = true;
 
   @Override
@@ -91,12 +93,15 @@ public final class PubCommand implements Callable<Integer> {
     if (minMembers < 1 || holdS < 0) {
       throw new IllegalArgumentException("--min-members starts at 1, and --hold at 0");
     }
-    try (Client client = node.connect(_ -> {})) {
-      NodeOption.await(client.join(group));
-      try {
-        sendAll(client);
-      } finally {
-        open.arriveAndAwaitAdvance();
+    try (Client aside = node.connect(_ -> {})) {
+      narrator = Narrator.asking(aside);
+      try (Client client = node.connect(narrator::tell)) {
+        NodeOption.await(client.join(group));
+        try {
+          sendAll(client);
+        } finally {
+          open.arriveAndAwaitAdvance();
+        }
       }
     }
     return allConfirmed ? 0 : 1;
@@ -152,11 +157,13 @@ public final class PubCommand implements Callable<Integer> {
     if (!confirmed) {
       allConfirmed = false;
     }
+    List<String> away = narrator.away(group);
     if (json) {
       var result = Json.outcome(outcome).put("group", group);
+      away.forEach(result.putArray("away")::add);
       System.out.println(line == 0 ? result : result.put("line", line));
     } else {
-      (confirmed ? System.out : System.err).println(label(line) + Words.outcome(outcome));
+      (confirmed ? System.out : System.err).println(label(line) + Words.outcome(outcome, away));
     }
     open.arriveAndDeregister();
   }

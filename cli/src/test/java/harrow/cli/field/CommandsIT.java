@@ -88,6 +88,10 @@ class CommandsIT {
     sub.shows("Split: lost touch with cho");
     field.cho.sees(1);
     assertThat(field.ana.run("harrow status").out()).contains("missing: cho");
+    assertThat(field.ana.run("harrow pub ops --json 'evacuate now'").out())
+        .contains("\"away\":[\"cho\"]");
+    assertThat(field.ana.run("harrow pub ops 'evacuate now'").out())
+        .isEqualTo("stable: reached 2 of 3 members; missing cho\n");
     assertThat(field.cho.run("harrow pub ops anyone").out()).contains("stable", "alone");
     assertThat(field.cho.run("harrow pub ops --json anyone").out()).contains("\"alone\":true");
 
@@ -95,7 +99,7 @@ class CommandsIT {
     field.heal();
     held.succeeds();
     sub.shows("Merged: back in touch with cho").shows("back again").kill();
-    assertThat(sub.out()).isEqualTo("back again\n");
+    assertThat(sub.out()).isEqualTo("evacuate now\nevacuate now\nback again\n");
   }
 
   @Test
