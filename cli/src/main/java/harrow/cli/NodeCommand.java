@@ -46,7 +46,7 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--site",
       paramLabel = "NAME",
-      description = "The same for nodes that share a local network. It only saves traffic.")
+      description = "The same for nodes that share a local network. Capped uplinks need it.")
   private @Nullable String site;
 
   @Option(
