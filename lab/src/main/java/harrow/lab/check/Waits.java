@@ -2,9 +2,9 @@ package harrow.lab.check;
 
 import harrow.lab.record.SeatRecord;
 import harrow.lab.record.Spread;
+import harrow.lab.scenario.Priority;
 import harrow.lab.schedule.Epoch;
 import harrow.lab.schedule.History;
-import harrow.protocol.api.Priority;
 
 /** Counts a group's messages and sorts their waits: in all, calm, hit, by second and by event. */
 final class Waits {

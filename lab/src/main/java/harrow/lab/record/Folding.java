@@ -1,6 +1,6 @@
 package harrow.lab.record;
 
-import harrow.protocol.api.Priority;
+import harrow.lab.scenario.Priority;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.EnumMap;

@@ -3,7 +3,7 @@ package harrow.lab.record;
 import harrow.lab.plan.Plan;
 import harrow.lab.record.SeatRecord.Ending;
 import harrow.lab.record.SeatRecord.Sent;
-import harrow.protocol.api.Priority;
+import harrow.lab.scenario.Priority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,6 @@
 package harrow.lab.record;
 
-import harrow.protocol.api.Priority;
+import harrow.lab.scenario.Priority;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package harrow.lab.record;
 
-import harrow.protocol.api.Priority;
+import harrow.lab.scenario.Priority;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package harrow.lab.scenario;
 
-import harrow.protocol.api.Priority;
 import java.util.OptionalInt;
 
 /**

@@ -2,7 +2,6 @@ package harrow.lab.scenario;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
-import harrow.protocol.api.Priority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -12,6 +12,7 @@ import harrow.node.clients.Request;
 import harrow.protocol.api.Audit;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -57,8 +58,16 @@ final class ClientSocket implements Connection, Outlet {
             new Payload(payload, false),
             holdMs,
             0,
-            handling.priority(),
+            priorityOf(handling),
             ""));
+  }
+
+  private static Priority priorityOf(Handling handling) {
+    return switch (handling.priority()) {
+      case URGENT -> Priority.URGENT;
+      case NORMAL -> Priority.NORMAL;
+      case BULK -> Priority.BULK;
+    };
   }
 
   @Override

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.lab.record.Outcome;
 import harrow.lab.report.Report;
 import harrow.lab.scenario.Handling;
-import harrow.protocol.api.Priority;
+import harrow.lab.scenario.Priority;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 

@@ -3,7 +3,6 @@ package harrow.lab.planted;
 import harrow.lab.attacker.Transcript;
 import harrow.lab.plan.Plan;
 import harrow.lab.record.Recording;
-import harrow.protocol.api.Priority;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -49,8 +48,7 @@ public final class Variant extends ClassLoader {
 
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    // A plan names priorities, so both sides must share that type.
-    if (COPIED.stream().noneMatch(name::startsWith) || name.equals(Priority.class.getName())) {
+    if (COPIED.stream().noneMatch(name::startsWith)) {
       return super.loadClass(name, resolve);
     }
     synchronized (getClassLoadingLock(name)) {
