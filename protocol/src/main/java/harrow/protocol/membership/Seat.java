@@ -55,9 +55,7 @@ final class Seat {
   private final Farewells farewells;
   private final Unlisted unlisted;
 
-  /**
-   * Children that were given up after they had answered, and so will be listed all the same (V4).
-   */
+  /** Children that were lost after they had answered, and so will be listed all the same (V4). */
   private final Set<Link> lostOnceFolded = new HashSet<>();
 
   private Shape.@Nullable Terrain shapedFor;
@@ -131,6 +129,9 @@ final class Seat {
       case TreeFrame.Sighted sighted -> merge.onSighted(sighted);
       case TreeFrame.Absent _ -> {
         holdSendsFor(from);
+        // V14: this is all that a joiner says if it leaves between its answer and its first view.
+        rekey.childLeft(from);
+        noteIfFoldedIn(from);
         part(from);
         scout.onAbsent(from);
       }
@@ -172,9 +173,7 @@ final class Seat {
     unlisted.onReset(link);
     holdSendsFor(link);
     View view = newest();
-    if (rekey.hasFoldedIn(link)) {
-      lostOnceFolded.add(link);
-    }
+    noteIfFoldedIn(link);
     if (view != null && view.lists(link) && (tree.isParent(link) || tree.child(link) != null)) {
       BitSet lost = view.followers().coveredBy(link);
       lost.set(view.roster().indexOf(link.name()));
@@ -187,6 +186,12 @@ final class Seat {
       }
     } else {
       cut(link);
+    }
+  }
+
+  private void noteIfFoldedIn(Link lost) {
+    if (rekey.hasFoldedIn(lost)) {
+      lostOnceFolded.add(lost);
     }
   }
 
@@ -289,13 +294,13 @@ final class Seat {
     unlisted.onInstalled(view.roster());
     BitSet doomed = new BitSet();
     for (Link link : lostOnceFolded) {
+      holdSendsFor(link);
       if (view.lists(link) && tree.child(link) == null) {
         doomed.set(view.roster().indexOf(link.name()));
       }
     }
     lostOnceFolded.clear();
     if (!doomed.isEmpty()) {
-      view.holdSends();
       raise(new Alarm(group, view.id(), doomed));
     }
   }
