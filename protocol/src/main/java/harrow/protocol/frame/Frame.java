@@ -27,6 +27,7 @@ public sealed interface Frame permits Frame.ForGroup, StreamFrame, NodeFrame {
     return this instanceof TreeFrame.Hello
         || this instanceof TreeFrame.Sighted
         || this instanceof TreeFrame.Nudge
+        || this instanceof NodeFrame.Beacon
         || this instanceof NodeFrame.Claim
         || this instanceof NodeFrame.Referral;
   }

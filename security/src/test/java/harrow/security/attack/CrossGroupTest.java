@@ -12,6 +12,7 @@ import harrow.protocol.api.Result;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.NodeFrame.Beacon;
 import harrow.protocol.frame.NodeFrame.Claim;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
@@ -125,6 +126,15 @@ class CrossGroupTest {
     members.forEach(member -> flood(member, mallory.host, _ -> claim));
   }
 
+  /** Each names a better root than the last, which a node would tell all its children at once. */
+  @Test
+  void aFloodOfBeaconsIsNotPassedOn() {
+    for (Host member : members) {
+      long best = Long.MIN_VALUE + (members.size() - members.indexOf(member)) * 1_000_000L;
+      flood(member, mallory.host, 20_000, i -> new Beacon(best - i, 1, false, 1));
+    }
+  }
+
   @Test
   void aFloodOfCallsIsNotPassedOn() {
     mallory.hand.say(relay, new Hello(GROUP, new Place(List.of(0L), true), true));
@@ -133,8 +143,12 @@ class CrossGroupTest {
     flood(relay, mallory.host, i -> new Call(GROUP, i, Cause.RETRY, 1, List.of()));
   }
 
-  /** Most of the flood is left out, and the queues are filled as it would have filled them. */
   private void flood(Host victim, Host from, IntFunction<Frame> frames) {
+    flood(victim, from, 3000, frames);
+  }
+
+  /** Most of the flood is left out, and the queues are filled as it would have filled them. */
+  private void flood(Host victim, Host from, int count, IntFunction<Frame> frames) {
     Implant inVictim = new Implant(victim);
     byte[] filler = Codec.encode(new Submit(0, List.of(new Entry(0, 1, new byte[16 << 10]))));
     for (Host member : members) {
@@ -142,7 +156,7 @@ class CrossGroupTest {
         inVictim.say(member, filler);
       }
     }
-    for (int i = 0; i < 3000; i++) {
+    for (int i = 0; i < count; i++) {
       inVictim.hear(from, frames.apply(i));
     }
     mesh.runFor(2 * SECOND);
