@@ -47,7 +47,7 @@ public final class Bridge implements AutoCloseable {
 
   private Bridge(Path socket, InetSocketAddress listen, Consumer<String> log) throws IOException {
     Groups groups = new NodeGroups();
-    broker = new Broker(log, groups, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    broker = new Broker(log, groups, Uptime::nowMs);
     client = Client.connect(socket, this::pass);
     bound =
         new ServerBootstrap()

@@ -25,7 +25,7 @@ final class Broker {
   private final Retained retained = new Retained();
   private final Repeats repeats = new Repeats();
 
-  /** The clock counts milliseconds from any start, and never runs backwards. */
+  /** The clock counts milliseconds from any start, and neither stops nor runs backwards. */
   Broker(Consumer<String> log, Groups groups, LongSupplier clock) {
     this.log = log;
     this.groups = groups;
@@ -59,6 +59,7 @@ final class Broker {
         publishView(view.group(), describe(view).getBytes(UTF_8));
       }
       case Event.Left left -> {
+        stopReconciling(left.group());
         // Dropping the subscribers is how MQTT can tell them of a gap.
         log("out of " + left.group() + ": " + left.reason());
         publishView(left.group(), new byte[0]);
@@ -71,8 +72,12 @@ final class Broker {
     }
   }
 
+  private void stopReconciling(String group) {
+    Optional.ofNullable(reconciliations.remove(group)).ifPresent(Reconciliation::end);
+  }
+
   private void reconcile(Event.View view) {
-    Optional.ofNullable(reconciliations.remove(view.group())).ifPresent(Reconciliation::end);
+    stopReconciling(view.group());
     if (view.nextSeq() == 1) {
       reconciliations.put(
           view.group(), new Reconciliation(view, clock.getAsLong(), retained, groups));
@@ -84,6 +89,7 @@ final class Broker {
 
   private void deliver(Event.Message message) {
     Optional<Reconciliation> current = Optional.ofNullable(reconciliations.get(message.group()));
+    reconciliations.values().forEach(Reconciliation::retry);
     switch (Envelope.unwrap(message.group(), message.payload())) {
       case Publication publication -> route(publication, message.view(), message.seq());
       case Envelope.Digest digest -> current.ifPresent(each -> each.onDigest(digest));

@@ -4,16 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harrow.bridge.Retained.Value;
 import harrow.client.Event;
+import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Priority;
 import harrow.client.Send;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /**
@@ -35,6 +36,9 @@ final class Reconciliation {
 
   /** By topic, the youngest that lost to a value whose age only this bridge's clock has told. */
   private final Map<String, Value> rivals = new HashMap<>();
+
+  /** At most the digest and one value. */
+  private final List<Runnable> retries = new ArrayList<>();
 
   private boolean announced;
   private Optional<String> speaker = Optional.empty();
@@ -58,7 +62,7 @@ final class Reconciliation {
 
   private void announce() {
     announced = true;
-    var _ = send(Envelope.wrap(view.group(), new Envelope.Digest(digest, self)));
+    send(Envelope.wrap(view.group(), new Envelope.Digest(digest, self)), () -> {});
   }
 
   void onDigest(Envelope.Digest heard) {
@@ -84,7 +88,7 @@ final class Reconciliation {
           Envelope.wrap(
               new Envelope.Again(value.publication(), value.id(), beganMs - value.sinceMs()));
       if (payload.bytes().length <= Payload.MAX_BYTES) {
-        var _ = send(payload).thenRun(() -> resend(rest));
+        send(payload, () -> resend(rest));
         return;
       }
     }
@@ -124,8 +128,24 @@ final class Reconciliation {
     ended = true;
   }
 
-  private CompletableFuture<?> send(Payload payload) {
-    return groups.send(
-        Send.of(view.group(), payload).withPriority(Priority.BULK).onlyInView(view.view()));
+  /** A busy node refuses bulk first, and each delivery shows that it may have room again. */
+  void retry() {
+    List<Runnable> due = List.copyOf(retries);
+    retries.clear();
+    due.forEach(Runnable::run);
+  }
+
+  private void send(Payload payload, Runnable next) {
+    Send send = Send.of(view.group(), payload).withPriority(Priority.BULK).onlyInView(view.view());
+    var _ =
+        groups
+            .send(send)
+            .thenAccept(outcome -> {
+              if (outcome instanceof Outcome.Refused) {
+                retries.add(() -> send(payload, next));
+              } else {
+                next.run();
+              }
+            });
   }
 }

@@ -83,6 +83,25 @@ class ReconciliationTest {
     assertThat(all).allMatch(peer -> peer.serves(driftMs < 0 ? "6.0" : "5.0"));
   }
 
+  /** A busy node refuses bulk first. Three digests come before the two values. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void whatTheNodeRefusesIsSentAgain(int refusedFrom) {
+    publish("9.9", ana, ben);
+    view(ana, ben, cho);
+    for (int i = 0; i < refusedFrom; i++) {
+      deliverNext(ana, ben, cho);
+    }
+    for (Sent next; (next = sent.poll()) != null; ) {
+      next.outcome().complete(new Outcome.Refused("too many sends are waiting"));
+    }
+
+    deliver(new Payload.Text("one of those that kept the node busy"), ana, ben, cho);
+    deliverAll(ana, ben, cho);
+
+    assertThat(all).allMatch(peer -> peer.serves("9.9"));
+  }
+
   @Test
   void aBridgeThatHadNothingLearnsTheValue() {
     Peer dev = new Peer("dev", 0);
@@ -130,12 +149,17 @@ class ReconciliationTest {
 
   private int deliverAll(Peer... side) {
     int count = 0;
-    for (Sent next; (next = sent.poll()) != null; count++) {
-      assertThat(next.send().view()).contains(side[0].view);
-      deliver(next.send().payload(), side);
-      next.outcome().complete(new Outcome.Stable(side[0].view, seq, List.of()));
+    for (; !sent.isEmpty(); count++) {
+      deliverNext(side);
     }
     return count;
+  }
+
+  private void deliverNext(Peer... side) {
+    Sent next = sent.remove();
+    assertThat(next.send().view()).contains(side[0].view);
+    deliver(next.send().payload(), side);
+    next.outcome().complete(new Outcome.Stable(side[0].view, seq, List.of()));
   }
 
   private void deliver(Payload payload, Peer... side) {
