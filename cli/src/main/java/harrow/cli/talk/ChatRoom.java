@@ -73,7 +73,7 @@ final class ChatRoom {
   synchronized void settled(Line line, Outcome outcome) {
     open.remove(line);
     redraw();
-    String ending = Words.outcome(outcome, narrator.away(group));
+    String ending = Words.outcome(outcome, narrator.away(group, outcome));
     print(Ink.BOLD.on(name + ":") + " " + line.text + "  [" + ending + "]");
   }
 

@@ -4,20 +4,21 @@ import harrow.cli.front.Words;
 import harrow.client.Client;
 import harrow.client.Event;
 import harrow.client.Member;
+import harrow.client.Outcome;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Tells of joins, leaves, splits and merges in plain sentences. */
 final class Narrator {
   private final Function<String, List<String>> missingFrom;
-  private final Map<String, Event.View> views = new HashMap<>();
+  private final Map<String, Event.View> views = new ConcurrentHashMap<>();
   private final Map<String, List<String>> lost = new ConcurrentHashMap<>();
 
   /** Takes a way to learn which names are gone from a group without having left it. */
@@ -52,14 +53,27 @@ final class Narrator {
     };
   }
 
-  /** The names that were missing from a group at the last view told. Any thread may ask. */
-  List<String> away(String group) {
-    return lost.getOrDefault(group, List.of());
+  /**
+   * The names that were in no position to get a message. Its outcome may follow a heal, so these
+   * are not only the missing, but also those who have come since its view. Any thread may ask.
+   */
+  List<String> away(String group, Outcome outcome) {
+    List<String> missing = lost.getOrDefault(group, List.of());
+    Event.View latest = views.get(group);
+    if (latest == null || !(outcome instanceof Outcome.Confirmed sent)) {
+      return missing;
+    }
+    List<String> reached = Words.names(sent.reached());
+    List<String> present = names(latest.members(), member -> !sent.missing().contains(member));
+    return Stream.concat(missing.stream(), present.stream())
+        .filter(name -> !reached.contains(name))
+        .distinct()
+        .toList();
   }
 
   private String change(Event.View view) {
     List<String> missing = missingFrom.apply(view.group());
-    List<String> wasLost = away(view.group());
+    List<String> wasLost = lost.getOrDefault(view.group(), List.of());
     lost.put(view.group(), missing);
     Event.View before = views.put(view.group(), view);
     String key = Words.key(view.keyId());

@@ -157,7 +157,7 @@ public final class PubCommand implements Callable<Integer> {
     if (!confirmed) {
       allConfirmed = false;
     }
-    List<String> away = narrator.away(group);
+    List<String> away = narrator.away(group, outcome);
     if (json) {
       var result = Json.outcome(outcome).put("group", group);
       away.forEach(result.putArray("away")::add);

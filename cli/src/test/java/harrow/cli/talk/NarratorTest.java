@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.client.Event;
 import harrow.client.Member;
+import harrow.client.Outcome;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,18 @@ class NarratorTest {
     missing = List.of();
     assertThat(view("a/1", "b/2", "c/1"))
         .isEqualTo("Merged: back in touch with c. b joined. 3 in g. New key k.");
+  }
+
+  @Test
+  void aMemberThatReturnsBeforeTheOutcomeDidNotGetTheMessage() {
+    missing = List.of("c");
+    view("a/1", "b/1");
+    Outcome outcome = new Outcome.Stable("v", 1, List.of(Member.parse("a/1"), Member.parse("b/1")));
+    assertThat(narrator.away("g", outcome)).containsExactly("c");
+
+    missing = List.of();
+    view("a/1", "b/1", "c/1");
+    assertThat(narrator.away("g", outcome)).containsExactly("c");
   }
 
   private String view(String... names) {
