@@ -69,6 +69,32 @@ enum Fault {
       List.of(Promise.RESTART_IS_NEW),
       new Edit("protocol.roster.Incarnation", "new Writer(16).id(run)", "new Writer(16)")),
 
+  /**
+   * An incarnation is a random number that a node saves, and takes up again when it restarts. So
+   * this one shows only if the lab gives a restarted node its disk back.
+   */
+  INCARNATION_FROM_DISK(
+      List.of(Promise.RESTART_IS_NEW),
+      new Edit("protocol.roster.Incarnation", "new Writer(16).id(run)", "new Writer(16)"),
+      new Edit(
+          "protocol.Engine",
+          "memory.revocations().forEach(station.revocations::offer);",
+          "Hoard.keep(station, memory.revocations());"),
+      new Edit("protocol.Engine", "station.effects.remember(latest);", ""),
+      new Edit(
+          "protocol.membership.Seat",
+          "incarnation = new Incarnation(station.runKey.id(), station.nextJoin());",
+          """
+          byte[] fresh = new byte[4];
+          station.entropy.fill(fresh);
+          List<byte[]> disk = Hoard.kept(station, List::of);
+          Hoard.keep(station, List.of());
+          byte[] mine = disk.isEmpty() ? fresh : disk.getFirst();
+          station.effects.remember(new harrow.protocol.api.Memory(List.of(), List.of(mine)));
+          int join = java.nio.ByteBuffer.wrap(mine).getInt() >>> 1;
+          incarnation = new Incarnation(station.runKey.id(), join);
+          """)),
+
   /** The tree is built, but the key comes from the terms alone. */
   KEY_WITHOUT_LEAVES(
       List.of(Promise.ONE_KEY, Flaw.NO_LEAF_FROM_A_MEMBER, Flaw.OUTSIDER_READS),

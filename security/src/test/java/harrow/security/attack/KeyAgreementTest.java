@@ -155,9 +155,12 @@ class KeyAgreementTest {
     });
   }
 
+  /** The run is the one that the link proved, so only the check of the name can refuse this. */
   @Test
   void anAnswerUnderAnotherName() {
-    onAnswer(answer -> listing(answer, Usurper.entryOf(siege.intruder)));
+    Incarnation incarnation = siege.view.roster().get(1).origin();
+    Member renamed = new Member(GROUP, siege.intruder.contact(), incarnation, 0, false);
+    onAnswer(answer -> listing(answer, renamed));
   }
 
   /**
