@@ -42,6 +42,7 @@ final class Deadlines {
     Deadlines deadlines = new Deadlines(evidence, touches, findings);
     IntStream.range(0, deadlines.epochs.size()).forEach(deadlines::checkEpoch);
     deadlines.checkLeaves();
+    Interruptions.check(evidence, touches);
   }
 
   private void checkEpoch(int index) {

@@ -52,6 +52,22 @@ final class Side {
     return common.values().stream().mapToLong(installedUs -> installedUs).min();
   }
 
+  /** Whether each member was in a view that lists exactly the side, at some time from then on. */
+  boolean eachHadAnExactViewSince(long timeUs) {
+    return Arrays.stream(witnesses).allMatch(node -> hadAnExactViewSince(node, timeUs));
+  }
+
+  private boolean hadAnExactViewSince(int node, long timeUs) {
+    for (Tenure tenure : installed(node, untilUs).reversed()) {
+      if (isExact(tenure)) {
+        return true;
+      } else if (tenure.installedUs() <= timeUs) {
+        break;
+      }
+    }
+    return false;
+  }
+
   /** The first view installed after this time that does not list exactly the side. */
   Optional<Tenure> wrongViewAfter(long timeUs) {
     return Arrays.stream(core)

@@ -26,6 +26,17 @@ class ExcusesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {STALL, LOSS})
+  void anExcuseThatComesAndGoesDoesNotStopTheOthersClock(String excuse) {
+    String flapping = excuse + ", for_s = 2, every_s = 4, until_s = 60";
+    assertThat(new Play(flapping, CRASH).at(30.5).view("v2", 0, 2).at(60).violations())
+        .singleElement()
+        .asString()
+        .contains("since \"crash a.1\"");
+    assertThat(new Play(flapping, CRASH).at(29.5).view("v2", 0).at(60).violations()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {STALL, LOSS})
   void theExcusedMemberNeedNotInstallTheView(String excuse) {
     Play play = new Play(excuse, CRASH).at(22);
     Report report =
