@@ -155,7 +155,7 @@ class KeyAgreementTest {
     });
   }
 
-  /** The run is the one that the link proved, so only the check of the name can refuse this. */
+  /** The run is the one that the link proved, so that the name is all that is false. */
   @Test
   void anAnswerUnderAnotherName() {
     Incarnation incarnation = siege.view.roster().get(1).origin();
