@@ -16,8 +16,6 @@
     <module>lab</module>
     <module>cli</module>
     <module>security</module>
-    <module>alternatives/key-tree</module>
-    <module>alternatives/spreading</module>
     <module>alternatives/jgroups</module>
   </modules>
 
@@ -120,7 +118,7 @@
               <compilerArgs>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=harrow -XepExcludedPaths:.*/src/test/.* -Xep:ArrayRecordComponent:OFF</arg>
+                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=harrow -XepExcludedPaths:.*/src/test/.* -Xep:ArrayRecordComponent:OFF -Xep:BadInstanceof:OFF</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>

@@ -6,7 +6,8 @@ run from uncapped down to 500 kbit/s, and nobody tells a node which it has.
 
 **What ships** is a hybrid: a star for up to 20 sites and six for each beyond that (T2), whose parents turn to
 [couriers](couriers.md) while their uplink overflows (O10). [`alternatives/spreading`](../alternatives/spreading) keeps the pure forms,
-and all else in them is the shipped code.
+and all else in them is the shipped code. This entry is about the first timing layer, which [has been replaced](timing-layer.md): "shipped" means ebea54a,
+on which the commands below build and run every design. `./harrow test` no longer tests the pure forms.
 
 - `star` hangs every site from the root, and has no couriers.
 - `shared` always takes two hops, dealt evenly, with a fan-out near the square root of the sites (3 for 10 or 12 sites, 6 for 40). It has no couriers either.

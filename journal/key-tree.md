@@ -16,6 +16,7 @@ hold every send, and exchanges, of which a member may do 32 for a view of 300.
 
 The last two are in `alternatives/key-tree`, hooked into copies of four protocol files at build time; all else is the same
 code. Neither binds an exchange to its two public keys, which spares them a blinding at each level that the shipped tree pays.
+Their hooks do not fit the [second timing layer](timing-layer.md), so these commands build and run all three designs on ebea54a, and `./harrow test` no longer tests the two.
 
 ```sh
 alternatives/key-tree/harrow level-by-level lab run scenarios/rekey-300.toml --on sim --out /tmp/levels

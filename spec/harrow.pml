@@ -9,7 +9,6 @@
 #include "state.pml"
 #include "promises.pml"
 #include "order.pml"
-#include "dismissal.pml"
 #include "departure.pml"
 #include "rollcall.pml"
 
@@ -19,6 +18,7 @@ end:
   :: number()
   :: receive(LEFT)  :: receive(RIGHT)
   :: report(LEFT)   :: report(RIGHT)
+  :: acknowledge()  :: takeAck()
   :: conclude()
 
   :: callRoll()
@@ -29,9 +29,7 @@ end:
   :: catchUp()
   :: install()
   :: goBack()
-
-  :: dismiss()
-  :: takeDismissal()
+  :: carryOn()
 
 #if DEPARTURES
   :: leave()        :: hearOfLeave()

@@ -27,10 +27,14 @@ inline copyNext(peer) {
   deliver()
 }
 
-/* The tree can change at any time, so the next message may come from any member that holds it. */
+/*
+ * The tree can change at any time, so the next message may come from any member that holds it.
+ * Control frames overtake messages, so that member may have installed a later view by now.
+ */
 inline receive(peer) {
   d_step {
-    HEARS(peer) && my.view == FIRST && node[peer].view == FIRST && node[peer].held > my.held ->
+    HEARS(peer) && my.view == FIRST && node[peer].held > my.held ->
+    reach(MESSAGE_FROM_AN_ENDED_VIEW, node[peer].view != FIRST && my.phase == OPEN);
     copyNext(peer)
   }
 }
@@ -58,9 +62,6 @@ inline conclude() {
     :: my.view == FIRST &&
        (set == EVERYONE || (WEAKEN == STABLE_OVER_SURVIVORS && set == SIDE)) ->
        reach(STABLE_IN_THE_VIEW, least == MESSAGES);
-       reach(STABLE_AFTER_DISMISSAL,
-             least > 0 && terms(1).dismissed && part(1, 2).answered && part(1, 2).movers == ONLY(2) &&
-             part(1, 2).cut == 0);
        confirm(least, EVERYONE)
     :: my.view != FIRST && set == current.listed ->
        /* All have installed this view, which is the movers' acknowledgement up to the cut. */
@@ -75,6 +76,7 @@ inline conclude() {
 /*
  * A member hangs from any that outranks it, and moves by reporting to another. It may have
  * installed a view before its parent, which keeps such an early report until it has too.
+ * If neither the parent nor the coverage changes, this step is an acknowledgement that is not late.
  */
 inline report(peer) {
   d_step {
@@ -82,8 +84,34 @@ inline report(peer) {
     my.view != NO_VIEW &&
     (node[peer].view == my.view || (my.view != FIRST && node[peer].attempt == my.view)) ->
     sumUp(me);
+    my.late = (peer == my.parent -> my.late : 0);
+    my.overtaken = my.late != 0 && (my.overtaken || set != my.covered);
     my.parent = peer;
     my.covered = (WEAKEN == ACK_WITHOUT_COVERAGE -> set | my.covered : set);
     my.acknowledged = least
+  }
+}
+
+/* An acknowledgement that is slow on its way. Later ones, and later reports, may overtake it. */
+inline acknowledge() {
+  d_step {
+    my.view == FIRST && my.covered != NOBODY && my.late == 0 ->
+    sumUp(me);
+    my.late = (set == my.covered && least > my.acknowledged -> least : 0)
+  }
+}
+
+/* It arrives, and counts only if it names the report that the parent now holds. */
+inline takeAck() {
+  d_step {
+    my.late != 0 ->
+    reach(OVERTAKEN_ACK, my.overtaken && my.late > my.acknowledged);
+    if
+    :: !my.overtaken || WEAKEN == ACK_FOR_A_LATER_REPORT ->
+       my.acknowledged = MAX(my.acknowledged, my.late)
+    :: else
+    fi;
+    my.late = 0;
+    my.overtaken = false
   }
 }

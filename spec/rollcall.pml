@@ -6,12 +6,10 @@
                    (root[my.attempt] == me || (next.listed & OTHERS & SIDE) != NOBODY)))
 
 /*
- * V2: whatever attempt came before is abandoned, which ends the view (V12), and delivery goes on
- * until the answer. V7: but if its install had come, the member may yet take that first.
+ * V2: whatever attempt came before is abandoned, and delivery goes on until the answer.
+ * V7: but if its install had come, the member may yet take that first.
  */
 inline begin(a, deferring) {
-  my.ended = my.view != NO_VIEW &&
-             (my.ended || (my.attempt != 0 && (deferring || WEAKEN != DISMISSAL_UNDOES_TWO)));
   my.fetching = (deferring -> COMING : 0);
   my.attempt = a;
   my.phase = CALLED;
@@ -105,8 +103,7 @@ inline answer(children) {
     :: WEAKEN == HASHED_OLD_KEY && my.view != NO_VIEW -> mine.leaves = current.leaves
     :: else
     fi;
-    checkSilence();
-    forgetAnswers()
+    checkSilence()
   }
 }
 
@@ -116,6 +113,16 @@ inline goBack() {
     WEAKEN == ABANDONED_INSTALL && my.attempt == 2 && my.view == FIRST && part(1, me).answered ->
     my.attempt = 1;
     my.phase = ANSWERED
+  }
+}
+
+/* What V2 also forbids: sending in the old view again, when the install is long in coming. */
+inline carryOn() {
+  d_step {
+    WEAKEN == CARRYING_ON && my.attempt != 0 ->
+    my.attempt = 0;
+    my.phase = OPEN;
+    checkSilence()
   }
 }
 
@@ -178,7 +185,6 @@ inline install() {
     fi;
     reach(TWO_SIDES, node[LEFT].view == 1 && my.attempt == 2 &&
                      terms(1).listed == (EVERYONE & ~terms(2).listed));
-    reach(VIEW_AFTER_DISMISSAL, terms(1).dismissed && part(1, me).answered && next.cut > 0);
     part(COMING, me).installed = true;
     my.view = COMING;
     if

@@ -55,7 +55,7 @@ typedef Node {
   unsigned phase     : 2;
   unsigned attempt   : 2;
   unsigned fetching  : 2;  /* an earlier attempt, whose install had come before the latest call */
-  unsigned ended     : 1;  /* no dismissal can let it send in its view again */
+  unsigned ended     : 1;  /* it may not send in its view, whatever its phase */
   unsigned leaf      : 2;  /* under REUSED_LEAF, the attempt whose leaf it has kept */
   unsigned held      : 2;  /* positions of the first view in its log */
   unsigned delivered : 2;  /* of those; kept through a crash, for the checks alone */
@@ -66,7 +66,11 @@ typedef Node {
   /* Its last report, as its parent holds it. */
   unsigned parent       : 2;
   unsigned covered      : 3;
-  unsigned acknowledged : 2
+  unsigned acknowledged : 2;
+
+  /* An acknowledgement on its way to that parent, or 0, and whether a later report is there first. */
+  unsigned late      : 2;
+  unsigned overtaken : 1
 }
 
 /* One member's frames in one attempt. Once sent they stay, and can arrive at any later step. */
@@ -79,8 +83,7 @@ typedef Part {
   unsigned floor     : 2;  /* the least that they delivered there, */
   unsigned cut       : 2;  /* and the most */
   unsigned departed  : 1;  /* someone in its subtree knew of the leave when it answered */
-  unsigned installed : 1;
-  unsigned dismissed : 1   /* by the root */
+  unsigned installed : 1
 }
 
 Node node[MEMBERS];
@@ -117,7 +120,8 @@ inline forgetReports() {
   for (i : 0 .. MEMBERS - 1) {
     if
     :: i == me || (node[i].parent == me && !COUNTS(i, me)) ->
-       node[i].parent = 0; node[i].covered = NOBODY; node[i].acknowledged = 0
+       node[i].parent = 0; node[i].covered = NOBODY; node[i].acknowledged = 0;
+       node[i].late = 0; node[i].overtaken = false
     :: else
     fi
   }

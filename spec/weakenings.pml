@@ -11,16 +11,15 @@
 #define DROPPED_MEMBER          8
 #define REUSED_LEAF             9
 #define HASHED_OLD_KEY          10
-#define DECIDED_AFTER_DISMISSAL 11
-#define CARRYING_ON_UNDISMISSED 12
-#define DISMISSAL_UNDOES_TWO    13
-#define ANSWER_WHILE_FETCHING   14
-#define REPORT_OF_ANOTHER_VIEW  15
-#define ANSWERED_TWICE          16
-#define LEAVER_IN_THE_TERMS_IGNORED 17
-#define LEAVE_FORGOTTEN_AT_INSTALL  18
-#define NO_HOLD_AFTER_VERDICT       19
-#define HOLD_ENDED_BY_OLD_ACK       20
+#define CARRYING_ON             11
+#define ACK_FOR_A_LATER_REPORT  12
+#define ANSWER_WHILE_FETCHING   13
+#define REPORT_OF_ANOTHER_VIEW  14
+#define ANSWERED_TWICE          15
+#define LEAVER_IN_THE_TERMS_IGNORED 16
+#define LEAVE_FORGOTTEN_AT_INSTALL  17
+#define NO_HOLD_AFTER_VERDICT       18
+#define HOLD_ENDED_BY_OLD_ACK       19
 #ifndef WEAKEN
 #define WEAKEN                  0
 #endif
@@ -33,8 +32,8 @@
 #define TWO_SIDES               5
 #define MERGE                   6
 #define RETURN_AFTER_CRASH      7
-#define STABLE_AFTER_DISMISSAL  8
-#define VIEW_AFTER_DISMISSAL    9
+#define OVERTAKEN_ACK           8
+#define MESSAGE_FROM_AN_ENDED_VIEW 9
 #define DEFERRED_ANSWER         10
 #define EARLY_REPORT            11
 #define VIEW_WITH_A_LEAVER            12

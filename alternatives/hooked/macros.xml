@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!--
-  The protocol's files are copied at every build, so an alternative differs from what ships by its
-  hooks alone. A hook that no longer fits fails the build.
+  The protocol's files are copied at every build, so an alternative differs from the commit that
+  ./base names by its hooks alone. A hook that no longer fits fails the build.
 -->
 <project>
   <macrodef name="borrow">

@@ -46,7 +46,8 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--site",
       paramLabel = "NAME",
-      description = "The same for nodes that share a local network. Capped uplinks need it.")
+      description =
+          "Overrides the site that the node would find from its round trips. Seldom needed.")
   private @Nullable String site;
 
   @Option(

@@ -6,6 +6,8 @@ import java.util.Map;
 /**
  * What a node knows at one moment.
  *
+ * @param site its label, or else the name that it and its neighbours have found, which begins with
+ *     a tilde
  * @param authority the fingerprint of the authority that enrolled it
  * @param grants patterns of the groups that it may join
  * @param revoked names that it knows to be revoked
@@ -13,6 +15,7 @@ import java.util.Map;
 public record Status(
     String node,
     String site,
+    Uplink uplink,
     String listen,
     String authority,
     List<String> grants,
@@ -22,10 +25,18 @@ public record Status(
     Map<String, Long> counters) {
 
   /**
+   * What the site's uplink is thought to carry.
+   *
+   * @param congested whether it was lately full; if not, it may carry much more
+   */
+  public record Uplink(long bitsPerS, boolean congested) {}
+
+  /**
    * One of the node's memberships.
    *
    * @param phase {@code joining}, {@code open}, {@code rekeying} or {@code leaving}
    * @param missing names that were in an earlier view and did not leave politely
+   * @param heldBecause what is holding sends back, in words; empty if none is held
    * @param waitingFor names whose answer a rekey is waiting for
    * @param unlisted names that keep taking part in the group without coming into a view, and so may
    *     be holding it up
@@ -38,6 +49,7 @@ public record Status(
       List<Member> members,
       List<String> missing,
       int heldSends,
+      String heldBecause,
       List<String> waitingFor,
       List<String> unlisted) {}
 
@@ -45,9 +57,16 @@ public record Status(
    * Another node. Its name, site and grants are empty until it has proved them.
    *
    * @param reach {@code up}, {@code idle}, {@code probing}, {@code no_answer}, {@code one_way},
-   *     {@code other_authority} or {@code revoked}
+   *     {@code other_authority}, {@code other_version} or {@code revoked}
    * @param rttMs the round trip, or 0 if none has been measured
+   * @param packetBytes the largest UDP payload that is known to reach it, or 0 if none is
    */
   public record Peer(
-      String name, String site, String address, String reach, double rttMs, List<String> grants) {}
+      String name,
+      String site,
+      String address,
+      String reach,
+      double rttMs,
+      int packetBytes,
+      List<String> grants) {}
 }

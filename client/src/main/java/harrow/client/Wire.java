@@ -85,6 +85,9 @@ final class Wire {
     return new Status(
         text(json, "node"),
         text(json, "site"),
+        new Status.Uplink(
+            json.path("uplink").path("bits_per_s").asLong(),
+            json.path("uplink").path("congested").asBoolean()),
         text(json, "listen"),
         text(json, "authority"),
         texts(json, "grants"),
@@ -103,6 +106,7 @@ final class Wire {
         members(json, "members"),
         texts(json, "missing"),
         json.path("held_sends").asInt(),
+        text(json, "held_because"),
         texts(json, "waiting_for"),
         texts(json, "unlisted"));
   }
@@ -114,6 +118,7 @@ final class Wire {
         text(json, "address"),
         text(json, "reach"),
         json.path("rtt_ms").asDouble(),
+        json.path("packet_bytes").asInt(),
         texts(json, "grants"));
   }
 

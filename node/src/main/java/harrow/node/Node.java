@@ -126,7 +126,6 @@ public final class Node {
     Identity identity = settings.identity();
     return new Self(
         identity.name(),
-        settings.site(),
         settings.listen(),
         identity.authority().fingerprint(),
         identity.credential().grants());

@@ -16,7 +16,10 @@ import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.api.Status;
+import harrow.protocol.congestion.UplinkController;
 import harrow.protocol.directory.Directory;
+import harrow.protocol.directory.SiteFinder;
+import harrow.protocol.directory.UplinkGossip;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.NodeFrame;
@@ -26,7 +29,6 @@ import harrow.protocol.link.Links;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.membership.Group;
 import harrow.protocol.membership.Observer;
-import harrow.protocol.overlay.Lookout;
 import harrow.protocol.revocation.RevocationExchange;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
@@ -63,7 +65,6 @@ public final class Engine implements Protocol {
   private static final int PEERS_REMEMBERED = 12;
   private static final int PEERS_GREETED = 6;
   private static final long REMEMBER_GAP_US = 10 * SECOND;
-  private static final long PAUSE_US = 25 * MS;
   private static final long PROBE_US = 4 * SECOND;
   private static final long PROBE_GAP_US = 250 * MS;
 
@@ -72,7 +73,8 @@ public final class Engine implements Protocol {
   private final Station station;
   private final Links links;
   private final RevocationExchange revocations;
-  private final Lookout lookout;
+  private final SiteFinder siteFinder;
+  private final UplinkGossip uplinkGossip;
   private final Directory directory;
   private final List<Group> groups = new ArrayList<>();
 
@@ -107,7 +109,8 @@ public final class Engine implements Protocol {
     Dispatch dispatch = new Dispatch();
     links = new Links(station, dispatch);
     revocations = new RevocationExchange(station, links, this::enforceRevocations, dispatch::act);
-    lookout = new Lookout(station, links);
+    siteFinder = new SiteFinder(station, links);
+    uplinkGossip = new UplinkGossip(station, links);
     Set<Address> peers = new LinkedHashSet<>(settings.seeds);
     peers.addAll(memory.peers().subList(0, Math.min(PEERS_REMEMBERED, memory.peers().size())));
     peers.remove(settings.listen);
@@ -194,7 +197,9 @@ public final class Engine implements Protocol {
   @Override
   public void probe(long nowUs, Address address) {
     moveTo(nowUs);
-    probeUntilUs.put(address, nowUs + PROBE_US);
+    if (probeUntilUs.put(address, nowUs + PROBE_US) == null) {
+      links.forgetPacketSize(address);
+    }
     station.agenda.soon();
   }
 
@@ -202,13 +207,14 @@ public final class Engine implements Protocol {
   public long advance(long nowUs) {
     moveTo(nowUs);
     if (station.agenda.beginPoll()) {
-      if (station.checks.refill() || station.clientsWereFull) {
+      if (station.checks.refill() || station.clientsWereFull || links.budget().room() <= 0) {
         // Each group in turn has the first call on what is scarce.
         station.clientsWereFull = false;
         Collections.rotate(groups, 1);
       }
       links.judge();
       directory.poll();
+      uplinkGossip.poll();
       hurried = links.isStirred();
       for (int i = 0; i < groups.size(); i++) {
         Group group = groups.get(i);
@@ -248,7 +254,9 @@ public final class Engine implements Protocol {
   @Override
   public Status status(long nowUs) {
     moveTo(nowUs);
+    UplinkController uplink = links.budget().controller;
     return new Status(
+        new Status.Site(station.contact().site(), (long) uplink.capacity(), uplink.isLimited()),
         groups.stream().map(Group::status).toList(),
         links.status(),
         station.revocations.names(),
@@ -256,10 +264,7 @@ public final class Engine implements Protocol {
   }
 
   private void moveTo(long nowUs) {
-    long lateUs = station.agenda.moveTo(nowUs);
-    if (lateUs > PAUSE_US) {
-      links.excuse(lateUs);
-    }
+    station.agenda.moveTo(nowUs);
   }
 
   private @Nullable Group find(String name) {
@@ -282,7 +287,8 @@ public final class Engine implements Protocol {
     if (!probeUntilUs.isEmpty() && station.agenda.due(probedUs + PROBE_GAP_US)) {
       probedUs = station.nowUs();
       probeUntilUs.values().removeIf(untilUs -> untilUs < probedUs);
-      probeUntilUs.keySet().forEach(links::knock);
+      probeUntilUs.keySet().forEach(links::probe);
+      probeUntilUs.keySet().forEach(links::measure);
       station.agenda.wakeAt(probedUs + PROBE_GAP_US);
     }
   }
@@ -341,16 +347,17 @@ public final class Engine implements Protocol {
     private void onStreamFrame(Link link, StreamFrame frame) {
       Group likely = byView.get(frame.view());
       if (likely != null && likely.receive(link, frame)) {
-        link.carriedMessages();
         return;
       }
       for (Group group : groups) {
         if (group.receive(link, frame)) {
           byView.values().remove(group);
           byView.put(frame.view(), group);
-          link.carriedMessages();
           return;
         }
+      }
+      if (frame instanceof StreamFrame.Ordered run) {
+        groups.forEach(group -> group.keepEarly(link, run));
       }
     }
 
@@ -376,7 +383,8 @@ public final class Engine implements Protocol {
         case NodeFrame.Compare compare -> revocations.onCompare(link, compare);
         case NodeFrame.Revoked revoked -> revocations.onRevoked(link, revoked);
         case NodeFrame.Beacon beacon -> directory.onBeacon(link, beacon);
-        case NodeFrame.Warning warning -> lookout.onWarning(link, warning);
+        case NodeFrame.SiteName name -> siteFinder.onName(link, name);
+        case NodeFrame.UplinkNews news -> uplinkGossip.onNews(link, news);
         case NodeFrame.Claim claim -> directory.onClaim(link, claim);
         case NodeFrame.Referral referral -> directory.onReferral(referral);
       }
@@ -396,8 +404,9 @@ public final class Engine implements Protocol {
     }
 
     @Override
-    public void onDoubt(Link link) {
-      lookout.onDoubt(link);
+    public void onDistance(Link link) {
+      siteFinder.onDistance(link);
+      uplinkGossip.onDistance(link);
     }
 
     @Override

@@ -7,9 +7,15 @@ import java.util.regex.Pattern;
 /**
  * Whether this node can talk with a peer, and if not, what to do.
  *
- * @param verdict ok, no_answer, one_way, other_authority, revoked or not_granted
+ * @param verdict ok, no_answer, one_way, other_authority, other_version, revoked or not_granted
  */
-record Diagnosis(String name, String address, String verdict, double rttMs, String explanation) {
+record Diagnosis(
+    String name,
+    String address,
+    String verdict,
+    double rttMs,
+    int packetBytes,
+    String explanation) {
   /** Judges a peer that has just been probed, for these groups. */
   static Diagnosis of(Status self, Status.Peer peer, List<String> groups) {
     return switch (peer.reach()) {
@@ -26,6 +32,11 @@ record Diagnosis(String name, String address, String verdict, double rttMs, Stri
               "other_authority",
               "it answers, but another authority enrolled it; issue both credentials from one"
                   + " CA directory");
+      case "other_version" ->
+          about(
+              peer,
+              "other_version",
+              "it answers, but in another version of the protocol; install the same Harrow on both");
       case "revoked" -> about(peer, "revoked", "its credential was revoked; enrol it anew");
       default ->
           about(
@@ -53,8 +64,11 @@ record Diagnosis(String name, String address, String verdict, double rttMs, Stri
     return about(
         peer,
         "ok",
-        "round trip %s; it may join %s"
-            .formatted(StatusPage.millis(peer.rttMs()), String.join(" ", peer.grants())));
+        "round trip %s; packets of %d bytes get through; it may join %s"
+            .formatted(
+                StatusPage.millis(peer.rttMs()),
+                peer.packetBytes(),
+                String.join(" ", peer.grants())));
   }
 
   private static boolean grants(List<String> patterns, String group) {
@@ -66,6 +80,7 @@ record Diagnosis(String name, String address, String verdict, double rttMs, Stri
   }
 
   private static Diagnosis about(Status.Peer peer, String verdict, String explanation) {
-    return new Diagnosis(peer.name(), peer.address(), verdict, peer.rttMs(), explanation);
+    return new Diagnosis(
+        peer.name(), peer.address(), verdict, peer.rttMs(), peer.packetBytes(), explanation);
   }
 }

@@ -22,7 +22,8 @@ import picocli.CommandLine.Parameters;
     name = "netcheck",
     header = "Say why this node cannot reach another.",
     description = {
-      "Tells apart: no answer, one way only, another authority, revoked, and not granted.",
+      "Tells apart: no answer, one way only, another authority, another version, revoked, and not granted.",
+      "Shows the round trip, and the largest UDP payload that gets through: 548, 1232 or 1452 bytes.",
       "Exits 0 only if all is well."
     },
     footerHeading = "%nExamples:%n",

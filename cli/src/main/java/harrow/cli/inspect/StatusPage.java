@@ -18,8 +18,8 @@ record StatusPage(Status status, boolean all) {
 
   List<String> lines() {
     List<String> lines = new ArrayList<>();
-    String site = status.site().isEmpty() ? "" : " in " + status.site();
-    lines.add(Ink.BOLD.on(status.node()) + site + ", at " + status.listen());
+    lines.add(Ink.BOLD.on(status.node()) + " in site " + status.site() + ", at " + status.listen());
+    lines.add(uplink(status.uplink()));
     lines.add(
         Ink.FAINT.on(
             "authority %s, may join %s"
@@ -33,6 +33,17 @@ record StatusPage(Status status, boolean all) {
       lines.add("Revoked: " + Ink.BAD.on(names(status.revoked())));
     }
     return lines;
+  }
+
+  private static String uplink(Status.Uplink uplink) {
+    double kbit = uplink.bitsPerS() / 1000.0;
+    String rate =
+        kbit < 1000
+            ? String.format(Locale.ROOT, "%.0f kbit/s", kbit)
+            : String.format(Locale.ROOT, "%.1f Mbit/s", kbit / 1000);
+    return uplink.congested()
+        ? Ink.WARN.on("its uplink was lately full, and is thought to carry " + rate)
+        : Ink.FAINT.on("its uplink is thought to carry at least " + rate);
   }
 
   private List<String> groups() {
@@ -56,7 +67,10 @@ record StatusPage(Status status, boolean all) {
         rows.add(note(Ink.BAD.on("taking part, but in no view: " + names(group.unlisted()))));
       }
       if (group.heldSends() > 0) {
-        rows.add(note(Ink.WARN.on(Words.count(group.heldSends(), "send") + " held")));
+        rows.add(
+            note(
+                Ink.WARN.on(
+                    Words.count(group.heldSends(), "send") + " held: " + group.heldBecause())));
       }
     }
     return align(rows);
@@ -77,7 +91,7 @@ record StatusPage(Status status, boolean all) {
       return List.of("No peers known. Give the node one with --peer IP:PORT.");
     }
     List<List<String>> rows = new ArrayList<>();
-    rows.add(heading("PEER", "SITE", "ADDRESS", "ROUND TRIP", "LINK"));
+    rows.add(heading("PEER", "SITE", "ADDRESS", "ROUND TRIP", "PACKETS", "LINK"));
     status.peers().stream()
         .sorted(
             Comparator.comparing((Status.Peer peer) -> peer.reach().equals("idle"))
@@ -105,6 +119,7 @@ record StatusPage(Status status, boolean all) {
         orDash(peer.site()),
         peer.address(),
         peer.rttMs() > 0 && ink != Ink.BAD ? millis(peer.rttMs()) : "-",
+        peer.packetBytes() > 0 && ink != Ink.BAD ? peer.packetBytes() + " B" : "-",
         ink.on(peer.reach().replace('_', ' ')));
   }
 

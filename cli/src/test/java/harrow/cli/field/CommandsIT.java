@@ -96,10 +96,20 @@ class CommandsIT {
     assertThat(field.cho.run("harrow pub ops --json anyone").out()).contains("\"alone\":true");
 
     Job held = field.cho.start("harrow pub ops --min-members 3 --hold 60 'back again'");
+    field.cho.run("until harrow status | grep '1 send held: .*min_members'; do sleep 0.1; done");
     field.heal();
     held.succeeds();
     sub.shows("Merged: back in touch with cho").shows("back again").kill();
     assertThat(sub.out()).isEqualTo("evacuate now\nevacuate now\nback again\n");
+  }
+
+  @Test
+  void statusShowsTheSiteThatTheNodesFoundAndTheirUplink() {
+    String site = field.ana.run("harrow status | grep -o 'in site ~[0-9a-v]*'").out().strip();
+
+    field.ben.run("until harrow status | grep -F '" + site + "'; do sleep 0.1; done");
+    assertThat(field.ben.run("harrow status").out())
+        .containsPattern("uplink is thought to carry at least [1-9][0-9.]* [kM]bit/s");
   }
 
   @Test

@@ -105,6 +105,26 @@ final class Field implements AutoCloseable {
     laptops().forEach(laptop -> laptop.drop(laptop == lost ? "iif eth0" : "ip saddr " + lost.ip));
   }
 
+  /**
+   * Gives one laptop's cable a hop with this MTU, which says nothing of what it drops and lets no
+   * fragment or ICMP through. The laptops' own interfaces stay at 1,500.
+   */
+  void narrow(Laptop far, int mtu) {
+    String rules =
+        """
+        table bridge hop {
+          chain through {
+            type filter hook forward priority 0
+            iifname != %1$s oifname != %1$s accept
+            ip length > %2$d drop
+            ip frag-off & 0x3fff != 0 drop
+            ip protocol icmp drop
+          }
+        }
+        """;
+    start(enter(hub), "nft flush ruleset; nft '" + rules.formatted(far.name, mtu) + "'").succeeds();
+  }
+
   void heal() {
     laptops().forEach(Laptop::heal);
   }

@@ -34,7 +34,17 @@ class FindingsTest {
     assertThat(findings.peers()).map(Status.Peer::address).containsExactly("a:1", "b:1");
   }
 
+  @Test
+  void aNarrowPathIsGivenTimeToShowThatItCarriesMore() {
+    Status.Peer narrow = new Status.Peer("", "", "a:1", "up", 0, 548, List.of());
+    findings.note(List.of(narrow, peer("b:1", "other_version")));
+    assertThat(findings.areSettled()).isFalse();
+
+    findings.note(List.of(peer("a:1", "up")));
+    assertThat(findings.areSettled()).isTrue();
+  }
+
   private static Status.Peer peer(String address, String reach) {
-    return new Status.Peer("", "", address, reach, 0, List.of());
+    return new Status.Peer("", "", address, reach, 0, 1452, List.of());
   }
 }

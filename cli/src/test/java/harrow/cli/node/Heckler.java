@@ -51,8 +51,9 @@ final class Heckler implements Links.Listener, Effects, AutoCloseable {
   /** Asks once, and keeps the link up for a second. */
   void heckle() throws Exception {
     long untilUs = moveToNow() + SECOND;
-    new Attach("ops", 0).sendTo(links.to(victim));
-    new Report("ops", 0, 0, 0, new BitSet(), new BitSet(), 1, Need.FROZEN).sendTo(links.to(victim));
+    new Attach("ops").sendTo(links.to(victim));
+    new Report("ops", 0, 1, 0, 0, new BitSet(), new BitSet(), new BitSet(), 1, Need.FROZEN)
+        .sendTo(links.to(victim));
     while (moveToNow() < untilUs) {
       while (channel.receive(datagram.clear()) != null) {
         links.receive(victim.address(), datagram.array(), datagram.position());
@@ -66,7 +67,7 @@ final class Heckler implements Links.Listener, Effects, AutoCloseable {
   }
 
   private long moveToNow() {
-    links.excuse(station.agenda.moveTo((System.nanoTime() - startNs) / 1000));
+    station.agenda.moveTo((System.nanoTime() - startNs) / 1000);
     return station.nowUs();
   }
 
@@ -94,7 +95,7 @@ final class Heckler implements Links.Listener, Effects, AutoCloseable {
   public void onAnswer(Link link) {}
 
   @Override
-  public void onDoubt(Link link) {}
+  public void onNear(Link link) {}
 
   @Override
   public void emit(Event event) {}

@@ -115,7 +115,11 @@ class SocketIT {
       try (var page = URI.create("http://" + address + "/metrics").toURL().openStream()) {
         String text = new String(page.readAllBytes());
         assertThat(text)
-            .contains("harrow_group_members{group=\"ops\"} 1", "harrow_messages_sent_total 1");
+            .contains("harrow_group_members{group=\"ops\"} 1", "harrow_messages_sent_total 1")
+            .contains(
+                "harrow_site{site=",
+                "harrow_uplink_congested 0",
+                "harrow_uplink_bytes_per_second ");
         assertThat(machine.run(text, "promtool", "check", "metrics")).isEqualTo(new Ended(0, ""));
       }
     }

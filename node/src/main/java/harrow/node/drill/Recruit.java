@@ -50,7 +50,7 @@ final class Recruit implements Outlet {
     this.groups = groups;
     this.ground = ground;
     viewSizes = new int[groups.size()];
-    Self self = new Self(settings.identity().name(), site(), address(), "", List.of());
+    Self self = new Self(settings.identity().name(), address(), "", List.of());
     try {
       writer = new NoticeWriter(OutputStream.nullOutputStream(), self);
     } catch (IOException e) {

@@ -1,5 +1,8 @@
 package harrow.node.metrics;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import harrow.node.udp.Addresses;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
@@ -55,6 +58,9 @@ public final class MetricsServer {
     all.add(single("clients", "Clients connected.", reading.clients()));
     all.add(single("revoked", "Devices known to be revoked.", status.revoked().size()));
     all.add(peers(status));
+    all.add(peersByPacketSize(status));
+    all.addAll(site(status.site()));
+    all.add(heldBecause(status));
     all.add(byGroup(status, "members", "Members of the view.", group -> group.members().size()));
     all.add(
         byGroup(status, "missing", "Members lost impolitely.", group -> group.missing().size()));
@@ -82,7 +88,7 @@ public final class MetricsServer {
         .build();
   }
 
-  private static MetricSnapshot single(String name, String help, int value) {
+  private static MetricSnapshot single(String name, String help, long value) {
     return gauge(name, help).dataPoint(point(Labels.EMPTY, value)).build();
   }
 
@@ -91,6 +97,42 @@ public final class MetricsServer {
     for (Status.Reach reach : Status.Reach.values()) {
       long count = status.peers().stream().filter(peer -> peer.reach() == reach).count();
       gauge.dataPoint(point(Labels.of("reach", lowerCase(reach)), count));
+    }
+    return gauge.build();
+  }
+
+  private static MetricSnapshot peersByPacketSize(Status status) {
+    GaugeSnapshot.Builder gauge =
+        gauge("paths", "Peers, by the largest UDP payload that is known to reach them.");
+    status.peers().stream()
+        .filter(peer -> peer.packetBytes() > 0)
+        .collect(groupingBy(peer -> Integer.toString(peer.packetBytes()), counting()))
+        .forEach((bytes, count) -> gauge.dataPoint(point(Labels.of("packet_bytes", bytes), count)));
+    return gauge.build();
+  }
+
+  private static List<MetricSnapshot> site(Status.Site site) {
+    return List.of(
+        gauge("site", "1, labelled with the site that this node was given or has found.")
+            .dataPoint(point(Labels.of("site", site.name()), 1))
+            .build(),
+        single(
+            "uplink_bytes_per_second",
+            "What the site's uplink is thought to carry; a lower bound unless it is congested.",
+            site.uplinkRate()),
+        single(
+            "uplink_congested",
+            "1 while the node keeps to a rate because its uplink was lately congested.",
+            site.congested() ? 1 : 0));
+  }
+
+  private static MetricSnapshot heldBecause(Status status) {
+    GaugeSnapshot.Builder gauge =
+        gauge("group_held_because", "1, labelled with what is holding a group's sends back.");
+    for (Status.Group group : status.groups()) {
+      if (!group.heldBecause().isEmpty()) {
+        gauge.dataPoint(point(Labels.of("group", group.group(), "reason", group.heldBecause()), 1));
+      }
     }
     return gauge.build();
   }

@@ -129,7 +129,11 @@ public final class NoticeWriter {
   private void status(Status status) throws IOException {
     begin("status");
     json.writeStringField("node", self.name());
-    json.writeStringField("site", self.site());
+    json.writeStringField("site", status.site().name());
+    json.writeObjectFieldStart("uplink");
+    json.writeNumberField("bits_per_s", Byte.SIZE * status.site().uplinkRate());
+    json.writeBooleanField("congested", status.site().congested());
+    json.writeEndObject();
     json.writeStringField("listen", self.listen().toString());
     json.writeStringField("authority", self.authority());
     strings("grants", self.grants());
@@ -160,6 +164,7 @@ public final class NoticeWriter {
     strings("members", group.members());
     strings("missing", group.missing());
     json.writeNumberField("held_sends", group.heldSends());
+    json.writeStringField("held_because", group.heldBecause());
     strings("waiting_for", group.waitingFor());
     strings("unlisted", group.unlisted());
     json.writeEndObject();
@@ -172,6 +177,7 @@ public final class NoticeWriter {
     json.writeStringField("address", peer.address().toString());
     json.writeStringField("reach", peer.reach().name().toLowerCase(Locale.ROOT));
     json.writeNumberField("rtt_ms", peer.roundTripUs() / 1000.0);
+    json.writeNumberField("packet_bytes", peer.packetBytes());
     strings("grants", peer.grants());
     json.writeEndObject();
   }

@@ -4,5 +4,4 @@ import harrow.protocol.api.Address;
 import java.util.List;
 
 /** What a node tells its clients about itself. The authority is a fingerprint. */
-public record Self(
-    String name, String site, Address listen, String authority, List<String> grants) {}
+public record Self(String name, Address listen, String authority, List<String> grants) {}

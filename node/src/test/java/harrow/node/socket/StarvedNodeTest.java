@@ -50,7 +50,7 @@ class StarvedNodeTest {
       selector = Selector.open();
       client = SocketChannel.open(address);
       client.configureBlocking(false);
-      Page page = new Page(new Self("ana", "", HERE, "", List.of()));
+      Page page = new Page(new Self("ana", HERE, "", List.of()));
       connection = new Connection(server.accept(), selector, switchboard, new Budget(), page);
     }
     write("{\"op\":\"join\",\"group\":\"ops\"}\n");

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StreamsTest {
-  private static final Self ANA = new Self("ana", "", Address.v4(0, 1), "", List.of());
+  private static final Self ANA = new Self("ana", Address.v4(0, 1), "", List.of());
 
   private final Budget budget = new Budget();
   private final List<String> seen = new ArrayList<>();

@@ -9,13 +9,27 @@ import java.util.Map;
  * @param counters running totals, by the lower-case name of their {@link Counter}
  */
 public record Status(
-    List<Group> groups, List<Peer> peers, List<String> revoked, Map<String, Long> counters) {
+    Site site,
+    List<Group> groups,
+    List<Peer> peers,
+    List<String> revoked,
+    Map<String, Long> counters) {
+  /**
+   * Where this node is.
+   *
+   * @param name its label, or the name that it and its neighbours have found for their site
+   * @param uplinkRate the most bytes a second that the site's uplink has been seen to carry
+   * @param congested whether that is thought to be all that it carries
+   */
+  public record Site(String name, long uplinkRate, boolean congested) {}
+
   /**
    * One membership.
    *
    * @param view empty until the first is installed, like the key id
    * @param phase joining, open, rekeying or leaving
    * @param missing names that were in an earlier view and did not leave politely
+   * @param heldBecause what is holding sends back, in words; empty if none is held
    * @param waitingFor names whose answer a rekey is waiting for at this node
    * @param unlisted names that keep taking part here without coming into a view (V13)
    */
@@ -27,16 +41,22 @@ public record Status(
       List<String> members,
       List<String> missing,
       int heldSends,
+      String heldBecause,
       List<String> waitingFor,
       List<String> unlisted) {}
 
-  /** Another node. Its name and site are empty until it has proved them. */
+  /**
+   * Another node. Its name and site label are empty until it has proved them.
+   *
+   * @param packetBytes the largest datagram that the path to it is known to carry
+   */
   public record Peer(
       String name,
       String site,
       Address address,
       Reach reach,
       long roundTripUs,
+      int packetBytes,
       List<String> grants) {}
 
   /** What is known of the way to a peer. */
@@ -50,6 +70,8 @@ public record Status(
     /** We hear it, but it does not hear us. */
     ONE_WAY,
     OTHER_AUTHORITY,
+    /** It speaks another version of the wire protocol. */
+    OTHER_VERSION,
     REVOKED
   }
 }

@@ -10,7 +10,6 @@ import harrow.protocol.station.Station;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +23,10 @@ final class Backbone {
   private static final long DEAD_US = 4500 * MS;
   private static final long ANNOUNCE_GAP_US = 200 * MS;
   private static final long GOSSIP_US = 3 * SECOND;
-  private static final int GOSSIPS_NEEDED = 32;
   private static final int DEAD_ROOTS_REMEMBERED = 32;
 
   private final Station station;
   private final Neighbours neighbours;
-  private final Census census = new Census();
-  private final IntConsumer counted;
   private final long me;
   private final Set<Link> children = new LinkedHashSet<>();
   private final LinkedHashMap<Long, Long> lastPulseOfDead = new LinkedHashMap<>();
@@ -44,10 +40,8 @@ final class Backbone {
   private boolean moved;
   private long announcedUs = LONG_AGO;
   private long gossipUs = LONG_AGO;
-  private long calmGossipUs = GOSSIP_US;
 
-  Backbone(Station station, Neighbours neighbours, IntConsumer counted) {
-    this.counted = counted;
+  Backbone(Station station, Neighbours neighbours) {
     this.station = station;
     this.neighbours = neighbours;
     me = station.entropy.nextLong();
@@ -62,17 +56,9 @@ final class Backbone {
     } else {
       children.remove(from);
     }
-    if (beacon.toParent() && beacon.root() == root) {
-      census.count(from, beacon.nodes());
-    } else {
-      census.forget(from);
-    }
     boolean newer = beacon.root() == root && beacon.pulse() > pulse && root != me;
     if (newer && from == parent) {
-      takePulse(beacon.pulse(), beacon.nodes());
-      if (census.hasNews()) {
-        tell(from);
-      }
+      takePulse(beacon.pulse());
     } else if (beacon.root() < root
         ? beacon.pulse() > lastPulseOfDead.getOrDefault(beacon.root(), -1L)
         : newer && isStale()) {
@@ -89,22 +75,17 @@ final class Backbone {
     moved = true;
     if (beacon.root() != root) {
       mustAnnounce = true;
-      census.restart();
     }
     root = beacon.root();
     children.remove(from);
-    takePulse(beacon.pulse(), beacon.nodes());
+    takePulse(beacon.pulse());
     tell(from);
     if (former != null && former != from && !former.isDown()) {
       tell(former);
     }
   }
 
-  private void takePulse(long newPulse, int nodes) {
-    int all = census.pulse(nodes);
-    counted.accept(all);
-    // The more nodes gossip, the less each needs to for a heal to be noticed as soon.
-    calmGossipUs = GOSSIP_US * Math.clamp(all / GOSSIPS_NEEDED, 1, 3);
+  private void takePulse(long newPulse) {
     pulse = newPulse;
     pulsedUs = station.nowUs();
     solicited = false;
@@ -117,7 +98,6 @@ final class Backbone {
 
   void onReset(Link link) {
     children.remove(link);
-    census.forget(link);
     if (link == parent) {
       // Anyone with a newer pulse will do, the same peer included.
       parent = null;
@@ -135,7 +115,7 @@ final class Backbone {
   boolean poll() {
     if (root == me) {
       if (station.agenda.due(pulsedUs + PULSE_US)) {
-        takePulse(++myPulse, census.subtree());
+        takePulse(++myPulse);
       }
     } else if (station.agenda.due(pulsedUs + DEAD_US)) {
       buryRoot();
@@ -150,7 +130,7 @@ final class Backbone {
       neighbours.forEachNear(this::tell);
     }
     boolean unsettled = root == me || solicited || station.nowUs() - announcedUs < GOSSIP_US;
-    if (station.agenda.due(gossipUs + (unsettled ? GOSSIP_US / 4 : calmGossipUs))) {
+    if (station.agenda.due(gossipUs + (unsettled ? GOSSIP_US / 4 : 2 * GOSSIP_US))) {
       gossipUs = station.nowUs();
       neighbours.tryNext(this::tell);
     }
@@ -168,13 +148,11 @@ final class Backbone {
     parent = null;
     moved = true;
     mustAnnounce = true;
-    census.restart();
-    takePulse(++myPulse, census.subtree());
+    takePulse(++myPulse);
   }
 
   private void tell(Link link) {
-    boolean up = link == parent;
-    new Beacon(root, pulse, up, up ? census.report() : census.total()).sendTo(link);
+    new Beacon(root, pulse, link == parent).sendTo(link);
   }
 
   @Nullable Link parent() {

@@ -13,6 +13,7 @@ import harrow.protocol.roster.Rank;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class Directory {
   }
 
   private final Station station;
+  private final Links links;
   private final Neighbours neighbours;
   private final Backbone backbone;
   private final BiConsumer<String, Contact> introduce;
@@ -57,9 +59,10 @@ public final class Directory {
   public Directory(
       Station station, Links links, List<Address> peers, BiConsumer<String, Contact> introduce) {
     this.station = station;
+    this.links = links;
     this.introduce = introduce;
     neighbours = new Neighbours(station, links, peers);
-    backbone = new Backbone(station, neighbours, links::networkHas);
+    backbone = new Backbone(station, neighbours);
   }
 
   /** Says, at each poll, whether this node heads a tree of the group. */
@@ -129,10 +132,13 @@ public final class Directory {
     Schedule schedule = mine.get(referral.group());
     if (schedule != null && schedule.referralsDue > 0) {
       schedule.referralsDue--;
-      for (Contact rival : referral.rivals()) {
-        if (!rival.name().equals(referral.claimant())) {
-          introduce.accept(referral.group(), rival);
-        }
+      // One tree is enough to meet, but a claim may be stale, so the rest are tried if there is
+      // room.
+      List<Contact> rivals = new ArrayList<>(referral.rivals());
+      rivals.removeIf(rival -> rival.name().equals(referral.claimant()));
+      rivals.sort(Comparator.comparingLong(rival -> Rank.of(referral.group(), rival)));
+      for (int i = 0; i < rivals.size() && (i == 0 || links.budget().hasSpare()); i++) {
+        introduce.accept(referral.group(), rivals.get(i));
       }
     }
   }

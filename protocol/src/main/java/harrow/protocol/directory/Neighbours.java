@@ -1,6 +1,5 @@
 package harrow.protocol.directory;
 
-import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
@@ -18,7 +17,7 @@ final class Neighbours {
   /** Overflow forgets the caller heard from longest ago. */
   private static final int MAX_CALLERS = 16;
 
-  private static final long FIRST_RETRY_US = 250 * MS;
+  private static final long FIRST_RETRY_US = SECOND;
   private static final long LAST_RETRY_US = 4 * SECOND;
 
   private final Station station;
@@ -41,7 +40,7 @@ final class Neighbours {
     if (station.agenda.due(dialUs)) {
       for (Address address : addresses) {
         if (links.at(address) == null) {
-          links.knock(address);
+          links.probe(address);
         }
       }
       dialUs = retryUs > LAST_RETRY_US ? NEVER : station.nowUs() + retryUs;
@@ -73,14 +72,20 @@ final class Neighbours {
       }
     }
     for (Link link : all) {
-      if (!link.isDown() && !link.isFar()) {
+      if (Links.isNearby(link)) {
         visit.accept(link);
       }
     }
   }
 
-  /** Visits or knocks on the next address in turn; after the last, visits any peer that is up. */
+  /**
+   * Visits or probes the next address in turn; after the last, visits any peer that is up. It can
+   * wait, so it does while the uplink is busy.
+   */
   void tryNext(Consumer<Link> visit) {
+    if (!links.budget().hasSpare()) {
+      return;
+    }
     turn = (turn + 1) % (addresses.size() + 1);
     if (turn == addresses.size()) {
       List<Link> lively = links.all().stream().filter(Link::isLively).toList();
@@ -93,7 +98,7 @@ final class Neighbours {
     if (link != null && link.isLively()) {
       visit.accept(link);
     } else {
-      links.knock(addresses.get(turn));
+      links.probe(addresses.get(turn));
     }
   }
 }

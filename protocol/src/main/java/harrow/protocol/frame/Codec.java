@@ -1,5 +1,6 @@
 package harrow.protocol.frame;
 
+import harrow.protocol.api.Priority;
 import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
 import harrow.protocol.frame.NodeFrame.Beacon;
@@ -8,11 +9,11 @@ import harrow.protocol.frame.NodeFrame.Compare;
 import harrow.protocol.frame.NodeFrame.Preamble;
 import harrow.protocol.frame.NodeFrame.Referral;
 import harrow.protocol.frame.NodeFrame.Revoked;
-import harrow.protocol.frame.NodeFrame.Warning;
+import harrow.protocol.frame.NodeFrame.SiteName;
+import harrow.protocol.frame.NodeFrame.UplinkNews;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Decline;
-import harrow.protocol.frame.RollCallFrame.Dismiss;
 import harrow.protocol.frame.RollCallFrame.Fetch;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Tail;
@@ -20,28 +21,28 @@ import harrow.protocol.frame.StreamFrame.Ack;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Shared;
 import harrow.protocol.frame.StreamFrame.Submit;
-import harrow.protocol.frame.StreamFrame.Want;
+import harrow.protocol.frame.StreamFrame.Unreachable;
 import harrow.protocol.frame.TreeFrame.Absent;
 import harrow.protocol.frame.TreeFrame.Alarm;
 import harrow.protocol.frame.TreeFrame.Attach;
+import harrow.protocol.frame.TreeFrame.Check;
 import harrow.protocol.frame.TreeFrame.Detach;
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Lead;
-import harrow.protocol.frame.TreeFrame.Nudge;
 import harrow.protocol.frame.TreeFrame.Report;
+import harrow.protocol.frame.TreeFrame.Seek;
 import harrow.protocol.frame.TreeFrame.Sighted;
-import harrow.protocol.link.Link;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Contact;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Frames as bytes: a length, a type, the group's name if it has one, and the fields. */
+/** Frames as bytes: a type, the group's name if it has one, and the fields. */
 public final class Codec {
   /** A kind's place here is its type on the wire, so new ones go at the end. */
   private static final List<Class<? extends Frame>> KINDS =
@@ -58,7 +59,7 @@ public final class Codec {
           Sighted.class,
           Attach.class,
           Detach.class,
-          Nudge.class,
+          Seek.class,
           Lead.class,
           Report.class,
           Alarm.class,
@@ -70,14 +71,15 @@ public final class Codec {
           Tail.class,
           Gone.class,
           Released.class,
-          Dismiss.class,
+          Check.class,
           Shared.class,
-          Want.class,
-          Warning.class,
+          Unreachable.class,
+          SiteName.class,
           Compare.class,
-          Revoked.class);
+          Revoked.class,
+          UplinkNews.class);
 
-  private static final Map<Class<?>, Integer> TYPES = new IdentityHashMap<>();
+  private static final Map<Class<?>, Integer> TYPES = new HashMap<>();
 
   static {
     for (Class<?> kind : KINDS) {
@@ -88,35 +90,34 @@ public final class Codec {
   private Codec() {}
 
   public static byte[] encode(Frame frame) {
-    Writer out = new Writer(expectedBytes(frame)).fixed(0, Link.LENGTH_BYTES);
-    out.u8(TYPES.getOrDefault(frame.getClass(), -1));
+    Writer out = new Writer(expectedBytes(frame)).u8(typeOf(frame));
     if (frame instanceof Frame.ForGroup named) {
       out.text(named.group());
     }
     frame.write(out);
-    byte[] bytes = out.toBytes();
-    for (int i = 0; i < Link.LENGTH_BYTES; i++) {
-      bytes[i] = (byte) ((bytes.length - Link.LENGTH_BYTES) >>> 8 * (Link.LENGTH_BYTES - 1 - i));
-    }
-    return bytes;
+    return out.toBytes();
   }
 
-  /** Reads what follows the length. Throws {@link MalformedException}. */
+  static int typeOf(Frame frame) {
+    return TYPES.getOrDefault(frame.getClass(), -1);
+  }
+
+  /** Throws {@link MalformedException}. */
   public static Frame decode(Reader in) {
     return switch (in.u8()) {
-      case 0 -> new Submit(in.id(), Entry.readAll(in));
+      case 0 -> new Submit(in.id(), in.oneOf(Priority.values()), Entry.readAll(in));
       case 1 -> Ordered.read(in);
-      case 2 -> new Ack(in.id(), in.number());
+      case 2 -> new Ack(in.id(), in.number(), in.number());
       case 3 -> new Preamble(in.address(), in.blob());
-      case 4 -> new Beacon(in.id(), in.number(), in.flag(), in.upTo(Integer.MAX_VALUE));
+      case 4 -> new Beacon(in.id(), in.number(), in.flag());
       case 5 -> new Claim(in.text(), Contact.read(in), in.flag());
       case 6 -> new Referral(in.text(), in.text(), in.list(Referral.MAX_RIVALS, Contact::read));
       case 7 -> Hello.read(in.text(), in);
       case 8 -> new Absent(in.text());
-      case 9 -> new Sighted(in.text(), Contact.read(in));
-      case 10 -> new Attach(in.text(), in.number());
+      case 9 -> new Sighted(in.text(), Contact.read(in), in.id());
+      case 10 -> new Attach(in.text());
       case 11 -> new Detach(in.text());
-      case 12 -> new Nudge(in.text(), in.id());
+      case 12 -> new Seek(in.text(), in.id(), in.bits(Roster.MAX_MEMBERS));
       case 13 -> Lead.read(in.text(), in);
       case 14 -> Report.read(in.text(), in);
       case 15 -> Alarm.read(in.text(), in);
@@ -128,19 +129,20 @@ public final class Codec {
       case 21 -> Tail.read(in.text(), in);
       case 22 -> new Gone(in.text(), in.id(), in.id());
       case 23 -> new Released(in.text(), in.id(), in.bits(Roster.MAX_MEMBERS));
-      case 24 -> new Dismiss(in.text(), in.id());
+      case 24 -> new Check(in.text());
       case 25 -> Shared.read(in);
-      case 26 -> new Want(in.id(), in.number(), in.number());
-      case 27 -> new Warning(in.text());
+      case 26 -> new Unreachable(in.id(), in.bits(Roster.MAX_MEMBERS));
+      case 27 -> new SiteName(in.upTo(Integer.MAX_VALUE), in.flag(), in.text());
       case 28 -> new Compare(in.upTo(Integer.MAX_VALUE), in.id(), in.blob());
       case 29 ->
           new Revoked(
               in.oneOf(Revoked.Why.values()), in.list(Revoked.MAX_STATEMENTS, Reader::blob));
+      case 30 -> new UplinkNews(in.number(), in.number(), in.number());
       default -> throw new MalformedException("unknown frame");
     };
   }
 
-  /** The kind of frame that the bytes after a length claim to be, or null if there is none. */
+  /** The kind of frame that the bytes claim to be, or null if there is none. */
   public static @Nullable Class<?> kindOf(byte[] bytes) {
     int type = bytes.length == 0 ? -1 : bytes[0];
     return type >= 0 && type < KINDS.size() ? KINDS.get(type) : null;

@@ -26,7 +26,8 @@ public sealed interface Frame permits Frame.ForGroup, StreamFrame, NodeFrame {
   private boolean isHint() {
     return this instanceof TreeFrame.Hello
         || this instanceof TreeFrame.Sighted
-        || this instanceof TreeFrame.Nudge
+        || this instanceof TreeFrame.Seek
+        || this instanceof TreeFrame.Check
         || this instanceof NodeFrame.Beacon
         || this instanceof NodeFrame.Claim
         || this instanceof NodeFrame.Referral;

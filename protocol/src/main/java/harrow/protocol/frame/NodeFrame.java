@@ -1,6 +1,7 @@
 package harrow.protocol.frame;
 
 import harrow.protocol.api.Address;
+import harrow.protocol.link.Link;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Writer;
@@ -8,6 +9,11 @@ import java.util.List;
 
 /** Frames between any two enrolled nodes, whatever their groups (D1 to D4, R1). */
 public sealed interface NodeFrame extends Frame {
+  /** Sends it in place of any of its kind that has not left, so a flood is not passed on (V15). */
+  default void postTo(Link link) {
+    link.post(Codec.typeOf(this), Codec.encode(this));
+  }
+
   @Override
   default Urgency urgency() {
     return Urgency.ROUTINE;
@@ -60,22 +66,32 @@ public sealed interface NodeFrame extends Frame {
     }
   }
 
-  /**
-   * The backbone's root as I know it, its latest pulse, and whether you are my way to it. If you
-   * are, the nodes are those of my subtree; if not, those of the whole backbone.
-   */
-  record Beacon(long root, long pulse, boolean toParent, int nodes) implements NodeFrame {
+  /** The backbone's root as I know it, its latest pulse, and whether you are my way to it. */
+  record Beacon(long root, long pulse, boolean toParent) implements NodeFrame {
     @Override
     public void write(Writer out) {
-      out.id(root).number(pulse).flag(toParent).number(nodes);
+      out.id(root).number(pulse).flag(toParent);
     }
   }
 
-  /** Within a site: my link to that other site is in doubt, so look to yours. */
-  record Warning(String site) implements NodeFrame {
+  /** Between near peers: what I call our site, since which election, and whether for long (D5). */
+  record SiteName(long term, boolean settled, String name) implements NodeFrame {
     @Override
     public void write(Writer out) {
-      out.text(site);
+      out.number(term).flag(settled).text(name);
+    }
+  }
+
+  /**
+   * Between near peers: the latest finding on our uplink (D6).
+   *
+   * @param capacity in bytes a second
+   * @param calmUs how long ago it was last congested
+   */
+  record UplinkNews(long version, long capacity, long calmUs) implements NodeFrame {
+    @Override
+    public void write(Writer out) {
+      out.number(version).number(capacity).number(calmUs);
     }
   }
 

@@ -27,14 +27,13 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
     return Urgency.URGENT;
   }
 
-  /** Why a view is being changed. It is for logs, but that a call on a doubt may be dismissed. */
+  /** Why a view is being changed. It is only for logs. */
   enum Cause {
     JOIN,
     MERGE,
     LEAVE,
     LOSS,
     RETRY,
-    DOUBT,
     AGE
   }
 
@@ -56,14 +55,6 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           in.oneOf(Cause.values()),
           in.upTo(TreeFrame.Place.MAX_DEPTH),
           in.list(MAX_BASES, Reader::id));
-    }
-  }
-
-  /** Down the tree: that call on a doubt will never be decided, so carry on. */
-  record Dismiss(String group, long attempt) implements RollCallFrame {
-    @Override
-    public void write(Writer out) {
-      out.id(attempt);
     }
   }
 

@@ -2,6 +2,8 @@ package harrow.protocol.frame;
 
 import static harrow.protocol.wire.MalformedException.require;
 
+import harrow.protocol.api.Priority;
+import harrow.protocol.link.Link;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.wire.Reader;
@@ -18,11 +20,16 @@ public sealed interface StreamFrame extends Frame {
     return Urgency.MESSAGES;
   }
 
+  /** Sends it in place of any frame of its kind and view that has not left yet (L5). */
+  default void postTo(Link link) {
+    link.post(view() + Codec.typeOf(this), Codec.encode(this));
+  }
+
   /** Up to the sequencer. */
-  record Submit(long view, List<Entry> entries) implements StreamFrame {
+  record Submit(long view, Priority priority, List<Entry> entries) implements StreamFrame {
     @Override
     public void write(Writer out) {
-      out.id(view).list(entries, Entry::write);
+      out.id(view).number(Codec.codeOf(priority)).list(entries, Entry::write);
     }
   }
 
@@ -65,19 +72,24 @@ public sealed interface StreamFrame extends Frame {
     }
   }
 
-  /** To a parent: the messages after one position, and up to another, have not come. */
-  record Want(long view, long after, long upTo) implements StreamFrame {
+  /** From a courier to its parent: what I was given for the members at these places is lost. */
+  record Unreachable(long view, BitSet places) implements StreamFrame {
     @Override
     public void write(Writer out) {
-      out.id(view).number(after).number(upTo);
+      out.id(view).bits(places);
+    }
+
+    @Override
+    public Urgency urgency() {
+      return Urgency.CONTROL;
     }
   }
 
-  /** All whom my last report covered have delivered this many. */
-  record Ack(long view, long acknowledged) implements StreamFrame {
+  /** All whom my report of that serial number covered have delivered this many. */
+  record Ack(long view, long report, long acknowledged) implements StreamFrame {
     @Override
     public void write(Writer out) {
-      out.id(view).number(acknowledged);
+      out.id(view).number(report).number(acknowledged);
     }
   }
 }

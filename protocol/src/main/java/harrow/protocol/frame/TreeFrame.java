@@ -3,6 +3,7 @@ package harrow.protocol.frame;
 import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.protocol.link.Urgency;
+import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Reader;
@@ -35,6 +36,20 @@ public sealed interface TreeFrame extends Frame.ForGroup {
       return path.getFirst();
     }
 
+    /** The best rank that a tree joined here is sure to have at its root. */
+    public long surestRoot() {
+      return sure ? root() : path.getLast();
+    }
+
+    /** How far below the root that member is on this path, or -1. Its site may have changed. */
+    public int depthOf(long rank) {
+      int depth = path.size() - 1;
+      while (depth >= 0 && !Rank.sameNode(path.get(depth), rank)) {
+        depth--;
+      }
+      return depth;
+    }
+
     public Place below(long rank, boolean linkIsSure) {
       List<Long> longer = new ArrayList<>(path);
       longer.add(rank);
@@ -46,7 +61,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
      * unless that is the member itself.
      */
     public Place without(long rank) {
-      int at = path.indexOf(rank);
+      int at = depthOf(rank);
       if (at < 0) {
         return this;
       }
@@ -57,7 +72,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
 
     /** Whether a member can hang from here without closing a loop or outranking the root. */
     public boolean canCarry(long rank) {
-      return root() < rank && !path.contains(rank) && path.size() < MAX_DEPTH;
+      return root() < rank && depthOf(rank) < 0 && path.size() < MAX_DEPTH;
     }
 
     void write(Writer out) {
@@ -71,12 +86,16 @@ public sealed interface TreeFrame extends Frame.ForGroup {
     }
   }
 
-  /** To a member that may be in another tree. With {@code follow}: come here at once. */
-  record Hello(String group, Place place, boolean follow) implements TreeFrame {
+  /**
+   * To a member that may be in another tree, or have lost its own.
+   *
+   * @param invites the sender thinks that the receiver needs it as a parent
+   */
+  record Hello(String group, Place place, boolean invites) implements TreeFrame {
     @Override
     public void write(Writer out) {
       place.write(out);
-      out.flag(follow);
+      out.flag(invites);
     }
 
     static Hello read(String group, Reader in) {
@@ -87,21 +106,20 @@ public sealed interface TreeFrame extends Frame.ForGroup {
   /** I am not in that group. */
   record Absent(String group) implements TreeFrame {}
 
-  /** Up the tree: this member has a better root than ours. */
-  record Sighted(String group, Contact contact) implements TreeFrame {
+  /** Up the tree: this member has that root, which is better than ours. */
+  record Sighted(String group, Contact contact, long root) implements TreeFrame {
     @Override
     public void write(Writer out) {
       contact.write(out);
+      out.id(root);
     }
   }
 
-  /** Take me as a child. The capacity is as in a {@link Lead}. */
-  record Attach(String group, long capacity) implements TreeFrame {
-    @Override
-    public void write(Writer out) {
-      out.number(capacity);
-    }
+  /** Up the tree: is the root still there? It answers with a lead, which comes down again. */
+  record Check(String group) implements TreeFrame {}
 
+  /** Take me as a child. */
+  record Attach(String group) implements TreeFrame {
     @Override
     public Urgency urgency() {
       return Urgency.URGENT;
@@ -111,11 +129,11 @@ public sealed interface TreeFrame extends Frame.ForGroup {
   /** I am no longer your child. */
   record Detach(String group) implements TreeFrame {}
 
-  /** Check your parent: we may have lost the same node. The root is the best that I still reach. */
-  record Nudge(String group, long root) implements TreeFrame {
+  /** To a child: I cannot reach the members at these places, so try them yourself (T7). */
+  record Seek(String group, long view, BitSet places) implements TreeFrame {
     @Override
     public void write(Writer out) {
-      out.id(root);
+      out.id(view).bits(places);
     }
   }
 
@@ -127,39 +145,26 @@ public sealed interface TreeFrame extends Frame.ForGroup {
    * @param held how many of its messages the parent holds
    * @param route changes whenever something on its way up may have been lost
    * @param spanUs the longest round trip that is known in the tree
-   * @param capacity the bytes a second of an uplink too short for all copies (O10), or 0
    */
-  record Lead(
-      String group,
-      Place place,
-      Contact root,
-      long view,
-      boolean open,
-      long held,
-      long route,
-      int spanUs,
-      long capacity)
+  record Lead(String group, Place place, long view, boolean open, long held, long route, int spanUs)
       implements TreeFrame {
     private static final int MAX_SPAN_US = 10_000_000;
 
     @Override
     public void write(Writer out) {
       place.write(out);
-      root.write(out);
-      out.id(view).flag(open).number(held).number(route).number(spanUs).number(capacity);
+      out.id(view).flag(open).number(held).number(route).number(spanUs);
     }
 
     static Lead read(String group, Reader in) {
       return new Lead(
           group,
           Place.read(in),
-          Contact.read(in),
           in.id(),
           in.flag(),
           in.number(),
           in.number(),
-          in.upTo(MAX_SPAN_US),
-          in.number());
+          in.upTo(MAX_SPAN_US));
     }
   }
 
@@ -175,28 +180,38 @@ public sealed interface TreeFrame extends Frame.ForGroup {
   /**
    * From child to parent, whenever anything but the counts of messages changes.
    *
-   * @param covered the members of the view for whom this and later acknowledgements speak (O4)
+   * @param serial names this report in the acknowledgements that follow it
+   * @param covered the members of the view for whom those acknowledgements speak (O4)
    * @param acknowledged how many messages all of those have delivered
    * @param departed the members known to have left politely
+   * @param found members out of the tree that have answered a probe, and should be waited for
    * @param size how many members the subtree has, of any view
    */
   record Report(
       String group,
       long view,
+      long serial,
       long held,
       long acknowledged,
       BitSet covered,
       BitSet departed,
+      BitSet found,
       int size,
       Need need)
       implements TreeFrame {
     /** What can be assumed of a subtree of that size while it installs that view. */
     public static Report awaiting(String group, long view, int size) {
-      return new Report(group, view, 0, 0, new BitSet(), new BitSet(), size, Need.NONE);
+      BitSet nobody = new BitSet();
+      return new Report(group, view, 0, 0, 0, nobody, nobody, nobody, size, Need.NONE);
     }
 
     public Report acknowledging(long position) {
-      return new Report(group, view, held, position, covered, departed, size, need);
+      return new Report(group, view, serial, held, position, covered, departed, found, size, need);
+    }
+
+    public Report numbered(long number) {
+      return new Report(
+          group, view, number, held, acknowledged, covered, departed, found, size, need);
     }
 
     public boolean saysTheSameAs(Report other) {
@@ -204,16 +219,19 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           && size == other.size
           && need == other.need
           && covered.equals(other.covered)
-          && departed.equals(other.departed);
+          && departed.equals(other.departed)
+          && found.equals(other.found);
     }
 
     @Override
     public void write(Writer out) {
       out.id(view)
+          .number(serial)
           .number(held)
           .number(acknowledged)
           .bits(covered)
           .bits(departed)
+          .bits(found)
           .number(size)
           .number(Codec.codeOf(need));
     }
@@ -225,6 +243,8 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           in.id(),
           in.number(),
           in.number(),
+          in.number(),
+          in.bits(max),
           in.bits(max),
           in.bits(max),
           in.upTo(max),

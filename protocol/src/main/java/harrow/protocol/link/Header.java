@@ -1,89 +1,107 @@
 package harrow.protocol.link;
 
+import harrow.protocol.station.Agenda;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What starts every packet inside a session (L2). Any bytes after it are segments.
+ * What starts every packet inside a session (L2). Chunks follow it, or padding.
  *
  * @param probe the sender wants an answer at once
- * @param lazy the sender would rather wait for an answer than have it cost a packet
- * @param pressure how short of processor time the sender is (L14)
+ * @param padded the rest is padding, and the sender wants to hear the packet's size
  * @param stamp the sender's clock, in units that wrap
  * @param echo the newest stamp that the sender has heard, or {@link #NONE}
  * @param held how long it has had that stamp, in the same units
- * @param expected the first segment that the sender lacks
- * @param beyond a bit for each later segment that it holds
- * @param segment the number of the segment that follows, or {@link #NONE}
- * @param spare the number of an earlier one of which a copy comes first (L11), or {@link #NONE}
+ * @param sizeHeard the size of a padded packet that the sender has just had, or 0
+ * @param receipts null if they would not fit
  */
 record Header(
     boolean probe,
-    boolean lazy,
-    int pressure,
+    boolean padded,
     long epoch,
     int stamp,
     int echo,
     int held,
-    long expected,
-    byte[] beyond,
-    long segment,
-    long spare,
-    int spareBytes) {
+    int sizeHeard,
+    Means means,
+    @Nullable Receipts receipts) {
   static final int NONE = -1;
-  static final byte[] NOTHING_BEYOND = {};
-  static final int MAX_BYTES = 1 + 8 + 3 + 3 + 3 + 8 + 1 + Outbound.MAX_IN_FLIGHT / 8 + 8;
-
-  /** What naming a spare copy adds to that. */
-  static final int MAX_SPARE_BYTES = 8 + 2;
-
   static final int STAMP_UNIT_US = 128;
+
+  /** The most that a header takes without receipts. */
+  static final int MAX_BARE_BYTES = 1 + 8 + 3 + 3 + 3 + 2 + 2;
+
   private static final int STAMP_BYTES = 3;
-  private static final int STAMP_MASK = (1 << 8 * STAMP_BYTES) - 1;
+  private static final int STAMP_MASK = (1 << (8 * STAMP_BYTES)) - 1;
+  static final int UNKNOWN_HOLD = (1 << 21) - 1;
   private static final int PROBE = 1;
-  private static final int ECHO = 2;
-  private static final int BEYOND = 4;
-  private static final int SEGMENT = 8;
-  private static final int SPARE = 16;
-  private static final int LAZY = 32;
+  private static final int PADDED = 2;
+  private static final int ECHO = 4;
+  private static final int SIZE = 8;
+  private static final int UPLINK = 16;
+  private static final int RECEIPTS = 32;
   private static final int PRESSURE_SHIFT = 6;
+
+  record Receipts(Receipt control, Receipt messages) {}
+
+  /**
+   * What the sender can afford.
+   *
+   * @param pressure how short of processor time it is
+   * @param rate the bytes a second that its uplink is known to carry, or 0 towards a near peer
+   * @param gapUs how far apart it wants the packets that carry no messages
+   */
+  record Means(int pressure, long rate, long gapUs) {
+    static final Means UNKNOWN = new Means(0, 0, 0);
+  }
 
   static int stampAt(long timeUs) {
     return (int) Math.floorDiv(timeUs, STAMP_UNIT_US) & STAMP_MASK;
   }
 
   /** The last instant, up to now, that bore this stamp. */
-  static long timeOf(int stamp, long nowUs) {
+  private static long timeOf(int stamp, long nowUs) {
     long units = Math.floorDiv(nowUs, STAMP_UNIT_US) - ((stampAt(nowUs) - stamp) & STAMP_MASK);
     return (units + 1) * STAMP_UNIT_US - 1;
   }
 
-  static boolean isAfter(int stamp, int other) {
-    int ahead = (stamp - other) & STAMP_MASK;
-    return ahead > 0 && ahead < STAMP_MASK / 2;
+  /** How many units one stamp is after another, which may be negative. */
+  static int between(int stamp, int later) {
+    return (later - stamp) << Byte.SIZE >> Byte.SIZE;
+  }
+
+  /** When we sent the newest packet that the peer had seen as it wrote this header. */
+  long echoedUs(long nowUs) {
+    return echo == NONE ? Agenda.LONG_AGO : timeOf(echo, nowUs);
+  }
+
+  Header withoutReceipts() {
+    return new Header(probe, padded, epoch, stamp, echo, held, sizeHeard, means, null);
   }
 
   void write(Writer out) {
     out.u8(
         (probe ? PROBE : 0)
-            | (lazy ? LAZY : 0)
-            | pressure << PRESSURE_SHIFT
+            | (padded ? PADDED : 0)
             | (echo != NONE ? ECHO : 0)
-            | (beyond.length > 0 ? BEYOND : 0)
-            | (segment != NONE ? SEGMENT : 0)
-            | (spare != NONE ? SPARE : 0));
-    out.number(epoch).fixed(stamp, STAMP_BYTES).number(expected);
+            | (sizeHeard > 0 ? SIZE : 0)
+            | (means.rate > 0 ? UPLINK : 0)
+            | (receipts != null ? RECEIPTS : 0)
+            | means.pressure << PRESSURE_SHIFT);
+    out.number(epoch).fixed(stamp, STAMP_BYTES);
     if (echo != NONE) {
       out.fixed(echo, STAMP_BYTES).number(held);
     }
-    if (beyond.length > 0) {
-      out.blob(beyond);
+    if (sizeHeard > 0) {
+      out.fixed(sizeHeard, 2);
     }
-    if (segment != NONE) {
-      out.number(segment);
+    if (means.rate > 0) {
+      out.roughly(means.rate).roughly(means.gapUs);
     }
-    if (spare != NONE) {
-      out.number(spare).number(spareBytes);
+    if (receipts != null) {
+      receipts.control.write(out);
+      receipts.messages.write(out);
     }
   }
 
@@ -91,25 +109,23 @@ record Header(
     int flags = in.u8();
     long epoch = in.number();
     int stamp = (int) in.fixed(STAMP_BYTES);
-    long expected = in.number();
     int echo = (flags & ECHO) != 0 ? (int) in.fixed(STAMP_BYTES) : NONE;
     int held = echo != NONE ? in.upTo(STAMP_MASK) : 0;
-    byte[] beyond = (flags & BEYOND) != 0 ? in.blob() : NOTHING_BEYOND;
-    long segment = (flags & SEGMENT) != 0 ? in.number() : NONE;
-    long spare = (flags & SPARE) != 0 ? in.number() : NONE;
-    int spareBytes = spare != NONE ? in.upTo(in.remaining()) : 0;
+    int sizeHeard = (flags & SIZE) != 0 ? (int) in.fixed(2) : 0;
+    boolean uplink = (flags & UPLINK) != 0;
+    Means means =
+        new Means(flags >> PRESSURE_SHIFT, uplink ? in.roughly() : 0, uplink ? in.roughly() : 0);
+    Receipts receipts =
+        (flags & RECEIPTS) != 0 ? new Receipts(Receipt.read(in), Receipt.read(in)) : null;
     return new Header(
         (flags & PROBE) != 0,
-        (flags & LAZY) != 0,
-        flags >> PRESSURE_SHIFT,
+        (flags & PADDED) != 0,
         epoch,
         stamp,
         echo,
         held,
-        expected,
-        beyond,
-        segment,
-        spare,
-        spareBytes);
+        sizeHeard,
+        means,
+        receipts);
   }
 }

@@ -1,59 +1,107 @@
 package harrow.protocol.link;
 
 import static harrow.protocol.wire.MalformedException.require;
+import static java.util.Objects.requireNonNull;
 
-import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
-import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The receiving half of a link's stream: puts segments in order, and finds the frames in them. */
+/** The receiving half of one lane: drops repeats, and puts chunks together into frames. */
 final class Inbound {
-  private static final int KEPT_BUFFER_BYTES = 16 * 1024;
+  /** Of chunks that cannot be handed over yet. Overflow is not acknowledged, and comes again. */
+  private static final int MAX_HELD_BYTES = 3 * Link.MAX_FRAME_BYTES;
 
-  private final Map<Long, byte[]> early = new HashMap<>();
-  private Writer stream = new Writer(0);
-  private int consumed;
+  private static final int HELD_OVERHEAD_BYTES = 64;
+
+  private record Whole(byte[] frame, long after) {}
+
+  private final boolean inOrder;
+  private final Map<Long, Chunk> pieces = new HashMap<>();
+  private final ArrayDeque<Whole> wholes = new ArrayDeque<>(2);
+  private BitSet beyond = new BitSet(0);
   private long expected;
+  private int heldBytes;
 
-  void add(long number, byte[] packet, int offset, int length) {
-    if (number == expected) {
-      dropConsumed();
-      stream.raw(packet, offset, length);
-      for (byte[] next = early.remove(++expected); next != null; next = early.remove(++expected)) {
-        stream.raw(next);
+  Inbound(boolean inOrder) {
+    this.inOrder = inOrder;
+  }
+
+  void add(Chunk chunk) {
+    require(chunk.last() || chunk.length() >= Outbound.MIN_PIECE_BYTES, "piece too short");
+    long ahead = chunk.number() - expected;
+    if (ahead < 0
+        || ahead >= Outbound.MAX_IN_FLIGHT
+        || beyond.get((int) ahead)
+        || heldBytes > MAX_HELD_BYTES) {
+      return;
+    }
+    beyond.set((int) ahead);
+    heldBytes += chunk.length() + HELD_OVERHEAD_BYTES;
+    if (chunk.first() && chunk.last() && (ahead == 0 || !inOrder)) {
+      wholes.add(new Whole(chunk.array(), chunk.after()));
+    } else {
+      pieces.put(chunk.number(), chunk);
+    }
+    int run = beyond.nextClearBit(0);
+    if (inOrder) {
+      for (long number = expected; number < expected + run; number++) {
+        if (pieces.get(number) instanceof Chunk piece && piece.last()) {
+          assemble(number);
+        }
       }
-    } else if (number > expected && number - expected < Outbound.MAX_IN_FLIGHT) {
-      early.put(number, Arrays.copyOfRange(packet, offset, offset + length));
+    } else if (!pieces.isEmpty()) {
+      assemble(chunk.number());
+    }
+    if (run > 0) {
+      expected += run;
+      beyond = beyond.get(run, beyond.length());
     }
   }
 
-  /** The next whole frame, valid until the next segment is added. */
-  @Nullable Reader nextFrame() {
-    int available = stream.size() - consumed - Link.LENGTH_BYTES;
-    if (available < 0) {
-      return null;
+  /** Makes the frame that has that chunk in it, if all its pieces are here. */
+  private void assemble(long number) {
+    long last = endFrom(number, 1);
+    long first = last < 0 ? -1 : endFrom(number, -1);
+    if (first < 0) {
+      return;
     }
-    int length =
-        (int) new Reader(stream.array(), consumed, Link.LENGTH_BYTES).fixed(Link.LENGTH_BYTES);
-    require(length <= Link.MAX_FRAME_BYTES, "frame too long");
-    if (length > available) {
-      return null;
+    Writer frame = new Writer(0);
+    long after = 0;
+    for (long each = first; each <= last; each++) {
+      Chunk piece = requireNonNull(pieces.remove(each));
+      frame.raw(piece.array());
+      after = Math.max(after, piece.after());
     }
-    consumed += Link.LENGTH_BYTES + length;
-    return new Reader(stream.array(), consumed - length, length);
+    require(frame.size() <= Link.MAX_FRAME_BYTES, "frame too long");
+    heldBytes -= (int) (last - first) * HELD_OVERHEAD_BYTES;
+    wholes.add(new Whole(frame.toBytes(), after));
   }
 
-  private void dropConsumed() {
-    if (consumed > 0) {
-      byte[] old = stream.array();
-      int rest = stream.size() - consumed;
-      stream = old.length > KEPT_BUFFER_BYTES ? new Writer(rest) : stream.clear();
-      stream.raw(old, consumed, rest);
-      consumed = 0;
+  private long endFrom(long number, int step) {
+    for (Chunk piece = pieces.get(number);
+        piece != null;
+        piece = pieces.get(piece.number() + step)) {
+      // Else each end without a beginning would cost a walk over all that is held.
+      require(step > 0 || piece.number() == number || !piece.last(), "a frame within a frame");
+      if (step > 0 ? piece.last() : piece.first()) {
+        return piece.number();
+      }
     }
+    return -1;
+  }
+
+  /** The next whole frame, unless it must wait for more of the control lane than that. */
+  byte @Nullable [] nextFrame(long controlDelivered) {
+    if (wholes.isEmpty() || wholes.element().after > controlDelivered) {
+      return null;
+    }
+    byte[] frame = wholes.remove().frame;
+    heldBytes -= frame.length + HELD_OVERHEAD_BYTES;
+    return frame;
   }
 
   long expected() {
@@ -61,24 +109,14 @@ final class Inbound {
   }
 
   boolean hasGap() {
-    return !early.isEmpty();
+    return !beyond.isEmpty();
   }
 
-  byte[] heldBeyond() {
-    if (early.isEmpty()) {
-      return Header.NOTHING_BEYOND;
-    }
-    byte[] bits = new byte[Outbound.MAX_IN_FLIGHT / 8];
-    int length = 0;
-    for (long number : early.keySet()) {
-      int bit = (int) (number - expected);
-      bits[bit / 8] |= (byte) (1 << bit % 8);
-      length = Math.max(length, bit / 8 + 1);
-    }
-    return Arrays.copyOf(bits, length);
+  Receipt receipt() {
+    return Receipt.of(expected, beyond);
   }
 
   boolean isUnused() {
-    return expected == 0 && early.isEmpty();
+    return expected == 0 && beyond.isEmpty();
   }
 }

@@ -1,11 +1,11 @@
 package harrow.protocol.link;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
-import static harrow.protocol.station.Agenda.MS;
-import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.session.Session;
 import harrow.protocol.session.Sessions;
+import harrow.protocol.station.Promised;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
 final class Line {
   private static final int MAX_SESSIONS = 3;
 
-  /** After this much silence the peer may have restarted or moved, and lost the session. */
-  private static final long STALE_US = 3 * SECOND;
+  /** A peer that has ignored a session for this long may have restarted or moved. */
+  private static final long STALE_US = 4 * Promised.FADE_US;
 
-  private static final long FIRST_REDIAL_US = 200 * MS;
+  /** Dials back off by doubling from this, so that two or three fit the longest round trip. */
+  private static final long FIRST_REDIAL_US = Promised.FADE_US / 2;
+
   private static final int MAX_DOUBLINGS = 4;
 
   /** More than can start while one handshake may be pending. */
@@ -28,7 +30,7 @@ final class Line {
   private final ArrayDeque<Long> retired = new ArrayDeque<>(0);
   private long heardUs = LONG_AGO;
   private long dialledUs = LONG_AGO;
-  private int probesUnheard;
+  private long ignoredSinceUs = NEVER;
   private int dialsUnheard;
 
   Line(Sessions sessions, Peer peer) {
@@ -46,30 +48,48 @@ final class Line {
       }
     }
     heardUs = nowUs;
-    probesUnheard = 0;
+    ignoredSinceUs = NEVER;
     dialsUnheard = 0;
   }
 
-  /** Called beside each probe: dials, less and less often, if the session may be of no use. */
-  void dialIfInDoubt(long nowUs) {
-    Session session = current();
-    boolean stale = nowUs - heardUs > STALE_US && probesUnheard++ > 0;
-    long gapUs = session == null ? FIRST_REDIAL_US : 8 * FIRST_REDIAL_US;
-    if (nowUs - dialledUs > 2 * (gapUs << MAX_DOUBLINGS)) {
-      dialsUnheard = 0;
-    }
-    if ((session == null || stale || session.worn())
-        && nowUs - dialledUs
-            >= gapUs << Math.clamp(dialsUnheard - (session == null ? 2 : 0), 0, MAX_DOUBLINGS)) {
-      dialledUs = nowUs;
-      dialsUnheard++;
-      peer.forEachAddress(address -> sessions.dial(nowUs, address));
-    }
+  /** The peer has been asked for an answer. */
+  void onAsked(long nowUs) {
+    ignoredSinceUs = Math.min(ignoredSinceUs, nowUs);
   }
 
-  /** Lets the next probe dial, however recent the last dial. */
-  void hurry() {
-    dialledUs = LONG_AGO;
+  /** The peer is said to have restarted, so the next probe dials as well. */
+  void distrust() {
+    ignoredSinceUs = LONG_AGO;
+    dialsUnheard = 0;
+  }
+
+  /**
+   * When a probe should be a dial too. Mostly a session is only cut off, and will do later.
+   *
+   * @param roundTripUs if that is longer than any route, a repeat would only join a queue
+   */
+  long dialAtUs(long roundTripUs) {
+    Session session = current();
+    long gapUs =
+        session != null
+            ? STALE_US
+            : roundTripUs > 2 * Promised.LONGEST_RTT_US ? roundTripUs : FIRST_REDIAL_US;
+    return Math.max(
+        session == null || session.worn() ? LONG_AGO : ignoredSinceUs + STALE_US,
+        dialledUs + (gapUs << Math.clamp(dialsUnheard - 1, 0, MAX_DOUBLINGS)));
+  }
+
+  /** Whether it is certain that nothing gets through without a dial. */
+  boolean isUseless() {
+    return open.isEmpty() || ignoredSinceUs == LONG_AGO;
+  }
+
+  void dial(long nowUs) {
+    boolean afresh =
+        current() == null && nowUs - dialledUs > 2 * (FIRST_REDIAL_US << MAX_DOUBLINGS);
+    dialsUnheard = afresh ? 1 : dialsUnheard + 1;
+    dialledUs = nowUs;
+    peer.forEachAddress(address -> sessions.dial(nowUs, address));
   }
 
   /** The process of that boot id is gone, and its sessions with it. */

@@ -1,67 +1,75 @@
 package harrow.protocol.link;
 
-import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
 import harrow.protocol.api.Counter;
+import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Status;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
+import harrow.protocol.station.Promised;
 import harrow.protocol.wire.Reader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The way to one other node, shared by all groups. Frames arrive once and in order until the link
+ * The connection to one other node, shared by all groups. Every frame arrives once until the link
  * is reset, which drops all that is under way and is reported at both ends (L1).
  *
- * <p>This is the face that the layers above see. Its parts: {@link Peer} and {@link Line} know who
- * is there, {@link Stream} holds the frames, {@link Dispatcher} sends, {@link Echoes} measures, and
- * {@link Watch} and {@link Knocker} tell whether it answers.
+ * <p>{@link Peer} and {@link Line} know who is there, {@link Stream} holds the frames, {@link
+ * Sender} makes packets, {@link Path} reads the peer's, and {@link Watch} tells whether it answers.
  */
 public final class Link {
-  /** Every frame starts with the length of the rest. */
-  public static final int LENGTH_BYTES = 3;
-
   public static final int MAX_FRAME_BYTES = 1 << 20;
 
-  /** Beyond this round trip, a few more or less decide whether the deadlines are met. */
-  public static final long VERY_FAR_US = 260 * MS;
+  /** Groups share a probe that is this recent. It is less than it takes to suspect a link. */
+  private static final long SAME_PROBE_US = Promised.FADE_US / 5;
 
-  private static final int MAX_COPIES_BYTES = 128 << 10;
+  /** A link is up, for people, if it has answered within the longest heartbeat. */
+  private static final long LIVELY_US = Promised.SPLIT_US - SECOND;
+
+  /** What may be queued beyond the window, so that a link that opens has something to send. */
+  private static final int STOCK_BYTES = 2 << 10;
 
   private final Links links;
   private final Agenda agenda;
   private final Peer peer;
   private final Line line;
-  private final RoundTrip roundTrip;
-  private final Knocker knocker;
-  private final Window window;
-  private final Detector detector;
+  private final Path path;
   private final Watch watch;
-  private final Echoes echoes;
-  private final Dispatcher dispatcher;
-  private Stream stream;
+  private final Sender sender;
+  private Stream stream = new Stream(0);
   private long highestEpoch;
-  private boolean wasDoubted;
+
+  /** When we sent the newest packet or dial that the peer has answered, and when that came. */
+  private long confirmedUs = LONG_AGO;
+
+  private long answeredUs = LONG_AGO;
+  private long probedUs = LONG_AGO;
+  private long firstUnansweredUs = LONG_AGO;
+  private boolean probeWanted;
+  private boolean answerAwaited;
+  private boolean detecting;
+  private boolean wasSuspect;
+  private boolean wasFar = true;
+  private boolean down;
 
   /** Whether {@link Links} has it among those that it polls. */
   boolean active;
+
+  /** When it last had a turn at the uplink. */
+  long turn;
 
   Link(Links links, Contact contact) {
     this.links = links;
     agenda = links.station.agenda;
     peer = new Peer(contact);
     line = new Line(links.sessions, peer);
-    roundTrip = new RoundTrip(links.wayTo(contact.site()));
-    knocker = new Knocker(roundTrip);
-    window = new Window(roundTrip, links.pacer);
-    stream = new Stream(0, roundTrip, window);
-    boolean follows = links.station.contact().name().compareTo(contact.name()) > 0;
-    detector = new Detector(roundTrip, links.stalls, links.pacer, follows);
-    watch = new Watch(agenda, detector);
-    echoes = new Echoes(links, roundTrip, window, detector);
-    dispatcher = new Dispatcher(links, line, roundTrip, window, detector, watch);
+    path = new Path(links.uplink);
+    watch = new Watch(agenda, path, links.uplink, links.nearHealth);
+    sender = new Sender(links.station, links.uplink, path, watch, links.scratch);
   }
 
   /**
@@ -69,190 +77,172 @@ public final class Link {
    * and dropped, since the peer would reset the link for all its groups (V15).
    */
   public void send(byte[] frame, Urgency urgency) {
-    if (frame.length - LENGTH_BYTES > MAX_FRAME_BYTES) {
+    if (frame.length > MAX_FRAME_BYTES) {
       links.station.counters.count(Counter.FRAMES_REJECTED);
       return;
     }
-    if (stream.outbound.isUnused()) {
-      stream.add(links.listener.preamble(this), Urgency.ROUTINE);
-    }
+    begin();
     stream.add(frame, urgency);
-    if (urgency == Urgency.MESSAGES) {
-      carriedMessages();
+    if (isFar()) {
+      links.uplink.budget.addQueued(frame.length);
     }
-    links.activate(this);
     if (urgency == Urgency.URGENT) {
       agenda.urgent();
-    } else {
-      agenda.output();
     }
   }
 
   /**
-   * Sends what is queued without waiting for the rest of the inputs at hand, if messages are
-   * waiting on it and there is room for the smaller packets that this makes.
+   * Queues a small frame for the message lane, in place of any of that key that has not left yet.
+   * On a thin uplink it waits a little for a packet that is going anyway (L5).
    */
-  public void push() {
-    if (detector.carriesMessages() && !(isFar() && links.pacer.isCrowded())) {
-      dispatcher.push(stream);
+  public void post(long key, byte[] note) {
+    begin();
+    stream.post(key, note);
+  }
+
+  private void begin() {
+    if (stream.controlOut.isUnused()) {
+      stream.add(links.listener.preamble(this), Urgency.ROUTINE);
     }
-  }
-
-  /** The more messages a link carries, the more probes a quick verdict on it is worth. */
-  public void carriedMessages() {
-    detector.carriedMessages(agenda.nowUs());
-  }
-
-  /** A view is changing over this link: for a while, it is watched more closely than when idle. */
-  public void alert() {
-    if (!links.pacer.isCrowded()) {
-      detector.alert(agenda.nowUs());
-    }
-  }
-
-  /** How far apart its probes are, and so how much of a hurry its users are in. */
-  public long paceUs() {
-    return detector.paceUs();
-  }
-
-  /**
-   * How many more bytes of messages each group should queue now. A backlog belongs in the view's
-   * log, where it does not stand in the way of a view change, and is dropped if the child moves.
-   */
-  public int room() {
-    return stream.isBacklogged() || hasOutrunUplink()
-        ? 0
-        : Math.min(links.pacer.portion(roundTrip), window.bytes());
-  }
-
-  /**
-   * L18. What is queued must be sent, even if couriers take over. Long ways have a {@link Ramp}.
-   */
-  private boolean hasOutrunUplink() {
-    return links.pacer.gauge.isOutrun()
-        && isFar()
-        && !roundTrip.isVeryFar()
-        && stream.outbound.isOverdue(agenda.nowUs());
-  }
-
-  /** Whether it is not so far behind that a copy for it had better be dropped. */
-  public boolean isKeepingUp() {
-    return stream.outbound.queuedBytes() < Math.max(MAX_COPIES_BYTES, window.bytes());
-  }
-
-  /** V15: whether whatever is passed on for another node must wait, lest the queue overflow. */
-  public boolean isFlooded() {
-    return stream.outbound.queuedBytes() > Stream.FLOODED_BYTES;
-  }
-
-  /** L12: for a while, bytes are dearer on this link than time. */
-  public void economise() {
-    if (!detector.isThrifty(agenda.nowUs())) {
-      window.startAfresh();
-    }
-    detector.economise(agenda.nowUs());
-  }
-
-  /** Whether a small frame that a later one would supersede is worth sending now. */
-  public boolean mayChatter() {
-    return !detector.isThrifty(agenda.nowUs())
-        || stream.outbound.queuedBytes() > 0
-        || dispatcher.cadence.hasRestedFromChatter();
-  }
-
-  /** Whether the way to the peer's site has lately shown a queue (L17). */
-  public boolean isCrowded() {
-    return way().isCrowded(agenda.nowUs());
-  }
-
-  Way way() {
-    return roundTrip.way();
-  }
-
-  public boolean isFar() {
-    return roundTrip.isFar();
-  }
-
-  /** Whether a knock would be a small packet rather than a handshake. */
-  public boolean hasSession() {
-    return line.current() != null;
-  }
-
-  /** Whether all that was sent has arrived. */
-  public boolean isDrained() {
-    return stream.outbound.isIdle();
-  }
-
-  /** Keeps the link under close watch for a while. Whoever needs it must keep asking. */
-  public void watch() {
-    watch.renew();
-    links.activate(this);
-  }
-
-  /** Sends one probe, or one dial. The listener hears if it is answered. */
-  public void knock() {
-    if (knocker.isReady(agenda.nowUs()) && (hasSession() || links.mayDial())) {
-      knocker.knocked(agenda.nowUs(), echoes.latestUs());
-      check();
-    }
-  }
-
-  public boolean wasKnockedSince(long timeUs) {
-    return knocker.knockedUs() >= timeUs;
-  }
-
-  /** Knocks again at once, where waiting to see if the last was lost would cost too much. */
-  public void insist() {
-    knocker.hurry();
-    line.hurry();
-    knock();
-  }
-
-  /** Someone else has lost this peer: probes now, rather than at the next heartbeat. */
-  public void suspect() {
-    detector.suspect(agenda.nowUs());
-    check();
-  }
-
-  private void check() {
-    dispatcher.probe();
     links.activate(this);
     agenda.output();
   }
 
-  public boolean isDoubted() {
-    return watch.isDoubted();
-  }
-
-  /** When the verdict is due, if the link is in doubt and messages are waiting on it. */
-  public long pressingVerdictUs() {
-    return watch.pressingVerdictUs();
-  }
-
-  public boolean answeredSince(long timeUs) {
-    return watch.answeredSince(timeUs);
-  }
-
-  /** Whether the peer has heard something that we sent at that time or later. */
-  public boolean hasEchoed(long sentUs) {
-    return echoes.latestUs() >= sentUs;
+  /**
+   * Sends what is queued without waiting for the rest of the inputs at hand, if it costs nothing.
+   */
+  public void push() {
+    if (need() == Sender.Need.CONTROL && !(isFar() && links.uplink.budget.controller.isLimited())) {
+      sendNext();
+    }
   }
 
   /**
-   * Whether a knock made at about that time, or later, was answered. Just any answer will not do:
-   * over a one-way cut, a peer still echoes what it heard before the cut.
+   * How many more bytes of messages should be queued now. A backlog belongs in the view's log,
+   * where it is dropped if the child moves, or at the sender, where it can still be refused.
    */
-  public boolean hasAnsweredKnock(long sentUs) {
-    return answeredSince(sentUs) && knocker.wasHeard(sentUs, echoes.latestUs());
+  public int room() {
+    long room =
+        path.window.bytes()
+            + STOCK_BYTES
+            - stream.messagesOut.inFlightBytes()
+            - stream.queuedBytes();
+    return (int) Math.max(0, isFar() ? Math.min(room, links.uplink.budget.room()) : room);
   }
 
-  /** Whether the way out has just been seen to work. That we hear the peer says nothing of that. */
-  public boolean isTwoWay() {
-    return knocker.isHeard(agenda.nowUs(), echoes.latestUs());
+  /** V15: whether whatever is passed on for another node must wait, lest the queue overflow. */
+  public boolean isFlooded() {
+    return stream.isFlooded();
   }
 
+  /** Keeps the link under watch for a while, for a tree whose longest round trip is that. */
+  public void watch(long spanUs) {
+    watch.renew(spanUs);
+    links.activate(this);
+  }
+
+  /** Messages are waiting for what this link should bring, so a silence must be noticed soon. */
+  public void expect() {
+    watch.expect();
+  }
+
+  /** Sends one probe, or one dial, when the budget allows. The listener hears if it is answered. */
+  public void probe() {
+    if (!probeWanted && agenda.nowUs() - probedUs >= SAME_PROBE_US) {
+      probeWanted = true;
+      if (isFar()) {
+        links.uplink.budget.addQueued(hasSession() ? 0 : Uplink.DIAL_BYTES);
+      }
+      links.activate(this);
+      agenda.output();
+    }
+  }
+
+  /** The same, for a peer that is only worth a try: it is skipped unless the uplink has room. */
+  public void probeAtLeisure() {
+    boolean affordable =
+        hasSession() ? links.uplink.budget.hasSpare() : links.uplink.takeSpareDial(agenda.nowUs());
+    if (affordable || !isFar()) {
+      probe();
+    }
+  }
+
+  /** Whether a probe asked for at that time or later was answered, so that both directions work. */
+  public boolean hasAnswered(long sinceUs) {
+    return !down && confirmedUs >= sinceUs - SAME_PROBE_US;
+  }
+
+  /**
+   * When the first such probe should be answered, if the path is no slower than the round trip
+   * given or has been measured. It is never while the probe still waits for the budget.
+   */
+  public long answerDueUs(long sinceUs, long unmeasuredRttUs) {
+    return probedUs < sinceUs - SAME_PROBE_US
+        ? Agenda.NEVER
+        : Math.max(sinceUs, firstUnansweredUs)
+            + (isMeasured() ? longRttUs() : unmeasuredRttUs)
+            + Watch.ACK_DELAY_US;
+  }
+
+  /** Whether the peer has lately failed to answer, even if only a single probe. */
+  boolean isSilent() {
+    return down || isSuspect() || (answerAwaited && answerDueUs(LONG_AGO, 0) <= agenda.nowUs());
+  }
+
+  /** Whether a probe would be a small packet rather than a handshake. */
+  public boolean hasSession() {
+    return line.current() != null;
+  }
+
+  /** The peer is said to be that run now. If its session is with another, that is of no use. */
+  public void expectRun(long run) {
+    if (credential() != null && run != run() && !line.isRetired(run)) {
+      line.distrust();
+      probe();
+    }
+  }
+
+  public boolean isSuspect() {
+    return watch.isSuspect();
+  }
+
+  /** Whether it has been given up, and has not answered since. */
+  public boolean isDown() {
+    return down;
+  }
+
+  /** Whether it has answered lately, and nothing is known against it. */
   public boolean isLively() {
-    return watch.isLively();
+    return !down && agenda.nowUs() - answeredUs < LIVELY_US && !isSuspect();
+  }
+
+  /** Whether the peer is beyond this site's uplink, or may be. */
+  public boolean isFar() {
+    return path.isFar();
+  }
+
+  /** The round trip without queues, or a guess until it has been measured. */
+  public long minRttUs() {
+    return path.estimator().minRttUs();
+  }
+
+  /** A round trip that few exceed, queues and all. */
+  public long longRttUs() {
+    return path.estimator().longRttUs();
+  }
+
+  public boolean isMeasured() {
+    return path.estimator().isMeasured();
+  }
+
+  /** The bytes a second that the peer's uplink is known to carry. */
+  public double peerRate() {
+    return path.courierRate();
+  }
+
+  /** Whether all that was sent has arrived. */
+  public boolean isDrained() {
+    return stream.isIdle();
   }
 
   /** Whether a stream has begun in either direction since the last reset. */
@@ -262,19 +252,6 @@ public final class Link {
 
   public boolean isWatched() {
     return watch.isOn();
-  }
-
-  public boolean isDown() {
-    return watch.isDown();
-  }
-
-  public long roundTripUs() {
-    return roundTrip.smoothedUs();
-  }
-
-  /** The round trip without queues, or 0 before it has been measured. */
-  public long floorUs() {
-    return roundTrip.isMeasured() ? roundTrip.floorUs() : 0;
   }
 
   public Contact contact() {
@@ -300,35 +277,41 @@ public final class Link {
   }
 
   void hint(Contact hinted) {
-    if (watch.hasLostTouch()) {
+    if (!isLively()) {
       peer.hinted(hinted);
     }
   }
 
-  void established(Session session, Contact proved, long peerBoot, long roundTripUs) {
-    if (peer.isReplacedBy(session.credential(), peerBoot)) {
+  void established(Session session, Contact proved, long roundTripUs) {
+    long nowUs = agenda.nowUs();
+    if (peer.isReplacedBy(session.credential(), session.run())) {
       // A dead process's handshake can finish late. The live one, returning, must see a new epoch.
-      boolean returns = line.isRetired(peerBoot);
+      boolean returns = line.isRetired(session.run());
       line.retire(peer.boot());
-      dispatcher.transmitter.forgetStamp();
-      detector.forget();
+      path.startOver();
+      wasFar = true;
+      watch.detector.forget();
       highestEpoch = Math.max(highestEpoch, stream.epoch);
       reset(returns ? highestEpoch + 1 : 0);
     }
-    peer.proved(proved, session.credential(), peerBoot);
-    if (!proved.site().equals(way().site)) {
-      roundTrip.goesBy(links.wayTo(proved.site()));
+    peer.proved(proved, session.credential(), session.run());
+    String label = links.station.label();
+    if (!label.isEmpty() && !proved.site().isEmpty()) {
+      path.label(label.equals(proved.site()));
     }
-    line.heard(agenda.nowUs(), session);
+    line.heard(nowUs, session);
     if (roundTripUs > 0) {
-      roundTrip.sample(agenda.nowUs(), roundTripUs);
+      path.onHandshake(nowUs, roundTripUs);
     }
-    knocker.shookHands(agenda.nowUs());
+    // Whoever began it, a new session is news. The responder hears of it by our first packet.
+    answerAwaited = true;
+    probeWanted = false;
     if (session.initiator()) {
-      knocker.dialAnswered(agenda.nowUs() - roundTripUs);
-      check();
-      answered(agenda.nowUs());
+      sender.acknowledgeAtOnce();
     }
+    links.activate(this);
+    agenda.output();
+    answered(nowUs - (roundTripUs > 0 ? roundTripUs : longRttUs()));
   }
 
   void receive(Session session, byte[] packet, int offset, int length) {
@@ -336,96 +319,99 @@ public final class Link {
     Reader in = new Reader(packet, offset, length);
     Header header = Header.read(in);
     line.heard(nowUs, session);
-    detector.heard(nowUs);
-    way().lost(nowUs, session.skipped());
+    watch.health().onPacket(session.skipped());
     if (header.epoch() > stream.epoch) {
       reset(header.epoch());
     }
-    dispatcher.cadence.heard(header);
-    long seenSentUs = takeStamps(nowUs, header);
-    if (header.probe()) {
-      acknowledgeWithin(0);
+    boolean afterOutage = isSuspect();
+    if (path.onHeader(nowUs, header, agenda.resumedUs())) {
+      answered(path.echoedUs());
     }
-    if (header.epoch() < stream.epoch) {
-      acknowledgeWithin(Cadence.ACK_DELAY_US);
-      return;
+    watch.detector.onHeard(nowUs);
+    if (header.probe() || header.epoch() < stream.epoch) {
+      sender.acknowledgeAtOnce();
     }
-    stream.outbound.acknowledge(nowUs, header, seenSentUs);
-    if (stream.outbound.isReady()) {
-      agenda.soon();
+    if (header.padded()) {
+      sender.confirmSize(length + Session.OVERHEAD_BYTES);
     }
-    if (stream.take(header, packet, in)) {
-      acknowledgeWithin(stream.inbound.hasGap() ? 0 : dispatcher.cadence.delayUs(header));
-      Inbound inbound = stream.inbound;
-      for (Reader frame = inbound.nextFrame();
-          frame != null && inbound == stream.inbound;
-          frame = inbound.nextFrame()) {
-        links.listener.onFrame(this, frame);
+    if (header.epoch() == stream.epoch) {
+      path.onReceipts(nowUs, header, stream, afterOutage);
+      if (!header.padded() && in.remaining() > 0) {
+        take(in);
       }
+    }
+    links.activate(this);
+    agenda.wakeAt(sender.acknowledgeAtUs());
+    if (stream.isReady(path.window.bytes())) {
+      agenda.soon();
     }
   }
 
-  /** Returns when we sent the newest packet that the peer had seen. */
-  private long takeStamps(long nowUs, Header header) {
-    dispatcher.transmitter.heard(nowUs, header.stamp());
-    long sentUs = Echoes.sentUs(header, nowUs);
-    if (sentUs > echoes.latestUs()) {
-      echoes.measure(nowUs, header, isWatched() && !isDown());
-      answered(sentUs);
-      if (isFar()) {
-        links.pacer.gauge.echoed(roundTrip);
-        way().echoed(nowUs, roundTrip.latestQueueUs());
-      }
+  private void take(Reader chunks) {
+    Stream taking = stream;
+    while (chunks.remaining() > 0) {
+      taking.take(Chunk.read(chunks));
     }
-    return sentUs;
+    sender.acknowledgeSoon(taking.hasGap());
+    watch.onFrames();
+    for (byte[] frame = taking.nextFrame();
+        frame != null && taking == stream;
+        frame = taking.nextFrame()) {
+      links.listener.onFrame(this, new Reader(frame));
+    }
   }
 
   private void answered(long sentUs) {
-    if (isDoubted()) {
+    long nowUs = agenda.nowUs();
+    confirmedUs = Math.max(confirmedUs, sentUs);
+    answeredUs = nowUs;
+    long outageUs = watch.detector.onAnswered(nowUs, sentUs);
+    if (isWatched()) {
+      watch.health().onOutage(nowUs, outageUs);
+    }
+    if (wasSuspect) {
       agenda.soon();
     }
-    detector.answered(agenda.nowUs(), sentUs);
-    if (knocker.isWaiting() || isDown()) {
-      knocker.answered();
-      watch.revive();
-      agenda.soon();
+    if (wasFar != isFar()) {
+      wasFar = isFar();
+      links.listener.onDistance(this);
+    }
+    if (answerAwaited || down) {
+      answerAwaited = confirmedUs < probedUs;
+      down = false;
       links.stir();
       links.listener.onAnswer(this);
     }
   }
 
-  private void acknowledgeWithin(long delayUs) {
-    dispatcher.cadence.acknowledgeWithin(delayUs);
-    links.activate(this);
-  }
-
   /** Gives the link up if its time has come. It runs before the groups are polled. */
   void judge() {
-    if (wasDoubted || (isWatched() && isDoubted())) {
-      if (!wasDoubted && isFar()) {
-        links.listener.onDoubt(this);
-      }
-      wasDoubted = isDoubted();
+    if (wasSuspect != isSuspect()) {
+      wasSuspect = !wasSuspect;
       links.stir();
-    }
-    if (agenda.due(watch.verdictAtUs()) || stream.hasOverflowed()) {
-      if (isWatched()) {
-        links.gaveUp(this);
+      if (wasSuspect && isWatched()) {
+        links.corroborate(this);
       }
-      watch.giveUp();
+    }
+    if (agenda.due(watch.detector.deadAtUs()) || stream.hasOverflowed()) {
+      links.station.counters.add(Counter.LINKS_DOWN, isWatched() ? 1 : 0);
+      down = true;
+      watch.end();
       abandon();
+      // If it still hears us, this is how it learns that the link is one-way.
+      sender.acknowledgeAtOnce();
     }
   }
 
   /** Resets the link, if a stream has begun. */
   public void abandon() {
-    detector.forget();
+    watch.detector.forget();
     reset(isInUse() ? stream.epoch + 1 : stream.epoch);
   }
 
   private void reset(long newEpoch) {
     boolean used = isInUse();
-    stream = new Stream(newEpoch, roundTrip, window);
+    stream = new Stream(newEpoch);
     if (used) {
       agenda.urgent();
       links.stir();
@@ -433,14 +419,96 @@ public final class Link {
     }
   }
 
-  /** Sends what is due, and returns whether the link needs further polls. */
-  boolean flush() {
-    watch.review();
-    return dispatcher.flush(stream);
+  /** The first step of a flush. */
+  void prepare() {
+    path.review();
+    detecting = watch.review(!stream.isIdle());
   }
 
-  void excuse(long pausedUs) {
-    detector.excuse(pausedUs, agenda.nowUs());
+  Sender.Need need() {
+    Sender.Need need = hasSession() ? sender.need(stream) : Sender.Need.NOTHING;
+    return probeWanted && need.compareTo(Sender.Need.PROBE) > 0 ? Sender.Need.PROBE : need;
+  }
+
+  /** Sends one packet of what it needs to. */
+  void sendNext() {
+    if (need() == Sender.Need.PROBE) {
+      probeWanted = false;
+      probedUs = agenda.nowUs();
+      firstUnansweredUs =
+          answerAwaited && confirmedUs < firstUnansweredUs ? firstUnansweredUs : probedUs;
+      answerAwaited = true;
+      ask();
+    } else if (line.current() instanceof Session session) {
+      sender.sendChunks(session, stream);
+    }
+  }
+
+  /** Only what really goes out counts as a question. */
+  private void ask() {
+    long nowUs = agenda.nowUs();
+    boolean dials =
+        line.dialAtUs(longRttUs()) <= nowUs
+            && (line.isUseless() || !isFar() || links.uplink.takeSpareDial(nowUs))
+            && links.mayDial(this);
+    if (dials) {
+      line.dial(nowUs);
+    }
+    if (dials || hasSession()) {
+      line.onAsked(nowUs);
+      watch.detector.onAsked(nowUs);
+    }
+    if (line.current() instanceof Session session) {
+      sender.sendProbe(session, stream);
+    }
+  }
+
+  private long probeAtUs() {
+    return Math.max(
+        watch.detector.probeAtUs(), hasSession() ? LONG_AGO : line.dialAtUs(longRttUs()));
+  }
+
+  /**
+   * The last step of a flush: what the two ends' failure detectors need goes whatever the budget
+   * says. Returns whether the link needs further polls.
+   */
+  boolean finish() {
+    if (detecting && probeAtUs() <= agenda.nowUs()) {
+      ask();
+    }
+    if (agenda.due(sender.acknowledgeAtUs())) {
+      sender.sendAcknowledgement(line.current(), stream);
+    }
+    if (detecting) {
+      agenda.wakeAt(Math.min(probeAtUs(), watch.detector.deadAtUs()));
+      agenda.due(watch.detector.suspectAtUs());
+    }
+    return detecting || wasSuspect || probeWanted || sender.acknowledgeAtUs() < Agenda.NEVER;
+  }
+
+  /** Finds out how large a packet the path carries, though no traffic needs to know. */
+  void measure() {
+    if (line.current() instanceof Session session) {
+      path.mtu.onWaste(Protocol.MAX_DATAGRAM_BYTES);
+      sender.probeSize(session, stream);
+    }
+  }
+
+  void forgetPacketSize() {
+    path.mtu.startOver();
+  }
+
+  /** Roughly what it will cost to send what is queued. */
+  long waitingBytes() {
+    return stream.queuedBytes() + (stream.hasRepairs() ? Chunk.MAX_BYTES : 0);
+  }
+
+  boolean isOverdue() {
+    return detecting && watch.isOverdue();
+  }
+
+  long lastPacketUs() {
+    return sender.lastPacketUs();
   }
 
   void hangUp() {
@@ -448,11 +516,21 @@ public final class Link {
   }
 
   long usedUs() {
-    return Math.max(line.heardUs(), knocker.knockedUs());
+    return Math.max(line.heardUs(), probedUs);
   }
 
   Status.Peer status() {
-    return peer.status(watch.reach(knocker, echoes.latestUs(), line.heardUs()), roundTripUs());
+    return peer.status(reach(), path.estimator().smoothedRttUs(), path.mtu.bytes());
+  }
+
+  private Status.Reach reach() {
+    long nowUs = agenda.nowUs();
+    boolean ignored = answerAwaited && nowUs - firstUnansweredUs > SECOND + longRttUs();
+    if (down || ignored) {
+      boolean deaf = nowUs - line.heardUs() < LIVELY_US && line.heardUs() > confirmedUs + SECOND;
+      return deaf ? Status.Reach.ONE_WAY : Status.Reach.NO_ANSWER;
+    }
+    return isLively() ? Status.Reach.UP : answerAwaited ? Status.Reach.PROBING : Status.Reach.IDLE;
   }
 
   @Override

@@ -8,17 +8,19 @@ import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Status;
+import harrow.protocol.congestion.Budget;
+import harrow.protocol.liveness.NetworkHealth;
 import harrow.protocol.session.Session;
 import harrow.protocol.session.Sessions;
 import harrow.protocol.session.TokenBucket;
 import harrow.protocol.station.Contact;
+import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,11 +36,11 @@ public final class Links {
     /** Frames may have been lost both ways, and the peer has forgotten or will forget us too. */
     void onReset(Link link);
 
-    /** A link that was new, down or knocked on has answered. */
+    /** A link that was new, down or probed has answered. */
     void onAnswer(Link link);
 
-    /** A watched link to somewhere far has come into doubt. */
-    void onDoubt(Link link);
+    /** A link has turned out to stay within the site, or has ceased to. */
+    void onDistance(Link link);
 
     /** The frame that goes before all others in a stream. */
     byte[] preamble(Link link);
@@ -47,10 +49,9 @@ public final class Links {
   private static final long IDLE_SESSION_US = 600 * SECOND;
   private static final long IDLE_HINT_US = 60 * SECOND;
   private static final long SWEEP_US = SECOND;
-  private static final long SITE_MEMORY_US = 10 * SECOND;
 
+  private static final int IP_AND_UDP_BYTES = 28;
   private static final int MAX_STRANGERS = 64;
-  private static final int LARGE_NETWORK = 512;
 
   /** Beyond this many links that no handshake has proved, hearsay about new names is dropped. */
   private static final int MAX_UNPROVED = 1024;
@@ -58,8 +59,9 @@ public final class Links {
   final Station station;
   final Sessions sessions;
   final Listener listener;
-  final Pacer pacer;
-  final Stalls stalls;
+  final Uplink uplink;
+  final NetworkHealth nearHealth = new NetworkHealth();
+  private final Scheduler scheduler;
   final Writer scratch = new Writer(Protocol.MAX_DATAGRAM_BYTES);
 
   /** A proved peer is never forgotten, lest its epoch be: the authority bounds their number. */
@@ -74,18 +76,17 @@ public final class Links {
   /** The handshakes that searches may begin. */
   private final TokenBucket dials = new TokenBucket(96, 125);
 
-  private boolean networkLarge;
   private boolean stirred;
+  private long corroboratedUs = LONG_AGO;
   private long sweptUs = LONG_AGO;
   private int unproved;
-  private long siteBrokeUs = LONG_AGO;
 
   public Links(Station station, Listener listener) {
     this.station = station;
     this.listener = listener;
-    pacer = new Pacer(station.agenda, !station.contact().site().isEmpty());
-    stalls = new Stalls(station.agenda);
-    byte[] greeting = new Writer(32).text(station.contact().site()).toBytes();
+    uplink = new Uplink(station.nowUs());
+    scheduler = new Scheduler(station.agenda, uplink);
+    byte[] greeting = new Writer(32).text(station.label()).toBytes();
     sessions =
         new Sessions(
             station.identity,
@@ -114,29 +115,40 @@ public final class Links {
     return unproved < MAX_UNPROVED || byName.containsKey(contact.name());
   }
 
+  /** The link to a node, if there has been any need of one. */
+  public @Nullable Link find(String name) {
+    return byName.get(name);
+  }
+
   /** The link to whoever last proved to be at an address. */
   public @Nullable Link at(Address address) {
     return byAddress.get(address);
   }
 
   /** Tries an address once. The listener hears of the link if it answers. */
-  public void knock(Address address) {
+  public void probe(Address address) {
     Link link = at(address);
     if (link != null && link.contact().address().equals(address)) {
-      link.knock();
+      link.probe();
     } else if (!address.equals(station.contact().address())) {
       noteStranger(address, strangers.getOrDefault(address, Status.Reach.NO_ANSWER));
       sessions.dial(station.nowUs(), address);
     }
   }
 
-  public boolean isLively(String name) {
-    Link link = byName.get(name);
-    return link != null && link.isLively();
+  /** Also finds the largest packet that the path to that address carries. */
+  public void measure(Address address) {
+    if (at(address) instanceof Link link) {
+      link.measure();
+    }
   }
 
-  public List<Link> watched() {
-    return active.stream().filter(Link::isWatched).toList();
+  /** The path may have changed since a large packet last tried it. */
+  public void forgetPacketSize(Address address) {
+    Link link = at(address);
+    if (link != null) {
+      link.forgetPacketSize();
+    }
   }
 
   public Collection<Link> all() {
@@ -150,6 +162,7 @@ public final class Links {
 
   /** Gives up the links whose time has come. */
   public void judge() {
+    uplink.budget.refill(station.nowUs());
     // The listener may wake further links, so the list can grow under us.
     for (int i = 0; i < active.size(); i++) {
       active.get(i).judge();
@@ -161,16 +174,12 @@ public final class Links {
 
   public void flush() {
     station.agenda.flushing();
-    pacer.refill();
-    stirred = pacer.isFull();
-    if (pacer.isCrowded() && !active.isEmpty()) {
-      // Whoever goes last meets an empty budget or a full queue, so they take turns.
-      Collections.rotate(active, station.pick(active.size()));
-    }
+    stirred = false;
+    scheduler.send(active);
     int kept = 0;
     for (int i = 0; i < active.size(); i++) {
       Link link = active.get(i);
-      link.active = link.flush();
+      link.active = link.finish();
       if (link.active) {
         active.set(kept++, link);
       }
@@ -178,34 +187,6 @@ public final class Links {
     while (active.size() > kept) {
       active.removeLast();
     }
-  }
-
-  /** L9: this node did not run for a while, and must not hold that against its peers. */
-  public void excuse(long pausedUs) {
-    for (Link link : active) {
-      link.excuse(pausedUs);
-    }
-  }
-
-  /** L13: the more nodes there are, the longer the stalls that some of them will have. */
-  public void networkHas(int nodes) {
-    stalls.expectAmong(nodes);
-    networkLarge = nodes > (networkLarge ? LARGE_NETWORK * 3 / 4 : LARGE_NETWORK);
-  }
-
-  /** Whether a third or more of the ways that have been measured are long ones. */
-  public boolean areOftenLong() {
-    int measured = 0;
-    int longWays = 0;
-    for (Link link : all()) {
-      measured += link.floorUs() > 0 ? 1 : 0;
-      longWays += link.floorUs() >= Link.VERY_FAR_US ? 1 : 0;
-    }
-    return 3 * longWays >= measured;
-  }
-
-  public boolean isNetworkLarge() {
-    return networkLarge;
   }
 
   /** Hangs up on every peer whose credential has been revoked. */
@@ -225,70 +206,69 @@ public final class Links {
       if (isRevoked(link.credential())) {
         peer =
             new Status.Peer(
-                peer.name(), peer.site(), peer.address(), Status.Reach.REVOKED, 0, peer.grants());
+                peer.name(),
+                peer.site(),
+                peer.address(),
+                Status.Reach.REVOKED,
+                0,
+                0,
+                peer.grants());
       }
       peers.add(peer);
     }
     strangers.forEach(
-        (address, reach) -> peers.add(new Status.Peer("", "", address, reach, 0, List.of())));
+        (address, reach) -> peers.add(new Status.Peer("", "", address, reach, 0, 0, List.of())));
     return peers;
   }
 
-  /**
-   * Whether this node's own site seems to be in one piece. If so, a cut probably follows the sites,
-   * and one member of another site stands for all of them in a search.
-   */
-  public boolean isSiteWhole() {
-    String site = station.contact().site();
-    if (station.nowUs() - siteBrokeUs < SITE_MEMORY_US) {
-      return false;
-    }
-    boolean anyUp = false;
-    for (Link link : active) {
-      if (link.contact().site().equals(site)) {
-        if (link.isDoubted()) {
-          return false;
+  /** L8: links seldom fail alone, so the idle ones like it are asked now, and not in their turn. */
+  void corroborate(Link suspect) {
+    if (station.nowUs() - corroboratedUs > Promised.FADE_US) {
+      corroboratedUs = station.nowUs();
+      for (Link link : all()) {
+        if (link.isWatched() || (!suspect.isFar() && isNearby(link))) {
+          link.probe();
         }
-        anyUp |= link.isLively();
       }
     }
-    return anyUp;
-  }
-
-  void gaveUp(Link link) {
-    station.counters.count(Counter.LINKS_DOWN);
-    if (link.contact().site().equals(station.contact().site())) {
-      siteBrokeUs = station.nowUs();
-    }
   }
 
   /**
-   * A group usually needs this many bytes a second to other sites, and no uplink has refused it.
+   * Whether more of this node's site has fallen silent than one crash explains. If so, the cut does
+   * not follow the sites, and no member of another site can stand for the rest in a search.
    */
-  public void owes(double bytesPerSecond) {
-    pacer.ramp.owes(station.nowUs(), bytesPerSecond);
+  public boolean isSiteBroken() {
+    int silent = 0;
+    int answering = 0;
+    for (Link link : all()) {
+      if (!link.isFar() && station.nowUs() - link.usedUs() < Promised.HEAL_US) {
+        silent += link.isSilent() ? 1 : 0;
+        answering += link.isSilent() ? 0 : 1;
+      }
+    }
+    return silent > Math.min(1, answering);
   }
 
-  /** Whether this node has just had more to send to other sites than its uplink takes. */
-  public boolean hasUplinkOverflowed() {
-    return pacer.hasOverflowed();
+  /** Whether a link stays within the site, and may well work. */
+  public static boolean isNearby(Link link) {
+    return !link.isFar() && link.hasSession() && !link.isDown();
   }
 
-  /** Whether the uplink has shown no limit lately. */
-  public boolean hasRoomToSpare() {
-    return pacer.hasRoomToSpare();
+  /** How far apart a far link keeps its small packets just now, or 0 if the uplink has room. */
+  public long gapUs() {
+    return uplink.gapUs();
   }
 
-  /** In bytes a second, as it was when it last overflowed. */
-  public long uplinkCapacity() {
-    return (long) pacer.capacity();
+  /** What this node may send through its site's uplink. */
+  public Budget budget() {
+    return uplink.budget;
   }
 
   void stir() {
     stirred = true;
   }
 
-  /** Whether any link is in doubt, or anything has changed that a group might act on. */
+  /** Whether a link's state has changed since the last poll, so that a group might act on it. */
   public boolean isStirred() {
     return stirred;
   }
@@ -300,18 +280,8 @@ public final class Links {
     }
   }
 
-  boolean mayDial() {
-    return dials.take(station.nowUs());
-  }
-
-  /** The way that other links to that site share, or a new one. */
-  Way wayTo(String site) {
-    for (Link link : all()) {
-      if (!site.isEmpty() && link.way().site.equals(site)) {
-        return link.way();
-      }
-    }
-    return new Way(site);
+  boolean mayDial(Link link) {
+    return (!link.isFar() || uplink.budget.allows()) && dials.take(station.nowUs());
   }
 
   private void sweep() {
@@ -322,7 +292,6 @@ public final class Links {
     all()
         .removeIf(link ->
             link.credential() == null && !link.active && nowUs - link.usedUs() > IDLE_HINT_US);
-    pacer.watching((int) watched().stream().filter(Link::isFar).count());
     unproved = 0;
     for (Link link : all()) {
       unproved += link.credential() == null ? 1 : 0;
@@ -349,6 +318,10 @@ public final class Links {
     public void transmit(Address to, byte[] datagram, int length) {
       station.counters.count(Counter.PACKETS_SENT);
       station.counters.add(Counter.BYTES_SENT, length);
+      Link link = at(to);
+      if (link == null || link.isFar()) {
+        uplink.budget.spend(length + IP_AND_UDP_BYTES);
+      }
       station.effects.transmit(to, datagram, length);
     }
 
@@ -373,7 +346,7 @@ public final class Links {
       strangers.remove(session.address());
       byAddress.values().remove(link);
       byAddress.put(session.address(), link);
-      link.established(session, contact, session.run(), roundTripUs);
+      link.established(session, contact, roundTripUs);
     }
 
     @Override

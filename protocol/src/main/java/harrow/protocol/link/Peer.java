@@ -75,13 +75,14 @@ final class Peer {
     return boot;
   }
 
-  Status.Peer status(Status.Reach reach, long roundTripUs) {
+  Status.Peer status(Status.Reach reach, long roundTripUs, int packetBytes) {
     return new Status.Peer(
         contact.name(),
         contact.site(),
         contact.address(),
         reach,
         credential == null ? 0 : roundTripUs,
+        credential == null ? 0 : packetBytes,
         credential == null ? List.of() : credential.grants());
   }
 }

@@ -1,66 +1,124 @@
 package harrow.protocol.link;
 
-import harrow.protocol.wire.MalformedException;
-import harrow.protocol.wire.Reader;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Both halves of a link's stream in one epoch. A reset replaces it (L1). */
+/**
+ * A link's two lanes in one epoch, which a reset replaces (L1). Control frames arrive in order, and
+ * may overtake messages. Messages arrive in any order, but never before a control frame that was
+ * queued ahead of them.
+ */
 final class Stream {
   /** Overflow resets the link. The groups' own windows keep honest traffic well below it. */
   private static final long MAX_QUEUED_BYTES = 12 << 20;
 
   /** With this much queued, nothing is added that another node's frames could multiply (V15). */
-  static final int FLOODED_BYTES = 2 << 20;
-
-  /** With this much queued, the groups are asked to keep their messages. */
-  static final int BACKLOG_BYTES = 2 << 10;
+  private static final int FLOODED_BYTES = 512 << 10;
 
   final long epoch;
-  final Outbound outbound;
-  final Inbound inbound = new Inbound();
-  private boolean overflowed;
-  private boolean backlogged;
+  final Outbound controlOut = new Outbound(true);
+  final Outbound messagesOut = new Outbound(false);
 
-  Stream(long epoch, RoundTrip roundTrip, Window window) {
+  /** Chunks that would be worth sending a second time, before any loss is known. */
+  final ArrayDeque<Outbound.Sent> copies = new ArrayDeque<>(0);
+
+  private final Inbound controlIn = new Inbound(true);
+  private final Inbound messagesIn = new Inbound(false);
+
+  /** Small frames that wait for a packet, each of which a later one of its key replaces. */
+  private final Map<Long, byte[]> notes = new LinkedHashMap<>();
+
+  private long controlDelivered;
+  private boolean overflowed;
+
+  Stream(long epoch) {
     this.epoch = epoch;
-    outbound = new Outbound(roundTrip, window);
   }
 
   void add(byte[] frame, Urgency urgency) {
-    overflowed |= outbound.queuedBytes() > MAX_QUEUED_BYTES;
-    if (!overflowed) {
-      outbound.add(frame, urgency);
+    overflowed |= queuedBytes() > MAX_QUEUED_BYTES;
+    if (overflowed) {
+      return;
+    }
+    if (urgency == Urgency.MESSAGES) {
+      messagesOut.add(frame, urgency, controlOut.endNumber());
+    } else {
+      // What a note says should not be overtaken by a frame that, say, takes leave.
+      releaseNotes();
+      controlOut.add(frame, urgency, 0);
     }
   }
 
-  /** Takes the segments that follow a header, and returns whether there were any. */
-  boolean take(Header header, byte[] packet, Reader rest) {
-    if (header.segment() == Header.NONE && header.spare() == Header.NONE) {
-      return false;
+  void post(long key, byte[] note) {
+    notes.put(key, note);
+  }
+
+  boolean hasNotes() {
+    return !notes.isEmpty();
+  }
+
+  void releaseNotes() {
+    for (byte[] note : notes.values()) {
+      messagesOut.add(note, Urgency.MESSAGES, controlOut.endNumber());
     }
-    int spareBytes = header.spareBytes();
-    MalformedException.require(spareBytes <= rest.remaining(), "cut short");
-    inbound.add(header.spare(), packet, rest.position(), spareBytes);
-    inbound.add(
-        header.segment(), packet, rest.position() + spareBytes, rest.remaining() - spareBytes);
-    return true;
+    notes.clear();
   }
 
-  /** After sending. Returns whether a backlog has cleared. What is held on purpose is none. */
-  boolean reviewBacklog(boolean heldOnPurpose) {
-    boolean cleared = backlogged && outbound.queuedBytes() < BACKLOG_BYTES;
-    backlogged = !heldOnPurpose && outbound.queuedBytes() >= BACKLOG_BYTES;
-    return cleared;
+  void take(Chunk chunk) {
+    (chunk.control() ? controlIn : messagesIn).add(chunk);
   }
 
-  boolean isBacklogged() {
-    return backlogged;
+  /** The next frame for the layers above. Messages go first where they may, as they were first. */
+  byte @Nullable [] nextFrame() {
+    byte[] frame = messagesIn.nextFrame(controlDelivered);
+    frame = frame != null ? frame : controlIn.nextFrame(Long.MAX_VALUE);
+    if (frame == null && controlDelivered < controlIn.expected()) {
+      controlDelivered = controlIn.expected();
+      return messagesIn.nextFrame(controlDelivered);
+    }
+    return frame;
+  }
+
+  Header.Receipts receipts() {
+    return new Header.Receipts(controlIn.receipt(), messagesIn.receipt());
+  }
+
+  boolean isReady(int windowBytes) {
+    return controlOut.isReady(windowBytes) || messagesOut.isReady(windowBytes);
+  }
+
+  boolean hasRepairs() {
+    return controlOut.hasRepairs() || messagesOut.hasRepairs();
+  }
+
+  boolean hasGap() {
+    return controlIn.hasGap() || messagesIn.hasGap();
+  }
+
+  long queuedBytes() {
+    return controlOut.queuedBytes() + messagesOut.queuedBytes();
+  }
+
+  int inFlightBytes() {
+    return controlOut.inFlightBytes() + messagesOut.inFlightBytes();
+  }
+
+  boolean isFlooded() {
+    return queuedBytes() > FLOODED_BYTES;
   }
 
   boolean hasOverflowed() {
     return overflowed;
   }
 
+  /** Whether all that was sent has arrived. */
+  boolean isIdle() {
+    return controlOut.isIdle() && messagesOut.isIdle() && notes.isEmpty();
+  }
+
   boolean isInUse() {
-    return !outbound.isUnused() || !inbound.isUnused();
+    return !controlOut.isUnused() || !controlIn.isUnused() || !messagesIn.isUnused();
   }
 }

@@ -1,13 +1,13 @@
 package harrow.protocol.link;
 
-/** How a frame is treated. All frames of a link arrive in the order sent, whatever this says. */
+/** Which lane of a link a frame takes, and how soon it goes (L1). */
 public enum Urgency {
-  /** Goes with the next tick. */
+  /** In the control lane, with the next tick. */
   ROUTINE,
-  /** Goes with the next tick, and has the link watched more closely for a while (L7). */
+  /** In the message lane, with the next tick. */
   MESSAGES,
-  /** Goes with the next tick, and counts as part of a view change. */
+  /** In the control lane, with the next tick, as part of a view change. */
   CONTROL,
-  /** Goes at once, counts as part of a view change, and is repeated where a loss is dear (L5). */
+  /** In the control lane, at once, as part of a view change. */
   URGENT
 }

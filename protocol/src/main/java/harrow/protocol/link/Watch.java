@@ -1,101 +1,151 @@
 package harrow.protocol.link;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
-import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.station.Agenda.TICK_US;
 
-import harrow.protocol.api.Status;
+import harrow.protocol.congestion.Budget;
+import harrow.protocol.liveness.FailureDetector;
+import harrow.protocol.liveness.NetworkHealth;
 import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Pressure;
+import harrow.protocol.station.Promised;
 
-/** Whether a link is watched, and what its {@link Detector} makes of it: up, in doubt or down. */
+/** Sets the terms of a link's {@link FailureDetector} from its path and from who needs it (L6). */
 final class Watch {
-  private static final long LEASE_US = 1500 * MS;
-  private static final long LIVELY_US = 2 * SECOND;
+  /** How long an acknowledgement may wait for a packet that is going anyway. */
+  static final long ACK_DELAY_US = 2 * TICK_US;
 
+  /** Whoever needs the link watched must ask again within this time. */
+  private static final long LEASE_US = 3 * Promised.FADE_US;
+
+  /**
+   * What a split's deadline leaves for a heartbeat on a network without delay. The rest is for the
+   * fade, the probes that follow it, and slack for a thin uplink's share of many view changes.
+   */
+  private static final long HEARTBEAT_BUDGET_US = Promised.SPLIT_US - 4 * Promised.FADE_US;
+
+  /** The round trips that it takes to give a link up, mend the tree and change the view. */
+  private static final int ROUND_TRIPS_TO_RECOVER = 5;
+
+  /** An idle link's heartbeat may take one part in this many of what the uplink carries. */
+  private static final int HEARTBEAT_PARTS = 2000;
+
+  private static final long MIN_HEARTBEAT_US = Promised.FADE_US / 2;
+
+  /** Any more often, and two idle nodes would cost over 200 bytes a second. */
+  private static final long CHEAP_HEARTBEAT_US = 2 * Budget.HEADER_BYTES * SECOND / 180;
+
+  /** No view waits on a link that nobody watches, so it is given this many times as long. */
+  private static final int UNWATCHED_PATIENCE = 4;
+
+  final FailureDetector detector;
   private final Agenda agenda;
-  private final Detector detector;
+  private final Path path;
+  private final Uplink uplink;
+  private final NetworkHealth nearHealth;
   private long untilUs = LONG_AGO;
+  private long spanUs;
+  private long spanSinceUs = LONG_AGO;
+  private long expectedUntilUs = LONG_AGO;
   private boolean on;
-  private boolean down;
 
-  Watch(Agenda agenda, Detector detector) {
+  Watch(Agenda agenda, Path path, Uplink uplink, NetworkHealth nearHealth) {
     this.agenda = agenda;
-    this.detector = detector;
+    this.path = path;
+    this.uplink = uplink;
+    this.nearHealth = nearHealth;
+    detector = new FailureDetector(terms(false));
   }
 
-  void renew() {
+  /** For a tree whose longest round trip is that. The longest of all trees counts. */
+  void renew(long treeSpanUs) {
     untilUs = agenda.nowUs() + LEASE_US;
+    if (treeSpanUs >= spanUs || agenda.nowUs() - spanSinceUs > LEASE_US) {
+      spanUs = treeSpanUs;
+      spanSinceUs = agenda.nowUs();
+    }
   }
 
-  /** Begins or ends. Questions from before a watch were not pressed, so they do not count in it. */
-  void review() {
+  /** Messages wait for something that must come over this link. */
+  void expect() {
+    expectedUntilUs = agenda.nowUs() + Promised.FADE_US;
+  }
+
+  /** Whoever still expects something after these will say so again. */
+  void onFrames() {
+    expectedUntilUs = LONG_AGO;
+  }
+
+  void end() {
+    untilUs = LONG_AGO;
+    detector.forget();
+  }
+
+  /** Once a poll. Returns whether the link is to be probed at all. */
+  boolean review(boolean inFlight) {
     boolean wanted = agenda.nowUs() < untilUs;
-    if (wanted && !on) {
+    if (!inFlight && !(wanted && on)) {
+      // Questions that nobody was pressing do not count.
       detector.forget();
     }
     on = wanted;
+    detector.tune(terms(inFlight));
+    return on || inFlight;
   }
 
-  void giveUp() {
-    down = true;
-    untilUs = LONG_AGO;
+  private FailureDetector.Terms terms(boolean inFlight) {
+    int pressure = Math.max(agenda.pressure(), path.peerPressure());
+    long restUs = Pressure.restUs(pressure);
+    long timeoutUs = path.estimator().longRttUs() + 2 * (TICK_US + restUs);
+    long ackDelayUs = Math.max(ACK_DELAY_US + restUs, path.gapUs());
+    // A fade also swallows the answers to what was sent half a round trip before it.
+    long toleranceUs =
+        health().outageUs(agenda.nowUs())
+            + pressure * Promised.FADE_US
+            + path.estimator().smoothedRttUs() / 2;
+    long spacingUs = 2 * TICK_US + restUs;
+    if (path.isFar()) {
+      spacingUs = Math.max(spacingUs, Math.max(uplink.probeGapUs(), path.peerGapUs() / 3));
+    }
+    long heartbeatUs = on ? idleHeartbeatUs() : NEVER;
+    if (inFlight || agenda.nowUs() < expectedUntilUs) {
+      heartbeatUs =
+          Math.min(
+              heartbeatUs,
+              Math.max(MIN_HEARTBEAT_US / 2, timeoutUs + (inFlight ? 1 : 3) * ackDelayUs));
+    }
+    return new FailureDetector.Terms(
+        timeoutUs,
+        ackDelayUs,
+        on ? toleranceUs : UNWATCHED_PATIENCE * toleranceUs,
+        spacingUs,
+        health().probes(),
+        Math.max(heartbeatUs, inFlight ? ackDelayUs : 3 * ackDelayUs));
   }
 
-  void revive() {
-    down = false;
+  /** As often as is cheap, and at least as often as the deadline asks. */
+  private long idleHeartbeatUs() {
+    double rate = Math.min(uplink.budget.controller.knownRate(), path.peerRate());
+    long cheapUs = path.isFar() ? (long) (HEARTBEAT_PARTS * Budget.HEADER_BYTES * 1e6 / rate) : 0;
+    long neededUs = HEARTBEAT_BUDGET_US - ROUND_TRIPS_TO_RECOVER * spanUs;
+    return Math.max(MIN_HEARTBEAT_US, Math.min(neededUs, Math.max(cheapUs, CHEAP_HEARTBEAT_US)));
+  }
+
+  NetworkHealth health() {
+    return path.isFar() ? uplink.health : nearHealth;
   }
 
   boolean isOn() {
     return on;
   }
 
-  boolean isDown() {
-    return down;
+  boolean isOverdue() {
+    return detector.overdueAtUs() <= agenda.nowUs();
   }
 
-  boolean isDoubted() {
-    return detector.doubtAtUs() <= agenda.nowUs();
-  }
-
-  boolean answeredSince(long timeUs) {
-    return !down && detector.answeredUs() >= timeUs;
-  }
-
-  boolean isLively() {
-    return answeredSince(agenda.nowUs() - LIVELY_US) && !isDoubted();
-  }
-
-  /** Whether the peer has been quiet for so long that hearsay of its address may be better. */
-  boolean hasLostTouch() {
-    return !answeredSince(agenda.nowUs() - 2 * LIVELY_US);
-  }
-
-  long probeAtUs(Outbound outbound) {
-    return Math.min(
-        detector.probeAtUs(agenda.nowUs(), on), detector.settleAtUs(outbound.unsettledSinceUs()));
-  }
-
-  long verdictAtUs() {
-    return detector.verdictAtUs(on);
-  }
-
-  long pressingVerdictUs() {
-    return isDoubted() && detector.carriesMessages() ? detector.verdictAtUs(true) : NEVER;
-  }
-
-  /** How it looks to a person. A peer that is still heard, but has stopped answering, is deaf. */
-  Status.Reach reach(Knocker knocker, long echoedUs, long heardUs) {
-    long nowUs = agenda.nowUs();
-    // A deaf peer can seem lively, by a late echo of what it heard before.
-    boolean ignored = knocker.isIgnored(nowUs, echoedUs);
-    if (isLively() && !ignored) {
-      return Status.Reach.UP;
-    }
-    if (down || ignored) {
-      boolean deaf = nowUs - heardUs < 3 * LIVELY_US && heardUs > detector.answeredUs() + SECOND;
-      return deaf ? Status.Reach.ONE_WAY : Status.Reach.NO_ANSWER;
-    }
-    return knocker.isWaiting() || detector.isWaiting() ? Status.Reach.PROBING : Status.Reach.IDLE;
+  boolean isSuspect() {
+    return detector.suspectAtUs() <= agenda.nowUs();
   }
 }

@@ -19,7 +19,7 @@ final class Alarms {
   private final Agenda agenda;
   private final BitSet lost = new BitSet();
   private @Nullable Alarm news;
-  private Tree.@Nullable Uplink told;
+  private Tree.@Nullable Edge told;
   private long raisedUs = LONG_AGO;
 
   Alarms(Agenda agenda) {
@@ -46,7 +46,7 @@ final class Alarms {
   }
 
   /** What that parent has yet to be told, once. */
-  @Nullable Alarm newsFor(Tree.Uplink parent) {
+  @Nullable Alarm newsFor(Tree.Edge parent) {
     boolean owed = told != parent && isLive();
     told = parent;
     return owed ? news : null;
@@ -54,10 +54,6 @@ final class Alarms {
 
   boolean nameAnyOf(BitSet members) {
     return isLive() && lost.intersects(members);
-  }
-
-  boolean wereRaisedSince(long timeUs) {
-    return raisedUs >= timeUs;
   }
 
   void clear() {

@@ -12,6 +12,7 @@ import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Muster;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Promised;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -133,7 +134,7 @@ final class Coordinator {
         }
         unheardSinceUs = Math.min(unheardSinceUs, agenda.nowUs());
         shortSinceUs = size < staying ? Math.min(shortSinceUs, agenda.nowUs()) : NEVER;
-        if (isLost(view, unheard, summary.need() == Need.NONE)) {
+        if (isLost(view, unheard, summary)) {
           return Cause.LOSS;
         }
         if (size < staying) {
@@ -167,27 +168,24 @@ final class Coordinator {
     return agenda.due(installedUs + EARLIEST_RENEWAL_US + spreadUs) ? Cause.AGE : null;
   }
 
-  boolean isAlarmedSince(long timeUs) {
-    return alarms.wereRaisedSince(timeUs);
-  }
-
-  /** Whether members of the view that may be alive are still on their way into the tree. */
-  boolean awaitsOrphans(View view) {
-    BitSet covered = view.followers().covered();
-    return muster.awaits(
-        link -> view.lists(link) && !covered.get(view.roster().indexOf(link.name())),
-        tree.roundTripUs());
-  }
-
-  private boolean isLost(View view, BitSet unheard, boolean calm) {
+  private boolean isLost(View view, BitSet unheard, Report summary) {
+    if (muster.isPending() || summary.found().intersects(unheard)) {
+      return agenda.due(unheardSinceUs + Promised.SPLIT_US / 2);
+    }
     // A root that lacks the sequencer has looked for it in vain, whoever had the verdict.
     if (alarms.nameAnyOf(unheard) || unheard.get(view.sequencer())) {
-      return !awaitsOrphans(view);
+      return true;
     }
+    boolean calm = summary.need() == Need.NONE;
     return agenda.due(
         Math.min(
             shortSinceUs + (calm ? 2 : 1) * GRACE_US + 2 * tree.roundTripUs(),
             unheardSinceUs + LONGEST_SILENCE_US));
+  }
+
+  /** Whether members have been out of the tree for a round trip, and so should be looked for. */
+  boolean isShort() {
+    return agenda.due(shortSinceUs + tree.roundTripUs());
   }
 
   /** Fragments go on talking while they gather, so waiting for more of them costs little. */

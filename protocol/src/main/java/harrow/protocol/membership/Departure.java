@@ -1,7 +1,5 @@
 package harrow.protocol.membership;
 
-import static harrow.protocol.station.Agenda.MS;
-
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
@@ -9,14 +7,19 @@ import harrow.protocol.frame.TreeFrame.Absent;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.ordering.View;
+import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
+import harrow.protocol.roster.Shape;
 import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Promised;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** A member that has left, gathering word that the others have stopped sending to it (V10). */
 final class Departure {
-  private static final long ASK_AGAIN_US = 600 * MS;
+  private static final long ASK_AGAIN_US = Promised.FADE_US / 2;
 
   private final Agenda agenda;
   private final Links links;
@@ -25,8 +28,12 @@ final class Departure {
   private final Gone gone;
   private final BitSet unconfirmed;
   private final BitSet unasked;
+
+  /** Those who have been told, and are expected to answer once they have a view without us. */
+  private final Set<Link> carriers = new LinkedHashSet<>();
+
   private long askUs;
-  private int asking = 1;
+  private int asking = 2;
 
   /** Those who have left before us said so then, and will not again. */
   Departure(
@@ -43,7 +50,7 @@ final class Departure {
     for (Link link : neighbours) {
       ask(link);
     }
-    askUs = agenda.nowUs() + (neighbours.isEmpty() ? 0 : ASK_AGAIN_US);
+    askUs = agenda.nowUs();
   }
 
   void receive(Link from, Frame.ForGroup frame) {
@@ -51,6 +58,7 @@ final class Departure {
     if (index >= 0 && frame instanceof Released released) {
       if (released.view() == gone.view()) {
         unconfirmed.andNot(released.stopped());
+        carriers.remove(from);
       }
     } else if (index >= 0 && isGone(index, frame)) {
       // It is not a member either, so it sends nothing, and someone else must carry our news.
@@ -61,6 +69,7 @@ final class Departure {
       if (unasked.get(index)) {
         ask(from);
       }
+      carriers.remove(from);
     } else {
       Group.turnAway(from, frame);
     }
@@ -68,19 +77,20 @@ final class Departure {
 
   /** Returns whether the leave is confirmed. */
   boolean poll() {
-    if (!unconfirmed.isEmpty() && agenda.due(askUs)) {
+    carriers.removeIf(link -> link.isSuspect() || link.isDown());
+    // A late answer is no reason to ask others: they would only wait for the same view.
+    if (!unconfirmed.isEmpty() && carriers.isEmpty() && agenda.due(askUs)) {
       askUs = agenda.nowUs() + ASK_AGAIN_US;
-      agenda.wakeAt(askUs);
       BitSet choice = (BitSet) unasked.clone();
       choice.and(unconfirmed);
-      int index = choice.nextSetBit(0);
-      for (int count = asking;
-          count > 0 && index >= 0;
-          count--, index = choice.nextSetBit(index + 1)) {
-        ask(links.to(roster.get(index).contact()));
+      List<Member> nearestFirst =
+          new Shape(roster, last.me()).inTurn(roster.select(choice), asking, 2 * asking);
+      for (Member member : nearestFirst.subList(0, Math.min(asking, nearestFirst.size()))) {
+        ask(links.to(member.contact()));
       }
       asking = Math.min(2 * asking, roster.size());
     }
+    carriers.forEach(link -> link.watch(Promised.LONGEST_RTT_US));
     return unconfirmed.isEmpty();
   }
 
@@ -96,5 +106,8 @@ final class Departure {
       unasked.clear(index);
     }
     gone.sendTo(link);
+    if (index >= 0 && unconfirmed.get(index)) {
+      carriers.add(link);
+    }
   }
 }

@@ -17,6 +17,7 @@ import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.frame.TreeFrame.Absent;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.ordering.Admission;
 import harrow.protocol.ordering.Outbox;
 import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Roster;
@@ -64,7 +65,8 @@ public final class Group {
     this.links = links;
     this.name = name;
     this.observer = observer;
-    views = new Views(station, name);
+    Admission admission = new Admission(station.agenda);
+    views = new Views(new View.Context(station, links, name, admission));
     outbox = new Outbox(station, name);
     seat = new Seat(station, links, name, views, wantsSignatures, knowsPeers);
   }
@@ -94,7 +96,15 @@ public final class Group {
   public boolean receive(Link from, StreamFrame frame) {
     boolean ours = departure == null && seat.receive(from, frame);
     passUs = ours ? LONG_AGO : passUs;
+    steerUs = ours && seat.isFlushing() ? LONG_AGO : steerUs;
     return ours;
+  }
+
+  /** No group knows that view, but it may be the one that this group is about to install. */
+  public void keepEarly(Link from, StreamFrame.Ordered run) {
+    if (departure == null && from.mayJoin(name)) {
+      seat.keepEarly(from, run);
+    }
   }
 
   public void onReset(Link link) {
@@ -144,6 +154,7 @@ public final class Group {
     if (leaveUs == NEVER) {
       leaveUs = station.nowUs();
       leaveReason = reason;
+      seat.prepareToLeave();
       lastHeard = views.open();
       heardUpTo = lastHeard == null ? 0 : lastHeard.delivered();
       views.throttle(false);
@@ -228,7 +239,7 @@ public final class Group {
     boolean owes =
         lastHeard != null && lastHeard == views.open() && lastHeard.acknowledged() < heardUpTo;
     boolean busy = owes || seat.isRekeying() || views.hasPendingSends();
-    return !busy || station.agenda.due(leaveUs + DRAIN_US);
+    return !busy || seat.isCalled() || station.agenda.due(leaveUs + DRAIN_US);
   }
 
   private boolean end(boolean confirmed) {
@@ -265,6 +276,7 @@ public final class Group {
         view == null ? List.of() : Roster.labels(view.roster().members()),
         seat.missing(),
         outbox.size(),
+        outbox.obstacle(),
         seat.waitingFor(),
         seat.unlisted());
   }

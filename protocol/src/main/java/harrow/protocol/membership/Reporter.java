@@ -6,24 +6,31 @@ import harrow.protocol.frame.StreamFrame.Ack;
 import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.ordering.View;
+import harrow.protocol.overlay.Muster;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Promised;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Sums up a member's subtree for its parents: whom it covers, what they hold, what they need. */
 final class Reporter {
   private static final BitSet NOBODY = new BitSet();
-  private static final long INSTALL_US = 1500 * MS;
+  private static final long INSTALL_US = Promised.SPLIT_US / 2;
   private static final long FIRST_REPORT_US = 100 * MS;
 
   private final Agenda agenda;
   private final String group;
   private final Tree tree;
   private final Views views;
+  private final Muster muster;
 
-  Reporter(Agenda agenda, String group, Tree tree, Views views) {
+  /** One count for all edges, so that no late acknowledgement can match a later report. */
+  private long serial;
+
+  Reporter(Agenda agenda, String group, Tree tree, Views views, Muster muster) {
+    this.muster = muster;
     this.agenda = agenda;
     this.group = group;
     this.tree = tree;
@@ -31,8 +38,8 @@ final class Reporter {
   }
 
   void poll(boolean inRollCall) {
-    Tree.Uplink parent = tree.parent();
-    Tree.Uplink backup = tree.backup();
+    Tree.Edge parent = tree.parent();
+    Tree.Edge backup = tree.backup();
     if (parent != null && !inRollCall) {
       Report summary = summary();
       if (!isPremature(parent, summary)) {
@@ -48,7 +55,7 @@ final class Reporter {
   }
 
   /** The first report of a view is of no use to a far parent until the whole site is in it. */
-  private boolean isPremature(Tree.Uplink parent, Report summary) {
+  private boolean isPremature(Tree.Edge parent, Report summary) {
     View view = views.current();
     return view != null
         && parent.reported == null
@@ -62,21 +69,28 @@ final class Reporter {
     View view = views.current();
     Need need = view != null && views.open() == null ? Need.FROZEN : Need.NONE;
     int size = 1;
+    BitSet found = muster.found();
     for (Tree.Child child : tree.children()) {
       Report report = child.report;
       size += report == null ? 1 : report.size();
       need = greater(need, needOf(child, view));
+      if (report != null && report.view() == views.id() && !report.found().isEmpty()) {
+        found = (BitSet) found.clone();
+        found.or(report.found());
+      }
     }
     size = Math.min(size, Roster.MAX_MEMBERS);
     return view == null
-        ? new Report(group, 0, 0, 0, NOBODY, NOBODY, size, greater(need, Need.MERGE))
+        ? new Report(group, 0, 0, 0, 0, NOBODY, NOBODY, NOBODY, size, greater(need, Need.MERGE))
         : new Report(
             group,
             view.id(),
+            0,
             view.log().end(),
             view.acknowledged(),
             view.followers().covered(),
             views.departed(),
+            found,
             size,
             need);
   }
@@ -96,31 +110,34 @@ final class Reporter {
   }
 
   /** Tells a parent what has changed. An acknowledgement never runs ahead of its report (O4). */
-  static void tell(Tree.Uplink uplink, Report summary) {
-    if (uplink.link.isFlooded()) {
+  void tell(Tree.Edge edge, Report summary) {
+    if (edge.link.isFlooded()) {
       return;
     }
-    if (uplink.reported == null || !uplink.reported.saysTheSameAs(summary)) {
-      uplink.reported = summary;
-      uplink.acknowledged = summary.acknowledged();
-      summary.sendTo(uplink.link);
-    } else if (summary.acknowledged() > uplink.acknowledged && uplink.link.mayChatter()) {
-      uplink.acknowledged = summary.acknowledged();
-      new Ack(summary.view(), summary.acknowledged()).sendTo(uplink.link);
+    if (edge.reported == null || !edge.reported.saysTheSameAs(summary)) {
+      edge.reported = summary.numbered(++serial);
+      edge.acknowledged = summary.acknowledged();
+      edge.reported.sendTo(edge.link);
+    } else {
+      acknowledge(edge, edge.reported, summary.acknowledged());
     }
   }
 
   /** Sends a parent an acknowledgement, if its last report still says for whom that speaks. */
-  static void acknowledge(Tree.@Nullable Uplink uplink, View view) {
-    if (uplink == null || uplink.reported == null || uplink.reported.view() != view.id()) {
-      return;
+  static void acknowledge(Tree.@Nullable Edge edge, View view) {
+    if (edge != null
+        && edge.reported != null
+        && edge.reported.view() == view.id()
+        && view.acknowledged() > edge.acknowledged
+        && edge.reported.covered().equals(view.followers().covered())) {
+      acknowledge(edge, edge.reported, view.acknowledged());
     }
-    long acknowledged = view.acknowledged();
-    if (acknowledged > uplink.acknowledged
-        && uplink.reported.covered().equals(view.followers().covered())
-        && uplink.link.mayChatter()) {
-      uplink.acknowledged = acknowledged;
-      new Ack(view.id(), acknowledged).sendTo(uplink.link);
+  }
+
+  private static void acknowledge(Tree.Edge edge, Report report, long position) {
+    if (position > edge.acknowledged) {
+      edge.acknowledged = position;
+      new Ack(report.view(), report.serial(), position).postTo(edge.link);
     }
   }
 

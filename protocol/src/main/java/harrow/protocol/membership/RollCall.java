@@ -9,7 +9,6 @@ import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Decline;
-import harrow.protocol.frame.RollCallFrame.Dismiss;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Party;
@@ -43,7 +42,7 @@ final class RollCall {
   private static final long PATIENCE_PER_LEVEL_US = 400 * MS;
   private static final long MIN_PATIENCE_US = SECOND;
 
-  /** Children that attach later than this wait for the next attempt, so churn cannot stall one. */
+  /** Newcomers that attach later than this wait for the next attempt, so churn cannot stall one. */
   private static final long OPEN_US = SECOND;
 
   /** A child that has answered, and so is in the key. Its link may since have met another run. */
@@ -61,11 +60,11 @@ final class RollCall {
   private final Tally tally = new Tally();
   private final Set<Link> awaited = new LinkedHashSet<>();
   private final Set<Link> uncalled = new LinkedHashSet<>();
-  private final Set<Link> called = new LinkedHashSet<>();
   private final Set<Link> left = new HashSet<>();
   private final List<Branch> branches = new ArrayList<>();
   private final long startUs;
   private boolean answered;
+  private boolean heldOpen;
 
   /** The caller is null at the root. The bases are the rosters that this member holds. */
   RollCall(
@@ -76,15 +75,15 @@ final class RollCall {
     this.bases = bases;
     startUs = station.nowUs();
     for (Link child : children) {
-      include(child);
+      include(child, true);
     }
     byte[] context = new Writer(32).text(call.group()).id(call.attempt()).toBytes();
     fold = new Fold(context, station.entropy, station.counters);
   }
 
-  void include(Link child) {
+  void include(Link child, boolean fellow) {
     if (!answered
-        && station.nowUs() - startUs < OPEN_US
+        && (fellow || heldOpen || station.nowUs() - startUs < OPEN_US)
         && sizeBelow(child) == 0
         && awaited.add(child)) {
       uncalled.add(child);
@@ -98,7 +97,6 @@ final class RollCall {
       Link child = each.next();
       if (awaited.contains(child) && !child.isFlooded()) {
         each.remove();
-        called.add(child);
         new Call(call.group(), call.attempt(), call.cause(), call.depth() + 1, idsOf(bases))
             .sendTo(child);
       }
@@ -147,15 +145,11 @@ final class RollCall {
     return true;
   }
 
-  boolean isReadyToAnswer() {
+  boolean isReadyToAnswer(boolean othersAreComing) {
+    heldOpen = othersAreComing;
     long patienceUs = Math.max(MIN_PATIENCE_US, PATIENCE_US - call.depth() * PATIENCE_PER_LEVEL_US);
-    return !answered && (awaited.isEmpty() || station.agenda.due(startUs + patienceUs));
-  }
-
-  /** Tells all who were called that this attempt will never be decided. */
-  void dismiss() {
-    Dismiss dismiss = new Dismiss(call.group(), call.attempt());
-    called.forEach(dismiss::sendTo);
+    return !answered
+        && ((awaited.isEmpty() && !othersAreComing) || station.agenda.due(startUs + patienceUs));
   }
 
   /** Tells a caller that is still waiting for this member's answer that none will come. */
@@ -192,7 +186,6 @@ final class RollCall {
 
   /** Checks an install, and recomputes its key from our own leaf. Throws if either fails. */
   Decision accept(Install install, Member me) {
-    require(answered, "an install before our answer");
     Terms terms =
         new Terms(
             Roster.of(install.members().applyTo(bases)), install.sequencer(), install.origins());
@@ -313,10 +306,6 @@ final class RollCall {
 
   @Nullable Link caller() {
     return caller;
-  }
-
-  boolean hasAnswered() {
-    return answered;
   }
 
   List<Branch> branches() {

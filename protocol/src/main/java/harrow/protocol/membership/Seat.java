@@ -11,12 +11,10 @@ import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
-import harrow.protocol.ordering.Sharing;
 import harrow.protocol.ordering.View;
-import harrow.protocol.overlay.Detours;
-import harrow.protocol.overlay.Merge;
 import harrow.protocol.overlay.Muster;
-import harrow.protocol.overlay.Repair;
+import harrow.protocol.overlay.Offers;
+import harrow.protocol.overlay.ParentSelector;
 import harrow.protocol.overlay.Scout;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Incarnation;
@@ -32,35 +30,30 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A member's seat in its group: where the tree, the views and the roll calls are tied together. */
-final class Seat {
+final class Seat implements Rekey.Host {
   private final Station station;
-  private final Links links;
   private final String group;
   private final Views views;
   private final Incarnation incarnation;
   private final boolean wantsSignatures;
   private final Tree tree;
-  private final Repair repair;
-  private final Merge merge;
+  private final Offers offers;
+  private final ParentSelector selector;
+  private final Muster muster;
   private final Scout scout;
-  private final Detours detours;
-  private final Orphans orphans;
-  private final Sharing sharing;
   private final Rekey rekey;
   private final Traffic traffic;
   private final Reporter reporter;
   private final Alarms alarms;
   private final Coordinator coordinator;
-  private final HeadStart headStart;
   private final Farewells farewells;
   private final Unlisted unlisted;
 
   /** Children that were lost after they had answered, and so will be listed all the same (V4). */
   private final Set<Link> lostOnceFolded = new HashSet<>();
 
-  private Shape.@Nullable Terrain shapedFor;
-
   private @Nullable Member me;
+  private boolean leaving;
 
   Seat(
       Station station,
@@ -70,31 +63,27 @@ final class Seat {
       boolean wantsSignatures,
       boolean knowsPeers) {
     this.station = station;
-    this.links = links;
     this.group = group;
     this.views = views;
     this.wantsSignatures = wantsSignatures;
     incarnation = new Incarnation(station.runKey.id(), station.nextJoin());
     tree = new Tree(station, group, Rank.of(group, station.contact()));
-    repair = new Repair(station, links, tree);
-    detours = new Detours(station.agenda, group, tree);
-    merge = new Merge(station, links, group, tree, detours);
-    scout = new Scout(station, links, tree, merge);
-    Muster muster = new Muster(station, links, group);
-    orphans = new Orphans(tree, views, repair, merge, muster, detours);
-    sharing = new Sharing(station.agenda, links);
-    rekey = new Rekey(station, group, tree, views, sharing, detours, this::me, this::onInstalled);
+    offers = new Offers(station, links, tree);
+    selector = new ParentSelector(station.agenda, links, tree, offers);
+    muster = new Muster(station.agenda, links, tree, offers, selector);
+    scout = new Scout(station, links, tree, offers);
+    rekey = new Rekey(station, group, tree, views, this);
     farewells = new Farewells(views);
     traffic = new Traffic(station, tree, views, rekey, farewells);
-    reporter = new Reporter(station.agenda, group, tree, views);
+    reporter = new Reporter(station.agenda, group, tree, views, muster);
     alarms = new Alarms(station.agenda);
     coordinator = new Coordinator(station.agenda, tree, muster, alarms, knowsPeers);
-    headStart = new HeadStart(station.agenda, tree, repair, rekey, coordinator);
     unlisted = new Unlisted(station, group, tree, views);
   }
 
-  /** A node that listens on every interface may learn its address after it has joined. */
-  private Member me() {
+  /** A node may learn its address or its site after it has joined. */
+  @Override
+  public Member me() {
     if (me == null || !me.contact().equals(station.contact())) {
       me =
           new Member(
@@ -125,8 +114,11 @@ final class Seat {
 
   private void receive(Link from, TreeFrame frame) {
     switch (frame) {
-      case TreeFrame.Hello hello -> merge.onHello(from, hello);
-      case TreeFrame.Sighted sighted -> merge.onSighted(sighted);
+      case TreeFrame.Hello hello -> {
+        offers.onHello(from, hello);
+        muster.onHello(from, hello);
+      }
+      case TreeFrame.Sighted sighted -> offers.onSighted(sighted);
       case TreeFrame.Absent _ -> {
         holdSendsFor(from);
         // V14: this is all that a joiner says if it leaves between its answer and its first view.
@@ -135,14 +127,19 @@ final class Seat {
         part(from);
         scout.onAbsent(from);
       }
-      case TreeFrame.Attach attach -> {
-        sharing.adopt(attach.capacity());
+      case TreeFrame.Attach _ -> {
         dropChild(from);
+        offers.withdraw(from);
         tree.addChild(from);
         rekey.childAdded(from);
       }
       case TreeFrame.Detach _ -> dropChild(from);
-      case TreeFrame.Nudge nudge -> orphans.onNudge(from, nudge.root());
+      case TreeFrame.Check _ -> {
+        if (tree.child(from) instanceof Tree.Child child) {
+          offers.onCheck(child);
+        }
+      }
+      case TreeFrame.Seek seek -> muster.onSeek(from, seek);
       case Lead lead -> onLead(from, lead);
       case Report report -> traffic.onReport(from, report);
       case Alarm alarm -> {
@@ -160,17 +157,18 @@ final class Seat {
   }
 
   private void onLead(Link from, Lead lead) {
-    Tree.Uplink uplink = tree.uplink(from);
-    if (uplink != null && !tree.led(uplink, lead)) {
-      repair.ruleOut(from);
-      tree.removeUplink(from);
-      merge.greet(from);
+    Tree.Edge edge = tree.edge(from);
+    if (edge != null && !tree.led(edge, lead)) {
+      selector.ruleOut(from);
+      tree.removeEdge(from);
+      offers.greet(from);
     }
   }
 
   /** The link has failed, which is a verdict on whoever hung by it. */
   void onReset(Link link) {
     unlisted.onReset(link);
+    traffic.onReset(link);
     holdSendsFor(link);
     View view = newest();
     noteIfFoldedIn(link);
@@ -178,6 +176,9 @@ final class Seat {
       BitSet lost = view.followers().coveredBy(link);
       lost.set(view.roster().indexOf(link.name()));
       boolean parent = tree.isParent(link);
+      if (!parent && view == views.current()) {
+        muster.miss(link, lost);
+      }
       cut(link);
       raise(new Alarm(group, view.id(), lost));
       if (parent) {
@@ -210,11 +211,11 @@ final class Seat {
   }
 
   private void passAlarms() {
-    Tree.Uplink parent = tree.parent();
+    Tree.Edge parent = tree.parent();
     Alarm alarm = parent == null || parent.link.isFlooded() ? null : alarms.newsFor(parent);
     if (parent != null && alarm != null) {
       if (!rekey.isUnderWay()) {
-        Reporter.tell(parent, reporter.summary());
+        reporter.tell(parent, reporter.summary());
       }
       alarm.sendTo(parent.link);
     }
@@ -222,21 +223,25 @@ final class Seat {
 
   /** The news may be old, and the node back with us as its child, whom it would wait for always. */
   private void part(Link leaver) {
-    if (tree.uplink(leaver) != null) {
+    if (tree.edge(leaver) != null) {
       new TreeFrame.Detach(group).sendTo(leaver);
     }
-    repair.ruleOut(leaver);
+    selector.ruleOut(leaver);
+    muster.onAbsent(leaver);
+    if (views.current() instanceof View view && view.followers().includes(leaver)) {
+      muster.miss(leaver, view.followers().coveredBy(leaver));
+    }
     cut(leaver);
   }
 
   private void cut(Link link) {
     dropChild(link);
-    tree.removeUplink(link);
+    tree.removeEdge(link);
   }
 
   private void dropChild(Link link) {
     if (tree.removeChild(link)) {
-      traffic.unfollow(link);
+      traffic.onChildLost(link);
       rekey.childLost(link);
     }
   }
@@ -247,13 +252,13 @@ final class Seat {
 
   void onAnswer(Link link) {
     if (views.current() == null && tree.isRoot() && link.mayJoin(group)) {
-      merge.greet(link);
+      offers.greet(link);
     }
     scout.onAnswer(link);
   }
 
   void greet(Link link) {
-    merge.greet(link);
+    offers.greet(link);
   }
 
   /** R2: a revoked member has departed from the moment that we learn of it. */
@@ -268,7 +273,15 @@ final class Seat {
     }
   }
 
-  private void onInstalled(Views.Succession succession) {
+  @Override
+  public boolean awaitsArrivals() {
+    return leaving
+        || offers.awaitsGuests()
+        || (tree.isRoot() ? muster.isPending() : muster.awaitsNeighbours());
+  }
+
+  @Override
+  public void onInstalled(Views.Succession succession) {
     View view = succession.next();
     List<Member> lost = List.of();
     if (succession.old() != null) {
@@ -277,12 +290,11 @@ final class Seat {
       lost = succession.old().roster().select(silent);
       lost.removeIf(member -> view.roster().indexOf(member.name()) >= 0);
     }
-    reshape(view);
-    scout.update(view.roster(), view.roster().get(view.me()), lost);
-
-    if (!lost.isEmpty()) {
-      merge.onSplit();
-    }
+    Shape shape = new Shape(view.roster(), view.me());
+    tree.rerank(shape.me().rank());
+    selector.reshape(shape);
+    muster.reshape(view.id(), view.roster(), shape);
+    scout.update(view.roster(), shape, lost);
     alarms.clear();
     coordinator.viewInstalled(!lost.isEmpty());
     farewells.onInstalled(succession);
@@ -305,44 +317,22 @@ final class Seat {
     }
   }
 
-  private void reshape(View view) {
-    shapedFor = terrain();
-    Shape shape = new Shape(view.roster(), view.me(), shapedFor);
-    repair.reshape(shape);
-    orphans.reshape(shape);
-  }
-
-  private Shape.Terrain terrain() {
-    boolean unlabelled = station.contact().site().isEmpty();
-    boolean roomy = sharing.capacity() == 0 && links.hasRoomToSpare();
-    boolean dear = unlabelled && roomy && tree.spanUs() >= Link.VERY_FAR_US;
-    boolean wasDear = shapedFor != null && shapedFor.dearLevels();
-    // One distant site is no reason for all the others to crowd the root's uplink.
-    return new Shape.Terrain(links.isNetworkLarge(), dear && (wasDear || links.areOftenLong()));
-  }
-
   boolean ration() {
     return traffic.ration();
   }
 
   /** The first half of a poll: mends the tree and changes the view. */
   void steer() {
-    View open = views.open();
-    if (open != null && !terrain().equals(shapedFor) && tree.place().sure()) {
-      reshape(open);
-    }
-    repair.poll(open == null ? 0 : open.id(), rekey.isUnderWay());
     View view = views.current();
-    if (view != null && rekey.awaitsVerdict()) {
-      headStart.resolve(view);
+    if (view == null) {
+      tree.rerank(Rank.of(group, station.contact()));
+    }
+    selector.poll(views.open() == null ? 0 : views.id(), rekey.isUnderWay());
+    if (view != null) {
+      muster(view);
     }
     rekey.advance();
-    detours.poll();
-    if (!rekey.isUnderWay()) {
-      merge.poll();
-    }
     scout.poll();
-    orphans.summon();
     if (tree.isRoot() && !rekey.isUnderWay()) {
       Cause cause = coordinator.poll(views.current(), reporter.summary(), scout.expected());
       if (cause != null) {
@@ -352,26 +342,43 @@ final class Seat {
     } else {
       coordinator.standDown();
     }
-    open = views.open();
-    if (open != null && !rekey.isUnderWay()) {
-      headStart.consider(open);
-    }
     unlisted.poll();
+  }
+
+  private void muster(View view) {
+    boolean suspects = false;
+    for (Tree.Child child : tree.children()) {
+      if (child.link.isSuspect() && view.followers().includes(child.link)) {
+        muster.miss(child.link, view.followers().coveredBy(child.link));
+        suspects = true;
+      }
+    }
+    BitSet accounted =
+        suspects
+            ? view.followers().coveredBy(link -> !link.isSuspect())
+            : view.followers().covered();
+    if (!views.departed().isEmpty()) {
+      accounted = (BitSet) accounted.clone();
+      accounted.or(views.departed());
+    }
+    boolean leads = tree.isRoot() && !rekey.isUnderWay();
+    muster.poll(accounted, leads && (!view.isSequencer() || coordinator.isShort()));
+  }
+
+  /** Whether messages that come now may let a view change go on. */
+  boolean isFlushing() {
+    return rekey.isFlushing();
+  }
+
+  void keepEarly(Link from, StreamFrame.Ordered run) {
+    traffic.keepEarly(from, run);
   }
 
   /** The second half of a poll: passes on messages, acknowledgements and news of the tree. */
   void relay() {
     View view = views.current();
-    Tree.Uplink parent = tree.parent();
-    if (parent != null) {
-      sharing.adopt(parent.capacity());
-    }
     boolean rerouted =
-        tree.poll(
-            views.id(),
-            views.open() != null,
-            view == null ? 0 : view.log().end(),
-            sharing.capacity());
+        tree.poll(views.id(), views.open() != null, view == null ? 0 : view.log().end());
     if (view != null && rerouted) {
       view.resubmit();
     }
@@ -388,6 +395,16 @@ final class Seat {
       Reporter.acknowledge(tree.parent(), view);
       Reporter.acknowledge(tree.backup(), view);
     }
+  }
+
+  /** From now on it answers no call: a view that listed it would at once need another. */
+  void prepareToLeave() {
+    leaving = true;
+  }
+
+  /** Whether a roll call is waiting for this member's answer. */
+  boolean isCalled() {
+    return rekey.isCollecting();
   }
 
   /** Gives up the seat, and returns those who must be told. */

@@ -1,21 +1,31 @@
 package harrow.protocol.membership;
 
 import harrow.protocol.api.Counter;
+import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Link;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.station.Station;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Moves messages along the tree's edges, in the view that is installed and the one to come. */
 final class Traffic {
+  /** Overflow is dropped, and the parent sends it again when it sees no progress (O10). */
+  private static final int MAX_EARLY_WEIGHT = 256 << 10;
+
+  private record Early(Link from, StreamFrame.Ordered run) {}
+
   private final Station station;
   private final Tree tree;
   private final Views views;
   private final Rekey rekey;
   private final Farewells farewells;
+  private final List<Early> early = new ArrayList<>(0);
+  private int earlyWeight;
   private long satedView;
 
   Traffic(Station station, Tree tree, Views views, Rekey rekey, Farewells farewells) {
@@ -29,11 +39,17 @@ final class Traffic {
   /** Returns whether the frame was for a view of this group. */
   boolean receive(Link from, StreamFrame frame) {
     View view = viewFor(from, frame.view());
+    if (view == null
+        && views.previous() instanceof View previous
+        && previous.id() == frame.view()
+        && previous.lists(from)) {
+      view = previous;
+    }
     if (view != null && view.id() != satedView) {
-      Tree.Uplink uplink = tree.uplink(from);
-      view.receive(from, frame, uplink != null);
-      if (uplink != null && frame instanceof StreamFrame.Ordered run) {
-        uplink.hasSent(run);
+      Tree.Edge edge = tree.edge(from);
+      view.receive(from, frame, edge != null);
+      if (edge != null && frame instanceof StreamFrame.Ordered run) {
+        edge.hasSent(run);
       }
     } else if (view == null && frame instanceof StreamFrame.Ack ack) {
       keepEarly(tree.child(from), ack);
@@ -41,9 +57,29 @@ final class Traffic {
     return view != null;
   }
 
+  /** Keeps a courier's copy that has overtaken our install. It is of no view that we know yet. */
+  void keepEarly(Link from, StreamFrame.Ordered run) {
+    if (rekey.awaitsInstall() && earlyWeight < MAX_EARLY_WEIGHT) {
+      early.add(new Early(from, run));
+      earlyWeight += Entry.weightOf(run.entries()) + 1;
+    }
+  }
+
+  private void replayEarly() {
+    if (!early.isEmpty() && !rekey.awaitsInstall()) {
+      early.forEach(each -> receive(each.from, each.run));
+      early.clear();
+      earlyWeight = 0;
+    }
+  }
+
   /** A child may install a view before we do, and it never repeats an acknowledgement. */
   private static void keepEarly(Tree.@Nullable Child child, StreamFrame.Ack ack) {
-    if (child != null && child.report != null && child.report.view() == ack.view()) {
+    if (child != null
+        && child.report != null
+        && child.report.serial() == ack.report()
+        && child.report.view() == ack.view()
+        && child.report.acknowledged() < ack.acknowledged()) {
       child.report = child.report.acknowledging(ack.acknowledged());
     }
   }
@@ -68,6 +104,9 @@ final class Traffic {
     }
     child.report = report;
     child.answered = 0;
+    if (views.previous() instanceof View previous && report.view() == views.id()) {
+      previous.followers().release(from);
+    }
     View view = viewFor(from, report.view());
     if (view == null || farewells.hasLeft(from, view)) {
       unfollow(from);
@@ -77,10 +116,26 @@ final class Traffic {
     farewells.onReport(from, report);
   }
 
-  void unfollow(Link link) {
+  /** The child is in none of our views, for all that it has said. */
+  private void unfollow(Link link) {
     for (View view : new View[] {views.current(), rekey.coming()}) {
       if (view != null) {
         view.followers().remove(link);
+      }
+    }
+  }
+
+  void onChildLost(Link link) {
+    unfollow(link);
+    if (views.previous() instanceof View previous) {
+      previous.followers().remove(link);
+    }
+  }
+
+  void onReset(Link link) {
+    for (View view : new View[] {views.previous(), views.current(), rekey.coming()}) {
+      if (view != null) {
+        view.onReset(link);
       }
     }
   }
@@ -101,6 +156,10 @@ final class Traffic {
   }
 
   void pass() {
+    replayEarly();
+    if (views.previous() instanceof View previous) {
+      previous.spread();
+    }
     View view = views.current();
     if (view != null) {
       offer(view, tree.parent());
@@ -118,13 +177,13 @@ final class Traffic {
   }
 
   /** V7: what only we hold should reach a new root before the roll call does. */
-  private static void offer(View view, Tree.@Nullable Uplink uplink) {
-    if (uplink != null
-        && uplink.view == view.id()
-        && uplink.held < view.log().end()
-        && uplink.mayBeCutOffFrom(view.roster().get(view.sequencer()).rank())
-        && view.lists(uplink.link)) {
-      uplink.held = view.offer(uplink.link, uplink.held);
+  private static void offer(View view, Tree.@Nullable Edge edge) {
+    if (edge != null
+        && edge.view == view.id()
+        && edge.held < view.log().end()
+        && edge.mayBeCutOffFrom(view.roster().get(view.sequencer()).rank())
+        && view.lists(edge.link)) {
+      edge.held = view.offer(edge.link, edge.held);
     }
   }
 }

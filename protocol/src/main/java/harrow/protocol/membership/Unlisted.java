@@ -10,7 +10,7 @@ import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.TreeFrame.Absent;
 import harrow.protocol.frame.TreeFrame.Attach;
-import harrow.protocol.frame.TreeFrame.Nudge;
+import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.link.Link;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Tree;
@@ -71,7 +71,8 @@ final class Unlisted {
   /** These frames can do harm though their sender is no neighbour by the next poll. */
   void onFrame(Link from, Frame.ForGroup frame) {
     boolean parental = tree.isParent(from) && !(frame instanceof Absent);
-    if (parental || frame instanceof Attach || frame instanceof Call || frame instanceof Nudge) {
+    boolean invites = frame instanceof Hello hello && hello.invites() && !hello.place().sure();
+    if (parental || frame instanceof Attach || frame instanceof Call || invites) {
       mark(from);
     }
   }
@@ -84,7 +85,7 @@ final class Unlisted {
   }
 
   void poll() {
-    Tree.Uplink parent = tree.parent();
+    Tree.Edge parent = tree.parent();
     if (parent != null && !parent.isOnTrial(station.nowUs())) {
       mark(parent.link);
     }

@@ -8,6 +8,7 @@ import harrow.protocol.api.Event;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Origin;
+import harrow.protocol.keytree.ViewKey;
 import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
@@ -30,11 +31,12 @@ final class Views {
    */
   record Succession(@Nullable View old, View next, BitSet departed) {}
 
+  private final View.Context context;
   private final Station station;
   private final String group;
   private @Nullable View current;
+  private @Nullable View previous;
   private boolean open;
-  private boolean suspended;
   private boolean throttled;
   private BitSet departed = new BitSet();
   private @Nullable Aftermath aftermath;
@@ -45,9 +47,20 @@ final class Views {
 
   private long widestUs;
 
-  Views(Station station, String group) {
-    this.station = station;
-    this.group = group;
+  Views(View.Context context) {
+    this.context = context;
+    station = context.station();
+    group = context.group();
+  }
+
+  /** A view that is not installed yet. */
+  View create(Terms terms, Member me, ViewKey key) {
+    return new View(context, terms.roster(), terms.roster().indexOf(me), terms.sequencer(), key);
+  }
+
+  /** The view before the current one, while a member may still be short of its cut (V7). */
+  @Nullable View previous() {
+    return previous;
   }
 
   @Nullable View current() {
@@ -56,35 +69,17 @@ final class Views {
 
   /** The view that can be sent in, if any. */
   @Nullable View open() {
-    return open && !suspended ? current : null;
+    return open ? current : null;
   }
 
   long id() {
     return current == null ? 0 : current.id();
   }
 
-  /** Holds all sends, but tells no client yet: the view may go on. */
-  void suspend() {
-    suspended = true;
-    if (current != null) {
-      current.ending(true);
-    }
-  }
-
-  /** Undoes {@link #suspend}, and the pause of an answer that will never be used. */
-  void carryOn() {
-    suspended = false;
-    if (current != null) {
-      current.ending(!open);
-      current.resume();
-    }
-  }
-
   /** Holds all sends from now until the next view. */
   void end() {
-    suspended = false;
     if (current != null) {
-      current.ending(true);
+      current.end();
     }
     if (open) {
       open = false;
@@ -157,6 +152,7 @@ final class Views {
     }
     BitSet leavers = (BitSet) departed.clone();
     leavers.or(origin.holding().departed());
+    previous = old;
     current = next;
     open = true;
     departed = new BitSet();
@@ -177,14 +173,15 @@ final class Views {
             movers.size() == labels.size() ? labels : Roster.labels(movers),
             next.keyId(),
             next.audit(),
-            (cause == Cause.DOUBT ? Cause.LOSS : cause).name().toLowerCase(Locale.ROOT)));
+            cause.name().toLowerCase(Locale.ROOT)));
     next.throttle(throttled);
     next.resume();
     return new Succession(old, next, leavers);
   }
 
   void poll() {
-    if (aftermath != null && current != null && current.isSettled()) {
+    if (current != null && current.isSettled()) {
+      previous = null;
       settle(movedWith);
     }
   }

@@ -1,55 +1,70 @@
 package harrow.protocol.ordering;
 
+import static harrow.protocol.station.Agenda.LONG_AGO;
+
 import harrow.protocol.frame.Entry;
-import harrow.protocol.frame.StreamFrame.Want;
 import harrow.protocol.link.Link;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** One child that is in this member's view. */
 final class Follower {
+  /** The entries after one position and up to another, which it was to pass on to those others. */
+  record Errand(long after, long upTo, List<Follower> onward) {}
+
   final Link link;
   final int place;
-  final ArrayDeque<Want> wants = new ArrayDeque<>(0);
+
+  /** Its latest report, for whom that speaks, and how many messages they have all delivered. */
+  long report;
+
   BitSet covered = new BitSet();
   long acknowledged;
+  long acknowledgedUs = LONG_AGO;
 
-  /** How far the order has been sent to it, by whatever way. */
+  /** How far the order has been sent to it, by whatever way, and how far by a courier. */
   long sent;
 
-  /** How far it has been told, over its own link, that the order goes. */
-  long told;
-
-  long toldStable = -1;
+  long entrusted;
 
   /** The last message that someone in its subtree sent, and so waits to hear is stable. */
   long awaited;
 
-  /** How many more bytes its link takes in the feed under way. */
-  int room;
+  long toldStable = -1;
+  long toldUs = LONG_AGO;
 
-  /** When it was dealt the hands that it may still be passing on, and how many more it may have. */
-  final ArrayDeque<Long> handsUs = new ArrayDeque<>(0);
+  /** As a courier: its errands that are not yet stable, and when it should be done with them. */
+  final ArrayDeque<Errand> errands = new ArrayDeque<>(0);
 
-  int hands;
-
-  /** When its last turn as a courier was, counted in turns. */
-  long turn;
+  long busyUntilUs = LONG_AGO;
+  BitSet unreachable = new BitSet();
 
   Follower(Link link, int place, long sent) {
     this.link = link;
     this.place = place;
     this.sent = sent;
-    told = sent;
   }
 
   void advance(List<Entry> batch) {
     for (int i = 0; i < batch.size(); i++) {
       sent++;
       if (covered.get(batch.get(i).sender())) {
-        awaited = sent;
+        awaited = Math.max(awaited, sent);
       }
+    }
+  }
+
+  /** What it was to pass on to these is taken as not sent, unless they have acknowledged it. */
+  void recallErrands(Predicate<Follower> failed) {
+    for (Errand errand : errands) {
+      for (Follower other : errand.onward) {
+        if (failed.test(other) && other.acknowledged < errand.upTo) {
+          other.sent = Math.min(other.sent, Math.max(errand.after, other.acknowledged));
+        }
+      }
+      errand.onward.removeIf(failed);
     }
   }
 }

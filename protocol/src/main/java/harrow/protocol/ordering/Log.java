@@ -79,10 +79,6 @@ public final class Log {
     return batchOf(entries.subList((int) (after - dropped), (int) (upTo - dropped)), maxWeight);
   }
 
-  static List<Entry> batchOf(List<Entry> entries) {
-    return batchOf(entries, BATCH_WEIGHT);
-  }
-
   private static List<Entry> batchOf(List<Entry> entries, int maxWeight) {
     int count = 0;
     for (int batched = 0; count < entries.size() && batched < maxWeight; count++) {

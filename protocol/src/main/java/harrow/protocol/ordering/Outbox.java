@@ -5,35 +5,65 @@ import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.station.Station;
 import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Sends that have not left this node: held for a view, for members or for room (O5). */
 public final class Outbox {
-  /** Overflow is refused. */
+  /** For each priority. Overflow is refused. */
   private static final int MAX_HELD_WEIGHT = 1 << 20;
 
   private static final int OVERHEAD_BYTES = 128;
   private static final long MAX_HOLD_MS = Integer.MAX_VALUE;
 
-  private record Held(Send send, long untilUs) {}
+  /** Why a send cannot go out yet. */
+  private enum Obstacle {
+    REKEY("the group was agreeing a new key"),
+    DEPARTURE("a member of the view may have departed"),
+    MEMBERS("the view had fewer members than min_members"),
+    WINDOW("too many earlier messages were still unconfirmed"),
+    CREDIT("the group was offered more than its network carries"),
+    ORDER("an earlier send of this client was still held");
+
+    final String words;
+
+    Obstacle(String words) {
+      this.words = words;
+    }
+  }
+
+  private record Held(Send send, long untilUs) {
+    int weight() {
+      return send.payload().bytes().length + OVERHEAD_BYTES;
+    }
+  }
+
+  /** The held sends of one priority, oldest first. */
+  private static final class Line {
+    final ArrayDeque<Held> held = new ArrayDeque<>(2);
+
+    /** Clients with a held send, which their later ones must not pass. */
+    final Set<Long> clients = new HashSet<>();
+
+    final Set<Obstacle> obstacles = EnumSet.noneOf(Obstacle.class);
+    int weight;
+
+    long firstExpiryUs = NEVER;
+    long view;
+  }
 
   private final Station station;
   private final String group;
-  private final ArrayDeque<Held> held = new ArrayDeque<>(2);
-
-  /** Clients with a held send, which their later ones must not pass. */
-  private final Set<Long> waiting = new HashSet<>();
-
-  private int weight;
-  private long firstExpiryUs = NEVER;
-  private boolean wantsRoom;
-  private long lookedAtView;
+  private final Map<Priority, Line> lines = new EnumMap<>(Priority.class);
 
   public Outbox(Station station, String group) {
     this.station = station;
@@ -42,73 +72,90 @@ public final class Outbox {
 
   /** Sends, holds or refuses. The view is null while there is none to send in. */
   public void offer(Send send, @Nullable View open) {
+    Line line = lines.computeIfAbsent(send.priority(), _ -> new Line());
     if (send.payload().bytes().length > Payload.MAX_BYTES) {
       refuse(send, "the payload is larger than 64 KiB");
-    } else if (weight > MAX_HELD_WEIGHT) {
+    } else if (line.weight > MAX_HELD_WEIGHT) {
       refuse(send, "too many sends are held already; wait for their outcomes");
     } else {
-      place(new Held(send, station.nowUs() + Math.min(send.holdMs(), MAX_HOLD_MS) * MS), open);
+      long untilUs = station.nowUs() + Math.min(send.holdMs(), MAX_HOLD_MS) * MS;
+      place(line, new Held(send, untilUs), open, true);
     }
   }
 
+  /** The highest priority has the first call on whatever room there is. */
   public void poll(@Nullable View open) {
-    if (held.isEmpty()) {
-      return;
-    }
-    boolean mayGo =
-        open != null
-            && open.admitsSend()
-            && (open.id() != lookedAtView || (wantsRoom && open.pending().hasRoom()));
-    if (mayGo || station.agenda.due(firstExpiryUs)) {
-      waiting.clear();
-      weight = 0;
-      firstExpiryUs = NEVER;
-      wantsRoom = false;
-      lookedAtView = open == null ? 0 : open.id();
-      for (int count = held.size(); count > 0; count--) {
-        place(held.remove(), open);
+    lines.forEach((priority, line) -> {
+      if (!line.held.isEmpty()
+          && (mayGo(line, priority, open) || station.agenda.due(line.firstExpiryUs))) {
+        line.clients.clear();
+        line.obstacles.clear();
+        line.weight = 0;
+        line.firstExpiryUs = NEVER;
+        line.view = open == null ? 0 : open.id();
+        for (int count = line.held.size(); count > 0; count--) {
+          place(line, line.held.remove(), open, false);
+        }
+        station.agenda.soon();
       }
-      station.agenda.soon();
-    }
+    });
   }
 
-  private void place(Held entry, @Nullable View open) {
+  private boolean mayGo(Line line, Priority priority, @Nullable View open) {
+    if (open == null || !open.admitsSend()) {
+      return false;
+    }
+    boolean onlyForMembers =
+        line.obstacles.stream()
+            .allMatch(each -> each == Obstacle.MEMBERS || each == Obstacle.ORDER);
+    return open.id() != line.view
+        || (!onlyForMembers
+            && open.pending().hasRoom(priority)
+            && open.pending().hasCredit(priority));
+  }
+
+  private void place(Line line, Held entry, @Nullable View open, boolean fresh) {
     Send send = entry.send;
-    String obstacle;
-    if (open == null) {
-      obstacle = "the group was agreeing a new key";
-      lookedAtView = 0;
-    } else if (!send.view().isEmpty() && !send.view().equals(open.label())) {
+    if (open != null && !send.view().isEmpty() && !send.view().equals(open.label())) {
       refuse(send, "it was only for view " + send.view() + ", and the view is now " + open.label());
       return;
-    } else if (!open.admitsSend()) {
-      obstacle = "a member of the view may have departed";
-      lookedAtView = 0;
-    } else if (open.roster().size() < send.minMembers()) {
-      obstacle = "the view had fewer members than min_members";
-    } else if (!open.pending().hasRoom()) {
-      obstacle = "too many earlier messages were still unconfirmed";
-      wantsRoom = true;
-    } else if (!waiting.isEmpty() && waiting.contains(send.client())) {
-      obstacle = "an earlier send of this client was still held";
+    }
+    Obstacle obstacle = open == null ? Obstacle.REKEY : obstacleTo(send, line, open);
+    if (open != null && obstacle == null) {
+      open.send(send);
+    } else if (obstacle != null && station.agenda.due(entry.untilUs)) {
+      refuse(send, obstacle.words + ", and hold_ms ran out");
+    } else if (fresh
+        && obstacle == Obstacle.CREDIT
+        && open != null
+        && station.nowUs() + open.pending().expectedWaitUs(send.priority(), line.held.size())
+            > entry.untilUs) {
+      refuse(send, obstacle.words + ", and this could not have gone out within hold_ms");
     } else {
-      open.send(send.token(), send.payload());
-      return;
+      line.held.add(entry);
+      line.clients.add(send.client());
+      line.obstacles.add(obstacle);
+      line.weight += entry.weight();
+      line.firstExpiryUs = Math.min(line.firstExpiryUs, entry.untilUs);
     }
-    if (station.agenda.due(entry.untilUs)) {
-      refuse(send, obstacle + ", and hold_ms ran out");
-      return;
+  }
+
+  private @Nullable Obstacle obstacleTo(Send send, Line line, View open) {
+    if (!open.admitsSend()) {
+      return Obstacle.DEPARTURE;
+    } else if (open.roster().size() < send.minMembers()) {
+      return Obstacle.MEMBERS;
+    } else if (!open.pending().hasCredit(send.priority())) {
+      return Obstacle.CREDIT;
+    } else if (!open.pending().hasRoom(send.priority())) {
+      return Obstacle.WINDOW;
     }
-    held.add(entry);
-    waiting.add(send.client());
-    weight += send.payload().bytes().length + OVERHEAD_BYTES;
-    firstExpiryUs = Math.min(firstExpiryUs, entry.untilUs);
+    return !line.clients.isEmpty() && line.clients.contains(send.client()) ? Obstacle.ORDER : null;
   }
 
   public void refuseAll(String reason) {
-    while (!held.isEmpty()) {
-      refuse(held.remove().send, reason);
-    }
+    lines.values().forEach(line -> line.held.forEach(entry -> refuse(entry.send, reason)));
+    lines.clear();
   }
 
   public void refuse(Send send, String reason) {
@@ -116,6 +163,16 @@ public final class Outbox {
   }
 
   public int size() {
-    return held.size();
+    return lines.values().stream().mapToInt(line -> line.held.size()).sum();
+  }
+
+  /** What is holding sends back, in words; empty if none is held. */
+  public String obstacle() {
+    return lines.values().stream()
+        .flatMap(line -> line.obstacles.stream())
+        .sorted()
+        .map(obstacle -> obstacle.words)
+        .findFirst()
+        .orElse("");
   }
 }

@@ -1,15 +1,16 @@
 package harrow.protocol.ordering;
 
-import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.api.Event;
+import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.frame.Entry;
+import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.BiConsumer;
 
 /** This member's messages in one view that have gone out and have no outcome yet (O6). */
 public final class Pending {
@@ -22,71 +23,83 @@ public final class Pending {
   private static final int MIN_WINDOW = 32 << 10;
   private static final int MAX_WINDOW = 1 << 20;
 
-  /** With a message unnumbered for this long, more would only queue on the way. */
-  private static final long SLOW_US = 2 * SECOND;
+  private static final long STUCK_US = Promised.HEAL_US;
+  private static final int MAX_DOUBLINGS = 2;
 
-  private static final long STUCK_US = 8 * SECOND;
-
-  private record Unordered(long token, Entry entry, long sentUs) {}
+  private record Unordered(long token, Priority priority, Entry entry, long sentUs) {}
 
   private record Ordered(long token, int weight, long position, long seq) {}
 
   private final Station station;
   private final String group;
   private final String view;
+  private final Admission admission;
   private final Log log;
   private final int window;
-  private final BooleanSupplier slow;
-  private final Flight flight = new Flight();
   private final ArrayDeque<Unordered> unordered = new ArrayDeque<>(2);
   private final ArrayDeque<Ordered> ordered = new ArrayDeque<>(2);
   private int weight;
   private int unorderedWeight;
   private long progressUs;
+  private int repeats;
 
-  Pending(Station station, String group, String view, Log log, int members, BooleanSupplier slow) {
+  Pending(View.Context context, String view, Log log, int members) {
     this.log = log;
-    this.station = station;
-    this.group = group;
+    station = context.station();
+    group = context.group();
+    admission = context.admission();
     this.view = view;
-    this.slow = slow;
     window = Math.clamp(GROUP_WINDOW / members, MIN_WINDOW, MAX_WINDOW);
   }
 
-  boolean hasRoom() {
+  /** Whether memory allows one more. Urgent messages have some of their own. */
+  boolean hasRoom(Priority priority) {
     // What has been numbered earns as much again, so that a busy sender is not held to its share.
     int earned = log.weight() < ROOMY_LOG ? weight - unorderedWeight : 0;
-    return weight < MAX_WINDOW
-        && unorderedWeight < window + earned
-        && (!slow.getAsBoolean() || flight.admits(unordered.size()))
-        && (unordered.isEmpty() || station.nowUs() - unordered.element().sentUs < SLOW_US);
+    int reserve = priority == Priority.URGENT ? MIN_WINDOW : 0;
+    return weight < MAX_WINDOW + reserve && unorderedWeight < window + earned + reserve;
   }
 
-  void follow(Pending old) {
-    flight.follow(old.flight);
+  /** Whether the group has room for one more. Only those of no lower priority are in its way. */
+  boolean hasCredit(Priority priority) {
+    long sinceUs = NEVER;
+    int unnumbered = unorderedWeight;
+    for (Unordered message : unordered) {
+      if (message.priority.compareTo(priority) <= 0) {
+        sinceUs = message.sentUs;
+        break;
+      }
+      unnumbered -= message.entry.weight();
+    }
+    return admission.admits(priority, sinceUs, unnumbered, weight - unorderedWeight);
   }
 
-  void add(long token, Entry entry) {
+  void add(long token, Priority priority, Entry entry) {
     if (unordered.isEmpty()) {
       progressUs = station.nowUs();
     }
-    unordered.add(new Unordered(token, entry, station.nowUs()));
+    unordered.add(new Unordered(token, priority, entry, station.nowUs()));
     weight += entry.weight();
     unorderedWeight += entry.weight();
   }
 
+  /** How long a send is likely to be held for credit, behind so many others. */
+  long expectedWaitUs(Priority priority, int ahead) {
+    return admission.expectedWaitUs(
+        priority, ahead / Math.max(1, unordered.size() + ordered.size()));
+  }
+
   /** A marker is repeated until it is numbered, and has no outcome. */
   void addMarker(Entry marker) {
-    add(0, marker);
+    add(0, Priority.URGENT, marker);
   }
 
   void ordered(long counter, long position, long seq) {
     Unordered first = unordered.peek();
     if (first != null && first.entry.counter() == counter) {
-      if (slow.getAsBoolean()) {
-        flight.returned(unordered.size(), station.nowUs() - first.sentUs >= SLOW_US);
-      }
       unordered.remove();
+      repeats = 0;
+      admission.onNumbered(first.priority, station.nowUs() - first.sentUs);
       unorderedWeight -= first.entry.weight();
       if (first.entry.isMarker()) {
         weight -= first.entry.weight();
@@ -97,20 +110,20 @@ public final class Pending {
     }
   }
 
-  List<Entry> unordered() {
-    List<Entry> entries = new ArrayList<>(unordered.size());
-    for (Unordered message : unordered) {
-      entries.add(message.entry);
-    }
-    return entries;
+  void forEachUnordered(BiConsumer<Priority, Entry> visit) {
+    unordered.forEach(message -> visit.accept(message.priority, message.entry));
   }
 
-  /** True once each time that nothing of ours has come back for too long. */
+  /**
+   * True once each time that nothing of ours has come back for too long. Only a full queue on the
+   * way drops a message unseen, and ours may as well be waiting in one, so it backs off.
+   */
   boolean isStuck() {
-    if (unordered.isEmpty() || !station.agenda.due(progressUs + STUCK_US)) {
+    if (unordered.isEmpty() || !station.agenda.due(progressUs + (STUCK_US << repeats))) {
       return false;
     }
     progressUs = station.nowUs();
+    repeats = Math.min(repeats + 1, MAX_DOUBLINGS);
     return true;
   }
 

@@ -1,74 +1,100 @@
 package harrow.protocol.ordering;
 
-import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
+import harrow.protocol.station.Promised;
 import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Numbers a view's messages, no faster than the slowest member takes them (O2, O8). Whatever is
  * numbered must reach everyone before the next view, so the backlog is bounded in time: a bound in
  * bytes would be too small for a fast network or take a thin one minutes to flush.
+ *
+ * <p>Messages that wait here are numbered by priority, and each sender's by their counters. So an
+ * urgent message takes its sender's earlier ones with it.
  */
 final class Sequencer {
   /** Longer than a verdict takes, so that a cut alone does not stop the numbering. */
-  private static final long BACKLOG_US = 1500 * MS;
+  private static final long BACKLOG_US = 3 * Promised.FADE_US;
+
+  /** It takes two round trips for a message to become stable, and as many again allow for loss. */
+  private static final int BACKLOG_ROUND_TRIPS = 4;
 
   private static final int MIN_BACKLOG_WEIGHT = 24 << 10;
   private static final int MAX_BACKLOG_WEIGHT = 4 << 20;
 
   /** Overflow is dropped, and its senders try again. */
-  private static final int MAX_WAITING_WEIGHT = 5 << 20;
+  static final int MAX_WAITING_WEIGHT = 5 << 20;
 
-  private static final long SAMPLE_US = 100 * MS;
+  private record Waiting(Entry entry, Priority priority) {}
+
+  private record Id(int sender, long counter) {}
 
   private final Log log;
-  private final long[] lastTaken;
-  private final ArrayDeque<Entry> waiting = new ArrayDeque<>();
+
+  /** For each sender: its last counter with none missing before it, and its last one numbered. */
+  private final long[] lastInLine;
+
+  private final long[] lastNumbered;
+  private final Map<Id, Waiting> waiting = new HashMap<>();
+  private final Map<Priority, ArrayDeque<Waiting>> lines = new EnumMap<>(Priority.class);
+  private final Rate stableRate;
   private int waitingWeight;
-  private double stablePerSecond;
-  private long sampledUs;
-  private long sampledWeight;
 
   Sequencer(Log log, int members, long nowUs) {
     this.log = log;
-    lastTaken = new long[members];
-    sampledUs = nowUs;
+    lastInLine = new long[members];
+    lastNumbered = new long[members];
+    stableRate = new Rate(nowUs);
   }
 
-  void submit(Entry entry) {
+  void submit(Priority priority, Entry entry) {
     int sender = entry.sender();
-    if (sender < lastTaken.length
-        && entry.counter() == lastTaken[sender] + 1
-        && waitingWeight < MAX_WAITING_WEIGHT) {
-      lastTaken[sender]++;
-      waiting.add(entry);
+    if (sender >= lastInLine.length || entry.counter() <= lastInLine[sender]) {
+      return;
+    }
+    // Those that came early must leave room for the one that they wait for.
+    boolean next = entry.counter() == lastInLine[sender] + 1;
+    if (waitingWeight < (next ? MAX_WAITING_WEIGHT : MAX_BACKLOG_WEIGHT)
+        && waiting.putIfAbsent(new Id(sender, entry.counter()), new Waiting(entry, priority))
+            == null) {
       waitingWeight += entry.weight();
+    }
+    while (waiting.get(new Id(sender, lastInLine[sender] + 1)) instanceof Waiting early) {
+      lastInLine[sender]++;
+      lines.computeIfAbsent(early.priority, _ -> new ArrayDeque<>()).add(early);
     }
   }
 
   /** Numbers what there is room and appetite for, and returns whether more is waiting. */
-  boolean poll(long nowUs, long roundTripUs, boolean roomToSpare, int appetite) {
-    long stableWeight = log.carried() - log.weight();
-    if (stableWeight > sampledWeight && nowUs - sampledUs >= SAMPLE_US) {
-      double rate = (stableWeight - sampledWeight) * (double) SECOND / (nowUs - sampledUs);
-      stablePerSecond +=
-          (rate - stablePerSecond) * Math.min(1, (nowUs - sampledUs) / (double) SECOND);
-      sampledUs = nowUs;
-      sampledWeight = stableWeight;
-    }
+  boolean poll(long nowUs, long roundTripUs, long appetite) {
+    stableRate.reach(nowUs, log.carried() - log.weight());
     double room =
         Math.clamp(
-            stablePerSecond * (BACKLOG_US + (roomToSpare ? 6 : 2) * roundTripUs) / SECOND,
+            stableRate.perSecond() * (BACKLOG_US + BACKLOG_ROUND_TRIPS * roundTripUs) / SECOND,
             MIN_BACKLOG_WEIGHT,
             MAX_BACKLOG_WEIGHT);
-    for (int left = appetite; left > 0 && !waiting.isEmpty() && log.weight() < room; ) {
-      left -= waiting.element().weight();
-      waitingWeight -= waiting.element().weight();
-      log.append(waiting.remove());
+    long before = log.carried();
+    for (ArrayDeque<Waiting> line : lines.values()) {
+      while (!line.isEmpty()) {
+        Entry turn = line.element().entry;
+        int sender = turn.sender();
+        if (lastNumbered[sender] >= turn.counter()) {
+          line.remove();
+        } else if (log.carried() - before >= appetite || log.weight() >= room) {
+          return true;
+        } else if (waiting.remove(new Id(sender, ++lastNumbered[sender])) instanceof Waiting next) {
+          waitingWeight -= next.entry.weight();
+          log.append(next.entry);
+        }
+      }
     }
-    return !waiting.isEmpty();
+    return false;
   }
 
   int waitingWeight() {
@@ -77,6 +103,6 @@ final class Sequencer {
 
   /** A new view starts at the pace of the old. */
   void assume(double weightPerSecond) {
-    stablePerSecond = weightPerSecond;
+    stableRate.assume(weightPerSecond);
   }
 }

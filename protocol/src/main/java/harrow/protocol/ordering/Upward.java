@@ -1,68 +1,62 @@
 package harrow.protocol.ordering;
 
+import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame.Submit;
 import harrow.protocol.link.Link;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Messages on their way through this member to the sequencer. Senders repeat what is dropped. */
 final class Upward {
-  /** Overflow is dropped. */
-  private static final int MAX_WEIGHT = 2 << 20;
+  private final Map<Priority, ArrayDeque<Entry>> queues = new EnumMap<>(Priority.class);
+  private int weight;
 
-  /** While the link keeps up, what comes between two polls goes on as it came. */
-  private final List<Entry> fresh = new ArrayList<>();
-
-  private final Backlog backlog = new Backlog(MAX_WEIGHT);
-  private int freshWeight;
-
-  void add(Entry entry) {
-    if (freshWeight >= MAX_WEIGHT) {
-      shelveFrom(0);
-    }
-    if (backlog.isEmpty()) {
-      fresh.add(entry);
-      freshWeight += entry.weight();
-    } else {
-      backlog.add(entry);
+  /** Overflow is dropped. The senders' windows keep honest traffic below it. */
+  void add(Priority priority, Entry entry) {
+    if (weight < Sequencer.MAX_WAITING_WEIGHT) {
+      queues.computeIfAbsent(priority, _ -> new ArrayDeque<>()).add(entry);
+      weight += entry.weight();
     }
   }
 
   int weight() {
-    return freshWeight + backlog.weight();
+    return weight;
   }
 
-  /** Sends what the link has room for, and returns whether more could follow. */
+  /** Sends what the link has room for, the highest priority first. Returns whether more waits. */
   boolean send(long view, @Nullable Link parent) {
-    if (weight() == 0) {
+    if (weight == 0 || parent == null) {
+      clear();
       return false;
     }
-    if (parent == null) {
-      shelveFrom(fresh.size());
-      backlog.clear();
-      return false;
-    }
-    int room = parent.room();
-    int sent = 0;
-    for (int left = room; left > 0 && (sent < fresh.size() || !backlog.isEmpty()); ) {
-      List<Entry> batch =
-          fresh.isEmpty() ? backlog.takeBatch() : Log.batchOf(fresh.subList(sent, fresh.size()));
-      new Submit(view, batch).sendTo(parent);
-      left -= Entry.weightOf(batch);
-      sent += batch.size();
-    }
-    shelveFrom(sent);
-    return room > 0 && !backlog.isEmpty();
+    queues.forEach((priority, queue) -> {
+      while (!queue.isEmpty()
+          && (priority == Priority.URGENT ? !parent.isFlooded() : parent.room() > 0)) {
+        new Submit(view, priority, takeBatch(queue)).sendTo(parent);
+      }
+    });
+    return weight > 0;
   }
 
-  /** Those before that index are done with, and the rest must wait. */
-  private void shelveFrom(int index) {
-    for (int i = index; i < fresh.size(); i++) {
-      backlog.add(fresh.get(i));
+  private List<Entry> takeBatch(ArrayDeque<Entry> queue) {
+    List<Entry> batch = new ArrayList<>();
+    for (int until = weight - Log.BATCH_WEIGHT; weight > until && !queue.isEmpty(); ) {
+      weight -= queue.element().weight();
+      batch.add(queue.remove());
     }
-    fresh.clear();
-    freshWeight = 0;
+    return batch;
+  }
+
+  /** The route has changed, so every sender below will repeat what it still needs numbered. */
+  void clear() {
+    if (weight > 0) {
+      queues.clear();
+      weight = 0;
+    }
   }
 }

@@ -1,6 +1,5 @@
 package harrow.protocol.ordering;
 
-import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
@@ -8,13 +7,13 @@ import harrow.protocol.api.Audit;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
-import harrow.protocol.frame.Codec;
+import harrow.protocol.api.Priority;
+import harrow.protocol.api.Send;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.keytree.ViewKey;
 import harrow.protocol.link.Link;
-import harrow.protocol.link.Urgency;
-import harrow.protocol.roster.Member;
+import harrow.protocol.link.Links;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.Reader;
@@ -26,10 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** One view's order at one member: numbers, relays, delivers and acknowledges (O1 to O6). */
 public final class View {
 
-  /** What a courier may take on top of its hop, and on top of that to repair a loss. */
-  private static final long COURIER_US = 200 * MS;
-
-  private static final long REPAIR_US = 300 * MS;
+  /** What a group's views have in common. */
+  public record Context(Station station, Links links, String group, Admission admission) {}
 
   private final Station station;
   private final String group;
@@ -42,8 +39,10 @@ public final class View {
   private final Envelopes envelopes;
   private final Log log = new Log(0);
   private final Gaps gaps;
-  private final Sharing sharing;
+  private final Admission admission;
   private final Followers followers;
+  private final Spreader spreader;
+  private final Courier courier;
   private final Pending pending;
   private final Upward upward = new Upward();
   private final SendHold hold = new SendHold();
@@ -57,26 +56,18 @@ public final class View {
   private boolean resubmitting;
   private boolean throttled;
   private boolean ending;
-  private boolean awaitsCouriers;
-  private long weighed;
+  private long spreadUpTo = Long.MAX_VALUE;
   private long delivered;
   private long acknowledgedByMe;
   private long seq;
   private long stable = -1;
 
   /** It relays from the start, but delivers nothing before {@link #resume}. */
-  public View(
-      Station station,
-      String group,
-      Roster roster,
-      int me,
-      int sequencer,
-      ViewKey key,
-      Sharing sharing) {
-    this.sharing = sharing;
-    gaps = new Gaps(station.agenda, log);
-    this.station = station;
-    this.group = group;
+  public View(Context context, Roster roster, int me, int sequencer, ViewKey key) {
+    station = context.station;
+    group = context.group;
+    admission = context.admission;
+    gaps = new Gaps(log);
     this.roster = roster;
     this.me = me;
     this.sequencer = sequencer;
@@ -84,15 +75,12 @@ public final class View {
     id = new Reader(key.commitment()).id();
     label = HexFormat.of().formatHex(key.commitment(), 0, 2 * Long.BYTES);
     envelopes = new Envelopes(station.identity, key, roster, me);
-    followers = new Followers(station.agenda, id, me, roster);
-    pending = new Pending(station, group, label, log, roster.size(), this::isSlow);
+    followers = new Followers(station.agenda, me, roster);
+    spreader = new Spreader(station.agenda, context.links, id, log, followers);
+    courier = new Courier(station.agenda, context.links, id, roster, me);
+    pending = new Pending(context, label, log, roster.size());
     bornUs = station.nowUs();
     numbering = isSequencer() ? new Sequencer(log, roster.size(), bornUs) : null;
-  }
-
-  /** Whether a window's worth of messages could take the group many seconds. */
-  private boolean isSlow() {
-    return envelopes.areSigned() || sharing.isFrugal();
   }
 
   /** Takes a frame from a member of this view. Only a parent is believed on stability. */
@@ -101,18 +89,19 @@ public final class View {
       case StreamFrame.Ordered run -> take(run, fromParent);
       case StreamFrame.Shared shared -> {
         if (fromParent) {
-          passOn(shared);
+          courier.passOn(from, shared);
         }
         take(shared.run(), fromParent);
       }
-      case StreamFrame.Want want -> followers.want(from, want);
-      case StreamFrame.Ack ack -> followers.acknowledge(from, ack.acknowledged());
-      case StreamFrame.Submit submit -> submit.entries().forEach(this::submit);
+      case StreamFrame.Unreachable news -> spreader.onUnreachable(from, news);
+      case StreamFrame.Ack ack -> followers.acknowledge(from, ack);
+      case StreamFrame.Submit submit ->
+          submit.entries().forEach(entry -> submit(submit.priority(), entry));
     }
   }
 
   private void take(StreamFrame.Ordered run, boolean fromParent) {
-    if (!isSequencer()) {
+    if (!isSequencer() && !run.entries().isEmpty()) {
       gaps.add(run.first(), run.entries());
       deliver();
     }
@@ -121,23 +110,15 @@ public final class View {
     }
   }
 
-  /** A courier that is behind drops its copy. Whoever misses it asks the parent. */
-  private void passOn(StreamFrame.Shared shared) {
-    byte[] frame = Codec.encode(shared.run());
-    for (Member member : roster.select(shared.onward().get(0, roster.size()))) {
-      Link link = member == roster.get(me) ? null : sharing.linkTo(member);
-      if (link != null && link.isKeepingUp()) {
-        link.economise();
-        link.send(frame, Urgency.MESSAGES);
-      }
-    }
+  public void onReset(Link link) {
+    courier.onReset(link);
   }
 
-  void send(long token, Payload payload) {
-    Entry entry = envelopes.seal(payload);
+  void send(Send send) {
+    Entry entry = envelopes.seal(send.payload());
     station.counters.count(Counter.MESSAGES_SENT);
-    pending.add(token, entry);
-    submit(entry);
+    pending.add(send.token(), send.priority(), entry);
+    submit(send.priority(), entry);
   }
 
   /** O13: a member may have departed. Nothing more is sealed unless all prove to be there. */
@@ -153,7 +134,7 @@ public final class View {
     Entry marker = envelopes.marker();
     hold.onMarkerSent(marker.counter());
     pending.addMarker(marker);
-    submit(marker);
+    submit(Priority.URGENT, marker);
   }
 
   /** O2: the way to the sequencer has changed, so what was on it may be lost. */
@@ -161,11 +142,11 @@ public final class View {
     resubmitting = true;
   }
 
-  private void submit(Entry entry) {
+  private void submit(Priority priority, Entry entry) {
     if (numbering != null) {
-      numbering.submit(entry);
+      numbering.submit(priority, entry);
     } else if (!isSequencer()) {
-      upward.add(entry);
+      upward.add(priority, entry);
     }
   }
 
@@ -175,50 +156,44 @@ public final class View {
    * @param parent null unless it is in this view
    */
   public void poll(@Nullable Link parent, long roundTripUs) {
-    if (resubmitting || ((parent == null || parent.room() > 0) && pending.isStuck())) {
+    admission.setRoundTrip(roundTripUs);
+    if (resubmitting || ((parent == null || parent.isDrained()) && pending.isStuck())) {
       resubmitting = false;
-      pending.unordered().forEach(this::submit);
+      pending.forEachUnordered(this::submit);
     }
     if (hold.needsMarker() && !ending) {
       sendMarker();
     }
-    if (parent != null && sharing.capacity() > 0 && parent.isFar()) {
-      parent.economise();
+    if (parent != null && (upward.weight() > 0 || !pending.isEmpty())) {
+      parent.expect();
     }
     if (upward.send(id, paused ? null : parent)) {
       station.agenda.soon();
     }
-    long patienceUs = roundTripUs / 2 + COURIER_US + (ending ? 0 : roundTripUs + REPAIR_US);
-    awaitsCouriers = parent != null && gaps.ask(id, parent, patienceUs);
-    weigh(roundTripUs);
     settle();
-    // What couriers had yet to bring when the view ends would be fetched by each child on its own.
-    if (numbering != null && !(sharing.isOn() && ending)) {
+    if (numbering != null) {
       number(numbering, roundTripUs);
     }
-    if (followers.feed(log, stable, sharing)) {
+    spread();
+  }
+
+  /** Feeds the children. It goes on after the view has ended, until they have reached its cut. */
+  public void spread() {
+    courier.poll();
+    if (spreader.feed(spreadUpTo, stable)) {
       station.agenda.soon();
     }
   }
 
-  /**
-   * Couriers are dealt to at the pace that is measured here, so it must count what waits for them.
-   */
-  private void weigh(long roundTripUs) {
-    int waiting = numbering != null && sharing.isFrugal() ? numbering.waitingWeight() : 0;
-    long offered = Math.max(weighed, log.carried() + waiting);
-    sharing.poll(offered - weighed, followers.farCount(), roundTripUs);
-    weighed = offered;
+  public void spreadNoFurtherThan(long position) {
+    spreadUpTo = position;
   }
 
   private void number(Sequencer sequencer, long roundTripUs) {
-    int appetite = followers.appetite(log, sharing);
-    boolean more = sequencer.poll(station.nowUs(), roundTripUs, sharing.hasRoomToSpare(), appetite);
-    settle();
-    // Nothing will come to wake us if we are alone in the view, or when a courier can take more.
-    if (more && (log.weight() == 0 || appetite < Integer.MAX_VALUE)) {
+    if (sequencer.poll(station.nowUs(), roundTripUs, spreader.appetite())) {
       station.agenda.soon();
     }
+    settle();
   }
 
   private void settle() {
@@ -235,7 +210,6 @@ public final class View {
 
   /** Starts out at the pace that the view before this one kept up. */
   public void follow(View old) {
-    pending.follow(old.pending);
     if (numbering != null) {
       numbering.assume(
           old.log.carried() * (double) SECOND / Math.max(SECOND, station.nowUs() - old.bornUs));
@@ -256,17 +230,9 @@ public final class View {
     return after;
   }
 
-  /** Whether the view is, or may be, about to end. It must be said before a call is passed on. */
-  public void ending(boolean now) {
-    ending = now;
-    if (now) {
-      followers.tellAll(stable);
-    }
-  }
-
-  /** Whether, at the last poll, messages were on their way by courier and not yet overdue. */
-  public boolean awaitsCouriers() {
-    return awaitsCouriers;
+  /** No more will be sent in it. */
+  public void end() {
+    ending = true;
   }
 
   public void resume() {

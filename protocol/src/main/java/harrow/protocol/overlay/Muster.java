@@ -1,98 +1,219 @@
 package harrow.protocol.overlay;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
-import static harrow.protocol.station.Agenda.MS;
-import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.station.Agenda.NEVER;
 
-import harrow.protocol.frame.TreeFrame.Nudge;
+import harrow.protocol.frame.TreeFrame.Hello;
+import harrow.protocol.frame.TreeFrame.Seek;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Member;
-import harrow.protocol.station.Station;
+import harrow.protocol.roster.Rank;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.roster.Shape;
+import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Promised;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Wakes members who may be orphans without knowing it, because their links are idle, and notes
- * which of them are alive, so that a roll call does not leave them behind (T9).
+ * Accounts for the members of the view that have dropped out of the tree, so that a roll call does
+ * not leave behind one that is alive (T7). It probes them, and has the far children probe them too,
+ * which is SWIM's indirect probe. Whoever answers is invited in, and waited for.
  */
 public final class Muster {
-  private static final long LIFE_US = 2 * SECOND;
-  private static final long PATIENCE_US = 1200 * MS;
-  private static final long KNOCK_GAP_US = 250 * MS;
-  private static final int KNOCKS = 2;
+  private final Agenda agenda;
+  private final Links links;
+  private final Tree tree;
+  private final Offers offers;
+  private final ParentSelector selector;
 
-  private static final class Summons {
-    final Link link;
-    final long atUs;
-    long answeredUs = LONG_AGO;
-    int knocks = 1;
+  private Roster roster = Roster.EMPTY;
+  private long view;
+  private @Nullable Shape shape;
 
-    Summons(Link link, long atUs) {
-      this.link = link;
-      this.atUs = atUs;
+  /** Those whom this member misses itself, and those whom it tries for its parent. */
+  private final BitSet lost = new BitSet();
+
+  private final BitSet asked = new BitSet();
+  private final BitSet absent = new BitSet();
+  private final BitSet passedOn = new BitSet();
+
+  /** This member has taken over as its site's head, and the others may not know it yet. */
+  private boolean gathersSite;
+
+  private long troubleUs = LONG_AGO;
+  private long helpDueUs = LONG_AGO;
+  private @Nullable Sweep sweep;
+  private BitSet found = new BitSet();
+
+  public Muster(Agenda agenda, Links links, Tree tree, Offers offers, ParentSelector selector) {
+    this.agenda = agenda;
+    this.links = links;
+    this.tree = tree;
+    this.offers = offers;
+    this.selector = selector;
+  }
+
+  public void reshape(long newView, Roster newRoster, Shape newShape) {
+    view = newView;
+    roster = newRoster;
+    shape = newShape;
+    absent.clear();
+    standDown();
+  }
+
+  /** The child that spoke for the members at these places is suspect, or gone. */
+  public void miss(Link child, BitSet places) {
+    lost.or(places);
+    troubleUs = agenda.nowUs();
+    int place = roster.indexOf(child.name());
+    if (place >= 0 && child.isFar() && !passedOn.get(place) && !absent.get(place)) {
+      passedOn.set(place);
+      askChildren(place, child);
     }
   }
 
-  private final Station station;
-  private final Links links;
-  private final String group;
-  private final List<Summons> summonses = new ArrayList<>();
-
-  public Muster(Station station, Links links, String group) {
-    this.station = station;
-    this.links = links;
-    this.group = group;
-  }
-
-  /** Asking again for the same member costs nothing. */
-  public void summon(Member member) {
-    Link link = links.to(member.contact());
-    for (Summons summons : summonses) {
-      if (summons.link == link) {
-        return;
+  /** A way round that takes two of the longest round trips is not waited for. */
+  private void askChildren(int place, Link child) {
+    BitSet one = new BitSet();
+    one.set(place);
+    long quickestUs = NEVER;
+    for (Tree.Child helper : tree.children()) {
+      if (helper.link.isFar() && helper.link != child && !helper.link.isSuspect()) {
+        new Seek(tree.group(), view, one).sendTo(helper.link);
+        quickestUs = Math.min(quickestUs, helper.link.longRttUs());
       }
     }
-    summonses.add(new Summons(link, station.nowUs()));
-    link.knock();
+    if (quickestUs != NEVER) {
+      long waitUs =
+          Math.min(quickestUs + child.longRttUs(), Promised.LONGEST_RTT_US + Promised.FADE_US / 2);
+      helpDueUs = Math.max(helpDueUs, agenda.nowUs() + waitUs + Sweep.WAVE_US);
+    }
   }
 
-  /** The root is the best that this member seems to reach. */
-  public void poll(long root) {
-    if (summonses.isEmpty()) {
+  public void onSeek(Link from, Seek seek) {
+    if (seek.view() == view && tree.isParent(from)) {
+      asked.or(seek.places().get(0, roster.size()));
+      troubleUs = agenda.nowUs();
+    }
+  }
+
+  /** A member that has been invited may reply that it is in this tree already. */
+  public void onHello(Link from, Hello hello) {
+    if (sweep != null && hello.place().sure() && hello.place().root() == tree.place().root()) {
+      for (Sweep.Target target : sweep.targets()) {
+        target.foundUs = target.link == from && target.foundUs != NEVER ? LONG_AGO : target.foundUs;
+      }
+    }
+  }
+
+  /** That node says that it is not in the group. */
+  public void onAbsent(Link link) {
+    int place = roster.indexOf(link.name());
+    if (place >= 0) {
+      absent.set(place);
+    }
+  }
+
+  /**
+   * Looks for the members who should be below this one and are not.
+   *
+   * @param accounted the members for whom a child in good health speaks, and those who have left
+   * @param wantsAll whether this member is a root that is short of members
+   */
+  public void poll(BitSet accounted, boolean wantsAll) {
+    if (shape == null) {
       return;
     }
-    summonses.removeIf(
-        summons -> station.nowUs() - summons.atUs > LIFE_US + 3 * summons.link.roundTripUs());
-    for (Summons summons : summonses) {
-      if (summons.answeredUs == LONG_AGO && summons.link.hasAnsweredKnock(summons.atUs)) {
-        summons.answeredUs = station.nowUs();
-        new Nudge(group, root).sendTo(summons.link);
-      } else if (summons.answeredUs == LONG_AGO
-          && summons.knocks < KNOCKS
-          && station.agenda.due(summons.atUs + summons.knocks * KNOCK_GAP_US)) {
-        summons.knocks++;
-        summons.link.knock();
+    BitSet wanted = wantsAll || selector.findsNobody() ? roster.everyone() : new BitSet();
+    if (selector.headsItsSite()) {
+      gathersSite = true;
+      troubleUs = agenda.nowUs();
+    }
+    gathersSite = gathersSite && !selector.hasNearParent();
+    if (agenda.nowUs() - troubleUs < patienceUs(tree.roundTripUs()) + tree.roundTripUs()) {
+      wanted.or(lost);
+      wanted.or(asked);
+      wanted.or(gathersSite ? placesInSite(shape) : lost);
+    }
+    wanted.andNot(accounted);
+    wanted.andNot(absent);
+    if (wanted.isEmpty()) {
+      standDown();
+    } else {
+      seek(shape, roster.select(wanted));
+    }
+  }
+
+  private BitSet placesInSite(Shape current) {
+    BitSet places = new BitSet();
+    for (int place = 0; place < roster.size(); place++) {
+      places.set(place, Rank.sameSite(roster.get(place).rank(), current.me().rank()));
+    }
+    return places;
+  }
+
+  private void seek(Shape current, List<Member> missing) {
+    // A silent neighbour is being probed anyway, so the next of its site stands for the rest.
+    missing.removeIf(member ->
+        links.find(member.name()) instanceof Link link
+            && (link.isDown() || (isNeighbour(link) && link.isSuspect())));
+    List<Member> targets =
+        new ArrayList<>(current.inTurn(missing, Sweep.depth(links), Sweep.MAX_TARGETS));
+    targets.removeIf(member -> links.find(member.name()) instanceof Link link && isNeighbour(link));
+    sweep = sweep != null ? sweep : new Sweep(agenda, links);
+    sweep.poll(targets);
+    found = new BitSet();
+    for (Sweep.Target target : sweep.targets()) {
+      if (target.hasAnswered() && target.link.run() == target.member.origin().run()) {
+        if (target.foundUs == NEVER) {
+          target.foundUs = agenda.nowUs();
+          offers.invite(target.link);
+        }
+        found.set(
+            roster.indexOf(target.member),
+            !agenda.due(target.foundUs + patienceUs(target.link.longRttUs())));
       }
     }
   }
 
-  /** Whether someone who may be alive and is not yet in the tree is still worth waiting for. */
-  public boolean awaits(Predicate<Link> absent, long roundTripUs) {
-    for (Summons summons : summonses) {
-      long untilUs =
-          summons.answeredUs == LONG_AGO
-              ? summons.atUs + roundTripUs * 3 / 2
-              : summons.answeredUs + PATIENCE_US + 2 * summons.link.roundTripUs();
-      if (absent.test(summons.link) && !station.agenda.due(untilUs)) {
-        return true;
-      }
-    }
-    return false;
+  private boolean isNeighbour(Link link) {
+    return tree.child(link) != null || tree.edge(link) != null;
   }
 
-  public void dismiss() {
-    summonses.clear();
+  /** For one that is invited to find its own parent silent, attach and report. */
+  private long patienceUs(long roundTripUs) {
+    return Promised.FADE_US + 3 * Math.min(roundTripUs, tree.roundTripUs());
+  }
+
+  private void standDown() {
+    gathersSite = false;
+    if (sweep != null || !lost.isEmpty() || !asked.isEmpty()) {
+      lost.clear();
+      asked.clear();
+      passedOn.clear();
+      helpDueUs = LONG_AGO;
+      sweep = null;
+      found = new BitSet();
+    }
+  }
+
+  /** Those who have answered here and are not yet in the tree. The set is never changed. */
+  public BitSet found() {
+    return found;
+  }
+
+  /** At a root: whether anyone is on the way, or has yet to be given the time to answer. */
+  public boolean isPending() {
+    return sweep != null
+        && (!found.isEmpty() || sweep.isPending(tree.roundTripUs()) || !agenda.due(helpDueUs));
+  }
+
+  /** Below the root: whether a member of this site is on its way here. */
+  public boolean awaitsNeighbours() {
+    return shape != null && !found.isEmpty() && found.intersects(placesInSite(shape));
   }
 }

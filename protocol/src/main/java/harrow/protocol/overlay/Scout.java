@@ -1,220 +1,178 @@
 package harrow.protocol.overlay;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
-import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.roster.Shape;
+import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
- * Looks for members that have gone missing, so that a heal is noticed (T7). A root tries its lost
- * betters often. Everyone tries someone now and then, in case only they can reach across.
+ * Looks for members that earlier views have lost, so that a heal is noticed (T8). The root tries
+ * the best of them often, and the rest in turn. Other members try one at random now and then, in
+ * case only they can reach across.
  */
 public final class Scout {
   /** Overflow forgets those missing longest; the directory can still find them. */
   private static final int MAX_MISSING = Roster.MAX_MEMBERS;
 
-  private static final long ROUND_US = 400 * MS;
+  /** A round comes a fade after the last change at first, and later as the split grows old. */
+  private static final long ROUND_US = Promised.FADE_US * 3 / 4;
 
-  /** One that must be dialled is tried only this often: a handshake is seven probes long. */
-  private static final int ROUNDS_PER_DIAL = 8;
+  private static final int ROUNDS_IN_AGE = 80;
+  private static final long LONGEST_ROUND_US = Promised.HEAL_US / 5;
 
-  /** After a cut through a site, quick passes over the betters may be all that ties a side. */
-  private static final int SWEEPS = 3;
-
-  private static final int SWEPT_PER_ROUND = 40;
-
-  /** For so long after a sign of a heal, which may have been cut short, many are tried at once. */
-  private static final long HEALING_US = 3 * SECOND;
-
-  private static final int MAX_BETTERS = 128;
-
-  /** So few that trying them all costs less than guessing. */
-  static final int FEW = 24;
-
-  private static final long GREETING_GAP_US = 300 * MS;
-
-  /** Rounds slow down fourfold when nothing has changed for this long. */
-  private static final long EAGER_US = 120 * SECOND;
+  /** In the first round after a change all are tried, then half as many, down to this. */
+  private static final int LEAST_IN_ROUND = 2;
 
   private final Station station;
   private final Links links;
   private final Tree tree;
-  private final Merge merge;
+  private final Offers offers;
   private final LinkedHashMap<String, Member> missing = new LinkedHashMap<>();
-  private long greetedUs = LONG_AGO;
-  private long root;
-  private int unswept;
-  private List<Member> sought = List.of();
+  private final Set<String> absent = new HashSet<>();
+  private final Set<Link> asked = new HashSet<>();
   private List<Member> targets = List.of();
-  private @Nullable Chances chances;
+  private long root;
+  private int scouts;
+  private int inRound;
   private int turn;
   private long changedUs;
-  private long healingUs = LONG_AGO;
   private long roundUs = LONG_AGO;
-  private long chanceUs;
+  private long greetedUs = LONG_AGO;
 
-  public Scout(Station station, Links links, Tree tree, Merge merge) {
+  public Scout(Station station, Links links, Tree tree, Offers offers) {
     this.station = station;
     this.links = links;
     this.tree = tree;
-    this.merge = merge;
+    this.offers = offers;
   }
 
   /** A view was installed, without the members that were lost. */
-  public void update(Roster roster, Member me, List<Member> lost) {
+  public void update(Roster roster, Shape shape, List<Member> lost) {
     for (Member member : lost) {
       missing.put(member.name(), member);
+      absent.remove(member.name());
     }
-    int wereMissing = missing.size();
     missing
         .values()
         .removeIf(member ->
             roster.indexOf(member.name()) >= 0
                 || station.revocations.covers(member.name(), member.generation()));
-    healingUs = missing.size() < wereMissing ? station.nowUs() : healingUs;
     while (missing.size() >= MAX_MISSING) {
       missing.pollFirstEntry();
     }
-    sought = new ArrayList<>(missing.values());
-    targets = List.of();
-    // A cut that took some of our own site does not follow the map.
-    boolean thorough = !links.isSiteWhole() || sought.size() <= FEW;
-    for (Member member : lost) {
-      thorough = thorough || member.contact().site().equals(me.contact().site());
-    }
-    if (!sought.isEmpty() && roster.indexOf(me) == 0) {
-      targets = targetsOf(me);
-    }
-    root = roster.get(0).rank();
-    unswept =
-        thorough && !lost.isEmpty()
-            ? SWEEPS * targets.size()
-            : Math.min(unswept, SWEEPS * targets.size());
-    chances = new Chances(station, roster, me, sought);
+    absent.retainAll(missing.keySet());
+    root = shape.root().rank();
+    targets = missing.isEmpty() ? List.of() : chooseTargets(roster, shape);
+    inRound = targets.size();
     turn = 0;
+    asked.clear();
     changedUs = station.nowUs();
-    chanceUs = changedUs + station.pick((int) chances.gapUs());
+    roundUs = changedUs - station.pick((int) ROUND_US);
   }
 
-  /** The betters in order of preference; then, if there are few, the rest as ways round. */
-  private List<Member> targetsOf(Member me) {
-    List<Member> all = new ArrayList<>(sought);
-    all.add(me);
-    Roster whole = Roster.of(all);
-    int place = whole.indexOf(me);
-    List<Member> chosen =
-        new ArrayList<>(
-            new Shape(whole, place, new Shape.Terrain(links.isNetworkLarge(), false))
-                .betters(MAX_BETTERS, MAX_BETTERS));
-    // On a long way even the best root looks, as chance would find a single bridge too late.
-    if ((!chosen.isEmpty() || tree.spanUs() >= Link.VERY_FAR_US) && sought.size() <= FEW) {
-      chosen.addAll(whole.members().subList(place + 1, whole.size()));
+  /** If only whole sites are missing, heads try heads. Otherwise anyone may be the way across. */
+  private List<Member> chooseTargets(Roster roster, Shape shape) {
+    Set<String> sites = new HashSet<>();
+    roster.members().forEach(member -> sites.add(member.contact().site()));
+    List<Member> sought = new ArrayList<>(missing.values());
+    sought.removeIf(member -> absent.contains(member.name()));
+    Collections.sort(sought);
+    boolean wholeSites =
+        sought.stream().noneMatch(member -> sites.contains(member.contact().site()));
+    int place = roster.indexOf(shape.me());
+    boolean head = place == 0 || !Rank.sameSite(roster.get(place - 1).rank(), shape.me().rank());
+    scouts = wholeSites ? sites.size() : roster.size();
+    if (sought.isEmpty() || (wholeSites && !head)) {
+      return List.of();
     }
-    return chosen;
+    // A site's head may be gone for good, so its deputy is tried as well.
+    List<Member> all =
+        new ArrayList<>(
+            shape.inTurn(sought, wholeSites ? 2 * siteCount(sought) : MAX_MISSING, MAX_MISSING));
+    all.remove(sought.getFirst());
+    all.addFirst(sought.getFirst());
+    return all;
+  }
+
+  private static int siteCount(List<Member> members) {
+    return (int) members.stream().map(member -> member.contact().site()).distinct().count();
   }
 
   public void onAnswer(Link link) {
-    // At a heal everyone's greetings come at once, and one from each side's root is enough (L17).
-    boolean mayGreet = !link.isCrowded() || (tree.isRoot() && !targets.isEmpty());
-    if (mayGreet && missing.containsKey(link.name()) && tree.place().root() >= root) {
-      greet(link);
+    Member member = missing.get(link.name());
+    if (member == null || absent.contains(link.name()) || tree.place().root() < root) {
+      return;
+    }
+    // Links are shared, so this may be the answer to another group's probe.
+    boolean ours = asked.remove(link);
+    if (member.rank() < root && link.run() == member.origin().run() && (ours || tree.isRoot())) {
+      // Whatever its root is, it is better than ours, so a greeting would only cost a round trip.
+      offers.add(Offer.ofRank(link, member.rank(), station.nowUs()));
+    } else if (ours && station.nowUs() - greetedUs >= ROUND_US) {
+      greetedUs = station.nowUs();
+      offers.greet(link);
     }
   }
 
   /** It is running and not in the group. Should it join again, it will look for us. */
   public void onAbsent(Link link) {
-    Member member = missing.get(link.name());
-    if (member != null && sought.remove(member) && targets.contains(member)) {
-      targets.remove(member);
+    if (missing.containsKey(link.name()) && absent.add(link.name())) {
+      targets = targets.stream().filter(member -> !member.name().equals(link.name())).toList();
     }
   }
 
   public void poll() {
     // Under another root than the view's, a merge is already on its way.
-    if (tree.place().root() < root) {
-      healingUs = station.nowUs();
+    if (targets.isEmpty() || tree.place().root() < root) {
       return;
     }
-    if (sought.isEmpty()) {
+    long gapUs =
+        Math.clamp((station.nowUs() - changedUs) / ROUNDS_IN_AGE, ROUND_US, LONGEST_ROUND_US);
+    gapUs = tree.isRoot() ? gapUs : gapUs + SECOND;
+    if (!station.agenda.due(roundUs + gapUs)) {
       return;
     }
-    int sloth = station.nowUs() - changedUs > EAGER_US ? 4 : 1;
-    if (tree.isRoot() && !targets.isEmpty() && station.agenda.due(roundUs + sloth * ROUND_US)) {
-      roundUs = station.nowUs();
-      station.agenda.wakeAt(roundUs + sloth * ROUND_US);
-      round();
-    }
-    if (chances != null && station.agenda.due(chanceUs)) {
-      chanceUs = station.nowUs() + sloth * chances.gapUs();
-      Member member = chances.next();
-      if (member != null && sought.contains(member) && !links.to(member.contact()).isCrowded()) {
-        seek(member);
+    roundUs = station.nowUs();
+    station.agenda.wakeAt(roundUs + gapUs);
+    if (tree.isRoot()) {
+      if (targets.getFirst().rank() < root) {
+        ask(targets.getFirst()).probe();
       }
-    }
-  }
-
-  private void round() {
-    for (Member member : targets) {
-      if (links.isLively(member.name())) {
-        seek(member);
+      for (int count = Math.min(inRound, Sweep.MAX_TARGETS); count > 0; count--) {
+        ask(targets.get(turn++ % targets.size())).probeAtLeisure();
       }
-    }
-    seek(targets.getFirst());
-    if (station.nowUs() - healingUs < HEALING_US) {
-      for (Member member : targets.subList(0, Math.min(SWEPT_PER_ROUND, targets.size()))) {
-        if (links.to(member.contact()).hasSession()) {
-          seek(member);
-        }
-      }
-    }
-    for (int count = Math.min(SWEPT_PER_ROUND, targets.size()); count > 0 && unswept > 0; count--) {
-      seek(targets.get(Math.floorMod(-unswept--, targets.size())));
-    }
-    boolean mayDial = station.pick(ROUNDS_PER_DIAL) == 0;
-    for (int tries = 0; tries < targets.size(); tries++) {
-      Member member = targets.get(turn++ % targets.size());
-      if (mayDial || links.to(member.contact()).hasSession()) {
-        seek(member);
-        return;
-      }
-    }
-  }
-
-  private void seek(Member member) {
-    Link link = links.to(member.contact());
-    if (link.isLively()) {
-      greet(link);
+      inRound = Math.max(LEAST_IN_ROUND, inRound / 2);
     } else {
-      link.knock();
+      // Between them, the scouts try each target about once in a round.
+      int choice = station.pick(Math.max(scouts, targets.size()));
+      if (choice < targets.size()) {
+        ask(targets.get(choice)).probeAtLeisure();
+      }
     }
   }
 
-  private void greet(Link link) {
-    if (station.nowUs() - greetedUs >= GREETING_GAP_US) {
-      greetedUs = station.nowUs();
-      Member member = missing.get(link.name());
-      if (member != null && tree.isRoot() && member.rank() < tree.rank()) {
-        // It outranks us whatever its root is, so a greeting would only cost a round trip.
-        merge.join(link, member.rank());
-      } else {
-        merge.greet(link);
-      }
-    }
+  private Link ask(Member member) {
+    Link link = links.to(member.contact());
+    asked.add(link);
+    return link;
   }
 
   /** How many members may yet come back. */
   public int expected() {
-    return sought.size();
+    return missing.size() - absent.size();
   }
 
   public List<String> missingNames() {

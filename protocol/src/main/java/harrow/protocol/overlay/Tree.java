@@ -1,7 +1,5 @@
 package harrow.protocol.overlay;
 
-import static harrow.protocol.station.Agenda.MS;
-
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Detach;
@@ -9,8 +7,8 @@ import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Link;
-import harrow.protocol.roster.Rank;
-import harrow.protocol.station.Contact;
+import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,11 +20,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Tree {
   /** An edge to a parent or a backup. */
-  public static final class Uplink {
+  public static final class Edge {
     public final Link link;
     final long sinceUs;
     Place place;
     @Nullable Lead lead;
+    long ledUs = Agenda.LONG_AGO;
     boolean declined;
 
     /** The view that it is known to be in, or 0. */
@@ -38,7 +37,7 @@ public final class Tree {
     public @Nullable Report reported;
     public long acknowledged;
 
-    private Uplink(Link link, Place place, long sinceUs) {
+    private Edge(Link link, Place place, long sinceUs) {
       this.link = link;
       this.place = place;
       this.sinceUs = sinceUs;
@@ -57,10 +56,6 @@ public final class Tree {
       return lead == null && !place.sure() && nowUs - sinceUs < 2 * MAX_ROUND_TRIP_US;
     }
 
-    public long capacity() {
-      return lead == null ? 0 : lead.capacity();
-    }
-
     /** An empty run says only how far it takes us to be. */
     public void hasSent(Ordered run) {
       if (run.view() == view && !run.entries().isEmpty()) {
@@ -68,16 +63,18 @@ public final class Tree {
       }
     }
 
-    /** A doubt is not enough where couriers serve us: they bring only what it has dealt them. */
     public boolean mayBeCutOffFrom(long rank) {
-      return lead != null && (!place.path().contains(rank) || (!place.sure() && capacity() == 0));
+      return lead != null && (place.depthOf(rank) < 0 || !place.sure());
+    }
+
+    Offer asOffer() {
+      return new Offer(link, place, false, sinceUs);
     }
   }
 
   /** An edge to a child. */
   public static final class Child {
     public final Link link;
-    final long rank;
     public @Nullable Report report;
 
     /** The attempt that it has answered over this edge, unless it has reported since. */
@@ -89,29 +86,26 @@ public final class Tree {
     /** Whether it has been told all that is new. */
     public boolean led;
 
-    private Child(Link link, long rank) {
+    private Child(Link link) {
       this.link = link;
-      this.rank = rank;
     }
   }
 
   /** Nobody is waited for as if further away than this: the deadlines could not be met anyway. */
-  private static final long MAX_ROUND_TRIP_US = 800 * MS;
+  private static final long MAX_ROUND_TRIP_US = Promised.LONGEST_RTT_US * 5 / 4;
 
   private final Station station;
   private final String group;
-  private final long rank;
+  private long rank;
 
   private final List<Child> children = new ArrayList<>();
   private final Span span = new Span();
-  private @Nullable Uplink parent;
-  private @Nullable Uplink backup;
+  private @Nullable Edge parent;
+  private @Nullable Edge backup;
   private Place place;
   private boolean searching;
   private boolean rerouted;
   private long route;
-
-  private long capacity;
 
   public Tree(Station station, String group, long rank) {
     this.station = station;
@@ -120,11 +114,21 @@ public final class Tree {
     place = new Place(List.of(rank), true);
   }
 
-  /** Hangs from a backup, in place of any other. Until it says more, its place is as given. */
-  void attach(Link link, Place assumed) {
+  /** This member's site has changed, and with it its rank. */
+  public void rerank(long newRank) {
+    if (newRank != rank) {
+      rank = newRank;
+      replace();
+    }
+  }
+
+  /** Hangs from a backup, in place of any other. Until it says more, its place is as offered. */
+  void attach(Offer offer) {
     dropBackup();
-    backup = new Uplink(link, assumed, station.nowUs());
-    new Attach(group, capacity).sendTo(link);
+    Place assumed = offer.place().sure() ? offer.place() : new Place(List.of(offer.root()), false);
+    backup = new Edge(offer.link(), assumed, station.nowUs());
+    new Attach(group).sendTo(offer.link());
+    station.agenda.soon();
   }
 
   /** Makes the backup the parent. */
@@ -151,22 +155,23 @@ public final class Tree {
   }
 
   /** Takes a parent's word on its place. Returns false if we cannot hang from there (T4). */
-  public boolean led(Uplink uplink, Lead lead) {
+  public boolean led(Edge edge, Lead lead) {
     // Below a parent that is in no doubt, a move would make the loop that this would open.
-    boolean needed = uplink == parent || (parent != null && parent.link.isDoubted());
+    boolean needed = edge == parent || (parent != null && parent.link.isSuspect());
     Place theirs = needed ? lead.place().without(rank) : lead.place();
     if (!theirs.canCarry(rank)) {
-      new Detach(group).sendTo(uplink.link);
+      new Detach(group).sendTo(edge.link);
       return false;
     }
     boolean sameRoute =
-        uplink.lead != null && uplink.lead.route() == lead.route() && uplink.view == lead.view();
-    uplink.lead = lead;
-    uplink.declined = false;
-    uplink.place = theirs;
-    uplink.held = Math.max(lead.held(), uplink.view == lead.view() ? uplink.held : 0);
-    uplink.view = lead.view();
-    if (uplink == parent) {
+        edge.lead != null && edge.lead.route() == lead.route() && edge.view == lead.view();
+    edge.lead = lead;
+    edge.ledUs = station.nowUs();
+    edge.declined = false;
+    edge.place = theirs;
+    edge.held = Math.max(lead.held(), edge.view == lead.view() ? edge.held : 0);
+    edge.view = lead.view();
+    if (edge == parent) {
       rerouted |= !sameRoute;
       span.adopt(lead.spanUs());
 
@@ -177,7 +182,7 @@ public final class Tree {
 
   public void addChild(Link link) {
     removeChild(link);
-    children.add(new Child(link, Rank.of(group, link.contact())));
+    children.add(new Child(link));
   }
 
   public boolean removeChild(Link link) {
@@ -185,7 +190,7 @@ public final class Tree {
   }
 
   /** Forgets a parent or backup that is gone. A backup takes its parent's place. */
-  public void removeUplink(Link link) {
+  public void removeEdge(Link link) {
     if (isBackup(link)) {
       backup = null;
     } else if (isParent(link)) {
@@ -202,28 +207,19 @@ public final class Tree {
    *
    * @return whether the way to the root has changed since the last poll
    */
-  public boolean poll(long view, boolean open, long held, long capacityNow) {
+  public boolean poll(long view, boolean open, long held) {
     long longestUs = parent == null || parent.lead == null ? 0 : parent.lead.spanUs();
-    if (parent != null) {
-      parent.link.watch();
-      if (parent.view != view) {
-        parent.link.alert();
+    for (Link link : neighbours()) {
+      link.watch(span.us());
+      if (!open) {
+        link.expect();
       }
-    }
-    if (backup != null) {
-      backup.link.watch();
     }
     for (Child child : children) {
-      child.link.watch();
-      if (child.report != null && child.report.view() != view) {
-        child.link.alert();
-      }
-      longestUs = Math.max(longestUs, child.link.floorUs());
+      longestUs = Math.max(longestUs, child.link.isMeasured() ? child.link.minRttUs() : 0);
     }
     boolean respanned = span.follow(station.nowUs(), longestUs, open && isSure());
-    boolean reversed = (capacity == 0) != (capacityNow == 0);
-    capacity = capacityNow;
-    if (respanned || reversed || rerouted || place.sure() != isSure()) {
+    if (respanned || rerouted || place.sure() != isSure()) {
       replace();
     }
     boolean changed = rerouted;
@@ -233,31 +229,14 @@ public final class Tree {
       if (!child.led && !child.link.isFlooded()) {
         child.led = true;
         child.toldView = view;
-        new Lead(group, place, root(), view, open, held, route, (int) span.us(), capacity)
-            .sendTo(child.link);
+        new Lead(group, place, view, open, held, route, (int) span.us()).sendTo(child.link);
       }
     }
     return changed;
   }
 
-  /** As far as we know: a parent that has not yet spoken is taken for it. */
-  Contact root() {
-    if (parent == null) {
-      return station.contact();
-    }
-    return parent.lead == null ? parent.link.contact() : parent.lead.root();
-  }
-
-  /** Whether the backup is on a shorter way to the same root. */
-  public boolean isShortcut(Link link) {
-    return backup != null
-        && backup.link == link
-        && backup.place.root() == place.root()
-        && backup.place.path().size() + 1 < place.path().size();
-  }
-
   private boolean isSure() {
-    return parent == null ? !searching : parent.place.sure() && !parent.link.isDoubted();
+    return parent == null ? !searching : parent.place.sure() && !parent.link.isSuspect();
   }
 
   private void replace() {
@@ -273,6 +252,10 @@ public final class Tree {
     return place;
   }
 
+  String group() {
+    return group;
+  }
+
   long rank() {
     return rank;
   }
@@ -286,11 +269,11 @@ public final class Tree {
     return searching;
   }
 
-  public @Nullable Uplink parent() {
+  public @Nullable Edge parent() {
     return parent;
   }
 
-  public @Nullable Uplink backup() {
+  public @Nullable Edge backup() {
     return backup;
   }
 
@@ -311,7 +294,7 @@ public final class Tree {
     return backup != null && backup.link == link;
   }
 
-  public @Nullable Uplink uplink(Link link) {
+  public @Nullable Edge edge(Link link) {
     return isParent(link) ? parent : isBackup(link) ? backup : null;
   }
 
@@ -348,11 +331,11 @@ public final class Tree {
     return span.us();
   }
 
-  /** The round trip to reckon with: that of the slowest edge known in the tree. */
+  /** The round trip to reckon with: that of the slowest edge known in the tree, queues and all. */
   public long roundTripUs() {
-    long slowestUs = Math.max(span.us(), parent == null ? 0 : parent.link.roundTripUs());
+    long slowestUs = Math.max(span.us() * 5 / 4, parent == null ? 0 : parent.link.longRttUs());
     for (Child child : children) {
-      slowestUs = Math.max(slowestUs, child.link.roundTripUs());
+      slowestUs = Math.max(slowestUs, child.link.longRttUs());
     }
     return Math.min(slowestUs, MAX_ROUND_TRIP_US);
   }

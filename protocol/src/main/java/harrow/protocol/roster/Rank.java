@@ -15,10 +15,20 @@ public final class Rank {
 
   public static long of(String group, Contact contact) {
     long site = mix(mix(0, group), contact.site()) >>> (NODE_BITS + 1);
-    return site << NODE_BITS | mix(0, contact.name()) >>> (Long.SIZE - NODE_BITS);
+    return site << NODE_BITS | ofNode(contact.name());
   }
 
-  static boolean sameSite(long rank, long other) {
+  /** A node's rank within any site. */
+  public static long ofNode(String name) {
+    return mix(0, name) >>> (Long.SIZE - NODE_BITS);
+  }
+
+  /** Whether two ranks are one node's, before and after it found its site. */
+  public static boolean sameNode(long rank, long other) {
+    return (rank ^ other) << (Long.SIZE - NODE_BITS) == 0;
+  }
+
+  public static boolean sameSite(long rank, long other) {
     return rank >>> NODE_BITS == other >>> NODE_BITS;
   }
 

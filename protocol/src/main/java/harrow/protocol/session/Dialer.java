@@ -5,6 +5,7 @@ import static harrow.protocol.session.Packets.ANSWER_ECHO;
 import static harrow.protocol.session.Packets.COOKIE_BYTES;
 import static harrow.protocol.session.Packets.ECHO_BYTES;
 import static harrow.protocol.session.Packets.INITIATION_NOISE;
+import static harrow.protocol.session.Packets.REFUSAL_VERSION;
 import static harrow.protocol.session.Packets.RESPONSE_NOISE;
 
 import harrow.crypto.Noise;
@@ -128,8 +129,7 @@ final class Dialer {
         onResponse(nowUs, from, dial, packet, length);
       } else {
         // Anyone on the path can forge this, so the dial goes on (S3).
-        boolean revoked = packet[ANSWER_BODY] == Packets.REASON_REVOKED;
-        endpoint.refuse(from, revoked ? Reach.REVOKED : Reach.OTHER_AUTHORITY);
+        endpoint.refuse(from, reasonIn(packet, length));
       }
     }
   }
@@ -143,10 +143,18 @@ final class Dialer {
   private static boolean wellFormed(byte[] packet, int length) {
     return switch (packet[0]) {
       case Packets.COOKIE -> length == ANSWER_BODY + COOKIE_BYTES;
-      case Packets.REFUSAL -> length == ANSWER_BODY + 1;
+      case Packets.REFUSAL -> length == REFUSAL_VERSION || length == REFUSAL_VERSION + 1;
       case Packets.RESPONSE_PIECE -> Pieces.Kind.RESPONSE.isPiece(packet, length);
       default -> length >= RESPONSE_NOISE + Noise.RESPONSE_OVERHEAD_BYTES;
     };
+  }
+
+  /** Version 1's refusal ends before the version (S15). */
+  private static Reach reasonIn(byte[] refusal, int length) {
+    if (length == REFUSAL_VERSION || refusal[REFUSAL_VERSION] != Packets.VERSION) {
+      return Reach.OTHER_VERSION;
+    }
+    return refusal[ANSWER_BODY] == Packets.REASON_REVOKED ? Reach.REVOKED : Reach.OTHER_AUTHORITY;
   }
 
   private void onCookie(long nowUs, Address from, Dial dial, byte[] packet) {

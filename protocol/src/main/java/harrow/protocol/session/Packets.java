@@ -9,7 +9,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
  * initiation  type 1, stamp 4, cookie 16, first Noise message
  * response    type 1, echo 8, stamp 4, second Noise message
  * cookie      type 1, echo 8, cookie 16
- * refusal     type 1, echo 8, reason 1
+ * refusal     type 1, echo 8, reason 1, version 1
  * transport   type 1, receiver's index 2, counter 4, ciphertext, tag 16
  * </pre>
  *
@@ -19,6 +19,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
  * comes back unchanged, so that it can tell which of its repeats was answered.
  */
 final class Packets {
+  /** Raise it with any change to what nodes say to each other (S15). */
+  static final byte VERSION = 2;
+
   static final byte INITIATION = 1;
   static final byte RESPONSE = 2;
   static final byte COOKIE = 3;
@@ -40,6 +43,7 @@ final class Packets {
 
   static final int ANSWER_ECHO = 1;
   static final int ANSWER_BODY = ANSWER_ECHO + ECHO_BYTES;
+  static final int REFUSAL_VERSION = ANSWER_BODY + 1;
   static final int RESPONSE_NOISE = ANSWER_BODY + Integer.BYTES;
 
   static final int TRANSPORT_INDEX = 1;
@@ -48,12 +52,13 @@ final class Packets {
 
   static final byte REASON_OTHER_AUTHORITY = 1;
   static final byte REASON_REVOKED = 2;
+  static final byte REASON_OTHER_VERSION = 3;
 
   private Packets() {}
 
   /** Mixed into every handshake, so that one of another protocol or version fails. */
   static byte[] prologue() {
-    return "harrow link 2".getBytes(US_ASCII);
+    return ("harrow link " + VERSION).getBytes(US_ASCII);
   }
 
   static boolean isTransport(byte type) {

@@ -188,6 +188,11 @@ final class Responder {
   private Optional<Answer> answer(long nowUs, Address from, byte[] packet, int length) {
     Noise.Initiation initiation =
         Noise.Initiation.parse(Arrays.copyOfRange(packet, INITIATION_NOISE, length)).orElseThrow();
+    if (Hello.isOfAnotherVersion(initiation.payload())) {
+      endpoint.refuse(from, Reach.OTHER_VERSION);
+      sendRefusal(from, packet, Packets.REASON_OTHER_VERSION);
+      return Optional.empty();
+    }
     Optional<Hello> hello = Hello.parse(initiation.payload());
     if (hello.isEmpty()) {
       endpoint.counters.count(Counter.PACKETS_MALFORMED);
@@ -203,11 +208,15 @@ final class Responder {
       case Verdict.Refuse refuse -> {
         byte reason =
             refuse.why() == Reach.REVOKED ? Packets.REASON_REVOKED : Packets.REASON_OTHER_AUTHORITY;
-        send(from, reply(Packets.REFUSAL, packet, ANSWER_BODY, new byte[] {reason}));
+        sendRefusal(from, packet, reason);
         yield Optional.empty();
       }
       case Verdict.Ignore _ -> Optional.empty();
     };
+  }
+
+  private void sendRefusal(Address to, byte[] initiation, byte reason) {
+    send(to, reply(Packets.REFUSAL, initiation, ANSWER_BODY, new byte[] {reason, Packets.VERSION}));
   }
 
   private Optional<Answer> offer(

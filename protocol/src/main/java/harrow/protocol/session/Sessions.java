@@ -37,8 +37,8 @@ public final class Sessions {
     void received(long nowUs, Session session, byte[] plain, int offset, int length);
 
     /**
-     * A handshake with that address failed on a credential, theirs or ours. This is a hint for
-     * people: it can be forged, for any address, so keep few and act on none (S3).
+     * A handshake with that address failed on its version, or on a credential, theirs or ours. This
+     * is a hint for people: it can be forged, for any address, so keep few and act on none (S3).
      */
     void refused(Address address, Status.Reach why);
 

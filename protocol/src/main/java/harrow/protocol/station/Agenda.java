@@ -21,6 +21,12 @@ public final class Agenda {
   /** Ticks that an idle node has in hand: enough for one message to go out and be confirmed. */
   private static final int SPARE_TICKS = 4;
 
+  /**
+   * Any later than this for a poll, and the node was not running. It is less than any queue that
+   * counts.
+   */
+  private static final long PAUSE_US = 4 * TICK_US;
+
   private static final long PACKET_US = 400;
 
   private final Pressure pressure;
@@ -29,6 +35,7 @@ public final class Agenda {
   private long ticksSpentUntilUs = LONG_AGO;
   private long askedUs;
   private long overdueUs;
+  private long resumedUs = LONG_AGO;
   private long outputUs = NEVER;
 
   public Agenda(long nowUs) {
@@ -39,6 +46,11 @@ public final class Agenda {
 
   public long nowUs() {
     return nowUs;
+  }
+
+  /** When the node last ran again after a pause. */
+  public long resumedUs() {
+    return resumedUs;
   }
 
   /** From 0 to {@link Pressure#MAX_LEVEL} (L14). */
@@ -102,12 +114,12 @@ public final class Agenda {
     return sinceUs;
   }
 
-  /** Moves the clock on, and returns how far it has passed a poll that was asked for. */
-  public long moveTo(long timeUs) {
+  /** Moves the clock on, and notes how far it has passed a poll that was asked for. */
+  public void moveTo(long timeUs) {
     long lateUs = timeUs - Math.max(wakeUs(), nowUs);
     nowUs = Math.max(nowUs, timeUs);
     overdueUs += Math.max(0, lateUs);
-    return Math.max(0, lateUs);
+    resumedUs = lateUs > PAUSE_US ? nowUs : resumedUs;
   }
 
   /** Starts a poll if one is due, forgetting all that was asked for: the poll will ask again. */

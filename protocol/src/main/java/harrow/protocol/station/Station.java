@@ -28,12 +28,14 @@ public final class Station {
   /** Whether a group has had to wait for room at a client since the last poll began (O11). */
   public boolean clientsWereFull;
 
+  private final String label;
   private Contact contact;
   private int joins;
 
   public Station(Identity identity, Contact contact, Entropy entropy, Effects effects, long nowUs) {
     this.identity = identity;
     this.contact = contact;
+    label = contact.site();
     this.entropy = entropy;
     this.effects = effects;
     runKey = new RunKey(identity, entropy);
@@ -43,6 +45,16 @@ public final class Station {
 
   public Contact contact() {
     return contact;
+  }
+
+  /** The site that the operator gave, or nothing. */
+  public String label() {
+    return label;
+  }
+
+  /** A node without a label has found that it belongs to that site. */
+  public void foundIn(String site) {
+    contact = new Contact(contact.name(), site, contact.address());
   }
 
   /** A node that listens on every interface takes its address from the first peer to name it. */

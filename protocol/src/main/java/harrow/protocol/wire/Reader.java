@@ -64,6 +64,12 @@ public final class Reader {
     throw new MalformedException("number too long");
   }
 
+  public long roughly() {
+    int code = u8();
+    int shift = Math.max(0, (code >> 3) - 1);
+    return (long) (code - (shift << 3)) << shift;
+  }
+
   public int upTo(int max) {
     long value = number();
     require(value <= max, "number too large");

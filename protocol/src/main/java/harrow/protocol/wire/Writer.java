@@ -50,6 +50,13 @@ public final class Writer {
     return this;
   }
 
+  /** A number that is not negative, in one byte: five bits of exponent and three of mantissa. */
+  public Writer roughly(long value) {
+    long bounded = Math.min(value, 0xffff_ffffL);
+    int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(bounded) - 4);
+    return u8((shift << 3) + (int) (bounded >> shift));
+  }
+
   public Writer raw(byte[] source, int offset, int length) {
     reserve(length);
     System.arraycopy(source, offset, bytes, size, length);

@@ -1,6 +1,5 @@
 package harrow.protocol.frame;
 
-import static harrow.protocol.link.Link.LENGTH_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -26,7 +25,6 @@ class CodecTest {
     for (int i = 0; i < 10; i++) {
       Frame frame = specimens.frame(kind);
       Reader in = new Reader(Codec.encode(frame));
-      assertThat(in.fixed(LENGTH_BYTES)).isEqualTo(in.remaining());
       assertThat(Codec.decode(in))
           .isExactlyInstanceOf(kind)
           .usingRecursiveComparison()
@@ -39,8 +37,8 @@ class CodecTest {
   @MethodSource("kinds")
   void aFrameCutShortIsMalformed(Class<?> kind) {
     byte[] bytes = Codec.encode(specimens.frame(kind));
-    for (int length = 0; length < bytes.length - LENGTH_BYTES; length++) {
-      Reader in = new Reader(bytes, LENGTH_BYTES, length);
+    for (int length = 0; length < bytes.length; length++) {
+      Reader in = new Reader(bytes, 0, length);
       assertThatThrownBy(() -> Codec.decode(in)).isInstanceOf(MalformedException.class);
     }
   }
@@ -51,10 +49,9 @@ class CodecTest {
     Random random = new Random(2);
     for (int i = 0; i < 500; i++) {
       byte[] bytes = Codec.encode(specimens.frame(kind));
-      int length = bytes.length - LENGTH_BYTES;
-      bytes[LENGTH_BYTES + random.nextInt(length)] = (byte) random.nextInt();
-      Throwable thrown =
-          catchThrowable(() -> Codec.decode(new Reader(bytes, LENGTH_BYTES, length)));
+      int length = bytes.length;
+      bytes[random.nextInt(length)] = (byte) random.nextInt();
+      Throwable thrown = catchThrowable(() -> Codec.decode(new Reader(bytes, 0, length)));
       if (thrown != null) {
         assertThat(thrown).isInstanceOf(MalformedException.class);
       }

@@ -23,7 +23,7 @@ final class End extends Endpoint {
   /** The number of the frame that begins every stream. */
   static final int PREAMBLE = 0;
 
-  private static final int LARGE_BYTES = 1000;
+  private static final int LARGE_BYTES = 400;
 
   final List<Integer> heard = new ArrayList<>();
   private final List<byte[]> withheld = new ArrayList<>();
@@ -38,12 +38,21 @@ final class End extends Endpoint {
     link().send(frame(number, bytes), number % 5 == 0 ? Urgency.URGENT : Urgency.ROUTINE);
   }
 
+  void sendMessage(int number, int bytes) {
+    link().send(frame(number, bytes), Urgency.MESSAGES);
+  }
+
+  /** The largest datagram that the path from here is known to carry. */
+  int packetBytes() {
+    return link().status().packetBytes();
+  }
+
   /** Lets so many more datagrams go, and keeps the rest until {@link #release}. */
   void withholdAfter(int datagrams) {
     stillToPass = datagrams;
   }
 
-  /** Loses the next few datagrams that carry a large segment, and no probe or acknowledgement. */
+  /** Loses the next few datagrams that carry a large chunk, and no probe or acknowledgement. */
   void loseLarge(int datagrams) {
     largeToLose = datagrams;
   }
@@ -93,8 +102,7 @@ final class End extends Endpoint {
   }
 
   private static byte[] frame(int number, int bytes) {
-    byte[] body = new Writer(bytes).number(number).blob(filling(number, bytes)).toBytes();
-    return new Writer(bytes).fixed(body.length, Link.LENGTH_BYTES).raw(body).toBytes();
+    return new Writer(bytes).number(number).blob(filling(number, bytes)).toBytes();
   }
 
   private static byte[] filling(int number, int bytes) {

@@ -22,7 +22,12 @@ final class Pair {
   private final Identity bobsIdentity;
 
   Pair(long seed, Network.Weather weather) {
+    this(seed, weather, 1500);
+  }
+
+  Pair(long seed, Network.Weather weather, int mtu) {
     network = new Network(seed, weather);
+    network.setMtu(mtu);
     entropy = Entropy.seeded(seed);
     CertificateAuthority authority = CertificateAuthority.create(entropy);
     Identity annsIdentity = authority.issue(ANN.name(), List.of("*"), entropy);

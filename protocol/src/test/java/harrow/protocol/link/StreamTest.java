@@ -7,6 +7,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Counter;
+import harrow.protocol.api.Protocol;
 import harrow.protocol.network.Network.Weather;
 import java.util.List;
 import java.util.Random;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** L1: frames arrive once and in order until a reset, of which both ends are told. */
+/** L1: frames arrive once, and control frames in order, until a reset of which both ends hear. */
 class StreamTest {
   private static final Weather CLEAR = new Weather(20 * MS, 0, 0, 0);
 
@@ -44,6 +45,96 @@ class StreamTest {
   }
 
   @Test
+  void aControlFrameOvertakesABacklogOfMessages() {
+    Pair pair = new Pair(1, CLEAR);
+    IntStream.rangeClosed(1, 3000).forEach(number -> pair.ann.sendMessage(number, 1000));
+    pair.network.run(50 * MS);
+
+    pair.ann.send(3001, 10);
+    pair.network.run(40 * MS);
+    assertThat(pair.bob.heard).contains(3001).hasSizeLessThan(1500);
+
+    pair.network.run(10 * SECOND);
+    assertThat(pair.bob.heard).containsExactlyInAnyOrderElementsOf(upTo(3001));
+  }
+
+  @Test
+  void aLostMessageHoldsUpNeitherLane() {
+    Pair pair = new Pair(1, CLEAR);
+    pair.ann.send(1, 10);
+    pair.network.run(SECOND);
+
+    pair.ann.loseLarge(Integer.MAX_VALUE);
+    pair.ann.sendMessage(2, 400);
+    pair.network.run(20 * MS);
+    pair.ann.sendMessage(3, 10);
+    pair.ann.send(4, 10);
+    pair.network.run(40 * MS);
+    assertThat(pair.bob.heard).containsExactly(PREAMBLE, 1, 3, 4);
+
+    pair.ann.loseLarge(0);
+    pair.network.run(SECOND);
+    assertThat(pair.bob.heard).containsExactly(PREAMBLE, 1, 3, 4, 2);
+  }
+
+  /** Every third frame is a control frame. */
+  @ParameterizedTest(name = "{0} ms, jitter {1} ms, loss {2}, duplication {3}")
+  @CsvSource({"1, 0, 0.1, 0", "20, 30, 0, 0", "40, 20, 0.1, 0.1", "320, 10, 0.03, 0"})
+  void messagesArriveOnceInAnyOrderAndNeverBeforeAnEarlierControlFrame(
+      int delayMs, int jitterMs, double loss, double twice) {
+    Pair pair = new Pair(1, new Weather(delayMs * MS, jitterMs * MS, loss, twice));
+    Random random = new Random(1);
+
+    for (int number = 1; number <= 900; number++) {
+      int bytes = number % 100 == 0 ? 70_000 : random.nextInt(2000);
+      if (number % 3 == 0) {
+        pair.ann.send(number, bytes);
+      } else {
+        pair.ann.sendMessage(number, bytes);
+      }
+      pair.network.run(random.nextInt(20) * MS);
+    }
+    pair.network.run(60 * SECOND);
+
+    assertThat(pair.bob.heard).containsExactlyInAnyOrderElementsOf(upTo(900));
+    int nextControl = PREAMBLE;
+    for (int number : pair.bob.heard) {
+      assertThat(number).isLessThanOrEqualTo(nextControl);
+      nextControl += number == nextControl ? 3 : 0;
+    }
+    List<Integer> messages = pair.bob.heard.stream().filter(number -> number % 3 != 0).toList();
+    assertThat(messages).as("reordered").isNotEqualTo(messages.stream().sorted().toList());
+  }
+
+  @ParameterizedTest(name = "MTU {0}")
+  @CsvSource({"576, 548", "1280, 1232", "1500, " + Protocol.MAX_DATAGRAM_BYTES})
+  void packetsGrowToWhatThePathCarries(int mtu, int packetBytes) {
+    Pair pair = new Pair(1, CLEAR, mtu);
+
+    sendInBothLanes(pair, 1, 400);
+    pair.network.run(5 * SECOND);
+
+    assertThat(pair.bob.heard).containsExactlyInAnyOrderElementsOf(upTo(400));
+    assertThat(pair.ann.packetBytes()).isEqualTo(packetBytes);
+    assertThat(pair.ann.count(Counter.RETRANSMISSIONS)).isZero();
+  }
+
+  @ParameterizedTest(name = "to MTU {0}")
+  @CsvSource({"576, 548", "1280, 1232"})
+  void aPathThatNarrowsInUseCostsNoFrameAndNoReset(int mtu, int packetBytes) {
+    Pair pair = new Pair(1, CLEAR);
+    sendInBothLanes(pair, 1, 200);
+    assertThat(pair.ann.packetBytes()).isEqualTo(Protocol.MAX_DATAGRAM_BYTES);
+
+    pair.network.setMtu(mtu);
+    sendInBothLanes(pair, 201, 800);
+    pair.network.run(5 * SECOND);
+
+    assertThat(pair.bob.heard).containsExactlyInAnyOrderElementsOf(upTo(800));
+    assertThat(pair.ann.packetBytes()).isEqualTo(packetBytes);
+  }
+
+  @Test
   void aClearLinkSendsRoutineFramesOnce() {
     Pair pair = new Pair(1, CLEAR);
     pair.ann.send(1, 500_000);
@@ -53,7 +144,7 @@ class StreamTest {
   }
 
   /**
-   * The answer to the second segment's repair settles every question, yet the first one's left too
+   * The answer to the second chunk's repair settles every question, yet the first one's left too
    * shortly before it to be called lost. The next heartbeat is more than a second away.
    */
   @ParameterizedTest(name = "round trip {0} ms")
@@ -63,7 +154,7 @@ class StreamTest {
     pair.ann.send(1, 10);
     pair.network.run(5 * SECOND);
     pair.ann.loseLarge(3);
-    pair.ann.send(2, 2 * Outbound.MAX_SEGMENT_BYTES - 50);
+    pair.ann.send(2, 2 * Chunk.MAX_BYTES - 50);
     pair.network.run(8 * roundTripMs * MS);
 
     assertThat(pair.bob.heard).containsExactly(PREAMBLE, 1, 2);
@@ -140,6 +231,18 @@ class StreamTest {
 
     assertThat(pair.bob.heard).contains(RESET).hasSizeGreaterThan(500);
     assertNoSilentGap(pair.bob.heard);
+  }
+
+  private static void sendInBothLanes(Pair pair, int first, int last) {
+    for (int number = first; number < last; number += 2) {
+      pair.ann.send(number, 1500);
+      pair.ann.sendMessage(number + 1, 3000);
+      pair.network.run(40 * MS);
+    }
+  }
+
+  private static List<Integer> upTo(int last) {
+    return IntStream.rangeClosed(PREAMBLE, last).boxed().toList();
   }
 
   private static void assertNoSilentGap(List<Integer> heard) {

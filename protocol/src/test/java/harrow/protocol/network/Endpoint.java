@@ -46,7 +46,7 @@ public abstract class Endpoint implements Network.Host, Links.Listener, Effects 
     moveTo(nowUs);
     if (station.agenda.beginPoll()) {
       links.judge();
-      links.to(peer).watch();
+      links.to(peer).watch(links.to(peer).minRttUs());
       poll(links.to(peer));
       links.flush();
     }
@@ -60,7 +60,7 @@ public abstract class Endpoint implements Network.Host, Links.Listener, Effects 
   public void onAnswer(Link from) {}
 
   @Override
-  public void onDoubt(Link from) {}
+  public void onNear(Link from) {}
 
   @Override
   public void transmit(Address to, byte[] datagram, int length) {
@@ -74,6 +74,6 @@ public abstract class Endpoint implements Network.Host, Links.Listener, Effects 
   public void remember(Memory memory) {}
 
   private void moveTo(long nowUs) {
-    links.excuse(station.agenda.moveTo(nowUs));
+    station.agenda.moveTo(nowUs);
   }
 }

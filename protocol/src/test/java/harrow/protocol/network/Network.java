@@ -30,6 +30,8 @@ public final class Network {
 
   private record Packet(long atUs, long number, Address from, Address to, byte[] bytes) {}
 
+  private static final int IP_AND_UDP_BYTES = 28;
+
   private final Random random;
   private final Map<Address, Host> hosts = new LinkedHashMap<>();
   private final Set<Address> paused = new HashSet<>();
@@ -37,6 +39,7 @@ public final class Network {
   private final PriorityQueue<Packet> packets =
       new PriorityQueue<>(Comparator.comparingLong(Packet::atUs).thenComparingLong(Packet::number));
   private Weather weather;
+  private int mostBytes = Integer.MAX_VALUE;
   private long nowUs;
   private long sent;
 
@@ -51,6 +54,11 @@ public final class Network {
 
   public void set(Weather newWeather) {
     weather = newWeather;
+  }
+
+  /** From now on a packet that is larger, with its IP and UDP headers, vanishes without a word. */
+  public void setMtu(int bytes) {
+    mostBytes = bytes - IP_AND_UDP_BYTES;
   }
 
   /** Replaces whatever was there. */
@@ -79,7 +87,9 @@ public final class Network {
   }
 
   public void transmit(Address from, Address to, byte[] datagram, int length) {
-    if (cuts.contains(List.of(from, to)) || random.nextDouble() < weather.loss) {
+    if (length > mostBytes
+        || cuts.contains(List.of(from, to))
+        || random.nextDouble() < weather.loss) {
       return;
     }
     for (int copies = random.nextDouble() < weather.duplication ? 2 : 1; copies > 0; copies--) {

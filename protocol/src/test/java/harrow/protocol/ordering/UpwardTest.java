@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame.Submit;
 import java.util.List;
@@ -54,20 +55,24 @@ class UpwardTest {
   }
 
   @Test
-  void whatWaitsIsNotSentTwice() {
+  void whatComesTwiceIsTakenOnce() {
     begin(true);
     add(MOVER, 1, 900);
     add(MOVER, 1, 900);
     assertThat(numbered()).isEqualTo(900);
-    assertThat(heard()).filteredOn(entry -> entry.sender() == MOVER).hasSize(900);
   }
 
   @Test
-  void aFullQueueStaysBoundedAndYetTakesAMissingBeginning() {
+  void aFullQueueStaysBoundedAndARepeatMendsWhatItDropped() {
+    int bound = Sequencer.MAX_WAITING_WEIGHT;
     begin(true);
-    add(MOVER, 1001, 5000);
-    add(MOVER, 1, 5000);
-    assertThat(upward.weight()).isBetween(2 << 20, (2 << 20) + 2 * SEALED.length);
+    add(MOVER, 1001, 9000);
+    add(MOVER, 1, 9000);
+    assertThat(upward.weight()).isBetween(bound, bound + 2 * SEALED.length);
+    numbered();
+
+    add(MOVER, 1, 1000);
+
     assertThat(numbered()).isGreaterThan(1500);
   }
 
@@ -86,7 +91,8 @@ class UpwardTest {
   }
 
   private void add(int sender, long first, long last) {
-    LongStream.rangeClosed(first, last).forEach(n -> upward.add(new Entry(sender, n, SEALED)));
+    LongStream.rangeClosed(first, last)
+        .forEach(n -> upward.add(Priority.NORMAL, new Entry(sender, n, SEALED)));
   }
 
   /** Sends everything, and returns how many of the mover's messages a sequencer would take. */
@@ -95,7 +101,9 @@ class UpwardTest {
     family.network.run(5 * SECOND);
     assertThat(upward.weight()).isZero();
     Sequencer sequencer = new Sequencer(new Log(0), 2, 0);
-    heard().stream().filter(entry -> entry.sender() == MOVER).forEach(sequencer::submit);
+    heard().stream()
+        .filter(entry -> entry.sender() == MOVER)
+        .forEach(entry -> sequencer.submit(0, Priority.NORMAL, entry));
     return sequencer.waitingWeight() / new Entry(MOVER, 1, SEALED).weight();
   }
 

@@ -67,7 +67,8 @@ class ShapeTest {
   void anOrphanTriesOnlyBettersAndEachOnce() {
     for (int i = 1; i < roster.size(); i++) {
       Member orphan = roster.get(i);
-      assertThat(new Shape(roster, i, new Shape.Terrain(true, false)).betters(2, 64))
+      Shape shape = new Shape(roster, i);
+      assertThat(shape.inTurn(shape.betters(), 2, 64))
           .hasSizeBetween(1, 64)
           .doesNotHaveDuplicates()
           .allMatch(better -> better.compareTo(orphan) < 0);
@@ -81,9 +82,8 @@ class ShapeTest {
   private static Map<Member, Member> idealParents(Roster roster) {
     Map<Member, Member> parents = new HashMap<>();
     for (int i = 0; i < roster.size(); i++) {
-      List<Member> choices = new Shape(roster, i, new Shape.Terrain(true, false)).parents();
-      if (!choices.isEmpty()) {
-        parents.put(roster.get(i), choices.getFirst());
+      if (new Shape(roster, i).parent() instanceof Member parent) {
+        parents.put(roster.get(i), parent);
       }
     }
     return parents;

@@ -85,8 +85,8 @@ class NarrowPathTest {
     Device bob = devices.enrol("bob", "ops-*");
     byte[] initiation = ann.dial(0, bob);
 
-    assertThat(initiation).hasSize(297);
-    assertThat(bob.hear(0, ann, initiation).take()).hasSize(265);
+    assertThat(initiation).hasSize(301);
+    assertThat(bob.hear(0, ann, initiation).take()).hasSize(269);
   }
 
   private static boolean isNumbered(Pieces.Kind kind, byte[] packet, int number) {

@@ -92,7 +92,7 @@ final class Stage {
           new Engine.Settings(
               authority.issue(name, List.of(GROUP), entropy),
               Address.v4(10 << 24 | (players.size() + 1), 7400),
-              "",
+              "camp",
               players.keySet().stream().map(this::address).toList(),
               signedGroups);
       players.put(name, new Player(network, settings, entropy.nextLong()));

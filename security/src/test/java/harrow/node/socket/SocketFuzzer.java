@@ -35,7 +35,7 @@ public final class SocketFuzzer implements Outlet, Lines.Sink {
 
   private final ByteArrayOutputStream answer = new ByteArrayOutputStream();
   private final NoticeWriter writer =
-      new NoticeWriter(answer, new Self("ana", "", LISTEN, "", List.of()));
+      new NoticeWriter(answer, new Self("ana", LISTEN, "", List.of()));
   private final Switchboard switchboard = new Switchboard(SocketFuzzer::engine);
   private final Session session = switchboard.connect(this);
   private long nowUs;

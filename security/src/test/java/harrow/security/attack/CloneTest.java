@@ -53,7 +53,7 @@ class CloneTest {
       }
       return List.of();
     });
-    clone.say(root, new Attach(GROUP, 0));
+    clone.say(root, new Attach(GROUP));
     mesh.runFor(15 * SECOND);
 
     assertThat(sentToClone).anyMatch(Call.class::isInstance).noneMatch(Install.class::isInstance);
@@ -72,8 +72,11 @@ class CloneTest {
     Implant clone = new Implant(host);
     clone.record(sentToClone, _ -> false);
     mesh.runFor(500 * MS);
-    clone.say(victim, new Attach(GROUP, 0));
-    clone.say(victim, new Report(GROUP, view.id(), 0, 0, new BitSet(), new BitSet(), 1, Need.NONE));
+    clone.say(victim, new Attach(GROUP));
+    clone.say(
+        victim,
+        new Report(
+            GROUP, view.id(), 1, 0, 0, new BitSet(), new BitSet(), new BitSet(), 1, Need.NONE));
     mesh.runFor(100 * MS);
     root.send(GROUP, "secret");
     mesh.runFor(200 * MS);

@@ -13,7 +13,7 @@ import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.StreamFrame.Ack;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Shared;
-import harrow.protocol.frame.StreamFrame.Want;
+import harrow.protocol.frame.StreamFrame.Unreachable;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.roster.Roster;
 import harrow.security.mesh.Host;
@@ -21,12 +21,14 @@ import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** O10: only a parent can make a courier of a member, and only a child can ask it for messages. */
+/** O10: only a parent can make a courier of a member, and no complaint draws a stream of copies. */
 class CourierTest {
   private static final long LARGEST = (1L << 56) - 1;
 
@@ -96,37 +98,57 @@ class CourierTest {
   }
 
   @Test
-  void aWantIsAnsweredForAChildAndForNobodyElse() {
+  void aComplaintFromOneThatCarriedNothingDrawsNoCopy() {
     keepOneMessageInTheLogs();
-    inSibling.say(victim, new Want(view, 0, 1));
+
+    inSibling.say(victim, new Unreachable(view, places(4)));
+    inVictim.say(root, new Unreachable(view, places(4)));
     mesh.runFor(500 * MS);
+
     assertThat(copiesSentToSibling()).isZero();
-
-    inSibling.say(root, new Want(view, 0, 1));
-    mesh.runFor(500 * MS);
-    assertThat(copiesSentToSibling()).isOne();
   }
 
   @Test
-  void aFloodOfWantsIsNotRemembered() {
-    keepOneMessageInTheLogs();
-    for (int i = 0; i < 10_000; i++) {
-      inRoot.hear(sibling, new Want(view, 0, 1));
+  void aCouriersComplaintDrawsOneCopyHoweverOftenItIsRepeated() {
+    inRoot.thinUplink(mesh.nowUs(), 2000);
+    List<Host> couriers = new ArrayList<>();
+    inRoot.record(new ArrayList<>(), frame -> !(frame instanceof Ack || frame instanceof Report));
+    Map<Host, Integer> copies = new HashMap<>();
+    for (Host child : members.subList(1, 4)) {
+      new Implant(child)
+          .tamper((from, frame) -> {
+            if (frame instanceof Shared) {
+              couriers.add(child);
+            }
+            if (from.equals(root.name())
+                && (frame instanceof Shared
+                    || (frame instanceof Ordered run && !run.entries().isEmpty()))) {
+              copies.merge(child, 1, Integer::sum);
+            }
+            return List.of(frame);
+          });
     }
+    root.send(GROUP, "never stable".repeat(30));
     mesh.runFor(SECOND);
-    assertThat(copiesSentToSibling()).isBetween(1L, 256L);
+    assertThat(couriers).isNotEmpty();
+    copies.clear();
+
+    for (int i = 0; i < 10_000; i++) {
+      inRoot.hear(couriers.getFirst(), new Unreachable(view, places(4)));
+      mesh.runFor(MS / 10);
+    }
+
+    assertThat(copies.values()).isNotEmpty().containsOnly(1);
   }
 
   @Test
-  void wantsForWhatIsGoneOrNeverWasDrawNothing() {
+  void complaintsOfWhatIsGoneOrOfNobodyDrawNothing() {
     root.send(GROUP, "stable, and so forgotten");
     mesh.runFor(SECOND);
     sentToSibling.clear();
     members.forEach(Host::forgetEvents);
-    for (long after : List.of(0L, 1L, 2L, LARGEST)) {
-      for (long upTo : List.of(0L, 1L, 2L, LARGEST)) {
-        inSibling.say(root, new Want(view, after, upTo));
-      }
+    for (int count : List.of(0, 1, 4, Roster.MAX_MEMBERS)) {
+      inVictim.say(root, new Unreachable(view, places(count)));
     }
     mesh.runFor(SECOND);
     assertThat(copiesSentToSibling()).isZero();
@@ -135,11 +157,11 @@ class CourierTest {
 
   @ParameterizedTest
   @EnumSource
-  void whoIsNotInTheViewCanNeitherDealNorAsk(Intruder kind) {
+  void whoIsNotInTheViewCanNeitherDealNorComplain(Intruder kind) {
     Siege siege = new Siege(kind);
     long id = siege.view.id();
     Ordered run = new Ordered(id, 1, 1, List.of(Siege.forgeryUnder(siege.view)));
-    siege.sayToAll(List.of(new Shared(run, places(4)), new Want(id, 0, LARGEST)));
+    siege.sayToAll(List.of(new Shared(run, places(4)), new Unreachable(id, places(4))));
     siege.assertUndisturbed();
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.crypto.Secret;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
+import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Entry;
@@ -91,8 +92,9 @@ class CrossGroupTest {
       }
       return List.of();
     });
-    mallory.hand.say(relay, new Attach(GROUP, 0));
-    mallory.hand.say(relay, new Report(GROUP, 0, 0, 0, none(), none(), 1, Need.FROZEN));
+    mallory.hand.say(relay, new Attach(GROUP));
+    mallory.hand.say(
+        relay, new Report(GROUP, 0, 1, 0, 0, none(), none(), new BitSet(), 1, Need.FROZEN));
 
     mesh.runFor(5 * SECOND);
 
@@ -107,7 +109,7 @@ class CrossGroupTest {
   void aFrameOverTheLimitIsNeverQueued() {
     Entry largest = new Entry(0, 1, new byte[Link.MAX_FRAME_BYTES]);
 
-    inRelay.say(root, new Submit(0, List.of(largest)));
+    inRelay.say(root, new Submit(0, Priority.NORMAL, List.of(largest)));
 
     assertThat(relay.count(Counter.FRAMES_REJECTED)).isOne();
   }
@@ -150,7 +152,8 @@ class CrossGroupTest {
   /** Most of the flood is left out, and the queues are filled as it would have filled them. */
   private void flood(Host victim, Host from, int count, IntFunction<Frame> frames) {
     Implant inVictim = new Implant(victim);
-    byte[] filler = Codec.encode(new Submit(0, List.of(new Entry(0, 1, new byte[16 << 10]))));
+    byte[] filler =
+        Codec.encode(new Submit(0, Priority.NORMAL, List.of(new Entry(0, 1, new byte[16 << 10]))));
     for (Host member : members) {
       for (int i = 0; member != victim && i < QUEUE_BYTES / filler.length; i++) {
         inVictim.say(member, filler);
@@ -181,7 +184,7 @@ class CrossGroupTest {
   }
 
   private static int lengthOf(List<Party> parties, byte[] key) {
-    return Codec.encode(new Answer(GROUP, 0, key, parties, List.of())).length - Link.LENGTH_BYTES;
+    return Codec.encode(new Answer(GROUP, 0, key, parties, List.of())).length;
   }
 
   private static Party party(long view, int leavers, List<Member> listed) {

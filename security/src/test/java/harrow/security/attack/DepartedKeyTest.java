@@ -87,8 +87,10 @@ class DepartedKeyTest {
     new Implant(root).rewrite(Report.class, DepartedKeyTest::withoutLeavers);
     View view = inLeaver.view(GROUP);
     inLeaver.say(head, new Gone(GROUP, view.roster().get(view.me()).incarnation(), view.id()));
-    inLeaver.say(head, new Attach(GROUP, 0));
-    inLeaver.say(head, new Report(GROUP, view.id(), 0, 0, only(view.me()), none(), 1, Need.NONE));
+    inLeaver.say(head, new Attach(GROUP));
+    inLeaver.say(
+        head,
+        new Report(GROUP, view.id(), 1, 0, 0, only(view.me()), none(), new BitSet(), 1, Need.NONE));
     root.send(GROUP, "not for the leaver");
 
     mesh.runFor(200 * MS);
@@ -100,7 +102,10 @@ class DepartedKeyTest {
   @Test
   void aFalseReportOfALeaveDoesNotEndViewsForEver() {
     View view = inLeaver.view(GROUP);
-    inLeaver.say(head, new Report(GROUP, view.id(), 0, 0, only(view.me()), only(9), 1, Need.NONE));
+    inLeaver.say(
+        head,
+        new Report(
+            GROUP, view.id(), 1, 0, 0, only(view.me()), only(9), new BitSet(), 1, Need.NONE));
 
     mesh.runFor(20 * SECOND);
     root.forgetEvents();
@@ -179,10 +184,15 @@ class DepartedKeyTest {
     // It must not hang from either of the two that are about to go.
     members.subList(4, 8).forEach(member -> mesh.sever(joiner, member));
     mesh.await(20 * SECOND, "a call", () -> toHead.stream().anyMatch(Call.class::isInstance));
-    sibling.freeze(true);
+    // A leaver waits longer for a rekey than a verdict takes, so the answer goes missing first.
+    inHead.tamper((from, frame) -> {
+      toHead.add(frame);
+      return from.equals(sibling.name()) && frame instanceof Answer ? List.of() : List.of(frame);
+    });
     mesh.await(SECOND, "answers", () -> toHead.stream().anyMatch(Answer.class::isInstance));
     leaver.leave(GROUP);
     mesh.await(5 * SECOND, "the leave", () -> toHead.stream().anyMatch(Gone.class::isInstance));
+    sibling.freeze(true);
     return joiner;
   }
 

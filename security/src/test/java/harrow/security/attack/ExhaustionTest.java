@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.NodeFrame;
@@ -69,7 +70,9 @@ class ExhaustionTest {
         List<Entry> junk = List.of(new Entry(view.me(), n, new byte[Payload.MAX_BYTES]));
         inside.hear(
             liar,
-            fromTheSequencer ? new Ordered(view.id(), n, -1, junk) : new Submit(view.id(), junk));
+            fromTheSequencer
+                ? new Ordered(view.id(), n, -1, junk)
+                : new Submit(view.id(), Priority.NORMAL, junk));
         mesh.runFor(MS / 2);
       }
     }
@@ -87,7 +90,7 @@ class ExhaustionTest {
     mesh.runFor(SECOND);
     members.forEach(Host::forgetEvents);
     Implant victim = new Implant(root);
-    Frame question = new Attach("x", 0);
+    Frame question = new Attach("x");
     for (int burst = 0; burst < 100; burst++) {
       for (int i = 0; i < 50_000; i++) {
         victim.hear(mallory, question);

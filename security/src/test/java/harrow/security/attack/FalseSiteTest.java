@@ -35,7 +35,7 @@ class FalseSiteTest {
             .filter(contact -> Rank.of(GROUP, contact) < root.rank())
             .findFirst()
             .orElseThrow();
-    new Implant(liar).say(root, new Sighted(GROUP, elsewhere));
+    new Implant(liar).say(root, new Sighted(GROUP, elsewhere, Rank.of(GROUP, elsewhere)));
     mesh.runFor(200 * MS);
 
     absentee.join(GROUP);

@@ -3,6 +3,7 @@ package harrow.security.attack;
 import static harrow.security.mesh.Mesh.GROUP;
 
 import harrow.crypto.Secret;
+import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame.Gone;
@@ -13,29 +14,31 @@ import harrow.protocol.frame.NodeFrame.Compare;
 import harrow.protocol.frame.NodeFrame.Preamble;
 import harrow.protocol.frame.NodeFrame.Referral;
 import harrow.protocol.frame.NodeFrame.Revoked;
-import harrow.protocol.frame.NodeFrame.Warning;
+import harrow.protocol.frame.NodeFrame.SiteName;
+import harrow.protocol.frame.NodeFrame.UplinkNews;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Decline;
-import harrow.protocol.frame.RollCallFrame.Dismiss;
 import harrow.protocol.frame.RollCallFrame.Fetch;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Tail;
 import harrow.protocol.frame.StreamFrame.Ack;
+import harrow.protocol.frame.StreamFrame.Credit;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Shared;
 import harrow.protocol.frame.StreamFrame.Submit;
-import harrow.protocol.frame.StreamFrame.Want;
+import harrow.protocol.frame.StreamFrame.Unreachable;
 import harrow.protocol.frame.TreeFrame.Absent;
 import harrow.protocol.frame.TreeFrame.Alarm;
 import harrow.protocol.frame.TreeFrame.Attach;
+import harrow.protocol.frame.TreeFrame.Check;
 import harrow.protocol.frame.TreeFrame.Detach;
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.frame.TreeFrame.Need;
-import harrow.protocol.frame.TreeFrame.Nudge;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
+import harrow.protocol.frame.TreeFrame.Seek;
 import harrow.protocol.frame.TreeFrame.Sighted;
 import harrow.protocol.keytree.Step;
 import harrow.protocol.roster.Member;
@@ -65,8 +68,7 @@ final class Forgeries {
         List.of(
             Stowaway.answer(attempt, Secret.random(siege.mesh.entropy).blind(), itself),
             Stowaway.answer(attempt, LOW_ORDER, itself),
-            new Call(GROUP, attempt + 1, Cause.DOUBT, 1, List.of()),
-            new Dismiss(GROUP, attempt),
+            new Call(GROUP, attempt + 1, Cause.MERGE, 1, List.of()),
             new Decline(GROUP, attempt),
             new Fetch(GROUP, attempt, view, 0),
             new Tail(GROUP, attempt, view, 1, List.of(siege.underPresentKey))));
@@ -88,27 +90,30 @@ final class Forgeries {
             new Compare(1, 0, new byte[36]),
             // Without this, all the forgeries that follow would only be held back.
             new Revoked(Revoked.Why.ALL_YOU_LACK, List.of()),
-            new Beacon(0, 1, false, 1),
+            new Beacon(0, 1, false),
             new Claim(GROUP, itself, true),
             new Referral(GROUP, siege.root().name(), List.of(itself)),
-            new Warning(""),
+            new SiteName("!", true),
+            new UplinkNews(1, 0, 0),
             new Gone(GROUP, siege.view.roster().get(1).incarnation(), view),
             new Released(GROUP, view, all),
             new Absent(GROUP),
             new Detach(GROUP),
-            new Sighted(GROUP, itself),
-            new Nudge(GROUP, 0),
+            new Check(GROUP),
+            new Sighted(GROUP, itself, 0),
+            new Seek(GROUP, view, all),
             new Hello(GROUP, best, true),
-            new Lead(GROUP, best, itself, view, true, 0, 0, 0, 1),
+            new Lead(GROUP, best, view, true, 0, 0, 0),
             new Call(GROUP, attempt + 2, Cause.LOSS, 1, List.of()),
-            new Attach(GROUP, 1),
-            new Report(GROUP, view, 0, 1, all, all, 1, Need.FROZEN),
+            new Attach(GROUP),
+            new Report(GROUP, view, 1, 0, 1, all, all, new BitSet(), 1, Need.FROZEN),
             new Alarm(GROUP, view, all),
-            new Submit(view, forged),
+            new Submit(view, Priority.NORMAL, forged),
             run,
             new Shared(run, all),
-            new Want(view, 0, 1),
-            new Ack(view, 1)));
+            new Unreachable(view, all),
+            new Credit(view, List.of(1L, 1L, 1L)),
+            new Ack(view, 1, 1)));
     return frames;
   }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.crypto.Identity;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
+import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame.Answer;
@@ -142,7 +143,7 @@ class ImpersonationTest {
   private void submitAsVictim(long counter, byte[] plain) {
     View view = hand.view(GROUP);
     Entry entry = Implant.seal(view, view.roster().indexOf(victim.name()), counter, plain);
-    hand.say(root, new Submit(view.id(), List.of(entry)));
+    hand.say(root, new Submit(view.id(), Priority.NORMAL, List.of(entry)));
     mesh.runFor(SECOND);
   }
 

@@ -8,6 +8,7 @@ import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
+import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
@@ -147,7 +148,7 @@ class IntrusionTest {
         new Call(GROUP, 99, Cause.LOSS, 1, List.of()),
         new Gone(GROUP, view.roster().members().getLast().incarnation(), view.id()),
         new Alarm(GROUP, view.id(), all),
-        new Report(GROUP, view.id(), 0, 0, all, all, 1, Need.NONE),
+        new Report(GROUP, view.id(), 1, 0, 0, all, all, new BitSet(), 1, Need.NONE),
         new Absent(GROUP),
         new Detach(GROUP));
   }
@@ -179,9 +180,11 @@ class IntrusionTest {
     deaf.freeze(true);
     siege.root().send(GROUP, "unheard");
     siege.mesh.runFor(100 * MS);
-    liar.say(siege.root(), new Attach(GROUP, 0));
-    liar.say(siege.root(), new Report(GROUP, id, 1, 1, all, new BitSet(), 1, Need.NONE));
-    liar.say(siege.root(), new Ack(id, 1));
+    liar.say(siege.root(), new Attach(GROUP));
+    liar.say(
+        siege.root(),
+        new Report(GROUP, id, 1, 1, 1, all, new BitSet(), new BitSet(), 1, Need.NONE));
+    liar.say(siege.root(), new Ack(id, 1, 1));
     liar.say(siege.root(), new Ordered(id, 2, 1, List.of()));
     siege.mesh.runFor(10 * SECOND);
     return siege.root().results();
@@ -195,7 +198,9 @@ class IntrusionTest {
     for (Entry forged : List.of(siege.underOldKey, Siege.forgeryUnder(siege.view))) {
       for (long id : List.of(siege.oldView.id(), siege.view.id())) {
         siege.sayToAll(
-            List.of(new Submit(id, List.of(forged)), new Ordered(id, 1, 1, List.of(forged))));
+            List.of(
+                new Submit(id, Priority.NORMAL, List.of(forged)),
+                new Ordered(id, 1, 1, List.of(forged))));
       }
     }
     siege.assertUndisturbed();

@@ -33,7 +33,7 @@ class LeakedFoldTest {
   /** The victim still waits for a child, and has not stopped delivering (V3). */
   @Test
   void anInstallBeforeTheAnswerIsRefused() {
-    new Stowaway(usurper.siege.mesh, "mute").hand.say(usurper.victim, new Attach(GROUP, 0));
+    new Stowaway(usurper.siege.mesh, "mute").hand.say(usurper.victim, new Attach(GROUP));
     usurper.seize(Cause.MERGE);
     assertThat(usurper.answers()).isEmpty();
 

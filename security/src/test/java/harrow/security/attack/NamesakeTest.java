@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.crypto.Identity;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
+import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame.Gone;
@@ -56,8 +57,11 @@ class NamesakeTest {
   @Test
   void itIsSentNoCiphertext() {
     Implant thief = thief();
-    thief.say(victim, new Attach(GROUP, 0));
-    thief.say(victim, new Report(GROUP, view.id(), 0, 0, new BitSet(), new BitSet(), 1, Need.NONE));
+    thief.say(victim, new Attach(GROUP));
+    thief.say(
+        victim,
+        new Report(
+            GROUP, view.id(), 1, 0, 0, new BitSet(), new BitSet(), new BitSet(), 1, Need.NONE));
     mesh.runFor(100 * MS);
     root.send(GROUP, "secret");
     mesh.runFor(200 * MS);
@@ -104,7 +108,9 @@ class NamesakeTest {
     int place = view.roster().indexOf("eve");
     byte[] signed = ImpersonationTest.firstMessage(view, place, stolen, "forged".getBytes(UTF_8));
     new Implant(victim)
-        .say(root, new Submit(view.id(), List.of(Implant.seal(view, place, 1, signed))));
+        .say(
+            root,
+            new Submit(view.id(), Priority.NORMAL, List.of(Implant.seal(view, place, 1, signed))));
     mesh.runFor(SECOND);
 
     assertThat(root.heard()).isEmpty();

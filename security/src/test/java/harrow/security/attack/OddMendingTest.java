@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame.Fetch;
+import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Tail;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.TreeFrame.Lead;
@@ -50,7 +51,7 @@ class OddMendingTest {
             .toList();
     long view = inRoot.view(GROUP).id();
     Place place = new Place(ranks, true);
-    inChild.hear(root, new Lead(GROUP, place, root.contact(), view, true, held, 9, 0, 0));
+    inChild.hear(root, new Lead(GROUP, place, view, true, held, 9, 0));
     mesh.runFor(10 * SECOND);
     mesh.awaitView(SECOND, members);
     child.send(GROUP, "after");
@@ -63,20 +64,22 @@ class OddMendingTest {
   }
 
   @Test
-  void askingAgainAndAgainDrawsATailAtMostTwice() {
+  void aChildThatAsksAgainAndAgainDrawsNoTail() {
     List<Frame> frames = new ArrayList<>();
     inChild.record(frames, frame -> !(frame instanceof StreamFrame || frame instanceof Tail));
     root.send(GROUP, "to be fetched");
     mesh.runFor(50 * MS);
     members.getLast().leave(GROUP);
-    mesh.await(2 * SECOND, "a tail", () -> frames.stream().anyMatch(Tail.class::isInstance));
-    Tail tail = (Tail) frames.stream().filter(Tail.class::isInstance).findFirst().orElseThrow();
+    mesh.await(2 * SECOND, "an install", () -> frames.stream().anyMatch(Install.class::isInstance));
+    Install install =
+        (Install) frames.stream().filter(Install.class::isInstance).findFirst().orElseThrow();
+    long view = inChild.view(GROUP).id();
 
-    for (long after : new long[] {Long.MAX_VALUE, 1, 0, Long.MAX_VALUE, 0, 0}) {
-      inChild.say(root, new Fetch(GROUP, tail.attempt(), tail.view(), after));
+    for (long after : new long[] {0, Long.MAX_VALUE, 1, 0, Long.MAX_VALUE, 0}) {
+      inChild.say(root, new Fetch(GROUP, install.attempt(), view, after));
     }
     mesh.runFor(200 * MS);
 
-    assertThat(frames).filteredOn(Tail.class::isInstance).hasSizeBetween(1, 2);
+    assertThat(frames).noneMatch(Tail.class::isInstance);
   }
 }

@@ -9,13 +9,11 @@ import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Decline;
-import harrow.protocol.frame.RollCallFrame.Dismiss;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Detach;
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.frame.TreeFrame.Need;
-import harrow.protocol.frame.TreeFrame.Nudge;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.security.mesh.Host;
@@ -32,8 +30,6 @@ final class Sabotage {
     /** It greets the root as a better tree would. Messages flow, but nobody can call the roll. */
     FALSE_ROOT,
     CALL_NEVER_DECIDED,
-    /** Sends are held each time, and the view goes on. */
-    CALL_DISMISSED,
     /** It lets go every few seconds, and lures the tree again. */
     PARENT_THAT_LEAVES,
     PARENT_WITH_A_FALSE_LEAD,
@@ -44,8 +40,8 @@ final class Sabotage {
     SPOILT_ANSWER,
     /** It asks for nothing, and others' roll calls wait for it. */
     MUTE_CHILD,
-    /** It asks for a way round again and again, and the victim puts off its answer (T9). */
-    ENDLESS_NUDGES
+    /** It keeps saying that it has lost its parent, and the victim puts off its answer. */
+    ENDLESS_INVITATIONS
   }
 
   private static final Place BEST = new Place(List.of(0L), true);
@@ -78,14 +74,10 @@ final class Sabotage {
   void strike() {
     second++;
     for (int beat = 0; beat < BEATS; beat++) {
-      if (beat == 0 || way == Way.ENDLESS_NUDGES) {
+      if (beat == 0 || way == Way.ENDLESS_INVITATIONS) {
         open();
       } else if (beat == 1 && way == Way.CALL_NEVER_DECIDED) {
         say(new Call(GROUP, second, Cause.MERGE, 1, List.of()));
-      } else if (beat == 1 && way == Way.CALL_DISMISSED) {
-        say(new Call(GROUP, second, Cause.DOUBT, 1, List.of()));
-      } else if (beat == 2 && way == Way.CALL_DISMISSED) {
-        say(new Dismiss(GROUP, second));
       }
       mesh.runFor(BEAT_US);
     }
@@ -95,23 +87,25 @@ final class Sabotage {
     Frame lure = new Hello(GROUP, BEST, true);
     boolean letsGo = second % 3 == 0;
     switch (way) {
-      case SILENT_PARENT, CALL_NEVER_DECIDED, CALL_DISMISSED -> say(lure);
+      case SILENT_PARENT, CALL_NEVER_DECIDED -> say(lure);
       case FALSE_ROOT -> say(new Hello(GROUP, BEST, false));
       case PARENT_THAT_LEAVES -> say(letsGo ? new Gone(GROUP, 1, 0) : lure);
       case PARENT_WITH_A_FALSE_LEAD ->
-          say(letsGo ? new Lead(GROUP, WORST, device.contact(), 0, true, 0, 0, 0, 0) : lure);
+          say(letsGo ? new Lead(GROUP, WORST, 0, true, 0, 0, 0) : lure);
       case NEED_AND_NO_ANSWER, NEED_AND_DECLINE, NEED_AND_DETACH, SPOILT_ANSWER -> {
         attach();
-        say(new Report(GROUP, 0, 0, 0, new BitSet(), new BitSet(), 1, Need.FROZEN));
+        say(
+            new Report(
+                GROUP, 0, 1, 0, 0, new BitSet(), new BitSet(), new BitSet(), 1, Need.FROZEN));
       }
       case MUTE_CHILD -> attach();
-      case ENDLESS_NUDGES -> say(new Nudge(GROUP, Long.MAX_VALUE));
+      case ENDLESS_INVITATIONS -> say(new Hello(GROUP, new Place(WORST.path(), false), true));
     }
   }
 
   private void attach() {
     if (second == 1 || way == Way.NEED_AND_DETACH) {
-      say(new Attach(GROUP, 0));
+      say(new Attach(GROUP));
     }
   }
 

@@ -47,7 +47,7 @@ final class Stowaway {
       }
       return List.of();
     });
-    hand.say(parent, new Attach(GROUP, 0));
+    hand.say(parent, new Attach(GROUP));
     mesh.runFor(30 * MS);
   }
 

@@ -33,9 +33,10 @@ class StrayTest {
   void theyAreNotServedInTheNextView(long attempt) {
     List<Implant> strays = List.of(stray("x"), stray("y"), stray("z"));
     mesh.runFor(2 * SECOND);
-    strays.forEach(stray -> stray.say(victim, new Attach(GROUP, 1_000_000)));
+    strays.forEach(stray -> stray.say(victim, new Attach(GROUP)));
     mesh.runFor(200 * MS);
 
+    new Implant(victim).thinUplink(mesh.nowUs(), 16_000);
     new Implant(root).loadDice(attempt);
     members.getLast().leave(GROUP);
     mesh.awaitView(2 * SECOND, List.of(root, victim));

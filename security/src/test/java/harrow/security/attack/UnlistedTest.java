@@ -35,7 +35,7 @@ class UnlistedTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"FALSE_ROOT", "MUTE_CHILD", "ENDLESS_NUDGES"})
+      names = {"FALSE_ROOT", "MUTE_CHILD", "ENDLESS_INVITATIONS"})
   void itIsNamedAndRevokingItEndsTheTrouble(Way way) {
     Sabotage sabotage = sabotage(way, members.getLast());
     assertThat(secondsOfTrouble(sabotage, 25)).isGreaterThan(2);
@@ -46,7 +46,7 @@ class UnlistedTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"FALSE_ROOT", "MUTE_CHILD", "ENDLESS_NUDGES"})
+  @EnumSource(names = {"FALSE_ROOT", "MUTE_CHILD", "ENDLESS_INVITATIONS"})
   void soItIsIfItOnlyHoldsUpOthersRollCalls(Way way) {
     mesh = new Mesh(7, 150 * MS);
     members = mesh.group("ana", "bo", "cy", "di", "eve");
@@ -91,7 +91,13 @@ class UnlistedTest {
   /** The root would hang from it nearly all the time, and never be free to call the roll. */
   @Test
   void soIsAMissingBetterThatLetsGoJustBeforeItsTrialEnds() {
-    Host better = members.getFirst().restart(members.getFirst().disk());
+    // Only the run that was lost is tried unasked, so it drops out behind a cut.
+    Host better = members.getFirst();
+    mesh.split(List.of(better));
+    mesh.awaitView(5 * SECOND, members.subList(1, 3));
+    better.leave(GROUP);
+    mesh.runFor(10 * SECOND);
+    mesh.heal();
     Host root = members.get(1);
     List<Frame> heard = new ArrayList<>();
     Implant hand = new Implant(better);
@@ -132,7 +138,7 @@ class UnlistedTest {
 
   static List<List<Frame>> itNeedNotBeANeighbourAtAnyPoll() {
     return List.of(
-        List.of(new Attach(GROUP, 0), new Detach(GROUP)),
+        List.of(new Attach(GROUP), new Detach(GROUP)),
         List.of(new Call(GROUP, 1, Cause.MERGE, 1, List.of()), new Absent(GROUP)));
   }
 

@@ -56,6 +56,8 @@ final class Usurper {
 
   void seize(Cause cause) {
     say(new Hello(GROUP, new Place(List.of(0L), true), true));
+    // The victim answers no call while its former parent may yet follow it.
+    siege.mesh.runFor(300 * MS);
     call(ATTEMPT, cause);
   }
 

@@ -1,5 +1,6 @@
 package harrow.security.attack;
 
+import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.attack.Usurper.ATTEMPT;
 import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -49,8 +50,8 @@ class UsurperTest {
   void whatItFeedsToAnAttemptThatFailsLeavesNoTrace() {
     usurper.seize(Cause.MERGE);
     usurper.say(usurper.install(2));
-    assertThat(siege.sentToIntruder).contains(new Fetch(GROUP, ATTEMPT, usurper.view, 0));
     usurper.say(new Tail(GROUP, ATTEMPT, usurper.view, 1, JUNK));
+    assertThat(siege.implants.get(victim).fetchedWeight(GROUP)).isPositive();
 
     siege.root().send(GROUP, "real");
     usurper.withdraw();
@@ -61,10 +62,25 @@ class UsurperTest {
   }
 
   @Test
+  void askingAgainAndAgainDrawsATailOnce() {
+    usurper.seize(Cause.MERGE);
+    usurper.say(usurper.install(2));
+    usurper.say(new Tail(GROUP, ATTEMPT, usurper.view, 1, JUNK));
+
+    for (long after : new long[] {0, 1, 0, (1L << 56) - 1, 0, 0}) {
+      usurper.say(new Fetch(GROUP, ATTEMPT, usurper.view, after));
+    }
+
+    assertThat(siege.sentToIntruder).filteredOn(Tail.class::isInstance).hasSize(1);
+  }
+
+  @Test
   void oneAttemptDrawsOneLeaf() {
     usurper.seize(Cause.MERGE);
     usurper.call(ATTEMPT + 1, Cause.MERGE);
+    siege.mesh.await(SECOND, "a second answer", () -> usurper.answers().size() > 1);
     usurper.call(ATTEMPT, Cause.MERGE);
+    siege.mesh.runFor(SECOND);
 
     assertThat(usurper.answers()).map(Answer::attempt).containsExactly(ATTEMPT, ATTEMPT + 1);
   }

@@ -3,7 +3,6 @@ package harrow.security.fuzz;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
-import harrow.security.mesh.Implant;
 import java.util.Arrays;
 
 /** Any bytes are a frame or are rejected, and a frame can be passed on unchanged. */
@@ -17,7 +16,7 @@ public final class FrameFuzzer {
     } catch (MalformedException _) {
       return;
     }
-    if (!Arrays.equals(passedOn, Codec.encode(Codec.decode(Implant.body(passedOn))))) {
+    if (!Arrays.equals(passedOn, Codec.encode(Codec.decode(new Reader(passedOn))))) {
       throw new AssertionError("a frame changes at each hop");
     }
   }

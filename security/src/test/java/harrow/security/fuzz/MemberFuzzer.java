@@ -5,11 +5,11 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
 
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.NodeFrame;
 import harrow.protocol.frame.StreamFrame.Submit;
-import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.ordering.View;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
@@ -29,12 +29,12 @@ public final class MemberFuzzer {
   private static final int MAX_MOVES = 48;
   private static final int MAX_LIES_TO_COME = 8;
 
-  /** The longer ways bring in couriers (O10), head starts (V12) and detours (T9). */
+  /** Near paths bring in a site's gossip (D5, D6), far ones couriers (O10) and seeking (T7). */
   private record Terrain(long delayUs, int nodesAtASite, boolean thin) {}
 
   private static final List<Terrain> TERRAINS =
       List.of(
-          new Terrain(5 * MS, 2, false),
+          new Terrain(2 * MS, 2, false),
           new Terrain(20 * MS, 1, true),
           new Terrain(150 * MS, 1, false));
 
@@ -73,12 +73,11 @@ public final class MemberFuzzer {
 
   private void infect(Host host) {
     Implant implant = new Implant(host.join(GROUP));
-    implant.tamper((_, frame) -> pass(terrain.thin ? onAThinUplink(frame) : frame));
+    implant.tamper((_, frame) -> pass(frame));
+    if (terrain.thin) {
+      implant.thinUplink(mesh.nowUs(), 16_000);
+    }
     implants.put(host, implant);
-  }
-
-  private static Frame onAThinUplink(Frame frame) {
-    return frame instanceof Attach attach ? new Attach(attach.group(), 100_000) : frame;
   }
 
   private List<Frame> pass(Frame frame) {
@@ -151,7 +150,7 @@ public final class MemberFuzzer {
     if (host.status().groups().stream().anyMatch(group -> group.phase().equals("open"))) {
       View view = implant.view(GROUP);
       Entry entry = Implant.seal(view, choices.below(5), choices.below(4), choices.chunk());
-      implant.say(choices.oneOf(hosts), new Submit(view.id(), List.of(entry)));
+      implant.say(choices.oneOf(hosts), new Submit(view.id(), Priority.NORMAL, List.of(entry)));
     }
   }
 }

@@ -44,10 +44,12 @@ class EarlyAckTest {
 
     View view = new Implant(child).view(GROUP);
     BitSet itself = view.followers().covered();
-    parent.hear(child, new Attach(GROUP, 0));
-    parent.hear(child, new Report(GROUP, view.id(), 0, 0, itself, new BitSet(), 1, Need.NONE));
-    parent.hear(child, new Ack(view.id(), 1));
-    parent.hear(child, new Ack(view.id() + 1, 0));
+    parent.hear(child, new Attach(GROUP));
+    parent.hear(
+        child,
+        new Report(GROUP, view.id(), 1, 0, 0, itself, new BitSet(), new BitSet(), 1, Need.NONE));
+    parent.hear(child, new Ack(view.id(), 1, 1));
+    parent.hear(child, new Ack(view.id() + 1, 1, 0));
     late.forEach(frame -> parent.hear(root, frame));
 
     assertThat(parent.view(GROUP).followers().covered().cardinality()).isEqualTo(2);

@@ -149,7 +149,7 @@ public final class Host implements Effects {
   }
 
   public Contact contact() {
-    return new Contact(name(), settings.site(), address());
+    return new Contact(name(), Fields.get(engine, Station.class).contact().site(), address());
   }
 
   public long rank() {

@@ -88,7 +88,14 @@ public final class Implant {
   /** The node's secrets in the roll call that is under way. */
   public Fold fold(String name) {
     Object rekey = Fields.named(Fields.named(group(name), "seat"), "rekey");
-    return Fields.named(Fields.named(rekey, "rollCall"), "fold");
+    Object attempt = Fields.named(Fields.named(rekey, "phase"), "attempt");
+    return Fields.named(Fields.named(attempt, "rollCall"), "fold");
+  }
+
+  /** The weight of what the attempt under way has fetched of old views. */
+  public int fetchedWeight(String name) {
+    Object rekey = Fields.named(Fields.named(group(name), "seat"), "rekey");
+    return Fields.named(Fields.named(rekey, "flush"), "fetchedWeight");
   }
 
   private Group group(String name) {
@@ -102,7 +109,12 @@ public final class Implant {
 
   /** Hands the engine a frame as if a peer had sent it, however fast. */
   public void hear(Host from, Frame frame) {
-    dispatch.onFrame(links.to(from.contact()), body(Codec.encode(frame)));
+    dispatch.onFrame(links.to(from.contact()), new Reader(Codec.encode(frame)));
+  }
+
+  /** The node takes its uplink to be congested at that many bytes a second, and uses couriers. */
+  public void thinUplink(long nowUs, long rate) {
+    links.budget().controller.adopt(nowUs, rate, nowUs);
   }
 
   /** Every number that the node draws from now on is this one. Its secrets stay random. */
@@ -164,12 +176,7 @@ public final class Implant {
     }
     // Through the codec again, so that the engine gets nothing that the wire could not carry.
     for (Frame replacement : tamperer.replace(link.name(), frame)) {
-      dispatch.onFrame(link, body(Codec.encode(replacement)));
+      dispatch.onFrame(link, new Reader(Codec.encode(replacement)));
     }
-  }
-
-  /** What follows a frame's length. */
-  public static Reader body(byte[] encoded) {
-    return new Reader(encoded, Link.LENGTH_BYTES, encoded.length - Link.LENGTH_BYTES);
   }
 }

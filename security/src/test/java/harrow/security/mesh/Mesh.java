@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 /** A few whole engines on a clock that the test turns, and a network that the attacker owns. */
 public final class Mesh {
   public static final String GROUP = "ops";
-  private static final long NEAR_US = 5 * MS;
+  private static final long DELAY_US = 5 * MS;
 
   /** An engine that asks this often to run again at one instant will never stop asking. */
   private static final int MAX_STEPS_AT_ONE_INSTANT = 10_000;
@@ -46,7 +46,7 @@ public final class Mesh {
   private long nowUs;
 
   public Mesh(long seed) {
-    this(seed, NEAR_US);
+    this(seed, DELAY_US);
   }
 
   /** Every datagram takes that long. */
@@ -70,15 +70,14 @@ public final class Mesh {
     return host;
   }
 
-  /** Members of {@link #GROUP} at one site, in one view and best first: the first is the root. */
+  /**
+   * Members of {@link #GROUP} without labels, in one view and best first: the first is the root.
+   */
   public List<Host> group(String... names) {
     List<Host> members =
-        Stream.of(names)
-            .map(name -> start(enrol(name, "ops*"), "").join(GROUP))
-            .sorted(Comparator.comparingLong(Host::rank))
-            .toList();
+        Stream.of(names).map(name -> start(enrol(name, "ops*"), "").join(GROUP)).toList();
     awaitView(10 * SECOND, members);
-    return members;
+    return members.stream().sorted(Comparator.comparingLong(Host::rank)).toList();
   }
 
   /**

@@ -7,13 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Result;
 import harrow.protocol.frame.Frame;
-import harrow.protocol.frame.RollCallFrame.Tail;
+import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.StreamFrame;
+import harrow.protocol.frame.StreamFrame.Ordered;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A head has passed an install on, and is still fetching the end of the old view (V7). */
+/** A head has passed an install on, and still lacks the end of the old view (V7). */
 class SlowFetchTest {
   private final Mesh mesh = new Mesh(1);
 
@@ -26,19 +27,20 @@ class SlowFetchTest {
 
     Implant implant = new Implant(head);
     List<Frame> frames = new ArrayList<>();
-    implant.record(frames, frame -> !(frame instanceof StreamFrame || frame instanceof Tail));
+    implant.record(frames, frame -> !(frame instanceof StreamFrame));
     root.send(GROUP, "to be fetched");
     mesh.runFor(50 * MS);
     hosts.get(1).leave(GROUP);
-    mesh.await(2 * SECOND, "a fetch", () -> frames.stream().anyMatch(Tail.class::isInstance));
+    mesh.await(2 * SECOND, "an install", () -> frames.stream().anyMatch(Install.class::isInstance));
 
     // A fade has the head tell its child that it is unsure of its way, and then that it is sure.
     mesh.split(List.of(root));
     mesh.runFor(500 * MS);
     mesh.heal();
     mesh.runFor(300 * MS);
+    assertThat(head.view(GROUP)).isNull();
     implant.tamper((_, frame) -> List.of(frame));
-    frames.stream().filter(Tail.class::isInstance).forEach(tail -> implant.hear(root, tail));
+    frames.stream().filter(Ordered.class::isInstance).forEach(run -> implant.hear(root, run));
     mesh.awaitView(SECOND, List.of(root, head, child));
 
     child.send(GROUP, "after");

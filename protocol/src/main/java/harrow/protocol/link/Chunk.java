@@ -1,0 +1,67 @@
+package harrow.protocol.link;
+
+import harrow.protocol.session.Session;
+import harrow.protocol.station.Promised;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+
+/**
+ * A frame, or a piece of one, as it travels in a packet. Any chunk fits the smallest packet, so one
+ * that was lost to a narrow path need not be cut again. A frame's pieces have consecutive numbers.
+ *
+ * @param after how many chunks of the control lane must be handed over before this one
+ */
+record Chunk(
+    boolean control,
+    long number,
+    boolean first,
+    boolean last,
+    long after,
+    byte[] array,
+    int offset,
+    int length) {
+  static final int MAX_OVERHEAD_BYTES = 12;
+  static final int MAX_BYTES =
+      Promised.LEAST_DATAGRAM_BYTES
+          - Session.OVERHEAD_BYTES
+          - Header.MAX_BARE_BYTES
+          - MAX_OVERHEAD_BYTES;
+
+  private static final int CONTROL = 1;
+  private static final int FIRST = 2;
+  private static final int LAST = 4;
+  private static final int AFTER = 8;
+  private static final int LENGTH_SHIFT = 4;
+
+  /** The peer is known to have handed over that many control chunks. */
+  void write(Writer out, long controlDelivered) {
+    boolean waits = after > controlDelivered;
+    out.number(
+            (long) length << LENGTH_SHIFT
+                | (control ? CONTROL : 0)
+                | (first ? FIRST : 0)
+                | (last ? LAST : 0)
+                | (waits ? AFTER : 0))
+        .number(number);
+    if (waits) {
+      out.number(after);
+    }
+    out.raw(array, offset, length);
+  }
+
+  static Chunk read(Reader in) {
+    int flags = in.upTo(Integer.MAX_VALUE);
+    long number = in.number();
+    long after = (flags & AFTER) != 0 ? in.number() : 0;
+    byte[] bytes = in.raw(flags >> LENGTH_SHIFT);
+    return new Chunk(
+        (flags & CONTROL) != 0,
+        number,
+        (flags & FIRST) != 0,
+        (flags & LAST) != 0,
+        after,
+        bytes,
+        0,
+        bytes.length);
+  }
+}

@@ -1,0 +1,257 @@
+package harrow.protocol.link;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.congestion.Budget;
+import harrow.protocol.congestion.CongestionWindow;
+import harrow.protocol.congestion.UplinkController;
+import harrow.protocol.path.PathEstimator;
+import harrow.protocol.path.PathMtu;
+import harrow.protocol.station.Promised;
+
+/**
+ * Reads the peer's headers (L2): keeps its clock to echo, and passes what they show of delay, loss
+ * and size to the estimator and the congestion controllers.
+ */
+final class Path implements Outbound.Fates {
+  /** Light crosses no more than a town in this time, nor a packet more than a local network. */
+  private static final long NEAR_US = 8 * MS;
+
+  private static final long ECHO_LIFE_US = 60 * SECOND;
+
+  /** An echo shows that one packet arrived. No more than this many before it are presumed to. */
+  private static final int HEADERS_PRESUMED = 4;
+
+  final PathMtu mtu = new PathMtu();
+  final CongestionWindow window = new CongestionWindow();
+  private final Uplink uplink;
+  private PathEstimator estimator = new PathEstimator();
+  private Header.Means means = Header.Means.UNKNOWN;
+  private boolean near;
+  private boolean labelled;
+
+  private int peerStamp = Header.NONE;
+  private long peerStampUs = LONG_AGO;
+  private boolean stampWaited;
+  private int clockOffset = Header.NONE;
+  private long echoedUs = LONG_AGO;
+  private long reportedUs = LONG_AGO;
+  private int unechoedHeaders;
+
+  private int arrived;
+  private int arrivedBytes;
+  private int lost;
+  private int largeArrived;
+  private int largeLost;
+  private int arrivedSinceReport;
+  private int lostSinceReport;
+
+  Path(Uplink uplink) {
+    this.uplink = uplink;
+    review();
+  }
+
+  /** Both ends have labels, which override what is measured. */
+  void label(boolean sameSite) {
+    labelled = true;
+    near = sameSite;
+  }
+
+  /** The peer has restarted, on another clock and perhaps in another place. */
+  void startOver() {
+    peerStamp = Header.NONE;
+    clockOffset = Header.NONE;
+    labelled = near = false;
+    estimator = new PathEstimator();
+    review();
+  }
+
+  void onHandshake(long nowUs, long roundTripUs) {
+    estimator.onRoundTrip(nowUs, roundTripUs);
+    classify();
+    if (isFar()) {
+      // No floor is known yet, but whatever exceeds the longest round trip is a queue.
+      controller().onQueue(nowUs, nowUs - roundTripUs, roundTripUs - Promised.LONGEST_RTT_US);
+    }
+  }
+
+  /** Before a flush. */
+  void review() {
+    estimator.assume(uplink.roundTripUs());
+  }
+
+  void onPacketSent() {
+    unechoedHeaders = Math.min(unechoedHeaders + 1, HEADERS_PRESUMED);
+  }
+
+  /**
+   * Returns whether the header echoes a newer packet of ours than any before it.
+   *
+   * @param resumedUs when this node last ran again after a pause. What waited in its socket
+   *     meanwhile is no measure of the path, for it or for the peer.
+   */
+  boolean onHeader(long nowUs, Header header, long resumedUs) {
+    if (stampToEcho(nowUs) == Header.NONE || Header.between(peerStamp, header.stamp()) > 0) {
+      peerStamp = header.stamp();
+      peerStampUs = nowUs;
+      stampWaited = nowUs == resumedUs;
+      means = header.means();
+    }
+    if (header.sizeHeard() > 0) {
+      mtu.onConfirmed(header.sizeHeard());
+    }
+    long sentUs = header.echoedUs(nowUs);
+    if (sentUs <= echoedUs) {
+      return false;
+    }
+    echoedUs = sentUs;
+    if (sentUs < resumedUs || header.held() == Header.UNKNOWN_HOLD) {
+      return true;
+    }
+    int offset = Header.between(header.stamp(), Header.stampAt(nowUs));
+    clockOffset = clockOffset == Header.NONE ? offset & ~1 : clockOffset;
+    estimator.onEcho(
+        nowUs,
+        nowUs - sentUs - (long) header.held() * Header.STAMP_UNIT_US,
+        (long) Header.between(clockOffset, offset) * Header.STAMP_UNIT_US);
+    classify();
+    if (isFar()) {
+      controller().onDelivered(departedUs(sentUs), unechoedHeaders * Budget.HEADER_BYTES);
+    }
+    unechoedHeaders = 0;
+    return true;
+  }
+
+  /** A near path stays so until its round trip doubles, so that none flaps between the two. */
+  private void classify() {
+    near = labelled ? near : estimator.minRttUs() < (near ? 2 : 1) * NEAR_US;
+    if (isFar()) {
+      uplink.onRoundTrip(estimator.longRttUs());
+    }
+  }
+
+  /** After an outage, what was lost says nothing of congestion. */
+  void onReceipts(long nowUs, Header header, Stream stream, boolean afterOutage) {
+    Header.Receipts receipts = header.receipts();
+    if (receipts == null) {
+      return;
+    }
+    arrived = arrivedBytes = lost = largeArrived = largeLost = 0;
+    int inFlightBytes = stream.inFlightBytes();
+    long lostBeforeUs = header.echoedUs(nowUs) - estimator.reorderingUs();
+    stream.controlOut.acknowledge(receipts.control(), lostBeforeUs, this);
+    stream.messagesOut.acknowledge(receipts.messages(), lostBeforeUs, this);
+    if (largeArrived + largeLost > 0) {
+      mtu.onLargePackets(largeArrived > 0);
+    }
+    lost = afterOutage ? 0 : lost;
+    if (arrived + lost > 0) {
+      window.onAcknowledgement(
+          nowUs,
+          new CongestionWindow.Sample(
+              estimator.smoothedRttUs(), inFlightBytes, arrivedBytes, arrived, lost, isQueueing()));
+    }
+    if (isFar()) {
+      report(nowUs);
+    }
+  }
+
+  /** The window is the second line of defence, so it bears half as much again as the uplink. */
+  private boolean isQueueing() {
+    double thinner = Math.min(controller().capacity(), peerRate());
+    return estimator.queueUs() > UplinkController.queueLimitUs(thinner) * 3 / 2;
+  }
+
+  private void report(long nowUs) {
+    arrivedSinceReport += arrived;
+    lostSinceReport += lost;
+    if (lost > 0) {
+      uplink.onLoss(nowUs);
+    }
+    if (echoedUs - reportedUs >= UplinkController.REPORT_US) {
+      reportedUs = echoedUs;
+      controller().onQueue(nowUs, echoedUs, estimator.queueUs());
+      int settled = arrivedSinceReport + lostSinceReport;
+      if (settled > 0) {
+        controller().onLoss(nowUs, echoedUs, lostSinceReport / (double) settled);
+      }
+      arrivedSinceReport = lostSinceReport = 0;
+    }
+  }
+
+  @Override
+  public void onArrived(Outbound.Sent sent) {
+    arrived++;
+    arrivedBytes += sent.chunk.length();
+    largeArrived += sent.inLargePacket ? 1 : 0;
+    if (isFar()) {
+      controller().onDelivered(departedUs(sent.sentUs), sent.chunk.length());
+    }
+  }
+
+  @Override
+  public void onLost(Outbound.Sent sent) {
+    lost++;
+    largeLost += sent.inLargePacket ? 1 : 0;
+  }
+
+  private long departedUs(long sentUs) {
+    return sentUs + Math.min(estimator.queueUs(), estimator.longRttUs() - estimator.minRttUs());
+  }
+
+  private UplinkController controller() {
+    return uplink.budget.controller;
+  }
+
+  int stampToEcho(long nowUs) {
+    return nowUs - peerStampUs < ECHO_LIFE_US ? peerStamp : Header.NONE;
+  }
+
+  /** How long we have had that stamp, in its own units. */
+  int held(long nowUs) {
+    return stampWaited ? Header.UNKNOWN_HOLD : (int) ((nowUs - peerStampUs) / Header.STAMP_UNIT_US);
+  }
+
+  /** When we sent the newest packet that the peer has echoed. */
+  long echoedUs() {
+    return echoedUs;
+  }
+
+  PathEstimator estimator() {
+    return estimator;
+  }
+
+  /** Whether the path leaves the site, or may. */
+  boolean isFar() {
+    return !near;
+  }
+
+  int peerPressure() {
+    return means.pressure();
+  }
+
+  /** What the peer's uplink is known to carry. Until it has said, ours is the best guess. */
+  double peerRate() {
+    return means.rate() > 0 ? means.rate() : controller().knownRate();
+  }
+
+  /**
+   * The same, for handing the peer work. One that has met no limit is still in slow start, and says
+   * four times what it would otherwise. It is believed only as far as our own uplink bears it out.
+   */
+  double courierRate() {
+    double said = peerRate();
+    return means.gapUs() > 0 ? said : Math.max(said / 4, Math.min(said, controller().knownRate()));
+  }
+
+  long peerGapUs() {
+    return isFar() ? Math.min(means.gapUs(), SECOND) : 0;
+  }
+
+  /** How far apart the packets that carry no messages must be, for the poorer of the two ends. */
+  long gapUs() {
+    return isFar() ? Math.max(Math.min(uplink.gapUs(), SECOND), peerGapUs()) : 0;
+  }
+}

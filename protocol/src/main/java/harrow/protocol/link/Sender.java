@@ -1,0 +1,279 @@
+package harrow.protocol.link;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.TICK_US;
+
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Protocol;
+import harrow.protocol.congestion.Budget;
+import harrow.protocol.congestion.UplinkController;
+import harrow.protocol.session.Session;
+import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Pressure;
+import harrow.protocol.station.Promised;
+import harrow.protocol.station.Station;
+import harrow.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Makes one link's packets (L3, L4). {@link Links} says whose turn it is. */
+final class Sender {
+  /** What a link has to send, the most pressing first. */
+  enum Need {
+    CONTROL,
+    PROBE,
+    MESSAGES,
+    COPIES,
+    NOTHING
+  }
+
+  /** RFC 9002's limit on a burst. */
+  private static final int MIN_BURST_BYTES = 10 * Protocol.MAX_DATAGRAM_BYTES;
+
+  private static final byte[] PADDING = new byte[Protocol.MAX_DATAGRAM_BYTES];
+
+  private final Station station;
+  private final Agenda agenda;
+  private final Uplink uplink;
+  private final Path path;
+  private final Watch watch;
+  private final Writer out;
+  private final List<Outbound.Sent> packed = new ArrayList<>(4);
+
+  private long acknowledgeAtUs = NEVER;
+  private int sizeHeard;
+  private long packetUs = LONG_AGO;
+  private long chunksUs = LONG_AGO;
+  private long notesUs = LONG_AGO;
+  private int burstBytes;
+
+  Sender(Station station, Uplink uplink, Path path, Watch watch, Writer scratch) {
+    this.station = station;
+    this.uplink = uplink;
+    this.path = path;
+    this.watch = watch;
+    agenda = station.agenda;
+    out = scratch;
+  }
+
+  void acknowledgeAtOnce() {
+    acknowledgeAtUs = agenda.nowUs();
+  }
+
+  /** A gap is news worth a packet as soon as one may be sent. Otherwise it waits for company. */
+  void acknowledgeSoon(boolean gap) {
+    long delayUs =
+        Math.max(Watch.ACK_DELAY_US + Pressure.restUs(path.peerPressure()), path.gapUs());
+    acknowledgeAtUs =
+        Math.min(acknowledgeAtUs, gap ? packetUs + path.gapUs() : agenda.nowUs() + delayUs);
+  }
+
+  void confirmSize(int bytes) {
+    sizeHeard = bytes;
+  }
+
+  long acknowledgeAtUs() {
+    return acknowledgeAtUs;
+  }
+
+  long lastPacketUs() {
+    return packetUs;
+  }
+
+  /** If it is nothing just yet, there will be a poll when that changes. */
+  Need need(Stream stream) {
+    int window = path.window.bytes();
+    boolean control = stream.controlOut.isReady(window);
+    if (stream.hasNotes() && agenda.due(notesUs + path.gapUs())) {
+      releaseNotes(stream);
+    }
+    if (!control && !stream.messagesOut.isReady(window)) {
+      return hasCopies(stream) && agenda.due(packetUs + TICK_US) ? Need.COPIES : Need.NOTHING;
+    }
+    if (packetUs == agenda.nowUs() && burstBytes >= burstLimit()) {
+      agenda.soon();
+      return Need.NOTHING;
+    }
+    return control ? Need.CONTROL : isGathering(stream) ? Need.NOTHING : Need.MESSAGES;
+  }
+
+  /** The most to send in one poll: twice an even share of the window. */
+  private long burstLimit() {
+    long ticks = Math.max(1, path.estimator().minRttUs() / TICK_US);
+    return Math.max(MIN_BURST_BYTES, 2L * path.window.bytes() / ticks);
+  }
+
+  /** A peer that is short of processor time is sent fewer and fuller packets. */
+  private boolean isGathering(Stream stream) {
+    return path.peerPressure() > 0
+        && stream.messagesOut.queuedBytes() < path.mtu.bytes()
+        && chunksUs < agenda.nowUs()
+        && !agenda.due(chunksUs + TICK_US + Pressure.restUs(path.peerPressure()));
+  }
+
+  private void releaseNotes(Stream stream) {
+    notesUs = stream.hasNotes() ? agenda.nowUs() : notesUs;
+    stream.releaseNotes();
+  }
+
+  /** Whether one may go now. It drops those that have arrived, or that a repair would beat. */
+  private boolean hasCopies(Stream stream) {
+    long staleUs = agenda.nowUs() - path.estimator().smoothedRttUs();
+    while (!stream.copies.isEmpty()
+        && (!stream.copies.element().isOpen() || stream.copies.element().sentUs < staleUs)) {
+      stream.copies.remove();
+    }
+    if (!stream.copies.isEmpty() && !uplink.budget.hasSpare()) {
+      agenda.wakeAt(agenda.nowUs() + uplink.budget.backlogUs());
+      return false;
+    }
+    return !stream.copies.isEmpty();
+  }
+
+  /** Sends one packet, with as many chunks as fit. */
+  void sendChunks(Session session, Stream stream) {
+    boolean overdue = watch.isOverdue();
+    // Should the path have narrowed, these are the packets that must get through.
+    boolean careful = overdue || stream.hasRepairs();
+    int limit =
+        careful ? Promised.LEAST_DATAGRAM_BYTES : Math.min(path.mtu.bytes(), suitableBytes());
+    releaseNotes(stream);
+    begin(stream, overdue, false);
+    fill(stream, stream.controlOut, limit);
+    fill(stream, stream.messagesOut, limit);
+    while (hasCopies(stream)
+        && stream.copies.element().sentUs < agenda.nowUs()
+        && stream.copies.element().chunk.length() <= room(limit)) {
+      pack(stream, stream.copies.remove());
+    }
+    finish(session);
+    if (!careful && limit < suitableBytes() && stream.queuedBytes() > 0) {
+      path.mtu.onWaste(Budget.HEADER_BYTES);
+      probeSize(session, stream);
+    }
+  }
+
+  private int suitableBytes() {
+    UplinkController controller = uplink.budget.controller;
+    return path.isFar() && controller.isLimited()
+        ? UplinkController.packetBytes(controller.capacity())
+        : Protocol.MAX_DATAGRAM_BYTES;
+  }
+
+  private void fill(Stream stream, Outbound lane, int limit) {
+    while (lane.isReady(path.window.bytes())) {
+      boolean repair = lane.hasRepairs();
+      Outbound.Sent sent = repair ? lane.nextRepair(room(limit)) : lane.nextNew(room(limit));
+      if (sent == null) {
+        return;
+      }
+      station.counters.add(Counter.RETRANSMISSIONS, repair ? 1 : 0);
+      pack(stream, sent);
+      if (deservesCopy(sent)) {
+        stream.copies.add(sent);
+      }
+    }
+  }
+
+  /** L4: a second copy costs less than the round trip that it saves, if the budget has room. */
+  private boolean deservesCopy(Outbound.Sent sent) {
+    if (!path.isFar() || sent.urgency == Urgency.ROUTINE || !uplink.isLossy(agenda.nowUs())) {
+      return false;
+    }
+    return sent.urgency != Urgency.MESSAGES
+        || (uplink.budget.hasSpare()
+            && path.gapUs() <= Watch.ACK_DELAY_US
+            && path.window.isCalm(agenda.nowUs()));
+  }
+
+  void sendAcknowledgement(@Nullable Session session, Stream stream) {
+    acknowledgeAtUs = session == null ? NEVER : acknowledgeAtUs;
+    if (session != null) {
+      begin(stream, false, false);
+      finish(session);
+    }
+  }
+
+  /** RFC 9002's probe timeout: one chunk rides along, which saves a round trip if it was lost. */
+  void sendProbe(Session session, Stream stream) {
+    begin(stream, true, false);
+    Outbound.Sent oldest = stream.controlOut.oldestOpen();
+    oldest = oldest != null ? oldest : stream.messagesOut.oldestOpen();
+    if (oldest != null
+        && agenda.nowUs() - oldest.sentUs > path.estimator().longRttUs()
+        && oldest.chunk.length() <= room(Promised.LEAST_DATAGRAM_BYTES)
+        && !watch.isSuspect()
+        && (!path.isFar() || uplink.budget.allows())) {
+      station.counters.count(Counter.RETRANSMISSIONS);
+      pack(stream, oldest);
+    }
+    finish(session);
+  }
+
+  /** Tries a larger packet, if one is due. */
+  void probeSize(Session session, Stream stream) {
+    int bytes = path.mtu.probeBytes(agenda.nowUs(), path.estimator().longRttUs() + 2 * TICK_US);
+    if (bytes > 0) {
+      path.mtu.onProbeSent(agenda.nowUs());
+      begin(stream, true, true);
+      out.raw(PADDING, 0, bytes - Session.OVERHEAD_BYTES - out.size());
+      finish(session);
+    }
+  }
+
+  private void begin(Stream stream, boolean probe, boolean padded) {
+    long nowUs = agenda.nowUs();
+    int echo = path.stampToEcho(nowUs);
+    long rate = path.isFar() ? (long) uplink.budget.controller.knownRate() : 0;
+    Header header =
+        new Header(
+            probe,
+            padded,
+            stream.epoch,
+            Header.stampAt(nowUs),
+            echo,
+            echo == Header.NONE ? 0 : path.held(nowUs),
+            sizeHeard,
+            new Header.Means(agenda.pressure(), rate, uplink.gapUs()),
+            stream.receipts());
+    header.write(out.clear());
+    if (out.size() > Header.MAX_BARE_BYTES && packetUs == nowUs && acknowledgeAtUs == NEVER) {
+      // They have just gone, and would leave no room for the longest chunk.
+      header.withoutReceipts().write(out.clear());
+    }
+  }
+
+  private int room(int limit) {
+    return limit - Session.OVERHEAD_BYTES - out.size() - Chunk.MAX_OVERHEAD_BYTES;
+  }
+
+  private void pack(Stream stream, Outbound.Sent sent) {
+    sent.chunk.write(out, stream.controlOut.acknowledged());
+    sent.sentUs = agenda.nowUs();
+    packed.add(sent);
+  }
+
+  private void finish(Session session) {
+    long nowUs = agenda.nowUs();
+    boolean large = out.size() + Session.OVERHEAD_BYTES > Promised.LEAST_DATAGRAM_BYTES;
+    boolean viewChange = false;
+    for (Outbound.Sent sent : packed) {
+      sent.inLargePacket = large;
+      viewChange |= sent.urgency.compareTo(Urgency.CONTROL) >= 0;
+    }
+    if (!packed.isEmpty()) {
+      watch.detector.onAsked(nowUs);
+      chunksUs = nowUs;
+      packed.clear();
+    }
+    station.counters.add(Counter.REKEY_PACKETS, viewChange ? 1 : 0);
+    burstBytes = (packetUs == nowUs ? burstBytes : 0) + out.size();
+    packetUs = nowUs;
+    acknowledgeAtUs = NEVER;
+    sizeHeard = 0;
+    path.onPacketSent();
+    session.send(out.array(), out.size());
+  }
+}

@@ -1,0 +1,114 @@
+package harrow.protocol.ordering;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.NEVER;
+
+import harrow.protocol.api.Priority;
+import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Promised;
+import java.util.EnumMap;
+import java.util.Map;
+
+/**
+ * Admission control at the source (O8), by a delay-based window as in TCP Vegas. A sender times how
+ * long its messages take to be numbered. While they are late, each one that is numbered earns it
+ * credit for about one more, so the group takes messages in as fast as they become stable and no
+ * faster. Overload then waits at its source, where it can still be refused.
+ *
+ * <p>The sequencer numbers higher priorities first, so each priority sees a delay of its own. What
+ * has been learned outlasts a view.
+ */
+public final class Admission {
+  /**
+   * With many senders even one message each is too much, so each rests for this many times its
+   * lateness.
+   */
+  private static final int RESTS = 3;
+
+  /** A few packets' worth. Less would cost more in headers than it saves in queues. */
+  private static final int LEAST_WINDOW = 4 * Promised.LEAST_DATAGRAM_BYTES;
+
+  /** Lateness is forgotten after this long without a further message. */
+  private static final long MEMORY_US = Promised.HEAL_US;
+
+  /**
+   * The latest message to be numbered.
+   *
+   * @param lateSinceUs when the first of the present run of late ones was numbered
+   */
+  private record Sample(long delayUs, long atUs, long lateSinceUs) {
+    /** As in CoDel, a burst or a stall is no overload: what was sent after it must be late too. */
+    boolean isOverloaded() {
+      return atUs - delayUs > lateSinceUs;
+    }
+  }
+
+  private static final Sample NONE = new Sample(0, LONG_AGO, NEVER);
+
+  private final Agenda agenda;
+  private final Map<Priority, Sample> latest = new EnumMap<>(Priority.class);
+  private long targetUs = Promised.FADE_US;
+
+  public Admission(Agenda agenda) {
+    this.agenda = agenda;
+  }
+
+  /** A message is on time if it takes a round trip, another for a repair, and a fade. */
+  void setRoundTrip(long roundTripUs) {
+    targetUs = Promised.FADE_US + 2 * roundTripUs;
+  }
+
+  void onNumbered(Priority priority, long delayUs) {
+    // Bulk is given no benefit of the doubt.
+    long firstUs = priority == Priority.BULK ? LONG_AGO : agenda.nowUs();
+    long lateSinceUs =
+        delayUs > targetUs ? Math.min(firstUs, sampleOf(priority).lateSinceUs) : NEVER;
+    latest.put(priority, new Sample(delayUs, agenda.nowUs(), lateSinceUs));
+  }
+
+  /**
+   * Whether a message may go out now.
+   *
+   * @param waitingSinceUs when the sender's oldest message that is not yet numbered went out
+   * @param unnumbered the weight of those
+   * @param unstable the weight of those that are numbered and not yet stable
+   */
+  boolean admits(Priority priority, long waitingSinceUs, int unnumbered, int unstable) {
+    if (agenda.nowUs() - waitingSinceUs > 2 * targetUs) {
+      return false;
+    }
+    Sample sample = sampleOf(priority);
+    // Bulk always starts slowly, so that a flood of it is still small when it is first found late.
+    if (!sample.isOverloaded() && priority != Priority.BULK) {
+      return true;
+    }
+    long earned = 2L * unstable * targetUs / Math.max(targetUs, sample.delayUs);
+    if (priority != Priority.BULK) {
+      return unnumbered <= LEAST_WINDOW + earned;
+    }
+    return unnumbered > 0 ? unnumbered <= earned : agenda.due(sample.atUs + restUs(sample));
+  }
+
+  /**
+   * How long a send is likely to be held behind so many windows' worth, if its priority is
+   * overloaded.
+   */
+  long expectedWaitUs(Priority priority, int windows) {
+    Sample sample = sampleOf(priority);
+    if (!sample.isOverloaded()) {
+      return 0;
+    }
+    return Math.max(0, sample.atUs + restUs(sample) - agenda.nowUs()) + windows * sample.delayUs;
+  }
+
+  private long restUs(Sample sample) {
+    return sample.lateSinceUs == LONG_AGO
+        ? Math.clamp(RESTS * (sample.delayUs - targetUs), 0, sample.delayUs)
+        : 0;
+  }
+
+  private Sample sampleOf(Priority priority) {
+    Sample sample = latest.getOrDefault(priority, NONE);
+    return agenda.nowUs() - sample.atUs < MEMORY_US ? sample : NONE;
+  }
+}

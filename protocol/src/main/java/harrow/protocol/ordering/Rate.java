@@ -1,0 +1,36 @@
+package harrow.protocol.ordering;
+
+import static harrow.protocol.station.Agenda.SECOND;
+
+/**
+ * How fast a total grows: a moving average over a second, which stands still while the total does.
+ */
+final class Rate {
+  private static final long SAMPLE_US = SECOND / 10;
+
+  private double perSecond;
+  private long sampledUs;
+  private long sampledTotal;
+
+  Rate(long nowUs) {
+    sampledUs = nowUs;
+  }
+
+  void reach(long nowUs, long total) {
+    long elapsedUs = nowUs - sampledUs;
+    if (total > sampledTotal && elapsedUs >= SAMPLE_US) {
+      double latest = (total - sampledTotal) * (double) SECOND / elapsedUs;
+      perSecond += (latest - perSecond) * Math.min(1, elapsedUs / (double) SECOND);
+      sampledUs = nowUs;
+      sampledTotal = total;
+    }
+  }
+
+  void assume(double rate) {
+    perSecond = rate;
+  }
+
+  double perSecond() {
+    return perSecond;
+  }
+}

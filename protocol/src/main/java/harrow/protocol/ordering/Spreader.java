@@ -1,0 +1,239 @@
+package harrow.protocol.ordering;
+
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.frame.Codec;
+import harrow.protocol.frame.Entry;
+import harrow.protocol.frame.StreamFrame.Ordered;
+import harrow.protocol.frame.StreamFrame.Shared;
+import harrow.protocol.frame.StreamFrame.Unreachable;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.link.Urgency;
+import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Promised;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Sends a view's order down to a member's children, as fast as their links and the uplink take it
+ * (O10). What a courier was given is sent again only on evidence that it was lost, and never for
+ * being late: lateness must not add load.
+ */
+final class Spreader {
+  /** What a copy costs beyond its frame: its packet's headers, and those of the link's receipt. */
+  private static final int PACKET_BYTES = 64;
+
+  /** A batch for far children is what all their copies take in this time, but fills a packet. */
+  private static final long BATCH_US = Promised.FADE_US / 2;
+
+  private static final int MIN_BATCH_WEIGHT = 400;
+
+  /** Should a courier fail and not say so, this long without any progress is the evidence. */
+  private static final long STALLED_US = Promised.SPLIT_US / 2;
+
+  /** A child that waits for no message of its own is told what is stable only to trim its log. */
+  private static final long TRIM_US = 2 * SECOND;
+
+  private final Agenda agenda;
+  private final Links links;
+  private final long view;
+  private final Log log;
+  private final Followers followers;
+  private final List<Follower> level = new ArrayList<>();
+  private long stable;
+  private long end;
+  private long spreadUs = Agenda.LONG_AGO;
+
+  /** Within one feed, the frames made so far, by the position before their first entry. */
+  private final Map<Long, byte[]> frames = new HashMap<>();
+
+  Spreader(Agenda agenda, Links links, long view, Log log, Followers followers) {
+    this.agenda = agenda;
+    this.links = links;
+    this.view = view;
+    this.log = log;
+    this.followers = followers;
+  }
+
+  void onUnreachable(Link from, Unreachable news) {
+    if (followers.find(from) instanceof Follower courier) {
+      courier.unreachable = news.places();
+      courier.recallErrands(other -> news.places().get(other.place));
+    }
+  }
+
+  /** How much more the sequencer should number. What cannot be sent yet is better left waiting. */
+  long appetite() {
+    long most = Long.MAX_VALUE;
+    for (Follower follower : followers.all()) {
+      if (follower.link.isFar() && !follower.link.isSuspect()) {
+        if (follower.sent >= log.end() || follower.link.room() == 0) {
+          // On a thin uplink, what comes within one gap shares its packets and their receipts.
+          return agenda.due(spreadUs + links.gapUs()) ? links.budget().room(links.gapUs()) : 0;
+        }
+        most = 0;
+      }
+    }
+    return most;
+  }
+
+  /** Sends each child what it lacks up to that position, and returns whether more is waiting. */
+  boolean feed(long upTo, long stableNow) {
+    end = Math.min(upTo, log.end());
+    stable = stableNow;
+    for (Follower follower : followers.all()) {
+      reviewErrands(follower);
+    }
+    boolean behind = false;
+    for (Follower follower : followers.all()) {
+      follower.sent = Math.max(follower.sent, log.start());
+      while (!follower.link.isFar() && isHungry(follower)) {
+        List<Entry> batch = log.batch(follower.sent, end);
+        send(follower, batch, frames.computeIfAbsent(follower.sent, after -> encode(after, batch)));
+      }
+      behind |= follower.sent < end;
+    }
+    frames.clear();
+    while (behind && findLevel()) {
+      spreadToLevel();
+    }
+    behind = false;
+    for (Follower follower : followers.all()) {
+      behind |= follower.sent < end;
+      tell(follower);
+      if (follower.acknowledged < follower.sent) {
+        follower.link.expect();
+      }
+    }
+    return behind;
+  }
+
+  private void reviewErrands(Follower follower) {
+    while (!follower.errands.isEmpty() && follower.errands.element().upTo() <= stable) {
+      follower.errands.remove();
+    }
+    if (!follower.errands.isEmpty() && follower.link.isSuspect()) {
+      follower.recallErrands(_ -> true);
+      follower.errands.clear();
+    }
+    if (follower.acknowledged >= follower.entrusted) {
+      follower.acknowledgedUs = agenda.nowUs();
+    } else if (agenda.due(follower.acknowledgedUs + STALLED_US + 2 * follower.link.longRttUs())
+        && links.budget().hasSpare()) {
+      follower.sent = follower.entrusted = follower.acknowledged;
+    }
+  }
+
+  private boolean isHungry(Follower follower) {
+    return follower.sent < end && !follower.link.isSuspect() && follower.link.room() > 0;
+  }
+
+  /** Gathers the far children that are furthest behind, of whom at least one can be sent to. */
+  private boolean findLevel() {
+    long after = Long.MAX_VALUE;
+    for (Follower follower : followers.all()) {
+      after = follower.link.isFar() && isHungry(follower) ? Math.min(after, follower.sent) : after;
+    }
+    level.clear();
+    for (Follower follower : followers.all()) {
+      if (follower.sent == after && follower.link.isFar() && !follower.link.isSuspect()) {
+        level.add(isHungry(follower) ? 0 : level.size(), follower);
+      }
+    }
+    level.subList(Math.min(level.size(), Shared.MAX_ONWARD), level.size()).clear();
+    return !level.isEmpty();
+  }
+
+  /** Sends one batch. It stops where other children are, so that they join up. */
+  private void spreadToLevel() {
+    long after = level.getFirst().sent;
+    long upTo = end;
+    spreadUs = agenda.nowUs();
+    for (Follower follower : followers.all()) {
+      upTo = follower.sent > after ? Math.min(upTo, follower.sent) : upTo;
+    }
+    double rate = links.budget().knownRate();
+    long weight = (long) (rate * BATCH_US / SECOND / level.size());
+    List<Entry> batch =
+        log.batch(after, upTo, Math.clamp(weight, MIN_BATCH_WEIGHT, Log.BATCH_WEIGHT));
+    byte[] frame = encode(after, batch);
+    int bytes = frame.length + PACKET_BYTES;
+    long backlogUs = links.budget().backlogUs();
+    if (backlogUs + level.size() * Broadcast.timeUs(bytes, rate) < Broadcast.HANDLING_US) {
+      level.stream().filter(this::isHungry).toList().forEach(each -> send(each, batch, frame));
+      return;
+    }
+    forgiveCouriers();
+    List<Broadcast.Child> children = level.stream().map(this::describe).toList();
+    for (Broadcast.Share share : Broadcast.plan(children, bytes, backlogUs, rate)) {
+      Follower courier = followerAt(share.courier.place());
+      send(courier, batch, share.onward.isEmpty() ? frame : entrust(courier, share, after, batch));
+    }
+  }
+
+  /** Known rates are cautious, so under load every courier falls behind. Only the order matters. */
+  private void forgiveCouriers() {
+    long leastUs = level.stream().mapToLong(follower -> follower.busyUntilUs).min().orElseThrow();
+    long excessUs = leastUs - agenda.nowUs() - Promised.FADE_US;
+    if (excessUs > 0) {
+      followers.all().forEach(follower -> follower.busyUntilUs -= excessUs);
+    }
+  }
+
+  private Broadcast.Child describe(Follower follower) {
+    long hopUs = follower.link.minRttUs() / 2 + Broadcast.HANDLING_US;
+    long busyUs = Math.max(0, follower.busyUntilUs - agenda.nowUs());
+    return new Broadcast.Child(
+        follower.place,
+        isHungry(follower),
+        hopUs + busyUs,
+        follower.link.peerRate(),
+        follower.unreachable);
+  }
+
+  private byte[] entrust(Follower courier, Broadcast.Share share, long after, List<Entry> batch) {
+    List<Follower> onward = new ArrayList<>();
+    BitSet places = new BitSet();
+    for (Broadcast.Child child : share.onward) {
+      Follower follower = followerAt(child.place());
+      follower.advance(batch);
+      follower.entrusted = Math.max(follower.entrusted, follower.sent);
+      onward.add(follower);
+      places.set(child.place());
+    }
+    courier.errands.add(new Follower.Errand(after, after + batch.size(), onward));
+    courier.busyUntilUs =
+        agenda.nowUs() + share.doneUs - courier.link.minRttUs() / 2 - Broadcast.HANDLING_US;
+    return Codec.encode(new Shared(new Ordered(view, after + 1, stable, batch), places));
+  }
+
+  private Follower followerAt(int place) {
+    return level.stream().filter(follower -> follower.place == place).findAny().orElseThrow();
+  }
+
+  private byte[] encode(long after, List<Entry> batch) {
+    return Codec.encode(new Ordered(view, after + 1, stable, batch));
+  }
+
+  private void send(Follower follower, List<Entry> batch, byte[] frame) {
+    follower.link.send(frame, Urgency.MESSAGES);
+    follower.advance(batch);
+    follower.toldStable = stable;
+    follower.toldUs = agenda.nowUs();
+  }
+
+  /** News of stability goes alone only where someone awaits it. */
+  private void tell(Follower follower) {
+    boolean untrimmed =
+        follower.entrusted > follower.toldStable && agenda.nowUs() - follower.toldUs > TRIM_US;
+    if (follower.toldStable < (untrimmed ? stable : Math.min(stable, follower.awaited))) {
+      new Ordered(view, 0, stable, List.of()).postTo(follower.link);
+      follower.toldStable = stable;
+      follower.toldUs = agenda.nowUs();
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package harrow.protocol.overlay;
+
+import harrow.protocol.frame.TreeFrame.Place;
+import harrow.protocol.link.Link;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * A member that could be this one's parent, and where it was last said to hang.
+ *
+ * @param invites it thinks that this member needs it
+ */
+record Offer(Link link, Place place, boolean invites, long atUs) {
+  /** One of which nothing is known but that its root is no worse than that rank. */
+  static Offer ofRank(Link link, long rank, long atUs) {
+    return new Offer(link, new Place(List.of(rank), false), false, atUs);
+  }
+
+  /**
+   * The best first, for a member of that rank. A better member of its own site comes before all
+   * else, so that a site needs one far link. Then the better root wins, and then the shorter path.
+   */
+  static Comparator<Offer> orderFor(long rank) {
+    return Comparator.<Offer, Boolean>comparing(offer -> offer.link.isFar() || offer.rank() > rank)
+        .thenComparingLong(Offer::root)
+        .thenComparingInt(offer -> offer.place.sure() ? offer.place.path().size() : Place.MAX_DEPTH)
+        .thenComparingLong(Offer::rank);
+  }
+
+  long root() {
+    return place.surestRoot();
+  }
+
+  long rank() {
+    return place.path().getLast();
+  }
+
+  /** Whether hanging from it would bring a member of that rank under a better root, loop-free. */
+  boolean suits(long rank) {
+    return root() < rank && (!place.sure() || place.canCarry(rank));
+  }
+}

@@ -1,0 +1,274 @@
+package harrow.protocol.overlay;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+
+import harrow.protocol.frame.TreeFrame.Check;
+import harrow.protocol.frame.TreeFrame.Hello;
+import harrow.protocol.frame.TreeFrame.Sighted;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Promised;
+import harrow.protocol.station.Station;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Trades places with members that are not neighbours, and keeps what they have lately offered. */
+public final class Offers {
+  /** Overflow forgets the one with the worst root. */
+  private static final int MAX_OFFERS = 32;
+
+  private final Station station;
+  private final Agenda agenda;
+  private final Links links;
+  private final Tree tree;
+  private final Map<Link, Offer> byLink = new LinkedHashMap<>();
+
+  /**
+   * Those that have invited us and wait to hear our place, once we have made sure that the root is
+   * there.
+   */
+  private final List<Offer> inviters = new ArrayList<>(0);
+
+  /** Those that we have invited to hang from us, and until when each is waited for. */
+  private final Map<Link, Long> guests = new LinkedHashMap<>();
+
+  private long checkedUs = LONG_AGO;
+
+  private long passedUpUs = LONG_AGO;
+
+  public Offers(Station station, Links links, Tree tree) {
+    this.station = station;
+    this.links = links;
+    this.tree = tree;
+    agenda = station.agenda;
+  }
+
+  /** That node may be a member, and in another tree. */
+  public void greet(Link link) {
+    new Hello(tree.group(), tree.place(), false).sendTo(link);
+  }
+
+  void invite(Link link) {
+    new Hello(tree.group(), tree.place(), true).sendTo(link);
+  }
+
+  public void onHello(Link from, Hello hello) {
+    Offer offer = new Offer(from, hello.place(), hello.invites(), agenda.nowUs());
+    add(offer);
+    if (offer.root() <= tree.place().root()) {
+      guests.remove(from);
+    }
+    Link parent = tree.parentLink();
+    if (hello.invites() && parent != null && offer.root() >= tree.place().root()) {
+      // We may have lost the same node, and not know it yet.
+      parent.probe();
+      if (inviters.size() < MAX_OFFERS) {
+        inviters.add(offer);
+      }
+      if (offer.root() > tree.place().root()) {
+        check(parent);
+      }
+    } else if (offer.root() > tree.place().surestRoot()
+        || (hello.invites() && offer.root() == tree.place().root())) {
+      greet(from);
+    }
+  }
+
+  public void onCheck(Tree.Child from) {
+    if (tree.parentLink() instanceof Link parent) {
+      check(parent);
+    } else {
+      from.led = false;
+    }
+  }
+
+  private void check(Link parent) {
+    if (agenda.nowUs() - checkedUs >= parent.longRttUs()) {
+      checkedUs = agenda.nowUs();
+      new Check(tree.group()).sendTo(parent);
+    }
+  }
+
+  /** Invites a member that has no other way to our root. A roll call will wait for it. */
+  void invitePressingly(Link link) {
+    invite(link);
+    guests.put(link, agenda.nowUs() + Promised.FADE_US / 2 + 2 * link.longRttUs());
+  }
+
+  /**
+   * Whether a member that has been called should put off its answer, for one that would otherwise
+   * need a view change more. The call itself shows that the root is there.
+   */
+  public boolean awaitsGuests() {
+    answerInviters(Agenda.NEVER);
+    reviewGuests();
+    return !guests.isEmpty();
+  }
+
+  private void reviewGuests() {
+    guests
+        .entrySet()
+        .removeIf(guest ->
+            tree.child(guest.getKey()) != null
+                || guest.getKey().isSuspect()
+                || agenda.due(guest.getValue()));
+  }
+
+  /**
+   * Tells those who invited us, and whom we have not joined, where we hang.
+   *
+   * @param sureUs when the root is last known to have been there
+   */
+  private void answerInviters(long sureUs) {
+    for (Iterator<Offer> each = inviters.iterator(); each.hasNext(); ) {
+      Offer inviter = each.next();
+      boolean linked = tree.child(inviter.link()) != null || tree.isParent(inviter.link());
+      if (linked || inviter.atUs() < staleUs()) {
+        each.remove();
+      } else if (tree.place().sure() && inviter.atUs() < sureUs && !tree.isBackup(inviter.link())) {
+        each.remove();
+        if (inviter.root() > tree.place().root()) {
+          invitePressingly(inviter.link());
+        } else {
+          greet(inviter.link());
+        }
+      }
+    }
+  }
+
+  private long staleUs() {
+    return agenda.nowUs() - 2 * Promised.FADE_US - 3 * tree.roundTripUs();
+  }
+
+  public void onSighted(Sighted sighted) {
+    Link parent = tree.parentLink();
+    if (parent != null) {
+      passUp(sighted, parent);
+    } else if (!sighted.contact().name().equals(station.contact().name())
+        && links.hasRoomFor(sighted.contact())) {
+      add(Offer.ofRank(links.to(sighted.contact()), sighted.root(), agenda.nowUs()));
+    }
+  }
+
+  /** A repeated offer keeps its age, or a member that is often greeted would wait for ever. */
+  void add(Offer offer) {
+    Offer former = byLink.get(offer.link());
+    boolean same = former != null && former.root() == offer.root() && !offer.invites();
+    byLink.put(offer.link(), same ? former : offer);
+    if (byLink.size() > MAX_OFFERS) {
+      byLink.values().stream()
+          .max(Comparator.comparingLong(Offer::root))
+          .ifPresent(worst -> withdraw(worst.link()));
+    }
+    agenda.soon();
+  }
+
+  /** What it said of its place no longer holds. */
+  public void withdraw(Link link) {
+    byLink.remove(link);
+  }
+
+  boolean has(Link link) {
+    return byLink.containsKey(link);
+  }
+
+  void poll() {
+    if (!byLink.isEmpty() || !inviters.isEmpty() || !guests.isEmpty()) {
+      // An invitation comes in troubled times, and its sender may soon lose the root too.
+      long unsureUs = agenda.nowUs() - Promised.FADE_US - tree.roundTripUs();
+      long staleUs = staleUs();
+      byLink
+          .values()
+          .removeIf(offer ->
+              offer.atUs() < (offer.invites() && offer.place().sure() ? unsureUs : staleUs)
+                  || tree.edge(offer.link()) != null);
+      answerInviters(tree.parent() instanceof Tree.Edge parent ? parent.ledUs : Agenda.NEVER);
+      reviewGuests();
+    }
+  }
+
+  /** Whether the parent is suspect, or has let one probe go by since another member missed it. */
+  boolean isInDoubt(Link parent) {
+    for (Offer offer : byLink.values()) {
+      if (offer.invites()
+          && offer.root() >= tree.place().root()
+          && !parent.hasAnswered(offer.atUs())
+          && agenda.due(parent.answerDueUs(offer.atUs(), tree.roundTripUs()))) {
+        return true;
+      }
+    }
+    return parent.isSuspect();
+  }
+
+  /** Those that could replace a parent just now. */
+  List<Offer> usable() {
+    return byLink.values().stream()
+        .filter(offer -> offer.suits(tree.rank()) && isTwoWay(offer))
+        .toList();
+  }
+
+  /** The best offer of a better root than this tree's, and of those, one that is known to work. */
+  @Nullable Offer betterTree() {
+    Offer best = null;
+    for (Offer offer : byLink.values()) {
+      if (offer.root() < tree.place().root()
+          && offer.suits(tree.rank())
+          && (best == null || isAhead(offer, best))) {
+        best = offer;
+      }
+    }
+    return best;
+  }
+
+  /** An invitation from higher up in this same tree, if there is one. */
+  @Nullable Offer shortcut() {
+    for (Offer offer : byLink.values()) {
+      if (offer.invites()
+          && offer.place().sure()
+          && offer.root() == tree.place().root()
+          && offer.place().path().size() + 1 < tree.place().path().size()) {
+        return offer;
+      }
+    }
+    return null;
+  }
+
+  private boolean isAhead(Offer offer, Offer other) {
+    boolean ready = offer.invites() || (tree.isRoot() && isTwoWay(offer));
+    boolean otherReady = other.invites() || (tree.isRoot() && isTwoWay(other));
+    return ready != otherReady ? ready : Offer.orderFor(tree.rank()).compare(offer, other) < 0;
+  }
+
+  /**
+   * Whether its sender has heard us about as lately as the round trip lets us know. Across a
+   * one-way cut we are still greeted, and a move would cost a whole verdict. Nobody is invited who
+   * was not just heard. If in doubt, it is asked.
+   */
+  boolean isTwoWay(Offer offer) {
+    Link link = offer.link();
+    if ((offer.invites() || link.hasAnswered(offer.atUs() - link.longRttUs()))
+        && !link.isSuspect()
+        && !link.isDown()) {
+      return true;
+    }
+    link.probe();
+    return false;
+  }
+
+  void passUp(Offer offer, Link parent) {
+    passUp(new Sighted(tree.group(), offer.link().contact(), offer.root()), parent);
+  }
+
+  private void passUp(Sighted sighted, Link parent) {
+    if (agenda.nowUs() - passedUpUs >= Promised.FADE_US + tree.roundTripUs()) {
+      passedUpUs = agenda.nowUs();
+      sighted.sendTo(parent);
+    }
+  }
+}

@@ -1,0 +1,248 @@
+package harrow.protocol.overlay;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.NEVER;
+
+import harrow.protocol.frame.TreeFrame.Lead;
+import harrow.protocol.frame.TreeFrame.Place;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Shape;
+import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Promised;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses a member's parent. It is a path-vector spanning tree, as in RPL: the best {@link Offer}
+ * wins, and a path that lists a member cannot carry it. A member moves for three reasons.
+ *
+ * <ul>
+ *   <li>Its parent is suspect (T5). It searches at once, while the fade is still being ridden out,
+ *       so the tree is mended by the time of the verdict.
+ *   <li>It has met a tree with a better root (T6).
+ *   <li>All is well, and it is not under its ideal parent (T2).
+ * </ul>
+ */
+public final class ParentSelector {
+  private static final long MAX_RETRY_US = 3 * Promised.HEAL_US;
+
+  /** How many of those whom a search would try first are dialled beforehand. */
+  private static final int STANDBYS = 3;
+
+  private final Agenda agenda;
+  private final Links links;
+  private final Tree tree;
+  private final Offers offers;
+  private final Set<Link> ruledOut = new HashSet<>();
+  private @Nullable Shape shape;
+  private @Nullable Member ideal;
+  private @Nullable Sweep search;
+  private long searchUs;
+  private long triedIdealUs = LONG_AGO;
+  private boolean approaching;
+  private long retryUs;
+  private long standbysUs = NEVER;
+
+  public ParentSelector(Agenda agenda, Links links, Tree tree, Offers offers) {
+    this.agenda = agenda;
+    this.links = links;
+    this.tree = tree;
+    this.offers = offers;
+  }
+
+  /** A new view has brought a new roster. */
+  public void reshape(Shape newShape) {
+    shape = newShape;
+    ideal = newShape.parent();
+    search = null;
+    ruledOut.clear();
+    triedIdealUs = LONG_AGO;
+    approaching = false;
+    retryUs = Promised.FADE_US;
+    standbysUs = agenda.nowUs() + Promised.SPLIT_US / 2;
+  }
+
+  /** That node has refused us, or left. */
+  public void ruleOut(Link link) {
+    ruledOut.add(link);
+    offers.withdraw(link);
+  }
+
+  /** The view is the one that is open here, or 0. A move would lose a roll call under way. */
+  public void poll(long view, boolean inRollCall) {
+    offers.poll();
+    Tree.Edge parent = tree.parent();
+    if (inRollCall && tree.backup() != null) {
+      return;
+    }
+    if (tree.isSearching() || (parent != null && offers.isInDoubt(parent.link))) {
+      replace(parent);
+    } else if (parent == null || parent.lead != null) {
+      // A search is not over until the new parent has taken us.
+      ruledOut.clear();
+      if (search != null) {
+        search = null;
+        tree.dropBackup();
+      }
+      if (!inRollCall && offers.shortcut() instanceof Offer shortcut) {
+        // Whoever invites us is waiting, and its roll call may have passed our parent by.
+        tree.attach(shortcut);
+        tree.promote();
+      } else if (!inRollCall && !merge(parent) && parent != null) {
+        improve(parent, parent.view == view ? view : 0);
+      }
+    }
+  }
+
+  /** Whether a search has gone past the local network with no better member in it. */
+  boolean headsItsSite() {
+    return search != null && agenda.due(searchUs + Sweep.WAVE_US) && !hasNearParent();
+  }
+
+  /** Whether the parent, or the backup that may replace it, is of this site. */
+  boolean hasNearParent() {
+    Tree.Edge edge = tree.backup() != null ? tree.backup() : tree.parent();
+    return edge != null && !edge.link.isFar() && !offers.isInDoubt(edge.link);
+  }
+
+  /** Whether a search has found nobody so far, so that this member may soon be the root. */
+  boolean findsNobody() {
+    Link parent = tree.parentLink();
+    return headsItsSite() && tree.backup() == null && (parent == null || parent.isSuspect());
+  }
+
+  private void replace(Tree.@Nullable Edge parent) {
+    if (search == null) {
+      search = new Sweep(agenda, links);
+      searchUs = agenda.nowUs();
+    }
+    Tree.Edge backup = tree.backup();
+    Offer taken = backup == null || backup.link.isSuspect() ? null : backup.asOffer();
+    search.poll(candidates(taken));
+    List<Offer> all = new ArrayList<>(offers.usable());
+    for (Sweep.Target target : search.targets()) {
+      if (target.hasAnswered() && !offers.has(target.link)) {
+        all.add(Offer.ofRank(target.link, target.member.rank(), target.sinceUs));
+      }
+    }
+    all.removeIf(offer -> tree.edge(offer.link()) != null || ruledOut.contains(offer.link()));
+    Offer best = all.stream().min(Offer.orderFor(tree.rank())).orElse(null);
+    if (best != null && (taken == null || Offer.orderFor(tree.rank()).compare(best, taken) < 0)) {
+      tree.attach(best);
+      if (parent == null) {
+        tree.promote();
+      }
+    } else if (taken != null
+        && backup != null
+        && backup.lead != null
+        && taken.place().sure()
+        && taken.root() <= tree.place().root()) {
+      tree.promote();
+    } else if (parent == null && !search.isPending(tree.roundTripUs())) {
+      tree.endSearch();
+    }
+  }
+
+  /** The members that outrank this one, as far as they could beat the offer that it has taken. */
+  private List<Member> candidates(@Nullable Offer taken) {
+    if (shape == null) {
+      return List.of();
+    }
+    List<Member> all =
+        new ArrayList<>(shape.inTurn(shape.betters(), Sweep.depth(links), Sweep.MAX_TARGETS));
+    all.removeIf(member -> ruledOut.contains(links.to(member.contact())));
+    if (taken != null) {
+      String site = shape.me().contact().site();
+      all.removeIf(member ->
+          member.contact().site().equals(site)
+              ? !taken.link().isFar() && member.rank() > taken.rank()
+              : !taken.link().isFar() || member.rank() > taken.root());
+    }
+    return all;
+  }
+
+  /**
+   * A root moves its whole tree, whose view goes on undisturbed. Any other member tells its root,
+   * and moves only if the root cannot, or its child has. Its former parent must then follow it.
+   */
+  private boolean merge(Tree.@Nullable Edge parent) {
+    Offer offer = offers.betterTree();
+    if (offer == null) {
+      return false;
+    }
+    long rootsTurnUs = Promised.FADE_US + 2 * tree.roundTripUs();
+    if (parent != null && !offer.invites() && !agenda.due(offer.atUs() + rootsTurnUs)) {
+      offers.passUp(offer, parent.link);
+    } else if (offers.isTwoWay(offer)) {
+      tree.attach(offer);
+      tree.promote();
+      if (parent != null) {
+        offers.invitePressingly(parent.link);
+      }
+    }
+    return true;
+  }
+
+  /** Moves to the ideal parent, make before break, if that is in the same view and tree. */
+  private void improve(Tree.Edge parent, long view) {
+    Tree.Edge backup = tree.backup();
+    if (backup != null) {
+      if (isAsGood(backup, view)) {
+        tree.promote();
+      } else if (view == 0 || agenda.due(backup.sinceUs + Promised.SPLIT_US / 2)) {
+        tree.dropBackup();
+      }
+    } else if (view != 0 && shape != null && tree.place().root() == shape.root().rank()) {
+      if (ideal != null && !ideal.name().equals(parent.link.name())) {
+        approach(ideal);
+      }
+      dialStandbys(shape);
+    }
+  }
+
+  private boolean isAsGood(Tree.Edge backup, long view) {
+    Lead lead = backup.lead;
+    Place place = backup.place;
+    return lead != null
+        && lead.open()
+        && lead.view() == view
+        && !backup.declined
+        && place.sure()
+        && place.root() == tree.place().root();
+  }
+
+  private void approach(Member member) {
+    Link link = links.to(member.contact());
+    if (approaching && link.hasAnswered(triedIdealUs)) {
+      approaching = false;
+      tree.attach(Offer.ofRank(link, member.rank(), agenda.nowUs()));
+    } else if (agenda.due(triedIdealUs + retryUs)) {
+      approaching = true;
+      retryUs = Math.min(MAX_RETRY_US, 2 * retryUs);
+      triedIdealUs = agenda.nowUs();
+      link.expectRun(member.origin().run());
+      link.probe();
+      agenda.soon();
+    }
+  }
+
+  /** Left until a fault, everyone's handshakes would come at once and crowd out the roll call. */
+  private void dialStandbys(Shape current) {
+    if (agenda.nowUs() >= standbysUs) {
+      standbysUs = agenda.nowUs() + 4 * MAX_RETRY_US;
+      for (Member member : current.inTurn(current.betters(), 0, STANDBYS)) {
+        Link link = links.to(member.contact());
+        link.expectRun(member.origin().run());
+        if (!link.hasSession()) {
+          link.probeAtLeisure();
+          standbysUs = agenda.nowUs() + Promised.HEAL_US;
+        }
+      }
+    }
+  }
+}
