@@ -1,5 +1,6 @@
 package harrow.protocol.directory;
 
+import harrow.protocol.path.PathEstimator;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
 
@@ -70,6 +71,12 @@ public final class SiteFinder {
       return;
     }
     SiteName before = mine();
+    boolean agreed = theirs.term() == term && theirs.name().equals(before.name());
+    if (!agreed && !from.hasAnswered(station.nowUs() - PathEstimator.JITTER_US)) {
+      // An idle link may have been near long ago. The peer's reply shows whether it still is.
+      before.postTo(from);
+      return;
+    }
     if (theirs.term() > term) {
       stand(theirs.term());
     }
@@ -80,8 +87,7 @@ public final class SiteFinder {
     sharedSinceUs = Math.min(sharedSinceUs, station.nowUs());
     if (term != before.term() || !mine().name().equals(before.name())) {
       flood();
-    } else if (from.contact().site().isEmpty()
-        && !theirs.name().equals(before.name())
+    } else if (!agreed
         && BEST_FIRST.compare(before, theirs) < 0) {
       before.sendTo(from);
     }

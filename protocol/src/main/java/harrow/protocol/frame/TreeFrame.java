@@ -72,7 +72,11 @@ public sealed interface TreeFrame extends Frame.ForGroup {
 
     /** Whether a member can hang from here without closing a loop or outranking the root. */
     public boolean canCarry(long rank) {
-      return root() < rank && depthOf(rank) < 0 && path.size() < MAX_DEPTH;
+      return root() < rank && isLoopFree(rank);
+    }
+
+    public boolean isLoopFree(long rank) {
+      return depthOf(rank) < 0 && path.size() < MAX_DEPTH;
     }
 
     void write(Writer out) {

@@ -61,10 +61,16 @@ final class Outbound {
     endNumber += Math.max(1, Math.ceilDiv(frame.length, Chunk.MAX_BYTES));
   }
 
-  /** Whether there is a repair, or a new chunk, that a window of that size allows. */
+  /**
+   * Whether there is a repair, or a new chunk, that a window of that size allows. As in RFC 6675 the
+   * first hole is filled whatever the window: until it is, a receipt may be too short to speak of
+   * the chunks that take the window up.
+   */
   boolean isReady(int windowBytes) {
-    return inFlightBytes < windowBytes
-        && (hasRepairs() || (!queue.isEmpty() && inFlight.size() < MAX_IN_FLIGHT));
+    if (hasRepairs()) {
+      return inFlightBytes < windowBytes || inFlight.element().lost;
+    }
+    return inFlightBytes < windowBytes && !queue.isEmpty() && inFlight.size() < MAX_IN_FLIGHT;
   }
 
   boolean hasRepairs() {

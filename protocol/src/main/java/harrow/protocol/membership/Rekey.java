@@ -98,9 +98,8 @@ final class Rekey {
 
   private void onCall(Link from, Call call) {
     boolean fresh = !taken.contains(call.attempt()) && call.depth() < Place.MAX_DEPTH;
-    Link parent = tree.parentLink();
     // A backup that calls has had its verdict, so we need not wait for ours.
-    if (fresh && tree.isBackup(from) && parent != null && parent.isSuspect()) {
+    if (fresh && tree.isBackup(from) && !tree.isSure()) {
       tree.promote();
     }
     if (fresh && tree.isParent(from)) {

@@ -291,7 +291,8 @@ final class Seat implements Rekey.Host {
       lost.removeIf(member -> view.roster().indexOf(member.name()) >= 0);
     }
     Shape shape = new Shape(view.roster(), view.me());
-    tree.rerank(shape.me().rank());
+    tree.rerank(shape.me().rank(), shape.me().equals(shape.root()));
+    offers.withdrawAll(view.roster());
     selector.reshape(shape);
     muster.reshape(view.id(), view.roster(), shape);
     scout.update(view.roster(), shape, lost);
@@ -325,7 +326,7 @@ final class Seat implements Rekey.Host {
   void steer() {
     View view = views.current();
     if (view == null) {
-      tree.rerank(Rank.of(group, station.contact()));
+      tree.rerank(Rank.of(group, station.contact()), true);
     }
     selector.poll(views.open() == null ? 0 : views.id(), rekey.isUnderWay());
     if (view != null) {

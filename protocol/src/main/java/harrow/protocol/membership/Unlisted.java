@@ -71,7 +71,7 @@ final class Unlisted {
   /** These frames can do harm though their sender is no neighbour by the next poll. */
   void onFrame(Link from, Frame.ForGroup frame) {
     boolean parental = tree.isParent(from) && !(frame instanceof Absent);
-    boolean invites = frame instanceof Hello hello && hello.invites() && !hello.place().sure();
+    boolean invites = frame instanceof Hello hello && hello.invites();
     if (parental || frame instanceof Attach || frame instanceof Call || invites) {
       mark(from);
     }

@@ -137,7 +137,9 @@ public final class Muster {
     if (agenda.nowUs() - troubleUs < patienceUs(tree.roundTripUs()) + tree.roundTripUs()) {
       wanted.or(lost);
       wanted.or(asked);
-      wanted.or(gathersSite ? placesInSite(shape) : lost);
+      if (gathersSite) {
+        wanted.or(placesInSite(shape));
+      }
     }
     wanted.andNot(accounted);
     wanted.andNot(absent);

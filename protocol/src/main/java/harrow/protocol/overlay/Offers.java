@@ -1,5 +1,6 @@
 package harrow.protocol.overlay;
 
+import harrow.protocol.roster.Roster;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 
 import harrow.protocol.frame.TreeFrame.Check;
@@ -174,11 +175,17 @@ public final class Offers {
     byLink.remove(link);
   }
 
+  /** The members of a new view are in this tree, whatever they said before, and may rank anew. */
+  public void withdrawAll(Roster roster) {
+    byLink.keySet().removeIf(link -> roster.indexOf(link.name()) >= 0);
+    inviters.removeIf(inviter -> roster.indexOf(inviter.link().name()) >= 0);
+  }
+
   boolean has(Link link) {
     return byLink.containsKey(link);
   }
 
-  void poll() {
+  void poll(boolean inRollCall) {
     if (!byLink.isEmpty() || !inviters.isEmpty() || !guests.isEmpty()) {
       // An invitation comes in troubled times, and its sender may soon lose the root too.
       long unsureUs = agenda.nowUs() - Promised.FADE_US - tree.roundTripUs();
@@ -188,7 +195,8 @@ public final class Offers {
           .removeIf(offer ->
               offer.atUs() < (offer.invites() && offer.place().sure() ? unsureUs : staleUs)
                   || tree.edge(offer.link()) != null);
-      answerInviters(tree.parent() instanceof Tree.Edge parent ? parent.ledUs : Agenda.NEVER);
+      Tree.Edge parent = tree.parent();
+      answerInviters(parent == null || inRollCall ? Agenda.NEVER : parent.ledUs);
       reviewGuests();
     }
   }

@@ -75,15 +75,16 @@ public final class ParentSelector {
 
   /** The view is the one that is open here, or 0. A move would lose a roll call under way. */
   public void poll(long view, boolean inRollCall) {
-    offers.poll();
+    offers.poll(inRollCall);
     Tree.Edge parent = tree.parent();
     if (inRollCall && tree.backup() != null) {
       return;
     }
-    if (tree.isSearching() || (parent != null && offers.isInDoubt(parent.link))) {
+    // A search is not over until a parent has taken us that is sure of its own way to a root.
+    boolean adrift = search != null && parent != null && !parent.place.sure() && !inRollCall;
+    if (tree.isSearching() || adrift || (parent != null && offers.isInDoubt(parent.link))) {
       replace(parent);
     } else if (parent == null || parent.lead != null) {
-      // A search is not over until the new parent has taken us.
       ruledOut.clear();
       if (search != null) {
         search = null;
@@ -122,7 +123,9 @@ public final class ParentSelector {
       searchUs = agenda.nowUs();
     }
     Tree.Edge backup = tree.backup();
-    Offer taken = backup == null || backup.link.isSuspect() ? null : backup.asOffer();
+    boolean backed = backup != null && !backup.link.isSuspect();
+    Tree.Edge held = backed || parent == null || offers.isInDoubt(parent.link) ? backup : parent;
+    Offer taken = held == null || held.link.isSuspect() ? null : held.asOffer();
     search.poll(candidates(taken));
     List<Offer> all = new ArrayList<>(offers.usable());
     for (Sweep.Target target : search.targets()) {
@@ -137,12 +140,12 @@ public final class ParentSelector {
       if (parent == null) {
         tree.promote();
       }
-    } else if (taken != null
-        && backup != null
+    } else if (backup != null
+        && backed
         && backup.lead != null
-        && taken.place().sure()
-        && taken.root() <= tree.place().root()) {
-      tree.promote();
+        && backup.place.sure()
+        && backup.place.root() <= tree.place().root()) {
+      moveToBackup(parent);
     } else if (parent == null && !search.isPending(tree.roundTripUs())) {
       tree.endSearch();
     }
@@ -180,12 +183,17 @@ public final class ParentSelector {
       offers.passUp(offer, parent.link);
     } else if (offers.isTwoWay(offer)) {
       tree.attach(offer);
-      tree.promote();
-      if (parent != null) {
-        offers.invitePressingly(parent.link);
-      }
+      moveToBackup(parent);
     }
     return true;
+  }
+
+  /** A parent that is left for a better root may have no other way there than through us. */
+  private void moveToBackup(Tree.@Nullable Edge parent) {
+    tree.promote();
+    if (parent != null && !parent.link.isSuspect() && parent.place.root() > tree.place().root()) {
+      offers.invitePressingly(parent.link);
+    }
   }
 
   /** Moves to the ideal parent, make before break, if that is in the same view and tree. */

@@ -50,7 +50,7 @@ public final class Tree {
     }
 
     /**
-     * Whether it was taken unasked (T7), has claimed no place, and may yet say that it is absent.
+     * Whether it was taken unasked (T8), has claimed no place, and may yet say that it is absent.
      */
     public boolean isOnTrial(long nowUs) {
       return lead == null && !place.sure() && nowUs - sinceUs < 2 * MAX_ROUND_TRIP_US;
@@ -97,6 +97,7 @@ public final class Tree {
   private final Station station;
   private final String group;
   private long rank;
+  private boolean best = true;
 
   private final List<Child> children = new ArrayList<>();
   private final Span span = new Span();
@@ -114,8 +115,9 @@ public final class Tree {
     place = new Place(List.of(rank), true);
   }
 
-  /** This member's site has changed, and with it its rank. */
-  public void rerank(long newRank) {
+  /** A member's rank changes with its site, and may be the best of its view. */
+  public void rerank(long newRank, boolean nowBest) {
+    best = nowBest;
     if (newRank != rank) {
       rank = newRank;
       replace();
@@ -159,7 +161,9 @@ public final class Tree {
     // Below a parent that is in no doubt, a move would make the loop that this would open.
     boolean needed = edge == parent || (parent != null && parent.link.isSuspect());
     Place theirs = needed ? lead.place().without(rank) : lead.place();
-    if (!theirs.canCarry(rank)) {
+    // When ranks change, the best member alone starts a new tree. Many at once would make loops.
+    boolean stays = !best && edge.lead != null && theirs.sure() && theirs.isLoopFree(rank);
+    if (!stays && !theirs.canCarry(rank)) {
       new Detach(group).sendTo(edge.link);
       return false;
     }
@@ -235,7 +239,8 @@ public final class Tree {
     return changed;
   }
 
-  private boolean isSure() {
+  /** Whether nothing on the way to the root is in doubt. */
+  public boolean isSure() {
     return parent == null ? !searching : parent.place.sure() && !parent.link.isSuspect();
   }
 
