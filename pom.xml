@@ -115,6 +115,8 @@
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
+              <!-- BadInstanceof is off because an unconditional pattern, as in
+                   `find() instanceof View view`, is our null check with a binding. -->
               <compilerArgs>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>

@@ -1,5 +1,7 @@
 # Between sites: a star, shared forwarding, or both
 
+*Superseded by [the second timing layer](timing-layer.md): a star and couriers are now one computation (O10). The rule numbers below are those of ebea54a and before.*
+
 **The problem.** Every message must reach every site. A star from the sequencer takes one slow hop,
 but the root's uplink carries every copy. Shared forwarding spreads the copies and takes two. Uplinks
 run from uncapped down to 500 kbit/s, and nobody tells a node which it has.

@@ -1,5 +1,7 @@
 # A jam that passed for a long way
 
+*Superseded by [the second timing layer](timing-layer.md): nothing switches on a long way any more, and one controller guards the uplink (L10, L11). The rule numbers below are those of ebea54a and before.*
+
 **The problem.** On a machine of 8 cores, `quiet-radio` did not form its groups in 120 s in 5 of 10 starts. I took it for a matter of starved
 processors. But the simulator, which has none, did the same once the uplinks were cut from 400 to 250 kbit/s, in 9 of 16 starts. That is five times what the
 network needs at rest. At 180 kbit/s a network that had formed fell apart, even without a fault, and stayed apart.

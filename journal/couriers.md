@@ -1,5 +1,7 @@
 # Couriers: share the copies, and leave the tree alone
 
+*Superseded by [the second timing layer](timing-layer.md): couriers are now planned for each batch, and not switched on by an overflow (O10). The rule numbers below are those of ebea54a and before.*
+
 **The problem.** [Between sites](between-sites.md) ended with a tree that narrowed when an uplink filled.
 Two failures showed that to be wrong.
 

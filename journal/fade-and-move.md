@@ -1,5 +1,7 @@
 # A move as a fade ends
 
+*Superseded by [the second timing layer](timing-layer.md): the early roll call that this mended is deleted. The rule numbers below are those of ebea54a and before.*
+
 **The problem.** In [the outside check](../docs/promises.md#runs), one of 130 cuts of 500 ms brought a new view of the same sixteen members. No link had been given up.
 One member had ended its view, 150 ms after the cut was over.
 

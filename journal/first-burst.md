@@ -1,5 +1,7 @@
 # The first burst on a thin uplink
 
+*Superseded by [the second timing layer](timing-layer.md): spreading is now planned at the rate that an uplink is known to carry (O10). The rule numbers below are those of ebea54a and before.*
+
 **The problem.** `thin-uplinks` has a wait p99 of 8 s, and it comes from the start, not from the faults. A trace of the sequencer showed why. It sends eleven copies of everything
 until its uplink overflows, and learns of that only from echoes, of which few come back when five packets in six are dropped. That took 0.7 s. By then 186 kB were
 in the links' streams, which cannot be taken back, so couriers had to wait six seconds behind copies that they would have made needless.

@@ -28,15 +28,19 @@ The attacks used whole engines in `security`'s `Mesh`, which has no loss and unl
   stops during a suspension, so a laptop that had slept would have spread its stale value to all. That one was found by reading, and no machine was really suspended.
 - **`pub`** named those who were missing when the outcome came. If a heal came first, it said "reached all" of a message that the returning member never got.
 
-## What got round a fix, and is open
+## Two more ways to reset a link, mended later
 
-Both belong to the links, and SECURITY.md admits them.
-
-- **Held frames overflow before a queue counts as flooded.** A node that compares revocations holds at most 2 MiB of its peer's frames, and the answer queues behind
-  the 2 to 3 MiB that V15 lets one group keep there. With 13 new revocations and such a queue, another group's view ended 9 times among its five members; with 12, never.
-  The queue was filled by hand. Raising the first bound would give every enrolled device more memory to fill, so the second should come down.
-- **An earlier credential of a name** need only dial. A link belongs to a name, so each handshake resets the running device's. In 30 s, the five members of a group
-  that it was never granted saw 18 endings.
+- **Held frames overflowed before a queue counted as flooded.** A node that compares revocations holds at most 2 MiB of its peer's frames, and the answer queued behind
+  the 2 to 3 MiB that V15 let one group keep there. With 13 new revocations and such a queue, another group's view ended 9 times among its five members.
+  Lowering V15's bound to 512 KiB looked like enough, and was for one round of sketches. But the queue fills again in each round: with frames of 16 KB the node held
+  0.5, 1.0 and 1.5 MB after one, two and three rounds, and with frames of 512 KB two rounds reset the link, so that the node had not got the news 30 s later.
+  The cause is that held frames are acknowledged, and so leave the sender's count. Now they stay in it until the holder says that the digest is settled, and three rounds
+  hold 0.53 MB. Refusing to acknowledge them would deadlock, since the answer is behind them. `HeldFramesTest` fills the queue by hand.
+- **An earlier credential of a name** needed only to dial. A link belongs to a name, so each handshake reset the running device's. In 30 s, the five members of a group
+  that it was never granted saw 18 endings. Credentials of one generation have no order, so a node cannot tell which is the earlier. It asks instead whether the newcomer is
+  granted all that it could disturb, and otherwise waits for a verdict on the peer (L1). A device that goes back to a narrower credential at a new address now
+  waits for its second or third dial: 2.1 s instead of 0.1 s, and 6.2 s instead of 2.4 s with round trips of 600 ms. A serial number in the credential would also settle
+  the case in which each has a grant that the other lacks, but would change every credential and the authority's ledger.
 
 By reading only: the JDK's `SecureRandom` keeps the last bytes that it read from the kernel. With a copy of its mixing state that the collector left behind, they would give the latest secret drawn.
 

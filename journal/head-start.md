@@ -1,5 +1,7 @@
 # Calling the roll before the verdict
 
+*Superseded by [the second timing layer](timing-layer.md): the head start is deleted. The rule numbers below are those of ebea54a and before.*
+
 **The problem.** With the tree mended in time, a diary of `relief-300` read: cut at 0, verdict at
 696 ms, view at 840 ms. The call and the answers waited for a verdict on which they do not depend.
 

@@ -1,5 +1,7 @@
 # What the second hunt found
 
+*Partly superseded by [the second timing layer](timing-layer.md), which replaced the links, the mending of trees, spreading and admission. The rule numbers below are those of ebea54a and before.*
+
 Seeds 1 to 20,000 failed 34 times at 3f2df0b and fail 7 times at fa82234. No run broke a promise of safety. Besides
 [couriers](couriers.md) and [the work at 600 ms](long-ways.md), it took these. Each seed is in `scenarios/regressions/`.
 

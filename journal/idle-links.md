@@ -1,5 +1,7 @@
 # What idling and searching cost
 
+*Superseded by [the second timing layer](timing-layer.md): heartbeats and searches now follow the budget for the uplink (L6, T8). The rule numbers below are those of ebea54a and before.*
+
 **The problem.** On `quiet-radio` (400 kbit/s uplinks) the first version averaged 98 kbit/s, dropped 33%,
 made 74 needless views and took 22 s to heal. Counting packets by kind showed that messages were almost none
 of it.

@@ -1,5 +1,7 @@
 # A late copy must not cost a newer message
 
+*Partly superseded by [the second timing layer](timing-layer.md), which replaced the links, the mending of trees, spreading and admission. The rule numbers below are those of ebea54a and before.*
+
 **The problem**, found by reading. A relay took any counter that did not rise for the start of a sender's
 repeat, and dropped all that it had queued from that sender, so that two lots need not fit. But a sender
 that has moved has copies on two ways, which meet at a common ancestor. A late copy from the old way then

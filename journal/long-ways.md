@@ -1,5 +1,7 @@
 # Finding margin at 600 ms
 
+*Superseded by [the second timing layer](timing-layer.md): nothing switches on a long way any more. The rule numbers below are those of ebea54a and before.*
+
 **The problem.** Splits missed their 5 s at the edge of the promise, on seeds that moved from commit to commit. Tuning until one
 seed passed had hidden that. This time each change was judged on 20 to 40 seeds, by the distribution of each run's slowest split.
 

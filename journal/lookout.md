@@ -1,5 +1,7 @@
 # One silent link speaks for a site, and what a storm is made of
 
+*Superseded by [the second timing layer](timing-layer.md): the lookout and its warnings gave way to corroboration (L8). The rule numbers below are those of ebea54a and before.*
+
 **The problem.** An idle link learns of a cut at its next heartbeat, up to 1.6 s late, though a busy link beside it knows at once. On
 `relief-300` the slowest split took 2.9 s on `sim` at a tenth of the load, and 1.5 s with real processes at full load. `quiet-radio` sat on both its limits: 5 s and 50 kbit/s.
 

@@ -1,5 +1,7 @@
 # From 300 machines to 1,000
 
+*Partly superseded by [the second timing layer](timing-layer.md), which replaced the links, the mending of trees, spreading and admission. The rule numbers below are those of ebea54a and before.*
+
 **The problem.** 10 machines held. 75 broke the promise on deadlines twice, and 300 broke it once and then eleven times,
 so the full size was not started. We blamed a path that stalls and a head that fills its machine. Both were inferred from
 views alone, and both were only half right. The second time, nodes logged each verdict, each late echo and their own lateness,

@@ -1,5 +1,7 @@
 # One tree, mended before the verdict
 
+*Partly superseded by [the second timing layer](timing-layer.md), which replaced the links, the mending of trees, spreading and admission. The rule numbers below are those of ebea54a and before.*
+
 **The problem.** One message in a hundred is 1.5 s of traffic in `relief-300`, and its four cuts touch
 about 2.4 times the whole traffic between them. On paper, then, the p99 is the time from a cut to the
 next confirmation, less about 0.6 s. A fade of 500 ms must be ridden out, so about 700 ms of that time

@@ -1,5 +1,7 @@
 # Where a node's processor time goes
 
+*Partly superseded by [the second timing layer](timing-layer.md), which replaced the links, the mending of trees, spreading and admission. The rule numbers below are those of ebea54a and before.*
+
 **The problem.** `relief-300` has a wait p99 of about 700 ms with real processes. On the simulator, where
 time is free, it was 534 (seed 201, tick of 14 ms). The p99 lies on a knee: it is the 3,380th slowest message, and
 the faults catch about that many. So the count of messages over 500 ms (`--detail`) is given here too.

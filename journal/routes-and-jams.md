@@ -1,5 +1,7 @@
 # Routes that look like queues, and jams that feed themselves
 
+*Superseded by [the second timing layer](timing-layer.md): one path estimator and one congestion controller replace these rules (L2, L11). The rule numbers below are those of ebea54a and before.*
+
 ## A slower route (L16)
 
 **The problem.** Hunts 3520 and 15255 missed a heal at 600 ms with megabytes in flight. I had blamed the order of a link, and meant to let calls overtake

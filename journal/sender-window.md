@@ -1,5 +1,7 @@
 # What gave way under load
 
+*Partly superseded by [the second timing layer](timing-layer.md), which replaced the links, the mending of trees, spreading and admission. The rule numbers below are those of ebea54a and before.*
+
 **The problem.** At five times its load `relief-300` missed 10,000 to 130,000 messages and did not recover, and the checker twice reported a stable message undelivered.
 
 **The violations were the lab's.** In a repeat, those who lacked the message were exactly the nodes numbered below the sender, and the outcome was dated after the

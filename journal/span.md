@@ -1,5 +1,7 @@
 # Why real splits were slower than simulated ones
 
+*Partly superseded by [the second timing layer](timing-layer.md), which replaced the links, the mending of trees, spreading and admission. The rule numbers below are those of ebea54a and before.*
+
 **The problem.** `relief-300` had a wait p99 of about 500 ms on the simulator and 700 with real processes, whose slowest
 splits took 1,400 to 1,900 ms, more than the baseline's. [Two profiles](processor-time.md) had not explained it.
 

@@ -1,5 +1,7 @@
 # Spare copies on far links
 
+*Superseded by [the second timing layer](timing-layer.md): second copies now come out of the budget for the uplink (L4). The rule numbers below are those of ebea54a and before.*
+
 **The problem.** A message is stable when its slowest path is. In a group on five sites it crosses ten
 lossy legs, and waits behind any loss of the last round trip on each. At 0.5% loss the calm p99 was
 380 ms against a p50 of 224, and made up much of the overall p99.

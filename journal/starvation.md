@@ -1,5 +1,7 @@
 # A starved processor looks like a full link
 
+*Partly superseded by [the second timing layer](timing-layer.md), which replaced the links, the mending of trees, spreading and admission. The rule numbers below are those of ebea54a and before.*
+
 **The problem.** The first runs of `relief-300` with real processes shared the machine with 14 cores of
 other work. They did not slow down: they collapsed, with waits of 35 to 90 s and groups that never settled.
 The simulator had shown nothing of it. Diaries showed three loops.

@@ -1,5 +1,7 @@
 # Thin uplinks that never caught up
 
+*Superseded by [the second timing layer](timing-layer.md): spreading and admission were rewritten (O8, O10). The rule numbers below are those of ebea54a and before.*
+
 **The problem.** `thin-uplinks` had the worst wait p99 of all scenarios, 6 s. Tracing that showed something worse. Of 96 seeds two missed a deadline, with waits
 of half a minute. With five crashes in place of one (`regressions/thin-failovers.toml`), 60 of 64 seeds failed: the group fell behind for good, though one copy of
 its traffic fills only 41% of an uplink. The outside check's split of 9.2 s on capped uplinks had the same mark, a view whose cause was `retry`.

@@ -3,7 +3,8 @@
 **The problem.** On 89 of 200 random networks inside the promises' limits the first timing layer failed, most often with messages
 never confirmed. Each earlier failure had been met with another rule, and the rules answered lateness with more load.
 
-This is the design as it was before any of it ran. [What the measurements changed](timing-measurements.md) is a separate entry.
+This is the design as it was before any of it ran, but for admission, which was built twice. [The protocol](../docs/protocol.md#links) has the rules as they are now.
+[What the measurements changed](timing-measurements.md) is a separate entry.
 
 ## Links
 
@@ -39,8 +40,17 @@ cannot reach somebody says so, and only then is the batch sent again. An ended v
 
 ## Admission
 
-The sequencer numbers only what it can spread. When messages of a priority wait too long there, it advertises a rate for each sender, and a send that
-could not go out within its hold is refused at once.
+The sequencer numbers only what it can spread, the higher priority first. So overload shows as a wait to be numbered, and the question is how senders learn to hold back.
+
+**Tried, and deleted: explicit credit.** When messages of a priority waited too long at the sequencer, it advertised a rate for each sender. At first that was an equal share of
+the rate at which messages became stable, and then a max-min fair share, found by water-filling. Both throttled hot senders, and both lapsed at each view change, since the
+credit belonged to one view's sequencer. It also took a frame of its own, which was worth forging.
+
+**Chosen: a delay-based window at the sender,** as in TCP Vegas (O8). A sender times how long its own messages take to be numbered. While they are on time nothing holds it back, however much it sends.
+Once they have stayed late, which is judged as in CoDel, each message that is numbered earns room for about one more, so the group takes messages in as fast as they become stable.
+Each priority sees a delay of its own, and bulk always starts slowly. A send that could not go out within its hold is refused at once.
+
+The window needs no frame, and what a sender has learned outlasts a view. The price is that nobody computes fair shares, and that a sender learns of overload only when its own messages are late.
 
 ## The tree
 

@@ -1,16 +1,22 @@
 package harrow.cli;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import harrow.protocol.overlay.ParentSelector;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +29,19 @@ class ArchitectureTest {
 
   /** What the simulator drives. A seed repeats its history only if these are pure. */
   private static final String[] SIMULATED = {"harrow.protocol..", "harrow.node.clients.."};
+
+  /**
+   * What decides keys, views, order and outcomes. Seat only wires the parts together, and Spreader
+   * only chooses who forwards what has been ordered already.
+   */
+  private static final DescribedPredicate<JavaClass> SAFETY_CORE =
+      resideInAnyPackage(
+              "harrow.protocol.keytree..",
+              "harrow.protocol.roster..",
+              "harrow.protocol.session..",
+              "harrow.protocol.ordering..",
+              "harrow.protocol.membership..")
+          .and(not(nameMatching(".*\\.(membership\\.Seat|ordering\\.Spreader)(\\$.*)?")));
 
   @Test
   void dependenciesPointOneWay() {
@@ -42,6 +61,21 @@ class ArchitectureTest {
   @Test
   void noTwoPackagesDependOnEachOther() {
     slices().matching("harrow.(**)").should().beFreeOfCycles().check(HARROW);
+  }
+
+  /** A wrong estimate may cost time or a view change, and must never change an answer. */
+  @Test
+  void theSafetyCoreKnowsNothingOfTiming() {
+    noClasses()
+        .that(SAFETY_CORE)
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage(
+                    "harrow.protocol.path..",
+                    "harrow.protocol.congestion..",
+                    "harrow.protocol.liveness..")
+                .or(belongToAnyOf(ParentSelector.class)))
+        .check(HARROW);
   }
 
   @Test

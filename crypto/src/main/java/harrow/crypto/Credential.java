@@ -83,6 +83,12 @@ public final class Credential {
     return false;
   }
 
+  /** Whether each of the other's grants lies within one of these. */
+  public boolean grantsAllOf(Credential other) {
+    return other.grants.stream()
+        .allMatch(theirs -> grants.stream().anyMatch(mine -> Names.covers(mine, theirs)));
+  }
+
   /** The holder's static X25519 key, which authenticates its links. */
   public byte[] dhKey() {
     return dhKey.clone();

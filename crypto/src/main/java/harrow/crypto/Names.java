@@ -53,6 +53,13 @@ public final class Names {
     return g == glob.length();
   }
 
+  /** Whether a glob certainly matches every name that another does. It may err towards no. */
+  static boolean covers(String glob, String other) {
+    // Read as a name, the other's star would pass for the one character of a question mark.
+    return glob.equals(other)
+        || (matches(glob, other) && !(glob.contains("?") && other.contains("*")));
+  }
+
   private static String check(String what, String text, String wildcards) {
     if (text.isEmpty() || text.length() > MAX_BYTES) {
       throw new IllegalArgumentException(

@@ -25,6 +25,16 @@ class NamesTest {
   }
 
   @Test
+  void aGlobCoversAnotherOnlyIfItMatchesAllThatTheOtherDoes() {
+    assertThat(Names.covers("ops*", "ops-?-*")).isTrue();
+    assertThat(Names.covers("ops?*", "ops?*")).isTrue();
+    assertThat(Names.covers("ops?", "ops1")).isTrue();
+    assertThat(Names.covers("ops?", "ops*")).isFalse();
+    assertThat(Names.covers("ops1", "ops?")).isFalse();
+    assertThat(Names.covers("ops-*", "ops*")).isFalse();
+  }
+
+  @Test
   void globsMatchWhatTheSameRegularExpressionMatches() {
     Random random = new Random(1);
     for (int i = 0; i < 20_000; i++) {

@@ -60,7 +60,7 @@ final class Loop {
     }
     // Datagrams go first, since they may be older than now and time never runs backwards.
     if (ready.remove(udp.key())) {
-      udp.drainTo(switchboard.protocol(), nowUs, rest);
+      nowUs = udp.drainTo(switchboard.protocol(), clock::nowUs, rest);
     }
     for (SelectionKey key : ready) {
       clients.onReady(nowUs, key);
@@ -71,6 +71,9 @@ final class Loop {
     // Clients get their deliveries before the protocol acknowledges them.
     clients.flush();
     long nextUs = switchboard.advance(nowUs);
+    // Packets bear the time at which the cycle began, however much later they left.
+    long sentUs = clock.nowUs();
+    switchboard.protocol().heldUp(sentUs, sentUs - nowUs);
     clients.flush();
     return Math.min(nextUs, clients.reap(nowUs));
   }

@@ -247,6 +247,11 @@ public final class Engine implements Protocol {
   }
 
   @Override
+  public void heldUp(long nowUs, long forUs) {
+    station.agenda.heldUp(nowUs, forUs);
+  }
+
+  @Override
   public int pressure() {
     return station.agenda.pressure();
   }

@@ -95,7 +95,7 @@ final class Heckler implements Links.Listener, Effects, AutoCloseable {
   public void onAnswer(Link link) {}
 
   @Override
-  public void onNear(Link link) {}
+  public void onDistance(Link link) {}
 
   @Override
   public void emit(Event event) {}

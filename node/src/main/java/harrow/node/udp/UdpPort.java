@@ -13,6 +13,7 @@ import java.nio.channels.Selector;
 import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /** Carries all of a node's traffic. It never blocks: what cannot be sent is lost, as on a wire. */
 public final class UdpPort implements Closeable {
@@ -28,6 +29,7 @@ public final class UdpPort implements Closeable {
   private final ByteBuffer out = ByteBuffer.allocateDirect(Protocol.MAX_DATAGRAM_BYTES);
   private long unsent;
   private int drained;
+  private long emptiedUs;
 
   private UdpPort(DatagramChannel channel, SelectionKey key) {
     this.key = key;
@@ -54,13 +56,16 @@ public final class UdpPort implements Closeable {
     return key;
   }
 
-  /** Gives the protocol what has come, as of when it would have been read but for the rest. */
-  public void drainTo(Protocol protocol, long nowUs, Rest rest) throws IOException {
-    drained =
-        receiver.receive(
-            MAX_DATAGRAMS_A_CYCLE,
-            (from, datagram, length, ageUs) ->
-                protocol.receive(rest.arrivalUs(nowUs, ageUs), from, datagram, length));
+  /**
+   * Gives the protocol what has come, as of when it would have been read but for the rest. Returns
+   * the time to go on with, which is no earlier than any that the protocol was told.
+   */
+  public long drainTo(Protocol protocol, LongSupplier clock, Rest rest) throws IOException {
+    long nowUs = clock.getAsLong();
+    Intake intake = new Intake(protocol, clock, rest, emptiedUs, nowUs);
+    drained = receiver.receive(MAX_DATAGRAMS_A_CYCLE, intake);
+    emptiedUs = drained < MAX_DATAGRAMS_A_CYCLE ? nowUs : emptiedUs;
+    return intake.latestUs();
   }
 
   /** Whether so much came in the last cycle that a few milliseconds more could overflow. */

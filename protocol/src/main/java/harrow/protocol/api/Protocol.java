@@ -49,6 +49,12 @@ public interface Protocol {
     return false;
   }
 
+  /**
+   * Up to that time the node itself kept datagrams waiting for so long: one that it is about to
+   * {@link #receive}, or those that it has just sent. That is not the network's delay.
+   */
+  default void heldUp(long nowUs, long forUs) {}
+
   /** How short of processor time the node is: 0 if it is not, and at most 3. */
   default int pressure() {
     return 0;

@@ -1,6 +1,5 @@
 package harrow.protocol.directory;
 
-import harrow.protocol.path.PathEstimator;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
 
@@ -72,7 +71,7 @@ public final class SiteFinder {
     }
     SiteName before = mine();
     boolean agreed = theirs.term() == term && theirs.name().equals(before.name());
-    if (!agreed && !from.hasAnswered(station.nowUs() - PathEstimator.JITTER_US)) {
+    if (!agreed && !from.hasAnswered(station.nowUs())) {
       // An idle link may have been near long ago. The peer's reply shows whether it still is.
       before.postTo(from);
       return;
@@ -87,8 +86,7 @@ public final class SiteFinder {
     sharedSinceUs = Math.min(sharedSinceUs, station.nowUs());
     if (term != before.term() || !mine().name().equals(before.name())) {
       flood();
-    } else if (!agreed
-        && BEST_FIRST.compare(before, theirs) < 0) {
+    } else if (!agreed && BEST_FIRST.compare(before, theirs) < 0) {
       before.sendTo(from);
     }
   }

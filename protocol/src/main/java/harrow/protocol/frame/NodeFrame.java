@@ -7,7 +7,7 @@ import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Writer;
 import java.util.List;
 
-/** Frames between any two enrolled nodes, whatever their groups (D1 to D4, R1). */
+/** Frames between any two enrolled nodes, whatever their groups (D1 to D6, R1). */
 public sealed interface NodeFrame extends Frame {
   /** Sends it in place of any of its kind that has not left, so a flood is not passed on (V15). */
   default void postTo(Link link) {
@@ -52,7 +52,9 @@ public sealed interface NodeFrame extends Frame {
     public enum Why {
       NEWS,
       ALL_YOU_LACK,
-      SKETCH_TOO_SMALL
+      SKETCH_TOO_SMALL,
+      /** With no statements, once for each digest: it no longer holds any frame of yours back. */
+      DIGEST_SETTLED
     }
 
     @Override

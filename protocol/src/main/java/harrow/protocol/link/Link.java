@@ -56,6 +56,9 @@ public final class Link {
   private boolean wasFar = true;
   private boolean down;
 
+  /** Whether a namesake has been refused since the peer last answered or was given up. */
+  private boolean contested;
+
   /** Whether {@link Links} has it among those that it polls. */
   boolean active;
 
@@ -122,6 +125,9 @@ public final class Link {
    * where it is dropped if the child moves, or at the sender, where it can still be refused.
    */
   public int room() {
+    if (stream.fillsPeersHold()) {
+      return 0;
+    }
     long room =
         path.window.bytes()
             + STOCK_BYTES
@@ -133,6 +139,15 @@ public final class Link {
   /** V15: whether whatever is passed on for another node must wait, lest the queue overflow. */
   public boolean isFlooded() {
     return stream.isFlooded();
+  }
+
+  /** R1: the peer may acknowledge what arrives from now on and yet keep it, until it says so. */
+  public void onHoldBegun() {
+    stream.beginHold();
+  }
+
+  public void onHoldEnded() {
+    stream.endHold();
   }
 
   /** Keeps the link under watch for a while, for a tree whose longest round trip is that. */
@@ -282,6 +297,20 @@ public final class Link {
     }
   }
 
+  /**
+   * Whether a handshake under the peer's name must be refused (L1). If so the peer is probed until
+   * it answers or is given up, and after a verdict the next such handshake succeeds.
+   */
+  boolean refuses(Session session) {
+    if (down || peer.yieldsTo(session.credential(), session.address())) {
+      return false;
+    }
+    contested = true;
+    links.activate(this);
+    agenda.soon();
+    return true;
+  }
+
   void established(Session session, Contact proved, long roundTripUs) {
     long nowUs = agenda.nowUs();
     if (peer.isReplacedBy(session.credential(), session.run())) {
@@ -301,7 +330,7 @@ public final class Link {
     }
     line.heard(nowUs, session);
     if (roundTripUs > 0) {
-      path.onHandshake(nowUs, roundTripUs);
+      path.onHandshake(nowUs, roundTripUs, agenda.resumedUs(), agenda.pressure() > 0);
     }
     // Whoever began it, a new session is news. The responder hears of it by our first packet.
     answerAwaited = true;
@@ -326,6 +355,7 @@ public final class Link {
     boolean afterOutage = isSuspect();
     if (path.onHeader(nowUs, header, agenda.resumedUs())) {
       answered(path.echoedUs());
+      probeWanted |= path.seemsNear();
     }
     watch.detector.onHeard(nowUs);
     if (header.probe() || header.epoch() < stream.epoch) {
@@ -365,6 +395,7 @@ public final class Link {
     long nowUs = agenda.nowUs();
     confirmedUs = Math.max(confirmedUs, sentUs);
     answeredUs = nowUs;
+    contested = false;
     long outageUs = watch.detector.onAnswered(nowUs, sentUs);
     if (isWatched()) {
       watch.health().onOutage(nowUs, outageUs);
@@ -396,6 +427,7 @@ public final class Link {
     if (agenda.due(watch.detector.deadAtUs()) || stream.hasOverflowed()) {
       links.station.counters.add(Counter.LINKS_DOWN, isWatched() ? 1 : 0);
       down = true;
+      contested = false;
       watch.end();
       abandon();
       // If it still hears us, this is how it learns that the link is one-way.
@@ -422,7 +454,7 @@ public final class Link {
   /** The first step of a flush. */
   void prepare() {
     path.review();
-    detecting = watch.review(!stream.isIdle());
+    detecting = watch.review(contested || !stream.isIdle());
   }
 
   Sender.Need need() {

@@ -60,7 +60,7 @@ public final class Links {
   final Sessions sessions;
   final Listener listener;
   final Uplink uplink;
-  final NetworkHealth nearHealth = new NetworkHealth();
+  final NetworkHealth nearHealth = NetworkHealth.withinSite();
   private final Scheduler scheduler;
   final Writer scratch = new Writer(Protocol.MAX_DATAGRAM_BYTES);
 
@@ -335,6 +335,8 @@ public final class Links {
         MalformedException.require(
             !name.equals(station.identity.name()) && !isRevoked(session.credential()),
             "not a peer");
+        MalformedException.require(
+            !(find(name) instanceof Link held && held.refuses(session)), "its name is in use");
       } catch (MalformedException e) {
         station.counters.count(Counter.HANDSHAKES_REFUSED);
         sessions.close(session);

@@ -47,6 +47,7 @@ final class Outbound {
   private final ArrayDeque<Sent> repairs = new ArrayDeque<>(0);
   private int takenOfFirst;
   private long queuedBytes;
+  private long addedBytes;
   private long nextNumber;
   private long endNumber;
   private int inFlightBytes;
@@ -58,13 +59,14 @@ final class Outbound {
   void add(byte[] frame, Urgency urgency, long after) {
     queue.add(new Queued(frame, urgency, after));
     queuedBytes += frame.length + QUEUED_OVERHEAD_BYTES;
+    addedBytes += frame.length + QUEUED_OVERHEAD_BYTES;
     endNumber += Math.max(1, Math.ceilDiv(frame.length, Chunk.MAX_BYTES));
   }
 
   /**
-   * Whether there is a repair, or a new chunk, that a window of that size allows. As in RFC 6675 the
-   * first hole is filled whatever the window: until it is, a receipt may be too short to speak of
-   * the chunks that take the window up.
+   * Whether there is a repair, or a new chunk, that a window of that size allows. As in RFC 6675
+   * the first hole is filled whatever the window: until it is, a receipt may be too short to speak
+   * of the chunks that take the window up.
    */
   boolean isReady(int windowBytes) {
     if (hasRepairs()) {
@@ -175,6 +177,11 @@ final class Outbound {
 
   long queuedBytes() {
     return queuedBytes;
+  }
+
+  /** Of all frames that were ever queued. */
+  long addedBytes() {
+    return addedBytes;
   }
 
   boolean isIdle() {

@@ -19,6 +19,8 @@ final class Path implements Outbound.Fates {
   /** Light crosses no more than a town in this time, nor a packet more than a local network. */
   private static final long NEAR_US = 8 * MS;
 
+  private static final int QUICK_IN_A_ROW = 3;
+
   private static final long ECHO_LIFE_US = 60 * SECOND;
 
   /** An echo shows that one packet arrived. No more than this many before it are presumed to. */
@@ -31,6 +33,7 @@ final class Path implements Outbound.Fates {
   private Header.Means means = Header.Means.UNKNOWN;
   private boolean near;
   private boolean labelled;
+  private int quickWanted = 1;
 
   private int peerStamp = Header.NONE;
   private long peerStampUs = LONG_AGO;
@@ -39,6 +42,9 @@ final class Path implements Outbound.Fates {
   private long echoedUs = LONG_AGO;
   private long reportedUs = LONG_AGO;
   private int unechoedHeaders;
+
+  /** Whether the newest echo was a sample. If not, the estimator's queue is an old one. */
+  private boolean timed;
 
   private int arrived;
   private int arrivedBytes;
@@ -64,14 +70,16 @@ final class Path implements Outbound.Fates {
     peerStamp = Header.NONE;
     clockOffset = Header.NONE;
     labelled = near = false;
+    quickWanted = 1;
     estimator = new PathEstimator();
     review();
   }
 
-  void onHandshake(long nowUs, long roundTripUs) {
+  /** A node that is pressed works through the replies late, which is no queue at its uplink. */
+  void onHandshake(long nowUs, long roundTripUs, long resumedUs, boolean pressed) {
     estimator.onRoundTrip(nowUs, roundTripUs);
-    classify();
-    if (isFar()) {
+    classify(roundTripUs);
+    if (isFar() && !pressed && nowUs - roundTripUs >= resumedUs) {
       // No floor is known yet, but whatever exceeds the longest round trip is a queue.
       controller().onQueue(nowUs, nowUs - roundTripUs, roundTripUs - Promised.LONGEST_RTT_US);
     }
@@ -107,16 +115,16 @@ final class Path implements Outbound.Fates {
       return false;
     }
     echoedUs = sentUs;
-    if (sentUs < resumedUs || header.held() == Header.UNKNOWN_HOLD) {
+    timed = sentUs >= resumedUs && header.held() != Header.UNKNOWN_HOLD;
+    if (!timed) {
       return true;
     }
     int offset = Header.between(header.stamp(), Header.stampAt(nowUs));
     clockOffset = clockOffset == Header.NONE ? offset & ~1 : clockOffset;
+    long sampleUs = nowUs - sentUs - (long) header.held() * Header.STAMP_UNIT_US;
     estimator.onEcho(
-        nowUs,
-        nowUs - sentUs - (long) header.held() * Header.STAMP_UNIT_US,
-        (long) Header.between(clockOffset, offset) * Header.STAMP_UNIT_US);
-    classify();
+        nowUs, sampleUs, (long) Header.between(clockOffset, offset) * Header.STAMP_UNIT_US);
+    classify(sampleUs);
     if (isFar()) {
       controller().onDelivered(departedUs(sentUs), unechoedHeaders * Budget.HEADER_BYTES);
     }
@@ -124,12 +132,24 @@ final class Path implements Outbound.Fates {
     return true;
   }
 
-  /** A near path stays so until its round trip doubles, so that none flaps between the two. */
-  private void classify() {
-    near = labelled ? near : estimator.minRttUs() < (near ? 2 : 1) * NEAR_US;
+  /**
+   * A path is near if its first round trip is short, or several in a row, which jitter alone seldom
+   * gives. It stays so until its least round trip doubles, so that none flaps between the two.
+   */
+  private void classify(long sampleUs) {
+    // A peer that is short of processor time is seldom quick twice running, however near it is.
+    int quickNeeded = peerPressure() > 0 ? 1 : QUICK_IN_A_ROW;
+    quickWanted =
+        sampleUs < NEAR_US ? Math.clamp(quickWanted - 1, 0, quickNeeded - 1) : QUICK_IN_A_ROW;
+    near = labelled ? near : quickWanted == 0 || (near && estimator.minRttUs() < 2 * NEAR_US);
     if (isFar()) {
       uplink.onRoundTrip(estimator.longRttUs());
     }
+  }
+
+  /** Whether another sample may well show that the path is near. */
+  boolean seemsNear() {
+    return !labelled && !near && quickWanted < QUICK_IN_A_ROW;
   }
 
   /** After an outage, what was lost says nothing of congestion. */
@@ -161,7 +181,7 @@ final class Path implements Outbound.Fates {
   /** The window is the second line of defence, so it bears half as much again as the uplink. */
   private boolean isQueueing() {
     double thinner = Math.min(controller().capacity(), peerRate());
-    return estimator.queueUs() > UplinkController.queueLimitUs(thinner) * 3 / 2;
+    return timed && estimator.queueUs() > UplinkController.queueLimitUs(thinner) * 3 / 2;
   }
 
   private void report(long nowUs) {
@@ -172,7 +192,9 @@ final class Path implements Outbound.Fates {
     }
     if (echoedUs - reportedUs >= UplinkController.REPORT_US) {
       reportedUs = echoedUs;
-      controller().onQueue(nowUs, echoedUs, estimator.queueUs());
+      if (timed) {
+        controller().onQueue(nowUs, echoedUs, estimator.queueUs());
+      }
       int settled = arrivedSinceReport + lostSinceReport;
       if (settled > 0) {
         controller().onLoss(nowUs, echoedUs, lostSinceReport / (double) settled);

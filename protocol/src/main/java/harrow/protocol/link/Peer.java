@@ -59,6 +59,18 @@ final class Peer {
     return credential != null && (newBoot != boot || !credential.equals(newCredential));
   }
 
+  /**
+   * Whether a namesake may take the link even though this peer might still be running (L1). It may
+   * if it is granted every group that it could disturb, if its generation shows that this peer has
+   * been revoked, or if it has answered at this peer's own address.
+   */
+  boolean yieldsTo(Credential rival, Address address) {
+    return credential == null
+        || rival.grantsAllOf(credential)
+        || rival.generation() > credential.generation()
+        || address.equals(contact.address());
+  }
+
   boolean mayJoin(String group) {
     return credential != null && credential.grants(group);
   }

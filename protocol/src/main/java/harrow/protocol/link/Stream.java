@@ -33,6 +33,11 @@ final class Stream {
   private long controlDelivered;
   private boolean overflowed;
 
+  /** How many holds the peer has yet to end, and how many bytes had gone before the first. */
+  private int holds;
+
+  private long bytesBeforeHold;
+
   Stream(long epoch) {
     this.epoch = epoch;
   }
@@ -106,7 +111,27 @@ final class Stream {
   }
 
   boolean isFlooded() {
-    return queuedBytes() > FLOODED_BYTES;
+    return queuedBytes() > FLOODED_BYTES || fillsPeersHold();
+  }
+
+  void beginHold() {
+    if (holds++ == 0) {
+      // The control frame that begins it may overtake every message that has not arrived.
+      bytesBeforeHold = addedBytes() - messagesOut.queuedBytes() - messagesOut.inFlightBytes();
+    }
+  }
+
+  void endHold() {
+    holds = Math.max(0, holds - 1);
+  }
+
+  /** What the peer holds back has left this queue, and must be bounded as if it had not (R1). */
+  boolean fillsPeersHold() {
+    return holds > 0 && addedBytes() - bytesBeforeHold > FLOODED_BYTES;
+  }
+
+  private long addedBytes() {
+    return controlOut.addedBytes() + messagesOut.addedBytes();
   }
 
   boolean hasOverflowed() {

@@ -19,7 +19,7 @@ final class Uplink {
   private static final int SPARE_DIALS = 2;
 
   final Budget budget = new Budget();
-  final NetworkHealth health = new NetworkHealth();
+  final NetworkHealth health = NetworkHealth.betweenSites();
   private int busyLinks;
   private int silentLinks;
   private long lostUs;

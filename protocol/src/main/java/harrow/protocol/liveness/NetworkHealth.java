@@ -25,9 +25,30 @@ public final class NetworkHealth {
 
   private static final long MEMORY_US = 4 * Promised.HEAL_US;
 
+  private final long leastOutageUs;
   private double loss = Promised.WORST_LOSS;
   private long outageUs;
   private long outageSeenUs = LONG_AGO;
+
+  private NetworkHealth(long leastOutageUs) {
+    this.leastOutageUs = leastOutageUs;
+  }
+
+  /**
+   * For links that cross an uplink, where a silence may be a split and the deadline is pressing.
+   */
+  public static NetworkHealth betweenSites() {
+    return new NetworkHealth(Promised.FADE_US);
+  }
+
+  /**
+   * Within a site a silence is one machine's, which may only have frozen. A leaf has too few links
+   * to learn of freezes in time, so it starts with a second fade, which a split here can spare
+   * because its round trips cost nothing.
+   */
+  public static NetworkHealth withinSite() {
+    return new NetworkHealth(2 * Promised.FADE_US);
+  }
 
   /** A packet has come, after so many that were missing; -1 if it is one of those. */
   public void onPacket(int skipped) {
@@ -45,7 +66,7 @@ public final class NetworkHealth {
 
   /** The longest outage to ride out. */
   public long outageUs(long nowUs) {
-    return Math.max(Promised.FADE_US, rememberedUs(nowUs));
+    return Math.max(leastOutageUs, rememberedUs(nowUs));
   }
 
   private long rememberedUs(long nowUs) {

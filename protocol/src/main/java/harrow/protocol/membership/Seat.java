@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** A member's seat in its group: where the tree, the views and the roll calls are tied together. */
 final class Seat implements Rekey.Host {
   private final Station station;
+  private final Links links;
   private final String group;
   private final Views views;
   private final Incarnation incarnation;
@@ -63,6 +64,7 @@ final class Seat implements Rekey.Host {
       boolean wantsSignatures,
       boolean knowsPeers) {
     this.station = station;
+    this.links = links;
     this.group = group;
     this.views = views;
     this.wantsSignatures = wantsSignatures;
@@ -297,6 +299,7 @@ final class Seat implements Rekey.Host {
     muster.reshape(view.id(), view.roster(), shape);
     scout.update(view.roster(), shape, lost);
     alarms.clear();
+    reporter.setMisplaced(false);
     coordinator.viewInstalled(!lost.isEmpty());
     farewells.onInstalled(succession);
     for (Tree.Child child : tree.children()) {
@@ -333,6 +336,8 @@ final class Seat implements Rekey.Host {
       muster(view);
     }
     rekey.advance();
+    reporter.setMisplaced(
+        views.current() instanceof View now && Placement.isWrong(station, links, now));
     scout.poll();
     if (tree.isRoot() && !rekey.isUnderWay()) {
       Cause cause = coordinator.poll(views.current(), reporter.summary(), scout.expected());

@@ -1,6 +1,5 @@
 package harrow.protocol.overlay;
 
-import harrow.protocol.roster.Roster;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 
 import harrow.protocol.frame.TreeFrame.Check;
@@ -8,6 +7,7 @@ import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Sighted;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
@@ -234,10 +234,11 @@ public final class Offers {
     return best;
   }
 
-  /** An invitation from higher up in this same tree, if there is one. */
-  @Nullable Offer shortcut() {
+  /** An invitation from higher up in this same tree that would add no far link to it. */
+  @Nullable Offer shortcut(Link parent) {
     for (Offer offer : byLink.values()) {
       if (offer.invites()
+          && (parent.isFar() || !offer.link().isFar())
           && offer.place().sure()
           && offer.root() == tree.place().root()
           && offer.place().path().size() + 1 < tree.place().path().size()) {

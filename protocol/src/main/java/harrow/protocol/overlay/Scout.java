@@ -83,7 +83,7 @@ public final class Scout {
     roundUs = changedUs - station.pick((int) ROUND_US);
   }
 
-  /** If only whole sites are missing, heads try heads. Otherwise anyone may be the way across. */
+  /** If only whole sites are missing, heads try heads. But anyone may be the way across. */
   private List<Member> chooseTargets(Roster roster, Shape shape) {
     Set<String> sites = new HashSet<>();
     roster.members().forEach(member -> sites.add(member.contact().site()));
@@ -94,14 +94,15 @@ public final class Scout {
         sought.stream().noneMatch(member -> sites.contains(member.contact().site()));
     int place = roster.indexOf(shape.me());
     boolean head = place == 0 || !Rank.sameSite(roster.get(place - 1).rank(), shape.me().rank());
-    scouts = wholeSites ? sites.size() : roster.size();
-    if (sought.isEmpty() || (wholeSites && !head)) {
+    boolean headsOnly = wholeSites && head;
+    scouts = headsOnly ? sites.size() : roster.size();
+    if (sought.isEmpty()) {
       return List.of();
     }
     // A site's head may be gone for good, so its deputy is tried as well.
     List<Member> all =
         new ArrayList<>(
-            shape.inTurn(sought, wholeSites ? 2 * siteCount(sought) : MAX_MISSING, MAX_MISSING));
+            shape.inTurn(sought, headsOnly ? 2 * siteCount(sought) : MAX_MISSING, MAX_MISSING));
     all.remove(sought.getFirst());
     all.addFirst(sought.getFirst());
     return all;

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * Sees that a node has a peer's revocations before it acts on anything else that the peer says
  * (R1). A stream begins with a digest of them. If that is not the node's own, it holds the peer's
  * frames back and sends a {@link Sketch}, from which the peer works out what the node lacks.
+ *
+ * <p>The answer comes behind the held frames, so the link cannot refuse them. The peer therefore
+ * limits what it sends after a digest, until the node says that the digest is settled.
  */
 public final class RevocationExchange {
   /** 288 bytes, which show up to five differences nineteen times in twenty. */
@@ -39,7 +42,9 @@ public final class RevocationExchange {
   /** More news than fills a packet is announced by a digest, since the peer may well have it. */
   private static final int MAX_NEWS = 12;
 
-  /** For each link. Overflow resets it. */
+  /**
+   * For each link. Overflow resets it, but an honest peer stops after 512 KiB and one more frame.
+   */
   private static final int MAX_HELD_BYTES = 2 * Link.MAX_FRAME_BYTES;
 
   private static final int HELD_FRAME_OVERHEAD_BYTES = 32;
@@ -72,8 +77,13 @@ public final class RevocationExchange {
     this.deliver = deliver;
   }
 
+  /** The caller must send it at once. */
   public Preamble preambleFor(Link link) {
-    return new Preamble(link.contact().address(), known.digest());
+    byte[] digest = known.digest();
+    if (digest.length > 0) {
+      link.onHoldBegun();
+    }
+    return new Preamble(link.contact().address(), digest);
   }
 
   /** Keeps a frame for later if the peer's revocations are still awaited, and says if it did. */
@@ -98,16 +108,26 @@ public final class RevocationExchange {
 
   public void onPreamble(Link link, Preamble preamble) {
     byte[] digest = preamble.revocations();
+    if (digest.length == 0) {
+      return;
+    }
     Wait wait = waits.get(link);
-    if (wait == null && digest.length > 0 && !Arrays.equals(digest, known.digest())) {
+    if (wait == null && !Arrays.equals(digest, known.digest())) {
       wait = new Wait();
       waits.put(link, wait);
       ask(link, wait.cells);
+    } else {
+      // It is our own, or it takes the place of an earlier one. The end of a wait settles the last.
+      settle(link);
     }
     if (wait != null) {
       // An answer that is yet to come follows this in the stream, and so covers it as well.
       wait.digest = digest;
     }
+  }
+
+  private static void settle(Link link) {
+    link.send(Codec.encode(new Revoked(Revoked.Why.DIGEST_SETTLED, List.of())), Urgency.ROUTINE);
   }
 
   private void ask(Link link, int cells) {
@@ -140,6 +160,8 @@ public final class RevocationExchange {
       require(known.count() > wait.cells / 2, "the whole list was due");
       wait.cells *= GROWTH;
       ask(link, wait.cells);
+    } else if (revoked.why() == Revoked.Why.DIGEST_SETTLED) {
+      link.onHoldEnded();
     }
   }
 
@@ -181,6 +203,7 @@ public final class RevocationExchange {
   }
 
   private void release(Link link, Wait wait) {
+    settle(link);
     // A frame may reset the link, which empties the queue.
     while (!wait.held.isEmpty()) {
       deliver.accept(link, new Reader(wait.held.remove()));

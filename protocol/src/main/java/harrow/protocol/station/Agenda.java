@@ -5,7 +5,8 @@ package harrow.protocol.station;
  *
  * <p>Nothing in the protocol sets or cancels a timer. Each part has a {@code poll} that works out
  * afresh what is due, and {@link #due} notes what is not due yet. Unless something is urgent, polls
- * come a tick apart on average, which batches messages under load and sends at once when idle (L6).
+ * come a tick apart on average, which batches messages under load and sends at once when idle
+ * (L14).
  */
 public final class Agenda {
   public static final long MS = 1_000;
@@ -119,7 +120,12 @@ public final class Agenda {
     long lateUs = timeUs - Math.max(wakeUs(), nowUs);
     nowUs = Math.max(nowUs, timeUs);
     overdueUs += Math.max(0, lateUs);
-    resumedUs = lateUs > PAUSE_US ? nowUs : resumedUs;
+    heldUp(nowUs, lateUs);
+  }
+
+  /** The node was late by that much at that time, whether or not a poll was due. */
+  public void heldUp(long timeUs, long byUs) {
+    resumedUs = byUs > PAUSE_US ? Math.max(nowUs, timeUs) : resumedUs;
   }
 
   /** Starts a poll if one is due, forgetting all that was asked for: the poll will ask again. */

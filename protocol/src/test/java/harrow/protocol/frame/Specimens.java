@@ -1,8 +1,7 @@
 package harrow.protocol.frame;
 
 import harrow.protocol.api.Address;
-import harrow.protocol.api.Priority;
-import harrow.protocol.frame.StreamFrame.Credit;
+import harrow.protocol.frame.NodeFrame.SiteName;
 import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Contact;
@@ -60,8 +59,11 @@ final class Specimens {
               new Incarnation(random.nextLong(), random.nextInt(999)),
               random.nextInt(9),
               random.nextBoolean());
-      case "Credit" ->
-          new Credit(random.nextLong(), Stream.of(Priority.values()).map(_ -> rate()).toList());
+      case "SiteName" ->
+          new SiteName(
+              random.nextInt(Integer.MAX_VALUE),
+              random.nextBoolean(),
+              (String) value(String.class));
       default -> record(kind);
     };
   }
@@ -79,11 +81,6 @@ final class Specimens {
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot make a " + kind, e);
     }
-  }
-
-  /** The wire keeps four significant bits of a rate. */
-  private long rate() {
-    return random.nextLong(16) << random.nextInt(29);
   }
 
   private byte[] bytes(int length) {

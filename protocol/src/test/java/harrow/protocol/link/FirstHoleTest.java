@@ -1,8 +1,6 @@
 package harrow.protocol.link;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
 import org.junit.jupiter.api.Test;
@@ -30,12 +28,12 @@ class FirstHoleTest {
       everyOther.set(number, number % 2 == 1);
     }
     Receipt receipt = Receipt.of(0, everyOther);
-    assertFalse(receipt.complete());
+    assertThat(receipt.complete()).isFalse();
     lane.acknowledge(receipt, Long.MAX_VALUE, UNHEEDED);
 
     int shrunkWindow = 10 * CHUNK_BYTES;
-    assertTrue(lane.isReady(shrunkWindow));
-    assertEquals(0, lane.nextRepair(CHUNK_BYTES).chunk.number());
-    assertFalse(lane.isReady(shrunkWindow), "the other holes wait for the window");
+    assertThat(lane.isReady(shrunkWindow)).isTrue();
+    assertThat(lane.nextRepair(CHUNK_BYTES).chunk.number()).isZero();
+    assertThat(lane.isReady(shrunkWindow)).as("the other holes wait for the window").isFalse();
   }
 }

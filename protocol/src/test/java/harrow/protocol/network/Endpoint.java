@@ -60,7 +60,7 @@ public abstract class Endpoint implements Network.Host, Links.Listener, Effects 
   public void onAnswer(Link from) {}
 
   @Override
-  public void onNear(Link from) {}
+  public void onDistance(Link from) {}
 
   @Override
   public void transmit(Address to, byte[] datagram, int length) {

@@ -55,24 +55,21 @@ class UpwardTest {
   }
 
   @Test
-  void whatComesTwiceIsTakenOnce() {
+  void whatWaitsIsNotSentTwice() {
     begin(true);
     add(MOVER, 1, 900);
     add(MOVER, 1, 900);
     assertThat(numbered()).isEqualTo(900);
+    assertThat(heard()).filteredOn(entry -> entry.sender() == MOVER).hasSize(900);
   }
 
   @Test
-  void aFullQueueStaysBoundedAndARepeatMendsWhatItDropped() {
+  void aFullQueueStaysBoundedAndYetTakesAMissingBeginning() {
     int bound = Sequencer.MAX_WAITING_WEIGHT;
     begin(true);
     add(MOVER, 1001, 9000);
     add(MOVER, 1, 9000);
     assertThat(upward.weight()).isBetween(bound, bound + 2 * SEALED.length);
-    numbered();
-
-    add(MOVER, 1, 1000);
-
     assertThat(numbered()).isGreaterThan(1500);
   }
 
@@ -95,16 +92,19 @@ class UpwardTest {
         .forEach(n -> upward.add(Priority.NORMAL, new Entry(sender, n, SEALED)));
   }
 
-  /** Sends everything, and returns how many of the mover's messages a sequencer would take. */
+  /** Sends everything, and returns how many of the mover's messages a sequencer would number. */
   private long numbered() {
     family.child.onPoll = link -> upward.send(VIEW, link);
     family.network.run(5 * SECOND);
     assertThat(upward.weight()).isZero();
-    Sequencer sequencer = new Sequencer(new Log(0), 2, 0);
+    Log log = new Log(0);
+    Sequencer sequencer = new Sequencer(log, 2, 0);
+    sequencer.assume(Integer.MAX_VALUE);
     heard().stream()
         .filter(entry -> entry.sender() == MOVER)
-        .forEach(entry -> sequencer.submit(0, Priority.NORMAL, entry));
-    return sequencer.waitingWeight() / new Entry(MOVER, 1, SEALED).weight();
+        .forEach(entry -> sequencer.submit(Priority.NORMAL, entry));
+    sequencer.poll(0, 0, Long.MAX_VALUE);
+    return log.end();
   }
 
   private List<Entry> heard() {

@@ -133,7 +133,7 @@ class CrossGroupTest {
   void aFloodOfBeaconsIsNotPassedOn() {
     for (Host member : members) {
       long best = Long.MIN_VALUE + (members.size() - members.indexOf(member)) * 1_000_000L;
-      flood(member, mallory.host, 20_000, i -> new Beacon(best - i, 1, false, 1));
+      flood(member, mallory.host, 20_000, i -> new Beacon(best - i, 1, false));
     }
   }
 

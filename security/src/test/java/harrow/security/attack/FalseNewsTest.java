@@ -30,6 +30,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FalseNewsTest {
   private static final long LARGEST = (1L << 56) - 1;
 
+  /** Later than any election that the honest nodes have held. */
+  private static final long TERM = 1000;
+
   private final Mesh mesh = new Mesh(7, MS);
   private final Host victim = mesh.start(mesh.enrol("ana", GROUP), "here").join(GROUP);
   private final Host unlabelled = mesh.start(mesh.enrol("cy", GROUP), "").join(GROUP);
@@ -63,11 +66,11 @@ class FalseNewsTest {
 
   @Test
   void aLabelStandsWhateverIsSaid() {
-    SiteName least = new SiteName("!", true);
+    SiteName least = new SiteName(TERM, true, "!");
 
-    assertThat(siteAfter(stranger, victim, least).name()).isEqualTo("here");
-    assertThat(siteAfter(neighbour, victim, least).name()).isEqualTo("here");
-    assertThat(siteAfter(neighbour, unlabelled, least).name()).isEqualTo("!");
+    assertThat(nameAfter(stranger, victim, least)).isEqualTo("here");
+    assertThat(nameAfter(neighbour, victim, least)).isEqualTo("here");
+    assertThat(nameAfter(neighbour, unlabelled, least)).isEqualTo("!");
     assertUndisturbed();
   }
 
@@ -77,7 +80,7 @@ class FalseNewsTest {
     List<Host> pair = wide.group("ana", "bo");
     String before = pair.getFirst().status().site().name();
 
-    new Implant(pair.getLast()).say(pair.getFirst(), new SiteName("!", true));
+    new Implant(pair.getLast()).say(pair.getFirst(), new SiteName(TERM, true, "!"));
     wide.runFor(SECOND);
 
     assertThat(pair.getFirst().status().site().name()).isEqualTo(before);
@@ -102,7 +105,12 @@ class FalseNewsTest {
 
   @Test
   void norOneOfNames() {
-    assertFloodIsCheap(neighbour, i -> new SiteName("!" + (9999 - i), true));
+    assertFloodIsCheap(neighbour, i -> new SiteName(TERM, true, "!" + (9999 - i)));
+  }
+
+  @Test
+  void norOneOfElections() {
+    assertFloodIsCheap(neighbour, i -> new SiteName(TERM + i, true, "!"));
   }
 
   @Test
@@ -117,12 +125,14 @@ class FalseNewsTest {
   @ValueSource(booleans = {false, true})
   void aTorrentOverflowsNoLink(boolean names) {
     Implant relay = new Implant(unlabelled);
-    siteAfter(neighbour, unlabelled, new SiteName("h", true));
+    nameAfter(neighbour, unlabelled, new SiteName(TERM, true, "h"));
 
     for (int i = 0; i < 500_000; i++) {
       relay.hear(
           neighbour,
-          names ? new SiteName("!" + (9_999_999 - i), true) : new UplinkNews(1000 + i, 1 << 20, 0));
+          names
+              ? new SiteName(TERM, true, "!" + (9_999_999 - i))
+              : new UplinkNews(1000 + i, 1 << 20, 0));
     }
     mesh.runFor(5 * SECOND);
 
@@ -151,6 +161,15 @@ class FalseNewsTest {
     assertThat(sentFar).isBetween(1, 12);
     assertThat(star).allMatch(host -> host.count(Counter.LINKS_DOWN) == 0);
     assertThat(star).flatMap(host -> host.all(Event.class)).isEmpty();
+  }
+
+  /** A name is believed only on a link that has just answered, so the liar insists. */
+  private String nameAfter(Host liar, Host hearer, SiteName lie) {
+    for (int i = 0; i < 20; i++) {
+      new Implant(liar).say(hearer, lie);
+      mesh.runFor(5 * MS);
+    }
+    return siteAfter(liar, hearer, lie).name();
   }
 
   private Status.Site siteAfter(Host liar, Host hearer, Frame lie) {

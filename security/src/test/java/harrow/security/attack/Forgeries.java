@@ -23,7 +23,6 @@ import harrow.protocol.frame.RollCallFrame.Fetch;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Tail;
 import harrow.protocol.frame.StreamFrame.Ack;
-import harrow.protocol.frame.StreamFrame.Credit;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Shared;
 import harrow.protocol.frame.StreamFrame.Submit;
@@ -93,7 +92,7 @@ final class Forgeries {
             new Beacon(0, 1, false),
             new Claim(GROUP, itself, true),
             new Referral(GROUP, siege.root().name(), List.of(itself)),
-            new SiteName("!", true),
+            new SiteName(1, true, "!"),
             new UplinkNews(1, 0, 0),
             new Gone(GROUP, siege.view.roster().get(1).incarnation(), view),
             new Released(GROUP, view, all),
@@ -112,7 +111,6 @@ final class Forgeries {
             run,
             new Shared(run, all),
             new Unreachable(view, all),
-            new Credit(view, List.of(1L, 1L, 1L)),
             new Ack(view, 1, 1)));
     return frames;
   }

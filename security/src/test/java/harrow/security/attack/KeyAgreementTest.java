@@ -163,6 +163,18 @@ class KeyAgreementTest {
     onAnswer(answer -> listing(answer, renamed));
   }
 
+  /** That one is also refused because its old view lacks the name. A joiner claims no old view. */
+  @Test
+  void aJoinersAnswerUnderAnotherName() {
+    Incarnation incarnation = siege.view.roster().get(1).origin();
+    Member renamed = new Member(GROUP, siege.intruder.contact(), incarnation, 0, false);
+    onAnswer(answer -> Stowaway.answer(answer.attempt(), answer.blinded(), renamed));
+
+    assertThat(siege.members)
+        .flatMap(member -> member.all(Event.View.class))
+        .noneMatch(view -> view.members().contains(renamed.toString()));
+  }
+
   /**
    * R2 goes by the generation in the list, so a thief would like to be listed under a later one.
    */

@@ -190,7 +190,7 @@ class UnlistedTest {
     assertThat(with(joiner)).allMatch(host -> host.announced().isEmpty());
   }
 
-  /** In each new view the root hangs itself from its missing better, and is turned away (T7). */
+  /** In each new view the root hangs itself from its missing better, and is turned away (T8). */
   @Test
   void norIsAMemberThatRestartsAndStaysOut() {
     members.getFirst().restart(members.getFirst().disk());

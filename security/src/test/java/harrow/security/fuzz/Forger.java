@@ -7,7 +7,6 @@ import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.NodeFrame;
 import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.StreamFrame;
-import harrow.protocol.frame.StreamFrame.Credit;
 import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
@@ -118,8 +117,6 @@ final class Forger {
       return choices.oneOf(List.of(kind.getEnumConstants()));
     } else if (kind.isSealed()) {
       return invent(choices.oneOf(List.of(kind.getPermittedSubclasses())));
-    } else if (kind == Credit.class) {
-      return new Credit(number(), List.of(number(), number(), number()));
     } else if (kind.isRecord() && kind != Address.class) {
       return Fields.make(kind, part -> invent(part.getGenericType()));
     }

@@ -12,7 +12,7 @@ import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** On long ways, a cut through every site leaves two halves that meet in one member (T8, T9). */
+/** On long ways, a cut through every site leaves two halves that meet in one member (T6, T9). */
 class BridgedCutTest {
   /** Each of these took about 6 s while only a child of the root could offer the way round. */
   @ParameterizedTest

@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** On long ways, a cut leaves the root linked to one member, who heads no site (T7, T8). */
+/** On long ways, a cut leaves the root linked to one member, who heads no site (T6, T7). */
 class SingleBridgeTest {
   @ParameterizedTest
   @ValueSource(ints = {6, 7, 10, 11, 14, 15})

@@ -1,0 +1,157 @@
+package harrow.protocol.overlay;
+
+import static harrow.protocol.station.Agenda.MS;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.Entropy;
+import harrow.protocol.Engine;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Effects;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Memory;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Send;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.TreeFrame;
+import harrow.protocol.link.Link;
+import harrow.protocol.membership.Observer;
+import harrow.protocol.network.Network;
+import harrow.protocol.ordering.View;
+import harrow.protocol.roster.Rank;
+import harrow.protocol.station.Contact;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Real engines in labelled sites, whose tree is read from the frames that they receive. */
+final class Camp {
+  private static final String GROUP = "medics";
+  private static final long CHAT_GAP_US = 100 * MS;
+
+  final Network network = new Network(1, new Network.Weather(10 * MS, 2 * MS, 0, 0));
+
+  /** By rank, so the root is first and each site's members follow their head. */
+  final List<Node> nodes = new ArrayList<>();
+
+  private final Entropy entropy = Entropy.seeded(1);
+  private final CertificateAuthority authority = CertificateAuthority.create(entropy);
+  private long tokens;
+
+  Camp(int sites, int each) {
+    List<Contact> contacts = new ArrayList<>();
+    for (int i = 0; i < sites * each; i++) {
+      contacts.add(new Contact("n" + i, "site" + i / each, Address.v4(10 << 24 | (i + 1), 7400)));
+    }
+    contacts.sort(Comparator.comparingLong(contact -> Rank.of(GROUP, contact)));
+    for (Contact contact : contacts) {
+      List<Address> peers =
+          contacts.stream().filter(other -> !other.equals(contact)).map(Contact::address).toList();
+      nodes.add(new Node(contact, peers));
+    }
+  }
+
+  /** Runs while every member keeps sending, so that each has something to acknowledge. */
+  void chat(long forUs) {
+    for (long leftUs = forUs; leftUs > 0; leftUs -= CHAT_GAP_US) {
+      nodes.stream().filter(node -> node.views > 0 && node.running).forEach(Node::send);
+      network.run(Math.min(leftUs, CHAT_GAP_US));
+    }
+  }
+
+  void cut(Node one, Node other) {
+    network.cut(one.contact.address(), other.contact.address());
+    network.cut(other.contact.address(), one.contact.address());
+  }
+
+  private Node named(String name) {
+    return nodes.stream().filter(node -> node.contact.name().equals(name)).findAny().orElseThrow();
+  }
+
+  final class Node implements Network.Host, Effects, Observer {
+    final Contact contact;
+
+    /** Who last had a report from it. */
+    @Nullable Node parent;
+
+    /** Whom it has asked to be its parent, in order. */
+    final List<Node> asked = new ArrayList<>();
+
+    int views;
+    int viewSize;
+
+    private final Engine engine;
+    private boolean running = true;
+
+    private Node(Contact contact, List<Address> peers) {
+      this.contact = contact;
+      Engine.Settings settings =
+          new Engine.Settings(
+              authority.issue(contact.name(), List.of(GROUP), entropy),
+              contact.address(),
+              contact.site(),
+              peers,
+              List.of());
+      engine =
+          new Engine(settings, Memory.EMPTY, Entropy.seeded(entropy.nextLong()), this, this, 0);
+      network.plug(contact.address(), this);
+    }
+
+    void join() {
+      engine.join(network.nowUs(), GROUP);
+    }
+
+    void crash() {
+      running = false;
+      network.unplug(contact.address());
+    }
+
+    private void send() {
+      Payload payload = new Payload(new byte[8], false);
+      engine.send(network.nowUs(), GROUP, new Send(++tokens, 1, payload, 0, 0));
+    }
+
+    @Override
+    public void onFrame(View view, Link from, Frame.ForGroup frame) {
+      Node child = named(from.name());
+      if (frame instanceof TreeFrame.Attach) {
+        child.asked.add(this);
+      } else if (frame instanceof TreeFrame.Report) {
+        child.parent = this;
+      } else if (frame instanceof TreeFrame.Detach && equals(child.parent)) {
+        child.parent = null;
+      }
+    }
+
+    @Override
+    public void emit(Event event) {
+      if (event instanceof Event.View view) {
+        views++;
+        viewSize = view.members().size();
+      }
+    }
+
+    @Override
+    public void receive(long nowUs, Address from, byte[] datagram) {
+      engine.receive(nowUs, from, datagram, datagram.length);
+    }
+
+    @Override
+    public long advance(long nowUs) {
+      return engine.advance(nowUs);
+    }
+
+    @Override
+    public void transmit(Address to, byte[] datagram, int length) {
+      network.transmit(contact.address(), to, datagram, length);
+    }
+
+    @Override
+    public void remember(Memory memory) {}
+
+    @Override
+    public String toString() {
+      return "rank " + nodes.indexOf(this);
+    }
+  }
+}
