@@ -47,8 +47,13 @@ the rate at which messages became stable, and then a max-min fair share, found b
 credit belonged to one view's sequencer. It also took a frame of its own, which was worth forging.
 
 **Chosen: a delay-based window at the sender,** as in TCP Vegas (O8). A sender times how long its own messages take to be numbered. While they are on time nothing holds it back, however much it sends.
-Once they have stayed late, which is judged as in CoDel, each message that is numbered earns room for about one more, so the group takes messages in as fast as they become stable.
+While they are late, each message that is numbered earns room for about one more, so the group takes messages in as fast as they become stable.
 Each priority sees a delay of its own, and bulk always starts slowly. A send that could not go out within its hold is refused at once.
+
+Two first guesses failed. The window was to close only once lateness had lasted, as in CoDel. But the proof takes a whole delay, and a sender whose late messages had all been numbered
+let out everything that it held meanwhile: in `OverloadTest` 250 messages each, which took 12 s to drain. It looked like a loss, and none was lost. Now that proof decides only whether to refuse early.
+And bulk had no window but what it earned, so an idle network shed 273 messages in `PerishableTest`. A whole window whenever bulk is on time raised `overrun`'s wait p99 from 5 to 8 s to 6 to 10 s,
+so the window is in proportion to the time to spare.
 
 The window needs no frame, and what a sender has learned outlasts a view. The price is that nobody computes fair shares, and that a sender learns of overload only when its own messages are late.
 

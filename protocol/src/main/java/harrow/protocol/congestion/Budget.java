@@ -103,12 +103,15 @@ public final class Budget {
 
   /** How far apart each of so many links must keep its packets that carry no messages. */
   public long gapUs(int links) {
-    return controller.isLimited() ? OVERHEAD_PARTS * timeUs(links, controller.capacity()) : 0;
+    // They yield to the site's other nodes too, but not so far that a verdict would be late.
+    double capacity = controller.capacity();
+    double rate = Math.clamp(controller.rate(), capacity / OVERHEAD_PARTS, capacity);
+    return controller.isLimited() ? OVERHEAD_PARTS * timeUs(links, rate) : 0;
   }
 
   /** How far apart each of so many silent links must keep its probes. */
   public long probeGapUs(int links) {
-    return timeUs(links, Math.max(controller.knownRate(), controller.capacity() / 2));
+    return OVERHEAD_PARTS * timeUs(links, Math.max(controller.knownRate(), controller.capacity() / 2));
   }
 
   private static long timeUs(int packets, double bytesPerSecond) {

@@ -182,10 +182,8 @@ final class Sender {
     if (!path.isFar() || sent.urgency == Urgency.ROUTINE || !uplink.isLossy(agenda.nowUs())) {
       return false;
     }
-    return sent.urgency != Urgency.MESSAGES
-        || (uplink.budget.hasSpare()
-            && path.gapUs() <= Watch.ACK_DELAY_US
-            && path.window.isCalm(agenda.nowUs()));
+    boolean uncongested = path.gapUs() <= Watch.ACK_DELAY_US && path.window.isCalm(agenda.nowUs());
+    return uncongested && (sent.urgency != Urgency.MESSAGES || uplink.budget.hasSpare());
   }
 
   void sendAcknowledgement(@Nullable Session session, Stream stream) {

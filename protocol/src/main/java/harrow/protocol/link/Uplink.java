@@ -13,8 +13,11 @@ final class Uplink {
   /** What a handshake costs each way, with the packets that follow it. */
   static final int DIAL_BYTES = 500;
 
-  /** Dials that may well be in vain take one part in this many of the rate, a few at a time. */
-  private static final int SPARE_DIAL_PARTS = 64;
+  /**
+   * Dials that may well be in vain take one part in this many of the rate, a few at a time. A whole
+   * group may be dialling the same site, whose uplink must carry all the replies.
+   */
+  private static final int SPARE_DIAL_PARTS = 256;
 
   private static final int SPARE_DIALS = 2;
 

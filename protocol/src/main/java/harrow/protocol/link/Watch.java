@@ -100,11 +100,13 @@ final class Watch {
     long restUs = Pressure.restUs(pressure);
     long timeoutUs = path.estimator().longRttUs() + 2 * (TICK_US + restUs);
     long ackDelayUs = Math.max(ACK_DELAY_US + restUs, path.gapUs());
-    // A fade also swallows the answers to what was sent half a round trip before it.
+    // A fade also swallows the answers to what was sent half a round trip before it. And it may end
+    // on a longer route, over which the peer must have time to be heard before the probes time out.
+    long detourUs = path.isFar() ? Promised.LONGEST_RTT_US / 2 - timeoutUs - 3 * ACK_DELAY_US : 0;
     long toleranceUs =
         health().outageUs(agenda.nowUs())
             + pressure * Promised.FADE_US
-            + path.estimator().smoothedRttUs() / 2;
+            + Math.max(path.estimator().smoothedRttUs() / 2, detourUs);
     long spacingUs = 2 * TICK_US + restUs;
     if (path.isFar()) {
       spacingUs = Math.max(spacingUs, Math.max(uplink.probeGapUs(), path.peerGapUs() / 3));

@@ -113,7 +113,7 @@ public final class FailureDetector {
   }
 
   public long probeAtUs() {
-    long heartbeatAtUs = Math.max(lastAskedUs, heardUs) + terms.heartbeatUs;
+    long heartbeatAtUs = heartbeatAtUs();
     if (unanswered == 0) {
       return heartbeatAtUs;
     }
@@ -128,6 +128,12 @@ public final class FailureDetector {
         Math.min(
             overdueAtUs(), Math.max(heardUs + terms.heartbeatUs, askedUs[0]) + terms.heartbeatUs);
     return Math.max(denseUs, Math.min(heartbeatAtUs, Math.max(causeUs, wantedUs)));
+  }
+
+  /** One exchange serves both ends. Whoever asked last asks again, and the other leaves it time to. */
+  private long heartbeatAtUs() {
+    boolean askedLast = heardUs - lastAskedUs <= terms.timeoutUs + terms.ackDelayUs;
+    return (askedLast ? lastAskedUs : heardUs + terms.timeoutUs / 2) + terms.heartbeatUs;
   }
 
   private long silentSinceUs() {

@@ -161,10 +161,16 @@ final class Seat implements Rekey.Host {
   private void onLead(Link from, Lead lead) {
     Tree.Edge edge = tree.edge(from);
     if (edge != null && !tree.led(edge, lead)) {
-      selector.ruleOut(from);
-      tree.removeEdge(from);
-      offers.greet(from);
+      letGo(from);
     }
+  }
+
+  /** T4: we cannot hang from there. The greeting lets it hang from us instead. */
+  private void letGo(Link above) {
+    new TreeFrame.Detach(group).sendTo(above);
+    selector.ruleOut(above);
+    tree.removeEdge(above);
+    offers.greet(above);
   }
 
   /** The link has failed, which is a verdict on whoever hung by it. */
@@ -330,6 +336,9 @@ final class Seat implements Rekey.Host {
     View view = views.current();
     if (view == null) {
       tree.rerank(Rank.of(group, station.contact()), true);
+    }
+    if (!rekey.isUnderWay() && tree.outranksItsRoot() && tree.parentLink() instanceof Link parent) {
+      letGo(parent);
     }
     selector.poll(views.open() == null ? 0 : views.id(), rekey.isUnderWay());
     if (view != null) {

@@ -12,7 +12,7 @@ import java.util.Map;
 /**
  * Admission control at the source (O8), by a delay-based window as in TCP Vegas. A sender times how
  * long its messages take to be numbered. While they are late, each one that is numbered earns it
- * credit for about one more, so the group takes messages in as fast as they become stable and no
+ * room for about one more, so the group takes messages in as fast as they become stable and no
  * faster. Overload then waits at its source, where it can still be refused.
  *
  * <p>The sequencer numbers higher priorities first, so each priority sees a delay of its own. What
@@ -20,8 +20,8 @@ import java.util.Map;
  */
 public final class Admission {
   /**
-   * With many senders even one message each is too much, so each rests for this many times its
-   * lateness.
+   * With many senders even one bulk message each is too much, so a sender of bulk rests for this
+   * many times its lateness. The other priorities never rest.
    */
   private static final int RESTS = 3;
 
@@ -37,7 +37,14 @@ public final class Admission {
    * @param lateSinceUs when the first of the present run of late ones was numbered
    */
   private record Sample(long delayUs, long atUs, long lateSinceUs) {
-    /** As in CoDel, a burst or a stall is no overload: what was sent after it must be late too. */
+    boolean isLate() {
+      return lateSinceUs != NEVER;
+    }
+
+    /**
+     * As in CoDel, a burst or a stall is no overload: what was sent after it must be late too. Only
+     * then is a send refused before its hold has run out.
+     */
     boolean isOverloaded() {
       return atUs - delayUs > lateSinceUs;
     }
@@ -78,15 +85,25 @@ public final class Admission {
       return false;
     }
     Sample sample = sampleOf(priority);
-    // Bulk always starts slowly, so that a flood of it is still small when it is first found late.
-    if (!sample.isOverloaded() && priority != Priority.BULK) {
-      return true;
-    }
     long earned = 2L * unstable * targetUs / Math.max(targetUs, sample.delayUs);
     if (priority != Priority.BULK) {
-      return unnumbered <= LEAST_WINDOW + earned;
+      // It takes a whole delay to tell a stall from overload. All that is held must not go
+      // meanwhile.
+      return !sample.isLate() || unnumbered <= LEAST_WINDOW + earned;
     }
-    return unnumbered > 0 ? unnumbered <= earned : agenda.due(sample.atUs + restUs(sample));
+    return unnumbered > 0
+        ? unnumbered <= bulkWindow(sample) + earned
+        : agenda.due(sample.atUs + restUs(sample));
+  }
+
+  /**
+   * Bulk starts with one message, so that a flood of it is still small when it is first found late.
+   * From then on its window is in proportion to the time that its messages had to spare.
+   */
+  private long bulkWindow(Sample sample) {
+    return sample.equals(NONE)
+        ? 0
+        : LEAST_WINDOW * Math.max(0, targetUs - sample.delayUs) / targetUs;
   }
 
   /**

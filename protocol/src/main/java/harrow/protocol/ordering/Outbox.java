@@ -31,7 +31,7 @@ public final class Outbox {
     DEPARTURE("a member of the view may have departed"),
     MEMBERS("the view had fewer members than min_members"),
     WINDOW("too many earlier messages were still unconfirmed"),
-    CREDIT("the group was offered more than its network carries"),
+    OVERLOAD("the group was offered more than its network carries"),
     ORDER("an earlier send of this client was still held");
 
     final String words;
@@ -111,7 +111,7 @@ public final class Outbox {
     return open.id() != line.view
         || (!onlyForMembers
             && open.pending().hasRoom(priority)
-            && open.pending().hasCredit(priority));
+            && open.pending().isAdmitted(priority));
   }
 
   private void place(Line line, Held entry, @Nullable View open, boolean fresh) {
@@ -126,7 +126,7 @@ public final class Outbox {
     } else if (obstacle != null && station.agenda.due(entry.untilUs)) {
       refuse(send, obstacle.words + ", and hold_ms ran out");
     } else if (fresh
-        && obstacle == Obstacle.CREDIT
+        && obstacle == Obstacle.OVERLOAD
         && open != null
         && station.nowUs() + open.pending().expectedWaitUs(send.priority(), line.held.size())
             > entry.untilUs) {
@@ -145,8 +145,8 @@ public final class Outbox {
       return Obstacle.DEPARTURE;
     } else if (open.roster().size() < send.minMembers()) {
       return Obstacle.MEMBERS;
-    } else if (!open.pending().hasCredit(send.priority())) {
-      return Obstacle.CREDIT;
+    } else if (!open.pending().isAdmitted(send.priority())) {
+      return Obstacle.OVERLOAD;
     } else if (!open.pending().hasRoom(send.priority())) {
       return Obstacle.WINDOW;
     }

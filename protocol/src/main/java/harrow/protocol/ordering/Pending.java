@@ -60,8 +60,8 @@ public final class Pending {
     return weight < MAX_WINDOW + reserve && unorderedWeight < window + earned + reserve;
   }
 
-  /** Whether the group has room for one more. Only those of no lower priority are in its way. */
-  boolean hasCredit(Priority priority) {
+  /** Whether admission lets one more out. Only those of no lower priority are in its way. */
+  boolean isAdmitted(Priority priority) {
     long sinceUs = NEVER;
     int unnumbered = unorderedWeight;
     for (Unordered message : unordered) {
@@ -83,7 +83,7 @@ public final class Pending {
     unorderedWeight += entry.weight();
   }
 
-  /** How long a send is likely to be held for credit, behind so many others. */
+  /** How long a send is likely to be held by overload, behind so many others. */
   long expectedWaitUs(Priority priority, int ahead) {
     return admission.expectedWaitUs(
         priority, ahead / Math.max(1, unordered.size() + ordered.size()));

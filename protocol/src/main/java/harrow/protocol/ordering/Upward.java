@@ -43,8 +43,8 @@ final class Upward {
     return weight > 0;
   }
 
-  /** The route has changed, so every sender below will repeat what it still needs numbered. */
-  void clear() {
+  /** With no parent in this view there is no way up. Senders repeat these once there is one. */
+  private void clear() {
     if (weight > 0) {
       queues.clear();
       weight = 0;

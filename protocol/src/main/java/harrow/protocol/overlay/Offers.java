@@ -129,10 +129,11 @@ public final class Offers {
   private void answerInviters(long sureUs) {
     for (Iterator<Offer> each = inviters.iterator(); each.hasNext(); ) {
       Offer inviter = each.next();
+      long sentUs = inviter.atUs() - inviter.link().minRttUs() / 2;
       boolean linked = tree.child(inviter.link()) != null || tree.isParent(inviter.link());
       if (linked || inviter.atUs() < staleUs()) {
         each.remove();
-      } else if (tree.place().sure() && inviter.atUs() < sureUs && !tree.isBackup(inviter.link())) {
+      } else if (tree.place().sure() && sentUs < sureUs && !tree.isBackup(inviter.link())) {
         each.remove();
         if (inviter.root() > tree.place().root()) {
           invitePressingly(inviter.link());

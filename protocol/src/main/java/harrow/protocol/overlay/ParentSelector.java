@@ -137,7 +137,8 @@ public final class ParentSelector {
     Offer best = all.stream().min(Offer.orderFor(tree.rank())).orElse(null);
     if (best != null && (taken == null || Offer.orderFor(tree.rank()).compare(best, taken) < 0)) {
       tree.attach(best);
-      if (parent == null) {
+      if (parent == null || parent.lead == null) {
+        // There is nothing to break, and a call may come before the lead.
         tree.promote();
       }
     } else if (backup != null

@@ -164,7 +164,6 @@ public final class Tree {
     // When ranks change, the best member alone starts a new tree. Many at once would make loops.
     boolean stays = !best && edge.lead != null && theirs.sure() && theirs.isLoopFree(rank);
     if (!stays && !theirs.canCarry(rank)) {
-      new Detach(group).sendTo(edge.link);
       return false;
     }
     boolean sameRoute =
@@ -182,6 +181,11 @@ public final class Tree {
       replace();
     }
     return true;
+  }
+
+  /** Whether a change of ranks has left the best member below a worse root (T4). */
+  public boolean outranksItsRoot() {
+    return best && parent != null && parent.lead != null && parent.place.root() > rank;
   }
 
   public void addChild(Link link) {

@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
  * The tree that a roster would ideally form, seen from one member (T2).
  *
  * <p>A site's best member is its head, and the best head is the root. Members hang from their head,
- * and heads from the root. Where either are too many they form two levels, in which each chooses by
+ * and heads from the root. Where either are too many they form levels, in which each chooses by
  * rendezvous hashing, so that one member's coming or going moves almost nobody else.
  */
 public final class Shape {
   /** A level costs a round trip in every view change, and a child costs its parent an exchange. */
   private static final int MAX_FAN = 30;
+
+  /**
+   * Hashing deals children unevenly: the fullest parent gets about half as many again as the mean.
+   */
+  private static final int MAX_MEAN_FAN = MAX_FAN * 2 / 3;
 
   private final Roster roster;
   private final int me;
@@ -41,13 +46,35 @@ public final class Shape {
     return place == 0 ? null : above(heads, place, other -> Rank.siteAffinity(rank, other));
   }
 
+  /** Each level is larger than the last by the fan, and the lowest takes all who are left. */
   private static Member above(List<Member> ranked, int place, LongUnaryOperator affinity) {
-    int fan = ranked.size() - 1 <= MAX_FAN ? MAX_FAN : (int) Math.sqrt(ranked.size());
-    return place <= fan
-        ? ranked.getFirst()
-        : Collections.min(
-            ranked.subList(1, 1 + fan),
-            Comparator.comparingLong(other -> affinity.applyAsLong(other.rank())));
+    int levels = levelsAmong(ranked.size());
+    int fan = fan(ranked.size(), levels);
+    int start = 0;
+    int width = 1;
+    for (int level = 1; level < levels && place >= start + width + width * fan; level++) {
+      start += width;
+      width *= fan;
+    }
+    return Collections.min(
+        ranked.subList(start, start + width),
+        Comparator.comparingLong(other -> affinity.applyAsLong(other.rank())));
+  }
+
+  /** The fewest levels below the best member that leave no parent with too many children. */
+  private static int levelsAmong(int members) {
+    if (members - 1 <= MAX_FAN) {
+      return 1;
+    }
+    int levels = 2;
+    while (fan(members, levels) > MAX_MEAN_FAN) {
+      levels++;
+    }
+    return levels;
+  }
+
+  private static int fan(int members, int levels) {
+    return (int) StrictMath.pow(members, 1.0 / levels);
   }
 
   /** The members that outrank this one, the best first. */

@@ -90,9 +90,7 @@ class ParentSelectorTest {
   @Test
   void afterASplitTheWorseRootMovesItsWholeTreeUnderTheBetter() {
     form();
-    for (Node one : camp.nodes.subList(0, 4)) {
-      camp.nodes.subList(4, 8).forEach(other -> camp.cut(one, other));
-    }
+    separateSitesBut(NONE, NONE);
     camp.chat(Promised.SPLIT_US);
     assertThat(camp.nodes).allMatch(node -> node.viewSize == 4);
 
@@ -103,6 +101,21 @@ class ParentSelectorTest {
     assertThat(camp.nodes.subList(5, 8)).allMatch(node -> node.asked.isEmpty());
   }
 
+  @Test
+  void twoTreesMergeUnderTheBetterRootThoughOnlyTheirLeavesCanMeet() {
+    form();
+    separateSitesBut(NONE, NONE);
+    camp.chat(Promised.SPLIT_US);
+    assertThat(camp.nodes).allMatch(node -> node.viewSize == 4);
+
+    camp.network.heal();
+    separateSitesBut(3, 7);
+    camp.chat(Promised.HEAL_US);
+    assertThat(camp.nodes).allMatch(node -> node.viewSize == 8);
+    assertThat(rank(7).parent).isEqualTo(rank(3));
+    assertThat(rank(4).parent).isEqualTo(rank(7));
+  }
+
   /** Views are counted from the one that lists everybody. */
   private void form() {
     camp.nodes.forEach(Node::join);
@@ -111,6 +124,16 @@ class ParentSelectorTest {
     for (Node node : camp.nodes) {
       node.views = 1;
       node.asked.clear();
+    }
+  }
+
+  private void separateSitesBut(int keptOne, int keptOther) {
+    for (int one = 0; one < 4; one++) {
+      for (int other = 4; other < 8; other++) {
+        if (one != keptOne || other != keptOther) {
+          camp.cut(rank(one), rank(other));
+        }
+      }
     }
   }
 

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
 
 @ParameterizedClass(name = "{0} sites of {1}")
-@CsvSource({"1, 3", "1, 300", "10, 30", "40, 8", "300, 1", "12, 100"})
+@CsvSource({"1, 3", "1, 300", "1, 1200", "10, 30", "40, 8", "300, 1", "12, 100"})
 class ShapeTest {
   private final int sites;
   private final Roster roster;
