@@ -111,7 +111,8 @@ public final class Budget {
 
   /** How far apart each of so many silent links must keep its probes. */
   public long probeGapUs(int links) {
-    return OVERHEAD_PARTS * timeUs(links, Math.max(controller.knownRate(), controller.capacity() / 2));
+    return OVERHEAD_PARTS
+        * timeUs(links, Math.max(controller.knownRate(), controller.capacity() / 2));
   }
 
   private static long timeUs(int packets, double bytesPerSecond) {

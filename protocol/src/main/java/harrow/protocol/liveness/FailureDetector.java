@@ -130,7 +130,9 @@ public final class FailureDetector {
     return Math.max(denseUs, Math.min(heartbeatAtUs, Math.max(causeUs, wantedUs)));
   }
 
-  /** One exchange serves both ends. Whoever asked last asks again, and the other leaves it time to. */
+  /**
+   * One exchange serves both ends. Whoever asked last asks again, and the other leaves it time to.
+   */
   private long heartbeatAtUs() {
     boolean askedLast = heardUs - lastAskedUs <= terms.timeoutUs + terms.ackDelayUs;
     return (askedLast ? lastAskedUs : heardUs + terms.timeoutUs / 2) + terms.heartbeatUs;

@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.LONG_AGO;
 
 import harrow.protocol.frame.TreeFrame.Check;
 import harrow.protocol.frame.TreeFrame.Hello;
+import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Sighted;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
@@ -235,14 +236,20 @@ public final class Offers {
     return best;
   }
 
-  /** An invitation from higher up in this same tree that would add no far link to it. */
-  @Nullable Offer shortcut(Link parent) {
+  /**
+   * An invitation that shortens the way to the root, and adds no far link to the tree. While our
+   * own way is in doubt, so does one from a member that outranks all who may be left of it.
+   */
+  @Nullable Offer shortcut(Tree.Edge parent) {
     for (Offer offer : byLink.values()) {
-      if (offer.invites()
-          && (parent.isFar() || !offer.link().isFar())
-          && offer.place().sure()
-          && offer.root() == tree.place().root()
-          && offer.place().path().size() + 1 < tree.place().path().size()) {
+      Place place = offer.place();
+      boolean shorter =
+          parent.place.sure()
+              ? place.sure()
+                  && offer.root() == parent.place.root()
+                  && place.path().size() < parent.place.path().size()
+              : offer.suits(tree.rank()) && offer.root() < parent.place.surestRoot();
+      if (shorter && offer.invites() && (parent.link.isFar() || !offer.link().isFar())) {
         return offer;
       }
     }

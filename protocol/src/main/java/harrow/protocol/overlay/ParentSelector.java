@@ -90,7 +90,7 @@ public final class ParentSelector {
         search = null;
         tree.dropBackup();
       }
-      if (!inRollCall && parent != null && offers.shortcut(parent.link) instanceof Offer shortcut) {
+      if (!inRollCall && parent != null && offers.shortcut(parent) instanceof Offer shortcut) {
         // Whoever invites us is waiting, and its roll call may have passed our parent by.
         tree.attach(shortcut);
         tree.promote();
