@@ -12,7 +12,7 @@ class Entry:
     """A line of the record, with its body's fields beside its own. An absent field reads as None."""
 
     client = op = event = group = view = missing = reason = confirmed = hold_ms = min_members = None
-    node = protocol = audit = unlisted = priority = None
+    node = protocol = audit = unlisted = priority = site = sites = held_because = None
 
     def __init__(self, number, line):
         body = line.pop("body", {})

@@ -50,6 +50,29 @@ def named_view(history, seen):
             seen["sent"] += 1
             if view_of(send) != send.request.view:
                 yield Violation("sent in another view than it named", [send.request.line])
+        elif send.request.view and send.outcomes:
+            seen["refused"] += 1
+            stay, outcome = send.stay, send.outcomes[0]
+            if stay and stay.view.view == send.request.view and is_patient(send.request):
+                ends = [each.t for each in (stay.rekeying, stay.left, stay.after and stay.after.view) if each]
+                seen["refused in an open view"] += min(ends, default=history.end.t) > outcome.t + TRANSIT_S
+
+
+def is_patient(request):
+    return request.hold_ms is None and not request.min_members
+
+
+def leaver_reads_nothing(history, seen):
+    """No client of a member is given what was sent after that member's leave was confirmed."""
+    for (group, member), stays in history.by_member.items():
+        for left in (stay.left for stay in stays if stay.left and stay.left.confirmed):
+            seen["confirmed leaves"] += 1
+            soon = (send.request for send in history.sends.values() if left.line < send.request.line)
+            seen["sends within 0.1 s of one"] += sum(each.group == group and each.t < left.t + 0.1 for each in soon)
+            for delivery in (each for stay in stays for each in stay.deliveries):
+                send = history.sends.get(delivery.id)
+                if send and send.request.line > left.line:
+                    yield Violation(f"{member} read what was sent after its leave", [left.line, delivery.line])
 
 
 def hold_ms(history, seen):

@@ -34,6 +34,8 @@ def stable_is_saved(history, seen):
         if bool(missing) != (outcome.result == "partial") or not missing <= set(view.members) - {delivery.sender}:
             yield Violation("missing does not fit the result or the view", [view.line, outcome.line])
         present, seq = set(), outcome.seq
+        seen["named as missing"] += len(missing)
+        seen["of whom delivered it after all"] += len(missing & {s.view.me for s in stays if s.last_seq >= seq})
         for stay in stays:
             present.add(stay.view.me)
             if stay.view.me not in missing:

@@ -4,10 +4,11 @@ import gc
 import json
 from collections import Counter
 
-from . import audits, conduct, deadlines, holding, naming, order, outcomes, views
+from . import audits, conduct, deadlines, holding, naming, order, outcomes, overload, places, views
 from .history import History
 
 SHOWN = 4
+ABOUT_TIME = ("deadlines", "steady", "leaves_end", "stall_is_brief", "hold_ms")
 RULES = (
     *(views.one_key, views.only_members, views.moved_with, views.restart_is_new, views.revocation),
     *(audits.key_audit, naming.names_have_causes),
@@ -15,7 +16,8 @@ RULES = (
     *(outcomes.one_outcome, outcomes.stable_is_saved, outcomes.no_false_witness),
     *(outcomes.unknown_stays_behind, outcomes.refused_never_left),
     *(holding.held_while_rekeying, holding.not_to_the_departed, holding.min_members, holding.hold_ms),
-    holding.named_view,
+    *(holding.named_view, holding.leaver_reads_nothing, places.sites_are_found),
+    *(overload.overload_is_refused, overload.priority_goes_first),
     *(deadlines.deadlines, deadlines.steady, deadlines.leaves_end, deadlines.stall_is_brief),
     *(conduct.socket_manners, conduct.ends_have_causes, conduct.away_is_not_slow, conduct.leaves_no_trace),
 )
@@ -26,6 +28,13 @@ def judge(history):
     for rule in RULES:
         seen = Counter()
         yield rule.__name__, list(rule(history, seen)), seen
+
+
+def lateness_near(history, t):
+    """How late the machine ran over the time that a deadline covers. This excuses nothing; it is for the reader."""
+    near = [entry for entry in history.of_kind("lag", "starved") if t - 1 < entry.t < t + deadlines.HEAL_S + 3]
+    lag, starved = (max((each.ms for each in near if each.kind == kind), default=0) for kind in ("lag", "starved"))
+    return f"meanwhile the recorder ran up to {lag} ms late, and a node's thread waited {starved} ms between two looks"
 
 
 def report(path):
@@ -43,11 +52,15 @@ def report(path):
         print(f"{len(violations) or 'ok':>6}  {name:22}{counts or 'nothing to judge'}")
         for violation in violations[:SHOWN]:
             print(f"          {violation.text}")
+            if name in ABOUT_TIME:
+                print(f"            {lateness_near(history, json.loads(quoted[violation.lines[0]])['t'])}")
             for line in sorted(set(violation.lines)):
                 print(f"            {line}: {quoted[line]}")
     total = sum(len(violations) for _, violations, _ in results)
     print("episodes:", *(entry.name for entry in history.of_kind("episode")))
     print("the recorder's worst lag:", max((f.ms for f in history.of_kind("lag")), default="under 50"), "ms")
+    starved = max((each.ms for each in history.of_kind("starved")), default="under 100")
+    print("a node's longest wait for a core between two looks:", starved, "ms")
     seed = history.of_kind("plan")[0].seed
     print(f"seed {seed}: {len(history.sends):,} sends in {history.end.t:.0f} s, {total} violations")
     return total

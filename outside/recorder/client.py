@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from collections import defaultdict
 
 from .record import condense
 
@@ -13,6 +14,8 @@ class Client(asyncio.Protocol):
         self.groups = groups
         self.joined = set()
         self.open_sends = set()
+        self.views = defaultdict(list)
+        self.on_confirmed_leave = lambda group: None
         self.stalled = False
         self.closed = False
         self._record = record
@@ -36,14 +39,20 @@ class Client(asyncio.Protocol):
             event = condense(json.loads(line))
             if event["event"] == "status":
                 unlisted = {each["group"]: each["unlisted"] for each in event["groups"]}
-                event = {"event": "status", "revoked": event.get("revoked"), "unlisted": unlisted}
+                held = {each["group"]: each["held_because"] for each in event["groups"] if each.get("held_because")}
+                kept = {field: event.get(field) for field in ("event", "revoked", "site", "uplink")}
+                event = kept | {"unlisted": unlisted, "held_because": held}
             self._record.add("in", client=self.name, body=event)
             self._react(event)
 
     def _react(self, event):
         if event["event"] in ("outcome", "error"):
             self.open_sends.discard(event.get("ref"))
-        elif event["event"] == "left" and event["reason"] == "slow" and event["group"] in self.joined:
+        elif event["event"] == "view":
+            self.views[event["group"]].append(event["view"])
+        elif event["event"] == "left" and event["confirmed"]:
+            self.on_confirmed_leave(event["group"])
+        if event["event"] == "left" and event["reason"] == "slow" and event["group"] in self.joined:
             self.join(event["group"])
 
     def request(self, op, **fields):
@@ -67,6 +76,7 @@ class Client(asyncio.Protocol):
         ref = f"{self.name}#{self._serial}"
         self.open_sends.add(ref)
         self.request("send", group=group, ref=ref, **make_payload(ref), **options)
+        return ref
 
     def stall(self):
         if not self.closed:

@@ -16,13 +16,14 @@ EPISODES = "revoke storm crash pause split one_way bridged leave stall terminate
 
 
 class Faults:
-    def __init__(self, record, random, nodes, network, traffic, revocation):
+    def __init__(self, record, random, nodes, network, traffic, overload, revocation):
         self._record = record
         self._random = random
         self._nodes = nodes
         self._names = sorted(nodes)
         self._network = network
         self._traffic = traffic
+        self._overload = overload
         self._victim, self._statement = revocation
 
     async def play(self, seconds, only):
@@ -89,6 +90,32 @@ class Faults:
         client.read_again()
         await sleep(SPLIT_S)
         node.resume()
+
+    async def farewell(self):
+        """Only by name. A node leaves every group, and the instant that it hears `confirmed`, all the others speak."""
+        node = self._some(1)[0]
+
+        def speak(group):
+            for sender in self._traffic.senders(group):
+                self._traffic.send_from(sender, group, 100, priority="urgent")
+
+        for client in node.attached():
+            client.on_confirmed_leave = speak
+        await gather(*(self._leave(node, group, HEAL_S) for group in node.groups))
+
+    async def overload_bulk(self):
+        """Only by name, as are the next two."""
+        await self._overload.play("bulk")
+
+    async def overload_normal(self):
+        await self._overload.play("normal")
+
+    async def overload_split(self):
+        """The deadlines hold however much is offered. The flood outlasts the heal's deadline."""
+        flood = asyncio.create_task(self._overload.flood("normal", 2 * SPLIT_S + HEAL_S))
+        await sleep(SPLIT_S)
+        await self.split()
+        await flood
 
     async def revoke(self):
         """Handed to one side of a split. Then the device returns, beside nodes that have forgotten."""

@@ -5,9 +5,12 @@ import itertools
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 from .client import Client
 from .record import MARK
+
+STARVED_MS = 100
 
 
 class Node:
@@ -25,6 +28,7 @@ class Node:
         self._client_numbers = itertools.count()
         self._process = None
         self._exit = None
+        self._waited_ns = {}
 
     async def start(self, disk="kept"):
         if disk != "kept":
@@ -58,6 +62,18 @@ class Node:
 
     def attached(self):
         return [client for client in self.clients if not client.closed]
+
+    def note_starvation(self):
+        """Writes down the longest that any of its threads has waited for a core since the last look."""
+        try:
+            threads = Path(f"/proc/{self._process.pid}/task").iterdir()
+            waited = {each.name: int((each / "schedstat").read_text().split()[1]) for each in threads}
+        except OSError:
+            return  # the process, or one of its threads, has just ended
+        ms = max((ns - self._waited_ns.get(thread, ns) for thread, ns in waited.items()), default=0) // 10**6
+        self._waited_ns = waited
+        if ms >= STARVED_MS:
+            self._record.add("starved", node=self.name, ms=ms)
 
     def copy_disk(self):
         shutil.copytree(self._state, self._old_state)

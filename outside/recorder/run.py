@@ -10,6 +10,7 @@ from . import delay
 from .faults import HEAL_S, Faults
 from .network import PORT, Network
 from .node import Node
+from .overload import Overload
 from .record import Record
 from .traffic import Traffic
 
@@ -35,25 +36,30 @@ def enrol(harrow, grants, victim):
     return (HOME / f"{victim}.revocation").read_text().split()[1]
 
 
-def make_nodes(harrow, record, random, addresses, grants, logs):
+def site_of(ip):
+    return f"site-{ip.split('.')[2]}"
+
+
+def make_nodes(harrow, record, random, addresses, grants, given):
     nodes = {}
     for name, ip in addresses.items():
         command = [harrow, "node", "--credentials", HOME / "keys" / name, "--listen", f"{ip}:{PORT}"]
-        command += ["--site", f"site-{ip.split('.')[2]}", "--signed-groups", "signed"]
+        command += ["--signed-groups", "signed", *([] if given.no_labels else ["--site", site_of(ip)])]
         for peer in random.sample([other for other in addresses.values() if other != ip], PEERS):
             command += ["--peer", f"{peer}:{PORT}"]
-        log = logs / f"{name}.log"
+        log = given.out / f"{name}.log"
         log.write_text("")
         nodes[name] = Node(record, name, command, HOME, log, grants[name], random.choice([1, 1, 1, 1, 2, 3]))
     return nodes
 
 
 async def observe(record, nodes):
-    """Asks what each node knows to be revoked and whom it names, and notes when the recorder itself ran late."""
+    """Asks what each node knows to be revoked and whom it names, and notes when it or the recorder ran late."""
     while True:
         for node in nodes.values():
             for client in node.attached():
                 client.request("status")
+            node.note_starvation()
             before = record.now()
             await asyncio.sleep(0.05)
             if (late := record.now() - before - 0.05) > 0.05:
@@ -79,23 +85,26 @@ async def play(harrow, given):
     statement = enrol(harrow, grants, victim)
 
     record = Record(given.out / "record.jsonl")
-    record.add("plan", seed=given.seed, grants=grants, round_trip_ms=given.rtt, loss_percent=given.loss)
+    places = {"sites": {name: site_of(ip) for name, ip in addresses.items()}, "labelled": not given.no_labels}
+    record.add("plan", seed=given.seed, grants=grants, round_trip_ms=given.rtt, loss_percent=given.loss, **places)
     network = Network(record, addresses, given.loss)
     if given.rtt:
         delay.start([f"10.0.{site}.0/24" for site in range(SITES)], given.rtt, given.uplink)
-    nodes = make_nodes(harrow, record, random, addresses, grants, given.out)
+    nodes = make_nodes(harrow, record, random, addresses, grants, given)
     await asyncio.gather(*(node.start() for node in nodes.values()))
     for node in nodes.values():
         for group in groups.keys() - set(node.groups):
             node.clients[0].request("join", group=group)
 
-    traffic = Traffic(record, Random(random.random()), nodes, groups, given.rate)
+    traffic = Traffic(record, Random(random.random()), nodes, groups, given.rate, given.mixed)
     async with asyncio.TaskGroup() as running:
         background = [running.create_task(traffic.flow()), running.create_task(observe(record, nodes))]
         await asyncio.sleep(HEAL_S)
         for node in nodes.values():
             node.copy_disk()
-        await Faults(record, random, nodes, network, traffic, (victim, statement)).play(given.seconds, given.only)
+        overload = Overload(record, traffic, given.uplink)
+        faults = Faults(record, random, nodes, network, traffic, overload, (victim, statement))
+        await faults.play(given.seconds, given.only)
         for task in background:
             task.cancel()
     await drain(record, nodes)

@@ -11,12 +11,13 @@ AWKWARD_TEXT = 'a "quoted" \\ line\n\twith é, 水, \u2028, \x00 and 🌊 '.enco
 
 
 class Traffic:
-    def __init__(self, record, random, nodes, groups, rate):
+    def __init__(self, record, random, nodes, groups, rate, mixed):
         self._record = record
         self._random = random
         self._nodes = nodes
         self._groups = {name: random.sample(members, len(members)) for name, members in groups.items()}
         self._rate = rate
+        self._mixed = mixed
 
     async def flow(self):
         due = self._record.now()
@@ -29,9 +30,25 @@ class Traffic:
             self.send(self._skewed(list(self._groups)), size, **self._options())
 
     def send(self, group, size, **options):
+        if clients := self.senders(group):
+            client = self._skewed(clients)
+            self.send_from(client, group, size, **options, **self._mix(client.views[group]))
+
+    def send_from(self, client, group, size, **options):
+        return client.send(group, lambda ref: self._payload(ref, size), **options)
+
+    def senders(self, group):
         attached = (client for name in self._groups[group] for client in self._nodes[name].attached())
-        if clients := [client for client in attached if group in client.joined and not client.stalled]:
-            self._skewed(clients).send(group, lambda ref: self._payload(ref, size), **options)
+        return [client for client in attached if group in client.joined and not client.stalled]
+
+    def _mix(self, views):
+        """A tenth of the sends name a view: mostly the latest, and sometimes the one before it."""
+        if not self._mixed:
+            return {}
+        options = self._random.choice([{}, {}, {"priority": "urgent"}, {"priority": "normal"}, {"priority": "bulk"}])
+        if self._random.random() < 0.1 and views:
+            return options | {"view": self._random.choices([views[-1], views[-2:][0]], [4, 1])[0]}
+        return options
 
     def _skewed(self, ranked):
         return self._random.choices(ranked, [1 / rank for rank in range(1, len(ranked) + 1)])[0]

@@ -123,7 +123,7 @@ def record():
     s.stable("a", "m9", "v7", 1, "aC")
 
     s.t = 140
-    s.add("revoke", node="a", victim="c")
+    s.add("revoke", "revoke", node="a", victim="c")
     s.hear("a", "revoked", "revoked")
     s.hear("b", "status", "status", revoked=["c"], unlisted={"g": []})
     s.hear_view("v8", "a")

@@ -73,6 +73,41 @@ def named(device, at, by="a", revoked=()):
     return lambda lines: lines.append({"t": at, "kind": "in", "tag": None, "client": by, "body": body})
 
 
+def sites(a, b, truth="xy"):
+    """Without labels, a and b say which site they are in."""
+
+    def doctor(lines):
+        lines[0].update(sites=dict(zip("abc", truth + "z")), labelled=False, round_trip_ms=80)
+        find(lines, "status")["body"]["site"] = b
+        for client, site in (("a", a), ("b", b)):
+            body = {"event": "status", "revoked": [], "unlisted": {}, "site": site}
+            lines.append({"t": 12, "kind": "in", "tag": None, "client": client, "body": body})
+
+    return doctor
+
+
+def flood(urgent=0.1, normal=0.2, bulk=None, because="the uplink is full"):
+    """A bulk flood with one probe. Each priority is delivered after so many seconds, or refused."""
+
+    def doctor(lines):
+        s = sound.Script()
+        s.t = 3
+        s.add("flood", group="g", priority="bulk", seconds=5)
+        waits = {"bulk": bulk, "normal": normal, "urgent": urgent}
+        for priority in waits:
+            s.send("a", priority, priority=priority)
+        s.add("probe", client="a", group="g", refs={priority: priority for priority in waits})
+        s.hear("a", "status", revoked=[], unlisted={}, held_because={"g": because} if because else {})
+        for priority, wait in waits.items():
+            s.t = 3.1 + (wait or 0)
+            if wait:
+                s.deliver("a", priority, "v1", 3, "a")
+            s.outcome("a", priority, "stable" if wait else "refused", reason="overload")
+        lines += s.lines
+
+    return doctor
+
+
 PUT_OUT = repeat("revoked", 154, event="left", reason="slow")
 UNCONFIRMED = change("left", confirmed=False)
 SWAPPED = change("m1 b", id="m2"), change("m2 b", id="m1")
@@ -134,6 +169,16 @@ DOCTORED = {
     "a send to a leaver": ("not_to_the_departed", "b/1", change("m9 a", view="v6")),
     "too small a view": ("min_members", "too small", change("send m5", min_members=3)),
     "a send for the old view": ("named_view", "another view", change("send m5", view="v1")),
+    "a leaver that read on": ("leaver_reads_nothing", "b/1 read", change("m8 b", id="m9")),
+    "two sites taken for one": ("sites_are_found", "sharing", sites("~p", "~p")),
+    "one site taken for two": ("sites_are_found", "sharing", sites("~p", "~q", truth="xx")),
+    "no site": ("sites_are_found", "neither", sites(None, "~q")),
+    "a flood that was only queued": ("overload_is_refused", "0 were refused", flood(bulk=2)),
+    "a collapse": ("overload_is_refused", "0 carried", flood(None, None)),
+    "a hold without a reason": ("overload_is_refused", "no status", flood(because=None)),
+    "urgent refused first": ("priority_goes_first", "refused 1 to 0", flood(urgent=None)),
+    "urgent behind normal": ("priority_goes_first", "urgent against normal", flood(urgent=0.9)),
+    "one queue for all": ("priority_goes_first", "0 passed", flood(2, 2, 2)),
     "a late refusal": ("hold_ms", "longer", delay(2, "outcome m6")),
     "held in spite of hold_ms 0": ("hold_ms", "longer", change("send m5", hold_ms=0), delay(2, "v2 a")),
     "a slow split": ("deadlines", "split of g to ['c']", delay(5, "v3 c")),
@@ -189,6 +234,19 @@ class RulesTest(unittest.TestCase):
 
     def test_a_send_may_go_out_in_the_view_that_it_named(self):
         self.assertEqual(objections(change("send m1", view="v1")), {})
+
+    def test_sites_may_have_any_names(self):
+        self.assertNotIn("sites_are_found", objections(sites("~p", "~q")))
+        self.assertNotIn("sites_are_found", objections(sites("~p", "~p", truth="xx")))
+
+    def test_only_a_device_that_has_been_revoked_may_lose_its_site(self):
+        apart = sites("~p", "~q", truth="xx")
+        self.assertNotIn("sites_are_found", objections(apart, change("revoke", victim="b", t=11)))
+        self.assertIn("sites_are_found", objections(apart, change("revoke", victim="b", t=13)))
+        self.assertIn("sites_are_found", objections(apart, change("revoke", t=11)))
+
+    def test_a_flood_may_be_refused_from_the_lowest_priority_up(self):
+        self.assertFalse({"overload_is_refused", "priority_goes_first"} & objections(flood()).keys())
 
     def test_deadlines_may_be_used_to_the_full(self):
         self.assertEqual(objections(delay(4.9, "v3 c", "outcome m4"), delay(9.9, "v4 b")), {})

@@ -346,7 +346,7 @@ final class Seat implements Rekey.Host {
     }
     rekey.advance();
     reporter.setMisplaced(
-        views.current() instanceof View now && Placement.isWrong(station, links, now));
+        views.current() instanceof View now && Placement.isCostly(station, links, now));
     scout.poll();
     if (tree.isRoot() && !rekey.isUnderWay()) {
       Cause cause = coordinator.poll(views.current(), reporter.summary(), scout.expected());

@@ -111,7 +111,7 @@ public final class Outbox {
     return open.id() != line.view
         || (!onlyForMembers
             && open.pending().hasRoom(priority)
-            && open.pending().isAdmitted(priority));
+            && isAdmitted(priority, open));
   }
 
   private void place(Line line, Held entry, @Nullable View open, boolean fresh) {
@@ -145,12 +145,26 @@ public final class Outbox {
       return Obstacle.DEPARTURE;
     } else if (open.roster().size() < send.minMembers()) {
       return Obstacle.MEMBERS;
-    } else if (!open.pending().isAdmitted(send.priority())) {
+    } else if (!isAdmitted(send.priority(), open)) {
       return Obstacle.OVERLOAD;
     } else if (!open.pending().hasRoom(send.priority())) {
       return Obstacle.WINDOW;
     }
     return !line.clients.isEmpty() && line.clients.contains(send.client()) ? Obstacle.ORDER : null;
+  }
+
+  /** Each priority sees its own delay, but none is let in while a higher one is kept out. */
+  private boolean isAdmitted(Priority priority, View open) {
+    for (Map.Entry<Priority, Line> higher : lines.entrySet()) {
+      Set<Obstacle> obstacles = higher.getValue().obstacles;
+      if (higher.getKey().compareTo(priority) < 0
+          && (obstacles.contains(Obstacle.OVERLOAD)
+              || obstacles.contains(Obstacle.WINDOW)
+              || !open.pending().isAdmitted(higher.getKey()))) {
+        return false;
+      }
+    }
+    return open.pending().isAdmitted(priority);
   }
 
   public void refuseAll(String reason) {
