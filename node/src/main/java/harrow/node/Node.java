@@ -45,6 +45,7 @@ public final class Node {
                       settings,
                       new World(
                           udp,
+                          clock,
                           state,
                           settings.peers(),
                           listeners.andThen(log::record),

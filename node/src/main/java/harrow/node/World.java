@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 /** Where the protocol's effects go. */
 record World(
     UdpPort udp,
+    Clock clock,
     StateDirectory state,
     List<Address> seeds,
     Consumer<Event> events,
@@ -23,6 +24,11 @@ record World(
   @Override
   public void transmit(Address to, byte[] datagram, int length) {
     udp.send(to, datagram, length);
+  }
+
+  @Override
+  public long lagUs(long toldUs) {
+    return clock.nowUs() - toldUs;
   }
 
   @Override

@@ -2,6 +2,7 @@ package harrow.protocol;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Entropy;
@@ -18,6 +19,7 @@ import harrow.protocol.api.Send;
 import harrow.protocol.api.Status;
 import harrow.protocol.congestion.UplinkController;
 import harrow.protocol.directory.Directory;
+import harrow.protocol.directory.OutageGossip;
 import harrow.protocol.directory.SiteFinder;
 import harrow.protocol.directory.UplinkGossip;
 import harrow.protocol.frame.Codec;
@@ -75,6 +77,7 @@ public final class Engine implements Protocol {
   private final RevocationExchange revocations;
   private final SiteFinder siteFinder;
   private final UplinkGossip uplinkGossip;
+  private final OutageGossip outageGossip;
   private final Directory directory;
   private final List<Group> groups = new ArrayList<>();
 
@@ -111,6 +114,7 @@ public final class Engine implements Protocol {
     revocations = new RevocationExchange(station, links, this::enforceRevocations, dispatch::act);
     siteFinder = new SiteFinder(station, links);
     uplinkGossip = new UplinkGossip(station, links);
+    outageGossip = new OutageGossip(station, links);
     Set<Address> peers = new LinkedHashSet<>(settings.seeds);
     peers.addAll(memory.peers().subList(0, Math.min(PEERS_REMEMBERED, memory.peers().size())));
     peers.remove(settings.listen);
@@ -123,6 +127,7 @@ public final class Engine implements Protocol {
   public void receive(long nowUs, Address from, byte[] datagram, int length) {
     moveTo(nowUs);
     links.receive(from, datagram, length);
+    station.agenda.cameAt(NEVER);
   }
 
   @Override
@@ -215,6 +220,7 @@ public final class Engine implements Protocol {
       links.judge();
       directory.poll();
       uplinkGossip.poll();
+      outageGossip.poll();
       hurried = links.isStirred();
       for (int i = 0; i < groups.size(); i++) {
         Group group = groups.get(i);
@@ -249,6 +255,12 @@ public final class Engine implements Protocol {
   @Override
   public void heldUp(long nowUs, long forUs) {
     station.agenda.heldUp(nowUs, forUs);
+  }
+
+  @Override
+  public void waited(long nowUs, long forUs) {
+    heldUp(nowUs, forUs);
+    station.agenda.cameAt(nowUs - forUs);
   }
 
   @Override
@@ -390,6 +402,7 @@ public final class Engine implements Protocol {
         case NodeFrame.Beacon beacon -> directory.onBeacon(link, beacon);
         case NodeFrame.SiteName name -> siteFinder.onName(link, name);
         case NodeFrame.UplinkNews news -> uplinkGossip.onNews(link, news);
+        case NodeFrame.OutageNews news -> outageGossip.onNews(link, news);
         case NodeFrame.Claim claim -> directory.onClaim(link, claim);
         case NodeFrame.Referral referral -> directory.onReferral(referral);
       }
@@ -412,6 +425,7 @@ public final class Engine implements Protocol {
     public void onDistance(Link link) {
       siteFinder.onDistance(link);
       uplinkGossip.onDistance(link);
+      outageGossip.onDistance(link);
     }
 
     @Override

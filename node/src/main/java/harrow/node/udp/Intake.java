@@ -41,7 +41,7 @@ final class Intake implements Receiver.Sink {
     long toldUs = ageUs < 0 ? Math.min(cameUs, clock.getAsLong()) : rest.arrivalUs(readUs, ageUs);
     latestUs = Math.max(latestUs, Math.max(readUs, toldUs));
     if (cameUs >= emptiedUs) {
-      protocol.heldUp(toldUs, toldUs - cameUs);
+      protocol.waited(toldUs, toldUs - cameUs);
     }
     protocol.receive(toldUs, from, datagram, length);
   }

@@ -5,6 +5,11 @@ public interface Effects {
   /** Sends a datagram. The array is reused as soon as this returns. */
   void transmit(Address to, byte[] datagram, int length);
 
+  /** How far the clock has run on since the protocol was told that time. */
+  default long lagUs(long toldUs) {
+    return 0;
+  }
+
   void emit(Event event);
 
   /**

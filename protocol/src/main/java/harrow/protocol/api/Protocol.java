@@ -49,11 +49,11 @@ public interface Protocol {
     return false;
   }
 
-  /**
-   * Up to that time the node itself kept datagrams waiting for so long: one that it is about to
-   * {@link #receive}, or those that it has just sent. That is not the network's delay.
-   */
+  /** The datagrams just sent had left only by that time, so long after the time that they bear. */
   default void heldUp(long nowUs, long forUs) {}
+
+  /** The next datagram to {@link #receive} had by that time been in the socket for so long. */
+  default void waited(long nowUs, long forUs) {}
 
   /** How short of processor time the node is: 0 if it is not, and at most 3. */
   default int pressure() {

@@ -6,6 +6,7 @@ import harrow.protocol.frame.LeaveFrame.Released;
 import harrow.protocol.frame.NodeFrame.Beacon;
 import harrow.protocol.frame.NodeFrame.Claim;
 import harrow.protocol.frame.NodeFrame.Compare;
+import harrow.protocol.frame.NodeFrame.OutageNews;
 import harrow.protocol.frame.NodeFrame.Preamble;
 import harrow.protocol.frame.NodeFrame.Referral;
 import harrow.protocol.frame.NodeFrame.Revoked;
@@ -77,7 +78,8 @@ public final class Codec {
           SiteName.class,
           Compare.class,
           Revoked.class,
-          UplinkNews.class);
+          UplinkNews.class,
+          OutageNews.class);
 
   private static final Map<Class<?>, Integer> TYPES = new HashMap<>();
 
@@ -138,6 +140,7 @@ public final class Codec {
           new Revoked(
               in.oneOf(Revoked.Why.values()), in.list(Revoked.MAX_STATEMENTS, Reader::blob));
       case 30 -> new UplinkNews(in.number(), in.number(), in.number());
+      case 31 -> new OutageNews(in.number(), in.number());
       default -> throw new MalformedException("unknown frame");
     };
   }

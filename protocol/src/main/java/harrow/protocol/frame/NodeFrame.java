@@ -97,6 +97,14 @@ public sealed interface NodeFrame extends Frame {
     }
   }
 
+  /** Between near peers: a machine of our site froze for that long, until that long ago (D6). */
+  record OutageNews(long lengthUs, long ageUs) implements NodeFrame {
+    @Override
+    public void write(Writer out) {
+      out.number(lengthUs).number(ageUs);
+    }
+  }
+
   /** Up the backbone: this node heads a tree of that group. One that insists goes all the way. */
   record Claim(String group, Contact claimant, boolean insist) implements NodeFrame {
     @Override

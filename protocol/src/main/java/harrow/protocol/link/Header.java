@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param stamp the sender's clock, in units that wrap
  * @param echo the newest stamp that the sender has heard, or {@link #NONE}
  * @param held how long it has had that stamp, in the same units
+ * @param dwellMs the same from its socket to the wire, or 0 if that is no longer (see {@link
+ *     Transit})
  * @param sizeHeard the size of a padded packet that the sender has just had, or 0
  * @param receipts null if they would not fit
  */
@@ -23,6 +25,7 @@ record Header(
     int stamp,
     int echo,
     int held,
+    int dwellMs,
     int sizeHeard,
     Means means,
     @Nullable Receipts receipts) {
@@ -34,7 +37,12 @@ record Header(
 
   private static final int STAMP_BYTES = 3;
   private static final int STAMP_MASK = (1 << (8 * STAMP_BYTES)) - 1;
-  static final int UNKNOWN_HOLD = (1 << 21) - 1;
+  private static final int HOLD_BITS = 21;
+  static final int UNKNOWN_HOLD = (1 << HOLD_BITS) - 1;
+
+  /** The dwell is written above the hold in one number, so that it takes no room when it is 0. */
+  static final int MAX_DWELL_MS = Integer.MAX_VALUE >> HOLD_BITS;
+
   private static final int PROBE = 1;
   private static final int PADDED = 2;
   private static final int ECHO = 4;
@@ -77,7 +85,7 @@ record Header(
   }
 
   Header withoutReceipts() {
-    return new Header(probe, padded, epoch, stamp, echo, held, sizeHeard, means, null);
+    return new Header(probe, padded, epoch, stamp, echo, held, 0, sizeHeard, means, null);
   }
 
   void write(Writer out) {
@@ -91,7 +99,7 @@ record Header(
             | means.pressure << PRESSURE_SHIFT);
     out.number(epoch).fixed(stamp, STAMP_BYTES);
     if (echo != NONE) {
-      out.fixed(echo, STAMP_BYTES).number(held);
+      out.fixed(echo, STAMP_BYTES).number(held | dwellMs << HOLD_BITS);
     }
     if (sizeHeard > 0) {
       out.fixed(sizeHeard, 2);
@@ -110,7 +118,7 @@ record Header(
     long epoch = in.number();
     int stamp = (int) in.fixed(STAMP_BYTES);
     int echo = (flags & ECHO) != 0 ? (int) in.fixed(STAMP_BYTES) : NONE;
-    int held = echo != NONE ? in.upTo(STAMP_MASK) : 0;
+    int held = echo != NONE ? in.upTo(Integer.MAX_VALUE) : 0;
     int sizeHeard = (flags & SIZE) != 0 ? (int) in.fixed(2) : 0;
     boolean uplink = (flags & UPLINK) != 0;
     Means means =
@@ -123,7 +131,8 @@ record Header(
         epoch,
         stamp,
         echo,
-        held,
+        held & UNKNOWN_HOLD,
+        held >> HOLD_BITS,
         sizeHeard,
         means,
         receipts);

@@ -7,6 +7,7 @@ import harrow.crypto.Credential;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Status;
+import harrow.protocol.liveness.Outage;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
@@ -55,6 +56,9 @@ public final class Link {
   private boolean wasSuspect;
   private boolean wasFar = true;
   private boolean down;
+
+  /** When the outage began for which this run of the peer was last given up. */
+  private long downSinceUs = LONG_AGO;
 
   /** Whether a namesake has been refused since the peer last answered or was given up. */
   private boolean contested;
@@ -176,7 +180,9 @@ public final class Link {
   /** The same, for a peer that is only worth a try: it is skipped unless the uplink has room. */
   public void probeAtLeisure() {
     boolean affordable =
-        hasSession() ? links.uplink.budget.hasSpare() : links.uplink.takeSpareDial(agenda.nowUs());
+        hasSession()
+            ? links.uplink.budget.hasSpare()
+            : links.uplink.firstDials.take(agenda.nowUs());
     if (affordable || !isFar()) {
       probe();
     }
@@ -319,6 +325,7 @@ public final class Link {
       line.retire(peer.boot());
       path.startOver();
       wasFar = true;
+      downSinceUs = LONG_AGO;
       watch.detector.forget();
       highestEpoch = Math.max(highestEpoch, stream.epoch);
       reset(returns ? highestEpoch + 1 : 0);
@@ -353,7 +360,7 @@ public final class Link {
       reset(header.epoch());
     }
     boolean afterOutage = isSuspect();
-    if (path.onHeader(nowUs, header, agenda.resumedUs())) {
+    if (path.onHeader(nowUs, header, agenda.resumedUs(), agenda.waitUs())) {
       answered(path.echoedUs());
       probeWanted |= path.seemsNear();
     }
@@ -396,9 +403,13 @@ public final class Link {
     confirmedUs = Math.max(confirmedUs, sentUs);
     answeredUs = nowUs;
     contested = false;
+    long beganUs = down ? downSinceUs : watch.detector.outageBeganUs();
     long outageUs = watch.detector.onAnswered(nowUs, sentUs);
     if (isWatched()) {
       watch.health().onOutage(nowUs, outageUs);
+    }
+    if (!isFar() && (down || (isWatched() && outageUs > 0))) {
+      links.nearHealth.onFreeze(nowUs, new Outage(nowUs - beganUs, nowUs));
     }
     if (wasSuspect) {
       agenda.soon();
@@ -426,6 +437,10 @@ public final class Link {
     }
     if (agenda.due(watch.detector.deadAtUs()) || stream.hasOverflowed()) {
       links.station.counters.add(Counter.LINKS_DOWN, isWatched() ? 1 : 0);
+      if (!down) {
+        boolean fellSilent = credential() != null && isSuspect();
+        downSinceUs = fellSilent ? watch.detector.outageBeganUs() : LONG_AGO;
+      }
       down = true;
       contested = false;
       watch.end();
@@ -481,7 +496,7 @@ public final class Link {
     long nowUs = agenda.nowUs();
     boolean dials =
         line.dialAtUs(longRttUs()) <= nowUs
-            && (line.isUseless() || !isFar() || links.uplink.takeSpareDial(nowUs))
+            && (line.isUseless() || !isFar() || links.uplink.redials.take(nowUs))
             && links.mayDial(this);
     if (dials) {
       line.dial(nowUs);

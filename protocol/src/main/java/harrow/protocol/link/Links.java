@@ -60,7 +60,7 @@ public final class Links {
   final Sessions sessions;
   final Listener listener;
   final Uplink uplink;
-  final NetworkHealth nearHealth = NetworkHealth.withinSite();
+  final NetworkHealth nearHealth = new NetworkHealth();
   private final Scheduler scheduler;
   final Writer scratch = new Writer(Protocol.MAX_DATAGRAM_BYTES);
 
@@ -262,6 +262,11 @@ public final class Links {
   /** What this node may send through its site's uplink. */
   public Budget budget() {
     return uplink.budget;
+  }
+
+  /** What the links within this site have lately survived. */
+  public NetworkHealth nearHealth() {
+    return nearHealth;
   }
 
   void stir() {

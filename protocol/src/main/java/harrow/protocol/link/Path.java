@@ -9,6 +9,7 @@ import harrow.protocol.congestion.CongestionWindow;
 import harrow.protocol.congestion.UplinkController;
 import harrow.protocol.path.PathEstimator;
 import harrow.protocol.path.PathMtu;
+import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 
 /**
@@ -28,6 +29,7 @@ final class Path implements Outbound.Fates {
 
   final PathMtu mtu = new PathMtu();
   final CongestionWindow window = new CongestionWindow();
+  private final Transit transit = new Transit();
   private final Uplink uplink;
   private PathEstimator estimator = new PathEstimator();
   private Header.Means means = Header.Means.UNKNOWN;
@@ -90,6 +92,12 @@ final class Path implements Outbound.Fates {
     estimator.assume(uplink.roundTripUs());
   }
 
+  /** A packet is leaving, so much later than now. Returns the dwell for its header. */
+  int onLeaving(long nowUs, long lagUs) {
+    transit.onSent(Header.stampAt(nowUs), lagUs);
+    return labelled ? 0 : transit.dwellMs(nowUs, lagUs);
+  }
+
   void onPacketSent() {
     unechoedHeaders = Math.min(unechoedHeaders + 1, HEADERS_PRESUMED);
   }
@@ -99,12 +107,14 @@ final class Path implements Outbound.Fates {
    *
    * @param resumedUs when this node last ran again after a pause. What waited in its socket
    *     meanwhile is no measure of the path, for it or for the peer.
+   * @param waitUs how long this packet is known to have waited there
    */
-  boolean onHeader(long nowUs, Header header, long resumedUs) {
+  boolean onHeader(long nowUs, Header header, long resumedUs, long waitUs) {
     if (stampToEcho(nowUs) == Header.NONE || Header.between(peerStamp, header.stamp()) > 0) {
       peerStamp = header.stamp();
       peerStampUs = nowUs;
       stampWaited = nowUs == resumedUs;
+      transit.onStamp(nowUs, waitUs);
       means = header.means();
     }
     if (header.sizeHeard() > 0) {
@@ -116,7 +126,14 @@ final class Path implements Outbound.Fates {
     }
     echoedUs = sentUs;
     timed = sentUs >= resumedUs && header.held() != Header.UNKNOWN_HOLD;
+    long transitUs = labelled ? Agenda.NEVER : transit.roundTripUs(nowUs, header, waitUs);
+    if (transitUs < NEAR_US) {
+      estimator.onTransit(nowUs, transitUs);
+    }
     if (!timed) {
+      if (transitUs < NEAR_US) {
+        classify(transitUs);
+      }
       return true;
     }
     int offset = Header.between(header.stamp(), Header.stampAt(nowUs));
@@ -124,7 +141,7 @@ final class Path implements Outbound.Fates {
     long sampleUs = nowUs - sentUs - (long) header.held() * Header.STAMP_UNIT_US;
     estimator.onEcho(
         nowUs, sampleUs, (long) Header.between(clockOffset, offset) * Header.STAMP_UNIT_US);
-    classify(sampleUs);
+    classify(Math.min(sampleUs, transitUs));
     if (isFar()) {
       controller().onDelivered(departedUs(sentUs), unechoedHeaders * Budget.HEADER_BYTES);
     }

@@ -225,6 +225,7 @@ final class Sender {
     long nowUs = agenda.nowUs();
     int echo = path.stampToEcho(nowUs);
     long rate = path.isFar() ? (long) uplink.budget.controller.knownRate() : 0;
+    int dwellMs = path.onLeaving(nowUs, station.effects.lagUs(nowUs));
     Header header =
         new Header(
             probe,
@@ -233,6 +234,7 @@ final class Sender {
             Header.stampAt(nowUs),
             echo,
             echo == Header.NONE ? 0 : path.held(nowUs),
+            dwellMs,
             sizeHeard,
             new Header.Means(agenda.pressure(), rate, uplink.gapUs()),
             stream.receipts());

@@ -2,7 +2,6 @@ package harrow.protocol.link;
 
 import harrow.protocol.congestion.Budget;
 import harrow.protocol.liveness.NetworkHealth;
-import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 
 /** What all of a node's far links share, because they all leave its site by the same way. */
@@ -13,20 +12,18 @@ final class Uplink {
   /** What a handshake costs each way, with the packets that follow it. */
   static final int DIAL_BYTES = 500;
 
-  /**
-   * Dials that may well be in vain take one part in this many of the rate, a few at a time. A whole
-   * group may be dialling the same site, whose uplink must carry all the replies.
-   */
-  private static final int SPARE_DIAL_PARTS = 256;
-
-  private static final int SPARE_DIALS = 2;
-
   final Budget budget = new Budget();
-  final NetworkHealth health = NetworkHealth.betweenSites();
+  final NetworkHealth health = new NetworkHealth();
+
+  /** For peers that ignore their sessions. Most are cut off, so only our own uplink pays. */
+  final DialAllowance redials = new DialAllowance(budget, 64);
+
+  /** For peers that may be needed. A whole group may dial one site, which pays for the replies. */
+  final DialAllowance firstDials = new DialAllowance(budget, 256);
+
   private int busyLinks;
   private int silentLinks;
   private long lostUs;
-  private long dialsPaidUs = Agenda.LONG_AGO;
   private long roundTripUs = Promised.LONGEST_RTT_US / 2;
 
   Uplink(long nowUs) {
@@ -55,14 +52,6 @@ final class Uplink {
   /** The best guess for a path that has yet to be measured. */
   long roundTripUs() {
     return roundTripUs;
-  }
-
-  boolean takeSpareDial(long nowUs) {
-    long costUs = (long) (SPARE_DIAL_PARTS * DIAL_BYTES * Agenda.SECOND / budget.knownRate());
-    long paidUs = Math.max(dialsPaidUs, nowUs) + costUs;
-    boolean allowed = paidUs - nowUs <= Math.max(SPARE_DIALS * costUs, Agenda.SECOND);
-    dialsPaidUs = allowed ? paidUs : dialsPaidUs;
-    return allowed;
   }
 
   void onLoss(long nowUs) {

@@ -97,6 +97,7 @@ final class Watch {
 
   private FailureDetector.Terms terms(boolean inFlight) {
     int pressure = Math.max(agenda.pressure(), path.peerPressure());
+    // Pressure tells how often an end is late. How late it can be is for the outages seen to tell.
     long restUs = Pressure.restUs(pressure);
     long timeoutUs = path.estimator().longRttUs() + 2 * (TICK_US + restUs);
     long ackDelayUs = Math.max(ACK_DELAY_US + restUs, path.gapUs());
@@ -105,7 +106,6 @@ final class Watch {
     long detourUs = path.isFar() ? Promised.LONGEST_RTT_US / 2 - timeoutUs - 3 * ACK_DELAY_US : 0;
     long toleranceUs =
         health().outageUs(agenda.nowUs())
-            + pressure * Promised.FADE_US
             + Math.max(path.estimator().smoothedRttUs() / 2, detourUs);
     long spacingUs = 2 * TICK_US + restUs;
     if (path.isFar()) {

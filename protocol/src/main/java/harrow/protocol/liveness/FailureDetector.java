@@ -54,6 +54,7 @@ public final class FailureDetector {
   private int unanswered;
   private long lastAskedUs = LONG_AGO;
   private long heardUs = LONG_AGO;
+  private long answeredUs = LONG_AGO;
 
   public FailureDetector(Terms terms) {
     this.terms = terms;
@@ -82,6 +83,7 @@ public final class FailureDetector {
   /** The peer has echoed what we sent at that time. Returns how long an outage this ends, or 0. */
   public long onAnswered(long nowUs, long sentUs) {
     long outageUs = Math.max(0, nowUs - silentSinceUs() - terms.timeoutUs - terms.ackDelayUs);
+    answeredUs = nowUs;
     int settled = 0;
     while (settled < unanswered && askedUs[settled] <= sentUs) {
       settled++;
@@ -132,10 +134,25 @@ public final class FailureDetector {
 
   /**
    * One exchange serves both ends. Whoever asked last asks again, and the other leaves it time to.
+   * Where the exchange outlasts the interval, each would take itself for the last to ask.
    */
   private long heartbeatAtUs() {
-    boolean askedLast = heardUs - lastAskedUs <= terms.timeoutUs + terms.ackDelayUs;
+    long exchangeUs = terms.timeoutUs + terms.ackDelayUs;
+    if (exchangeUs >= terms.heartbeatUs) {
+      return Math.max(lastAskedUs, heardUs) + terms.heartbeatUs;
+    }
+    boolean askedLast = heardUs - lastAskedUs <= exchangeUs;
     return (askedLast ? lastAskedUs : heardUs + terms.timeoutUs / 2) + terms.heartbeatUs;
+  }
+
+  /**
+   * When the present outage is likely to have begun. An idle link sees only the end of one, which
+   * began at some time between the last answer and the next question.
+   */
+  public long outageBeganUs() {
+    return unanswered == 0
+        ? NEVER
+        : askedUs[0] - Math.clamp(askedUs[0] - answeredUs, 0, terms.heartbeatUs) / 2;
   }
 
   private long silentSinceUs() {

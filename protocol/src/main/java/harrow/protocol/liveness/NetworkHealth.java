@@ -1,7 +1,5 @@
 package harrow.protocol.liveness;
 
-import static harrow.protocol.station.Agenda.LONG_AGO;
-
 import harrow.protocol.station.Promised;
 
 /**
@@ -20,57 +18,45 @@ public final class NetworkHealth {
   /** An outage loses many in a row, and says no more about chance than this many would. */
   private static final int MOST_IN_A_ROW = 3;
 
-  /** What the deadline of a split can spare. */
-  private static final long MAX_OUTAGE_US = 3 * Promised.FADE_US;
-
-  private static final long MEMORY_US = 4 * Promised.HEAL_US;
-
-  private final long leastOutageUs;
   private double loss = Promised.WORST_LOSS;
-  private long outageUs;
-  private long outageSeenUs = LONG_AGO;
-
-  private NetworkHealth(long leastOutageUs) {
-    this.leastOutageUs = leastOutageUs;
-  }
-
-  /**
-   * For links that cross an uplink, where a silence may be a split and the deadline is pressing.
-   */
-  public static NetworkHealth betweenSites() {
-    return new NetworkHealth(Promised.FADE_US);
-  }
-
-  /**
-   * Within a site a silence is one machine's, which may only have frozen. A leaf has too few links
-   * to learn of freezes in time, so it starts with a second fade, which a split here can spare
-   * because its round trips cost nothing.
-   */
-  public static NetworkHealth withinSite() {
-    return new NetworkHealth(2 * Promised.FADE_US);
-  }
+  private Outage worst = Outage.NONE;
 
   /** A packet has come, after so many that were missing; -1 if it is one of those. */
   public void onPacket(int skipped) {
     loss += (Math.min(skipped, MOST_IN_A_ROW) - loss) * LOSS_WEIGHT;
   }
 
-  /** A peer has answered again after an outage that long. The next may be half as long again. */
+  /** A peer has answered again after an outage that long, and before any verdict. */
   public void onOutage(long nowUs, long lengthUs) {
-    long wantedUs = Math.min(MAX_OUTAGE_US, lengthUs * 3 / 2);
-    if (wantedUs > rememberedUs(nowUs)) {
-      outageUs = wantedUs;
-      outageSeenUs = nowUs;
+    if (lengthUs > 0) {
+      remember(nowUs, new Outage(Math.min(lengthUs, Outage.MAX_OUTAGE_US), nowUs));
     }
+  }
+
+  /**
+   * A machine of this site was away and came back, whether or not it was given up meanwhile. If no
+   * patience would have saved it, it teaches nothing.
+   */
+  public void onFreeze(long nowUs, Outage freeze) {
+    if (freeze.lengthUs() <= Outage.MAX_OUTAGE_US) {
+      remember(nowUs, freeze);
+    }
+  }
+
+  private void remember(long nowUs, Outage outage) {
+    if (outage.allowanceUs(nowUs) > worst.allowanceUs(nowUs)) {
+      worst = outage;
+    }
+  }
+
+  /** The outage that asks for the most patience. */
+  public Outage worstOutage() {
+    return worst;
   }
 
   /** The longest outage to ride out. */
   public long outageUs(long nowUs) {
-    return Math.max(leastOutageUs, rememberedUs(nowUs));
-  }
-
-  private long rememberedUs(long nowUs) {
-    return outageUs * Math.max(0, MEMORY_US - (nowUs - outageSeenUs)) / MEMORY_US;
+    return Math.max(Promised.FADE_US, worst.allowanceUs(nowUs));
   }
 
   /** How many probes must time out. Each can be lost either way. */

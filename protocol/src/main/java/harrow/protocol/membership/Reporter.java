@@ -29,19 +29,12 @@ final class Reporter {
   /** One count for all edges, so that no late acknowledgement can match a later report. */
   private long serial;
 
-  private boolean misplaced;
-
   Reporter(Agenda agenda, String group, Tree tree, Views views, Muster muster) {
     this.muster = muster;
     this.agenda = agenda;
     this.group = group;
     this.tree = tree;
     this.views = views;
-  }
-
-  /** While this member is listed in the wrong site, it asks for a view as a joiner does. */
-  void setMisplaced(boolean wrong) {
-    misplaced = wrong;
   }
 
   void poll(boolean inRollCall) {
@@ -75,7 +68,6 @@ final class Reporter {
   Report summary() {
     View view = views.current();
     Need need = view != null && views.open() == null ? Need.FROZEN : Need.NONE;
-    need = misplaced ? greater(need, Need.MERGE) : need;
     int size = 1;
     BitSet found = muster.found();
     for (Tree.Child child : tree.children()) {

@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 /** A member's seat in its group: where the tree, the views and the roll calls are tied together. */
 final class Seat implements Rekey.Host {
   private final Station station;
-  private final Links links;
   private final String group;
   private final Views views;
   private final Incarnation incarnation;
@@ -64,7 +63,6 @@ final class Seat implements Rekey.Host {
       boolean wantsSignatures,
       boolean knowsPeers) {
     this.station = station;
-    this.links = links;
     this.group = group;
     this.views = views;
     this.wantsSignatures = wantsSignatures;
@@ -161,6 +159,7 @@ final class Seat implements Rekey.Host {
   private void onLead(Link from, Lead lead) {
     Tree.Edge edge = tree.edge(from);
     if (edge != null && !tree.led(edge, lead)) {
+      offers.distrust(tree.place().root());
       letGo(from);
     }
   }
@@ -305,7 +304,6 @@ final class Seat implements Rekey.Host {
     muster.reshape(view.id(), view.roster(), shape);
     scout.update(view.roster(), shape, lost);
     alarms.clear();
-    reporter.setMisplaced(false);
     coordinator.viewInstalled(!lost.isEmpty());
     farewells.onInstalled(succession);
     for (Tree.Child child : tree.children()) {
@@ -345,8 +343,6 @@ final class Seat implements Rekey.Host {
       muster(view);
     }
     rekey.advance();
-    reporter.setMisplaced(
-        views.current() instanceof View now && Placement.isCostly(station, links, now));
     scout.poll();
     if (tree.isRoot() && !rekey.isUnderWay()) {
       Cause cause = coordinator.poll(views.current(), reporter.summary(), scout.expected());

@@ -109,9 +109,7 @@ public final class Outbox {
         line.obstacles.stream()
             .allMatch(each -> each == Obstacle.MEMBERS || each == Obstacle.ORDER);
     return open.id() != line.view
-        || (!onlyForMembers
-            && open.pending().hasRoom(priority)
-            && isAdmitted(priority, open));
+        || (!onlyForMembers && open.pending().hasRoom(priority) && isAdmitted(priority, open));
   }
 
   private void place(Line line, Held entry, @Nullable View open, boolean fresh) {

@@ -183,6 +183,11 @@ public final class Offers {
     inviters.removeIf(inviter -> roster.indexOf(inviter.link().name()) >= 0);
   }
 
+  /** A way to that root has led back here, so it may be gone, and others' word of it as stale. */
+  public void distrust(long root) {
+    byLink.values().removeIf(offer -> offer.place().sure() && offer.root() == root);
+  }
+
   boolean has(Link link) {
     return byLink.containsKey(link);
   }

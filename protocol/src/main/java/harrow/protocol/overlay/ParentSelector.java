@@ -8,6 +8,7 @@ import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Shape;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
@@ -32,7 +33,7 @@ public final class ParentSelector {
   private static final long MAX_RETRY_US = 3 * Promised.HEAL_US;
 
   /** How many of those whom a search would try first are dialled beforehand. */
-  private static final int STANDBYS = 3;
+  private static final int STANDBYS = 2;
 
   private final Agenda agenda;
   private final Links links;
@@ -43,6 +44,7 @@ public final class ParentSelector {
   private @Nullable Member ideal;
   private @Nullable Sweep search;
   private long searchUs;
+  private long neighboursUs = LONG_AGO;
   private long triedIdealUs = LONG_AGO;
   private boolean approaching;
   private long retryUs;
@@ -207,10 +209,35 @@ public final class ParentSelector {
         tree.dropBackup();
       }
     } else if (view != 0 && shape != null && tree.place().root() == shape.root().rank()) {
+      preferNeighbour(shape);
       if (ideal != null && !ideal.name().equals(parent.link.name())) {
         approach(ideal);
       }
       dialStandbys(shape);
+    }
+  }
+
+  /**
+   * A cold node may find its site only after the roll call, and is then listed as a site of its
+   * own. So that the uplink need not carry a copy of every message for it, it hangs from a
+   * neighbour.
+   */
+  private void preferNeighbour(Shape current) {
+    if (ideal == null
+        || Rank.sameSite(ideal.rank(), tree.rank())
+        || agenda.nowUs() - neighboursUs < Promised.FADE_US) {
+      return;
+    }
+    neighboursUs = agenda.nowUs();
+    for (Member better : current.betters()) {
+      if (links.find(better.name()) instanceof Link link && Links.isNearby(link)) {
+        if (!better.equals(ideal)) {
+          ideal = better;
+          approaching = false;
+          retryUs = Promised.FADE_US;
+        }
+        return;
+      }
     }
   }
 

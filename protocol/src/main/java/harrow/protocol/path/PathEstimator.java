@@ -58,6 +58,11 @@ public final class PathEstimator {
     }
   }
 
+  /** Takes a round trip less the delays at its two ends, which shows only how short it can be. */
+  public void onTransit(long nowUs, long sampleUs) {
+    minRtt.add(nowUs, sampleUs);
+  }
+
   /** Takes a round trip, and how much of it was the way back, give or take the clocks' offset. */
   public void onEcho(long nowUs, long sampleUs, long backUs) {
     onRoundTrip(nowUs, sampleUs);

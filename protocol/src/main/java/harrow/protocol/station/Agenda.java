@@ -37,6 +37,8 @@ public final class Agenda {
   private long askedUs;
   private long overdueUs;
   private long resumedUs = LONG_AGO;
+  private long pausedUs;
+  private long cameUs = NEVER;
   private long outputUs = NEVER;
 
   public Agenda(long nowUs) {
@@ -52,6 +54,11 @@ public final class Agenda {
   /** When the node last ran again after a pause. */
   public long resumedUs() {
     return resumedUs;
+  }
+
+  /** How long that pause was. */
+  public long pausedUs() {
+    return pausedUs;
   }
 
   /** From 0 to {@link Pressure#MAX_LEVEL} (L14). */
@@ -125,7 +132,20 @@ public final class Agenda {
 
   /** The node was late by that much at that time, whether or not a poll was due. */
   public void heldUp(long timeUs, long byUs) {
-    resumedUs = byUs > PAUSE_US ? Math.max(nowUs, timeUs) : resumedUs;
+    if (byUs > PAUSE_US) {
+      resumedUs = Math.max(nowUs, timeUs);
+      pausedUs = byUs;
+    }
+  }
+
+  /** The datagram in hand reached the socket at that time, or never if there is none. */
+  public void cameAt(long timeUs) {
+    cameUs = timeUs;
+  }
+
+  /** How long the datagram in hand is known to have waited in the socket. */
+  public long waitUs() {
+    return Math.max(0, nowUs - cameUs);
   }
 
   /** Starts a poll if one is due, forgetting all that was asked for: the poll will ask again. */

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NetworkHealthTest {
-  private final NetworkHealth health = NetworkHealth.betweenSites();
+  private final NetworkHealth health = new NetworkHealth();
 
   @Test
   void untilItKnowsBetterItReckonsWithTheWorstLossThatIsPromised() {
@@ -52,7 +52,7 @@ class NetworkHealthTest {
       health.onPacket(-1);
     }
 
-    assertThat(health.probes()).isLessThanOrEqualTo(NetworkHealth.betweenSites().probes());
+    assertThat(health.probes()).isLessThanOrEqualTo(new NetworkHealth().probes());
   }
 
   @Test
@@ -76,6 +76,20 @@ class NetworkHealthTest {
     health.onOutage(0, 60 * SECOND);
 
     assertThat(health.outageUs(0)).isLessThan(Promised.SPLIT_US / 2);
+  }
+
+  @Test
+  void aFreezeIsAllowedForByItsAge() {
+    health.onFreeze(20 * SECOND, new Outage(SECOND, 0));
+
+    assertThat(health.outageUs(20 * SECOND)).isEqualTo(750 * MS);
+  }
+
+  @Test
+  void aFreezeTooLongToRideOutTeachesNothing() {
+    health.onFreeze(0, new Outage(2 * SECOND, 0));
+
+    assertThat(health.outageUs(0)).isEqualTo(Promised.FADE_US);
   }
 
   private void receive(int packets, int oneLostIn) {

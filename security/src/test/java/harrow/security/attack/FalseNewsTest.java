@@ -10,6 +10,7 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Status;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.NodeFrame.OutageNews;
 import harrow.protocol.frame.NodeFrame.SiteName;
 import harrow.protocol.frame.NodeFrame.UplinkNews;
 import harrow.protocol.frame.TreeFrame.Seek;
@@ -65,6 +66,24 @@ class FalseNewsTest {
   }
 
   @Test
+  void onlyItsOwnSiteMakesANodeMorePatientAndNotForEver() {
+    OutageNews freeze = new OutageNews(1400 * MS, 0);
+
+    new Implant(stranger).say(victim, freeze);
+    mesh.runFor(SECOND);
+    assertThat(inside.nearPatienceUs(mesh.nowUs())).isEqualTo(500 * MS);
+
+    new Implant(neighbour).say(victim, freeze);
+    mesh.runFor(SECOND);
+    assertThat(inside.nearPatienceUs(mesh.nowUs())).isBetween(1400 * MS, 1500 * MS);
+    assertThat(new Implant(unlabelled).nearPatienceUs(mesh.nowUs())).isGreaterThan(1400 * MS);
+
+    mesh.runFor(30 * SECOND);
+    assertThat(inside.nearPatienceUs(mesh.nowUs())).isEqualTo(500 * MS);
+    assertUndisturbed();
+  }
+
+  @Test
   void aLabelStandsWhateverIsSaid() {
     SiteName least = new SiteName(TERM, true, "!");
 
@@ -101,6 +120,11 @@ class FalseNewsTest {
   @Test
   void aFloodOfNewsCostsNothingFarAway() {
     assertFloodIsCheap(neighbour, i -> new UplinkNews(1000 + i, 1000L << i % 2 * 10, 0));
+  }
+
+  @Test
+  void norOneOfOutages() {
+    assertFloodIsCheap(neighbour, i -> new OutageNews(i % 2 == 0 ? SECOND + i : LARGEST, 0));
   }
 
   @Test

@@ -11,6 +11,7 @@ import harrow.protocol.frame.LeaveFrame.Released;
 import harrow.protocol.frame.NodeFrame.Beacon;
 import harrow.protocol.frame.NodeFrame.Claim;
 import harrow.protocol.frame.NodeFrame.Compare;
+import harrow.protocol.frame.NodeFrame.OutageNews;
 import harrow.protocol.frame.NodeFrame.Preamble;
 import harrow.protocol.frame.NodeFrame.Referral;
 import harrow.protocol.frame.NodeFrame.Revoked;
@@ -94,6 +95,7 @@ final class Forgeries {
             new Referral(GROUP, siege.root().name(), List.of(itself)),
             new SiteName(1, true, "!"),
             new UplinkNews(1, 0, 0),
+            new OutageNews(1_000_000, 0),
             new Gone(GROUP, siege.view.roster().get(1).incarnation(), view),
             new Released(GROUP, view, all),
             new Absent(GROUP),

@@ -117,6 +117,11 @@ public final class Implant {
     links.budget().controller.adopt(nowUs, rate, nowUs);
   }
 
+  /** The longest outage that the node's near links would ride out. */
+  public long nearPatienceUs(long nowUs) {
+    return links.nearHealth().outageUs(nowUs);
+  }
+
   /** Every number that the node draws from now on is this one. Its secrets stay random. */
   public void loadDice(long number) {
     Station station = Fields.get(engine, Station.class);

@@ -1,0 +1,27 @@
+package harrow.protocol.link;
+
+import harrow.protocol.congestion.Budget;
+import harrow.protocol.station.Agenda;
+
+/** A token bucket for handshakes that may well be in vain. */
+final class DialAllowance {
+  private static final int BURST = 2;
+
+  private final Budget budget;
+  private final int parts;
+  private long paidUpUs = Agenda.LONG_AGO;
+
+  /** They may take one part in so many of the uplink's known rate. */
+  DialAllowance(Budget budget, int parts) {
+    this.budget = budget;
+    this.parts = parts;
+  }
+
+  boolean take(long nowUs) {
+    long costUs = (long) (Agenda.SECOND * parts * Uplink.DIAL_BYTES / budget.knownRate());
+    long paidUs = Math.max(paidUpUs, nowUs) + costUs;
+    boolean allowed = paidUs - nowUs <= Math.max(BURST * costUs, Agenda.SECOND);
+    paidUpUs = allowed ? paidUs : paidUpUs;
+    return allowed;
+  }
+}

@@ -1,0 +1,48 @@
+package harrow.protocol.link;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.liveness.NetworkHealth;
+import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Pressure;
+import harrow.protocol.station.Promised;
+import org.junit.jupiter.api.Test;
+
+/** What a shortage of processor time does to the time that it takes to notice a cut. */
+class WatchTest {
+  private static final long RTT_US = 60 * MS;
+
+  @Test
+  void aPressedPeerIsAllowedItsLongerTicksButNotAnotherFade() {
+    assertThat(verdictUs(Pressure.MAX_LEVEL) - verdictUs(0))
+        .isBetween(2 * Pressure.restUs(Pressure.MAX_LEVEL), Promised.FADE_US);
+  }
+
+  private static long verdictUs(int pressure) {
+    Agenda agenda = new Agenda(0);
+    Uplink uplink = new Uplink(0);
+    Path path = new Path(uplink);
+    path.onHandshake(0, RTT_US, LONG_AGO, false);
+    Watch watch = new Watch(agenda, path, uplink, new NetworkHealth());
+    for (long nowUs = 0; nowUs < 2 * Promised.SPLIT_US; nowUs += MS) {
+      agenda.moveTo(nowUs);
+      path.onHeader(nowUs, saying(nowUs, pressure), LONG_AGO, 0);
+      watch.renew(RTT_US);
+      watch.review(true);
+      if (watch.detector.probeAtUs() <= nowUs) {
+        watch.detector.onAsked(nowUs);
+      }
+      if (watch.detector.deadAtUs() <= nowUs) {
+        return nowUs;
+      }
+    }
+    throw new AssertionError("no verdict");
+  }
+
+  private static Header saying(long nowUs, int pressure) {
+    Header.Means means = new Header.Means(pressure, 0, 0);
+    return new Header(false, false, 0, Header.stampAt(nowUs), Header.NONE, 0, 0, 0, means, null);
+  }
+}
