@@ -326,7 +326,7 @@ public final class Link {
       path.startOver();
       wasFar = true;
       downSinceUs = LONG_AGO;
-      watch.detector.forget();
+      watch.startOver();
       highestEpoch = Math.max(highestEpoch, stream.epoch);
       reset(returns ? highestEpoch + 1 : 0);
     }

@@ -125,11 +125,19 @@ final class Sender {
         && (!stream.copies.element().isOpen() || stream.copies.element().sentUs < staleUs)) {
       stream.copies.remove();
     }
-    if (!stream.copies.isEmpty() && !uplink.budget.hasSpare()) {
+    if (!stream.copies.isEmpty() && !isAffordable(stream.copies.element())) {
       agenda.wakeAt(agenda.nowUs() + uplink.budget.backlogUs());
       return false;
     }
     return !stream.copies.isEmpty();
+  }
+
+  /** Until the uplink has shown a limit, a short control frame is always worth its copy. */
+  private boolean isAffordable(Outbound.Sent sent) {
+    return uplink.budget.hasSpare()
+        || (sent.urgency != Urgency.MESSAGES
+            && sent.chunk.length() < Chunk.MAX_BYTES
+            && !uplink.budget.controller.isLimited());
   }
 
   /** Sends one packet, with as many chunks as fit. */
@@ -172,7 +180,11 @@ final class Sender {
       station.counters.add(Counter.RETRANSMISSIONS, repair ? 1 : 0);
       pack(stream, sent);
       if (deservesCopy(sent)) {
-        stream.copies.add(sent);
+        if (sent.urgency == Urgency.MESSAGES) {
+          stream.copies.addLast(sent);
+        } else {
+          stream.copies.addFirst(sent);
+        }
       }
     }
   }

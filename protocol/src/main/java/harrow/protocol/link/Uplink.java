@@ -19,7 +19,7 @@ final class Uplink {
   final DialAllowance redials = new DialAllowance(budget, 64);
 
   /** For peers that may be needed. A whole group may dial one site, which pays for the replies. */
-  final DialAllowance firstDials = new DialAllowance(budget, 256);
+  final DialAllowance firstDials = new DialAllowance(budget, 512);
 
   private int busyLinks;
   private int silentLinks;

@@ -37,6 +37,12 @@ final class Watch {
   /** Any more often, and two idle nodes would cost over 200 bytes a second. */
   private static final long CHEAP_HEARTBEAT_US = 2 * Budget.HEADER_BYTES * SECOND / 180;
 
+  /**
+   * Pressure tells how often an end is late, and only the outages seen tell how late. So it adds to
+   * the tolerance only while a link is young: it has no history, and either end may be a cold JVM.
+   */
+  private static final long YOUNG_US = 4 * Promised.HEAL_US;
+
   /** No view waits on a link that nobody watches, so it is given this many times as long. */
   private static final int UNWATCHED_PATIENCE = 4;
 
@@ -49,6 +55,7 @@ final class Watch {
   private long spanUs;
   private long spanSinceUs = LONG_AGO;
   private long expectedUntilUs = LONG_AGO;
+  private long begunUs;
   private boolean on;
 
   Watch(Agenda agenda, Path path, Uplink uplink, NetworkHealth nearHealth) {
@@ -56,6 +63,7 @@ final class Watch {
     this.path = path;
     this.uplink = uplink;
     this.nearHealth = nearHealth;
+    begunUs = agenda.nowUs();
     detector = new FailureDetector(terms(false));
   }
 
@@ -78,6 +86,12 @@ final class Watch {
     expectedUntilUs = LONG_AGO;
   }
 
+  /** The peer has restarted. */
+  void startOver() {
+    begunUs = agenda.nowUs();
+    detector.forget();
+  }
+
   void end() {
     untilUs = LONG_AGO;
     detector.forget();
@@ -97,7 +111,6 @@ final class Watch {
 
   private FailureDetector.Terms terms(boolean inFlight) {
     int pressure = Math.max(agenda.pressure(), path.peerPressure());
-    // Pressure tells how often an end is late. How late it can be is for the outages seen to tell.
     long restUs = Pressure.restUs(pressure);
     long timeoutUs = path.estimator().longRttUs() + 2 * (TICK_US + restUs);
     long ackDelayUs = Math.max(ACK_DELAY_US + restUs, path.gapUs());
@@ -106,6 +119,7 @@ final class Watch {
     long detourUs = path.isFar() ? Promised.LONGEST_RTT_US / 2 - timeoutUs - 3 * ACK_DELAY_US : 0;
     long toleranceUs =
         health().outageUs(agenda.nowUs())
+            + (agenda.nowUs() - begunUs < YOUNG_US ? pressure * Promised.FADE_US : 0)
             + Math.max(path.estimator().smoothedRttUs() / 2, detourUs);
     long spacingUs = 2 * TICK_US + restUs;
     if (path.isFar()) {

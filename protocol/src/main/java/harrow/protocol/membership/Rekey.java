@@ -22,6 +22,7 @@ import harrow.protocol.membership.Phase.Idle;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Member;
+import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import java.util.ArrayDeque;
@@ -41,7 +42,7 @@ final class Rekey {
   /** The member's surroundings. Nothing that they say can make an answer wrong. */
   interface Host {
     /** The member as it would be listed now. */
-    Member me();
+    Member me(Contact contact);
 
     /** Whether to put off the answer, as for someone who is about to attach. */
     boolean awaitsArrivals();
@@ -54,6 +55,10 @@ final class Rekey {
   private final Tree tree;
   private final Views views;
   private final Host host;
+
+  /** A site that is renamed during a roll call is listed as it ranked when the tree was built. */
+  private Contact calledAs;
+
   private Phase phase = new Idle();
 
   /** It outlasts the install, to serve the members that are still fetching. */
@@ -66,6 +71,7 @@ final class Rekey {
 
   Rekey(Station station, String group, Tree tree, Views views, Host host) {
     this.station = station;
+    calledAs = station.contact();
     this.group = group;
     this.tree = tree;
     this.views = views;
@@ -135,6 +141,7 @@ final class Rekey {
     if (phase instanceof Idle && views.current() instanceof View view) {
       view.resume();
     }
+    calledAs = station.contact();
     taken.add(call.attempt());
     if (taken.size() > ATTEMPTS_REMEMBERED) {
       taken.remove();
@@ -200,7 +207,7 @@ final class Rekey {
       abandonRollCall();
     } else if (phase instanceof Collecting(Attempt attempt)
         && current.isReadyToAnswer(host.awaitsArrivals())) {
-      Member me = host.me();
+      Member me = host.me(calledAs);
       drain();
       if (caller == null) {
         conclude(current, me, () -> current.decide(me, views.pause()));

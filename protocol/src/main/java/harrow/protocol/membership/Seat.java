@@ -21,6 +21,7 @@ import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Shape;
+import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -83,12 +84,12 @@ final class Seat implements Rekey.Host {
 
   /** A node may learn its address or its site after it has joined. */
   @Override
-  public Member me() {
-    if (me == null || !me.contact().equals(station.contact())) {
+  public Member me(Contact contact) {
+    if (me == null || !me.contact().equals(contact)) {
       me =
           new Member(
               group,
-              station.contact(),
+              contact,
               incarnation,
               station.identity.credential().generation(),
               wantsSignatures);
@@ -234,6 +235,7 @@ final class Seat implements Rekey.Host {
       new TreeFrame.Detach(group).sendTo(leaver);
     }
     selector.ruleOut(leaver);
+    offers.withdrawThrough(leaver);
     muster.onAbsent(leaver);
     if (views.current() instanceof View view && view.followers().includes(leaver)) {
       muster.miss(leaver, view.followers().coveredBy(leaver));

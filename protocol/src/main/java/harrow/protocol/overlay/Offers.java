@@ -8,6 +8,7 @@ import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Sighted;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
@@ -186,6 +187,12 @@ public final class Offers {
   /** A way to that root has led back here, so it may be gone, and others' word of it as stale. */
   public void distrust(long root) {
     byLink.values().removeIf(offer -> offer.place().sure() && offer.root() == root);
+  }
+
+  /** That member has left, so no way to the root leads through it. */
+  public void withdrawThrough(Link leaver) {
+    long rank = Rank.ofNode(leaver.name());
+    byLink.values().removeIf(offer -> offer.place().depthOf(rank) >= 0);
   }
 
   boolean has(Link link) {

@@ -36,6 +36,17 @@ public final class Scout {
   /** In the first round after a change all are tried, then half as many, down to this. */
   private static final int LEAST_IN_ROUND = 2;
 
+  /**
+   * One scout alone may know the way, or the address, so a few missing members are tried by many.
+   */
+  private static final int TRIES_IN_ROUND = 4;
+
+  /**
+   * A cut that follows the sites seldom heals between two other members and not between the heads.
+   * Between them they make only so many tries in a round, since at the heal all land on one uplink.
+   */
+  private static final int LONG_SHOTS = 2;
+
   private final Station station;
   private final Links links;
   private final Tree tree;
@@ -46,6 +57,7 @@ public final class Scout {
   private List<Member> targets = List.of();
   private long root;
   private int scouts;
+  private boolean longShot;
   private int inRound;
   private int turn;
   private long changedUs;
@@ -96,6 +108,7 @@ public final class Scout {
     boolean head = place == 0 || !Rank.sameSite(roster.get(place - 1).rank(), shape.me().rank());
     boolean headsOnly = wholeSites && head;
     scouts = headsOnly ? sites.size() : roster.size();
+    longShot = wholeSites && !head;
     if (sought.isEmpty()) {
       return List.of();
     }
@@ -157,12 +170,17 @@ public final class Scout {
       }
       inRound = Math.max(LEAST_IN_ROUND, inRound / 2);
     } else {
-      // Between them, the scouts try each target about once in a round.
-      int choice = station.pick(Math.max(scouts, targets.size()));
-      if (choice < targets.size()) {
-        ask(targets.get(choice)).probeAtLeisure();
+      Member target = targets.get(station.pick(targets.size()));
+      if (station.pick(scouts) < triesInRound(target)) {
+        ask(target).probeAtLeisure();
       }
     }
+  }
+
+  /** Between them, the scouts dial each target about once in a round, or probe it a few times. */
+  private int triesInRound(Member target) {
+    boolean known = links.find(target.name()) instanceof Link link && link.hasSession();
+    return longShot ? LONG_SHOTS : targets.size() * (known ? TRIES_IN_ROUND : 1);
   }
 
   private Link ask(Member member) {

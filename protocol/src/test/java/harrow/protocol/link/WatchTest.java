@@ -13,20 +13,27 @@ import org.junit.jupiter.api.Test;
 /** What a shortage of processor time does to the time that it takes to notice a cut. */
 class WatchTest {
   private static final long RTT_US = 60 * MS;
+  private static final long OLD_US = 60 * Agenda.SECOND;
 
   @Test
   void aPressedPeerIsAllowedItsLongerTicksButNotAnotherFade() {
-    assertThat(verdictUs(Pressure.MAX_LEVEL) - verdictUs(0))
+    assertThat(verdictUs(Pressure.MAX_LEVEL, OLD_US) - verdictUs(0, OLD_US))
         .isBetween(2 * Pressure.restUs(Pressure.MAX_LEVEL), Promised.FADE_US);
   }
 
-  private static long verdictUs(int pressure) {
+  @Test
+  void exceptOnAYoungLink() {
+    assertThat(verdictUs(Pressure.MAX_LEVEL, 0) - verdictUs(0, 0))
+        .isGreaterThan(Pressure.MAX_LEVEL * Promised.FADE_US);
+  }
+
+  private static long verdictUs(int pressure, long ageUs) {
     Agenda agenda = new Agenda(0);
     Uplink uplink = new Uplink(0);
     Path path = new Path(uplink);
     path.onHandshake(0, RTT_US, LONG_AGO, false);
     Watch watch = new Watch(agenda, path, uplink, new NetworkHealth());
-    for (long nowUs = 0; nowUs < 2 * Promised.SPLIT_US; nowUs += MS) {
+    for (long nowUs = ageUs; nowUs < ageUs + 2 * Promised.SPLIT_US; nowUs += MS) {
       agenda.moveTo(nowUs);
       path.onHeader(nowUs, saying(nowUs, pressure), LONG_AGO, 0);
       watch.renew(RTT_US);
