@@ -65,8 +65,8 @@ The speculative roll call (the head start) is deleted.
 
 ## Direct links, not a trunk
 
-A gateway that is in no group must be replaced within the fade allowance when it dies, or its crash ends views that it had no part in. That is a second failure detector and a second election on the
-critical path. Direct links need neither.
+I expected a gateway's crash to end views that it had no part in, and a trunk to need a second failure detector and a second election on the critical path.
+[Both were then built and measured](trunk-or-direct-links.md). The first fear was unfounded, since links can fall back to going direct, but the trunk was no faster and cost more processor time.
 
 ## Why not QUIC
 

@@ -9,7 +9,7 @@ a third of a quiet uplink. It costs 900 lines and up to 30% more processor time,
 
 ## Measurements
 
-All are on the simulator at BASE, which is before the timing layer's last tuning, so they compare the designs and are not the shipped
+All are on the simulator at 2e8e367, which is before the timing layer's last tuning, so they compare the designs and are not the shipped
 figures. Times are in ms. *Watch only* sends everything directly, and keeps nothing of the trunk but its shared heartbeats.
 
 The survey draws random networks inside the promises' limits. Stretch is the wait p99 over what the network allows.
