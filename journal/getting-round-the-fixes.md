@@ -60,3 +60,9 @@ By reading only: the JDK's `SecureRandom` keeps the last bytes that it read from
 - **`ErasureTest`** makes up for the line that `SecretTest` lost: it failed for each of five wipes that were taken out in turn.
 - **Order** is checked for each client and priority, which is all that is promised, and is checked as before where there is one priority. Neither checker asks that a higher priority does overtake.
 - The others follow a changed format or ask for more. `RegressionTest` now forbids needless views in every scenario, and not in one.
+
+## A second try, against the second timing layer
+
+Someone who wrote neither of the last two fixes ran the attacks again. The overflow of held frames ended no view (it had ended 9), and nor did the earlier credential (18).
+That credential still takes the link if its holder can forge the running device's address and read the replies, which ended a view 28 times in 30 s. Whoever can do that can cut the link anyway.
+The attack with false lists was not carried over to the new frames.
