@@ -5,7 +5,26 @@ Figures are from the simulator. Most decisions were judged on 40 survey seeds an
 
 ## Where it stands
 
-RESULTS
+The survey draws networks from a seed. *Stretch* is the wait p99 over what that network allows. Scenarios show the worst of three fresh seeds.
+
+| | first layer | second | bar |
+| --- | --- | --- | --- |
+| survey, seeds 1 to 100: failed, evicting | 43, 65 | 5, 21 | |
+| 400 fresh seeds: failed | 45% | **12**, all by a deadline | 2 |
+| the same: stretch p50, p95 | 4.2, infinite | 1.21, **3.9** | 1.3, 3 |
+| the same: evicting | 63% | **62** | 20 |
+| rough, 200 fresh seeds: failed | | **9**, one with missed messages | 4 |
+| `no-labels`, wait p99 | a quarter missed | 489 ms | 900 |
+| `hot-group` | most missed | **2,064 ms** (1,902 at best) | 2,000 |
+| `narrow-radio` | never forms | **27.5 s** (5.5 at best), and late views in every run | 5 s |
+| `overrun`: shed, p99, urgent p99 | collapses | **4,567, 5.5 s, 6.0 s** | 4,500, 3 s, 2.5 s |
+| `quiet-radio`, worst uplink | 42 kbit/s | **47** | 15 |
+| `satellite` | in time | **late splits in two runs of three** | in time |
+| `relief-300` at a tenth of its load, wait p99 | about 500 ms | 765 ms | 1,800 |
+| `relief-300-wide`, real processes on 75 machines, one run each | 1,266 ms | 1,279 ms | |
+
+So it no longer collapses, and most bars are still missed. On the labelled networks that the first layer was tuned to, it is no faster, and on the simulator slower.
+The head start is gone, and a verdict on a far link now waits out a fade that ends on a longer route. I did not measure the two apart.
 
 ## Faults in mechanisms, and how each was found
 
