@@ -20,7 +20,7 @@ The build with the first three fixes carried extra logging.
 
 1. **Datagrams were stamped earlier than they had arrived.** One such sample passes for the path's least delay, so that a far peer looks near, or every later packet looks queued. `Intake` now never backdates one.
 2. **A node's own slowness was read as congestion,** and gossiped to its whole site. What waited in its socket, or between stamp and wire, is now no sample (`Protocol.waited` and `heldUp`).
-3. **A site that was found after the view never took effect,** since the tree follows the roster. Such a member now asks for a view (`Placement`).
+3. **A site that was found after the view never took effect,** since the tree follows the roster. Such a member then asked for a view. [It now hangs from a near member instead](timing-measurements.md#options-that-lost).
 
 ## Pressure is not a reason to wait longer
 
@@ -48,7 +48,7 @@ On an older link the first long stall after a calm time is borne for only a fade
 
 ## Nearness goes by the network alone
 
-Cold JVMs seldom showed a round trip under 8 ms in their first 10 s, so groups without labels formed before their sites were found. Until `Placement` had mended that, many members took their own copy of each message through a 1 Mbit/s uplink.
+Cold JVMs seldom showed a round trip under 8 ms in their first 10 s, so groups without labels formed before their sites were found. Until a further view had mended that, many members took their own copy of each message through a 1 Mbit/s uplink.
 One remedy was to hold back the first view while a node is pressed, which would have hidden the fault and slowed every start. We did not try it. The other is NTP's: each end takes its own time in the socket, and from stamp to wire, off the sample (`Transit`).
 Timeouts still go by the whole round trip.
 
