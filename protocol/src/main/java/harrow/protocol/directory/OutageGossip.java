@@ -58,11 +58,7 @@ public final class OutageGossip {
     long knownUs = Math.max(Promised.FADE_US, told.allowanceUs(nowUs));
     if (health.outageUs(nowUs) > knownUs + CHANGE_US) {
       told = health.worstOutage();
-      for (Link link : links.all()) {
-        if (link != source && Links.isNearby(link)) {
-          news().postTo(link);
-        }
-      }
+      links.nearbyBut(source).forEach(news()::postTo);
     }
   }
 

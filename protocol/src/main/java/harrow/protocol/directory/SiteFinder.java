@@ -104,6 +104,6 @@ public final class SiteFinder {
   }
 
   private void flood() {
-    links.all().stream().filter(Links::isNearby).forEach(mine()::postTo);
+    links.nearbyBut(null).forEach(mine()::postTo);
   }
 }

@@ -77,11 +77,7 @@ public final class UplinkGossip {
 
   private void flood(@Nullable Link source) {
     toldUs = station.nowUs();
-    for (Link link : links.all()) {
-      if (link != source && Links.isNearby(link)) {
-        register().postTo(link);
-      }
-    }
+    links.nearbyBut(source).forEach(register()::postTo);
   }
 
   private UplinkNews register() {

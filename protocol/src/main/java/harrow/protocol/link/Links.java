@@ -254,6 +254,11 @@ public final class Links {
     return !link.isFar() && link.hasSession() && !link.isDown();
   }
 
+  /** The links on which news floods the site, but for the one that it came by. */
+  public List<Link> nearbyBut(@Nullable Link source) {
+    return all().stream().filter(link -> link != source && isNearby(link)).toList();
+  }
+
   /** How far apart a far link keeps its small packets just now, or 0 if the uplink has room. */
   public long gapUs() {
     return uplink.gapUs();

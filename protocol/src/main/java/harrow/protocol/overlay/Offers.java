@@ -184,7 +184,7 @@ public final class Offers {
     inviters.removeIf(inviter -> roster.indexOf(inviter.link().name()) >= 0);
   }
 
-  /** A way to that root has led back here, so it may be gone, and others' word of it as stale. */
+  /** A way to that root has led back here, so it may be gone, and other offers of it stale too. */
   public void distrust(long root) {
     byLink.values().removeIf(offer -> offer.place().sure() && offer.root() == root);
   }
