@@ -8,6 +8,7 @@
   <description>A secure group channel for networks that split.</description>
 
   <modules>
+    <module>testing</module>
     <module>crypto</module>
     <module>protocol</module>
     <module>node</module>

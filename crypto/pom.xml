@@ -33,5 +33,11 @@
       <version>0.1.1</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>harrow</groupId>
+      <artifactId>harrow-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -36,5 +36,11 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>harrow</groupId>
+      <artifactId>harrow-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -20,6 +20,12 @@
       <artifactId>harrow-bridge</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>harrow</groupId>
+      <artifactId>harrow-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
