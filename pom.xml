@@ -109,6 +109,8 @@
 
   <profiles>
     <!-- Static checks triple the compile time, so only `./harrow test` turns them on. -->
+    <!-- They find likely bugs and nulls; how many was not measured.
+         Use -Pchecks before a commit. No journal entry covers it. -->
     <profile>
       <id>checks</id>
       <build>

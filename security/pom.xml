@@ -48,6 +48,8 @@
 
   <profiles>
     <!-- For `fuzz`. The tests replay the corpus without Jazzer. -->
+    <!-- Off, since each fuzzer takes ten minutes. It tries new inputs; that gain was not measured.
+         Run it after changing a decoder. See journal/attacks.md. -->
     <profile>
       <id>fuzz</id>
       <dependencies>

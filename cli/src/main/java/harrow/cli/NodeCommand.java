@@ -62,6 +62,9 @@ final class NodeCommand implements Callable<Integer> {
       description = "The socket for clients. Default: one that they find by themselves.")
   private @Nullable Path socket;
 
+  // Off by default: a node in a group with no client confirms messages that nobody reads. It spares
+  // the group a rekey each time a short-lived client comes or goes; that gain was not measured.
+  // Turn it on where such clients, as `pub` is, run often. No journal entry covers it.
   @Option(
       names = {"--group", "--groups"},
       paramLabel = "GROUP",
@@ -69,6 +72,10 @@ final class NodeCommand implements Callable<Integer> {
       description = "Stay in this group even while no client is attached.")
   private List<String> groups = new ArrayList<>();
 
+  // Off by default, for its cost: with every group of relief-300 signed, the wait p99 rose from 528
+  // to 1,271 ms, and the machine from 32% to 82% busy; slower machines missed deadlines. It gains
+  // that no member can send under another's name. Turn it on for small groups whose orders people
+  // act on, at every node that must rely on the sender. See journal/who-sent-it.md.
   @Option(
       names = "--signed-groups",
       paramLabel = "GLOB",
@@ -76,6 +83,9 @@ final class NodeCommand implements Callable<Integer> {
       description = "In these groups, every message is signed by its sender.")
   private List<String> signedGroups = new ArrayList<>();
 
+  // Off by default: it opens a port with no authentication, which shows the names of groups. It
+  // lets a monitor see splits, held sends and unlisted devices; neither gain nor cost was measured.
+  // Turn it on where Prometheus runs, on loopback or behind a proxy. No journal entry covers it.
   @Option(
       names = "--metrics",
       paramLabel = "IP[:PORT]",

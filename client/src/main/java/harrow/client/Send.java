@@ -52,7 +52,9 @@ public record Send(
    * Returns this send, sent again up to this many times while it comes back unknown.
    *
    * <p>The payload gains a mark by which {@link Repeats} drops second copies. A resend may be read
-   * by members that joined since, and may arrive after messages that were sent later.
+   * by members that joined since, and may arrive after messages that were sent later. So it is off
+   * by default: turn it on where a loss is worse than that. How many messages it saves was not
+   * measured. journal/client-library.md explains the mark.
    */
   public Send resending(int times) {
     return new Send(group, payload, hold, minMembers, times, priority, view);

@@ -76,6 +76,10 @@ public final class PubCommand implements Callable<Integer> {
       description = "Send only in this view, as status --json names it; else refuse.")
   private @Nullable String view;
 
+  // Off by default: a second copy may reach a member that joined since, or pass later messages. It
+  // saves messages that a view's end left unknown; how many was not measured. Turn it on where a
+  // loss is worse than that, and receivers drop repeats. See journal/client-library.md for the
+  // mark.
   @Option(names = "--resend", description = "Send again what ends unknown; sub drops repeats.")
   private boolean resend;
 
