@@ -42,10 +42,16 @@ final class Loop {
     selector.wakeup();
   }
 
-  void run() throws IOException {
+  /**
+   * Runs until the node has stopped, and tells of each cycle that it spends on its last clients.
+   */
+  void run(Runnable finishing) throws IOException {
     long nextUs = 0;
-    while (!switchboard.hasStopped()) {
+    while (!clients.hasStopped()) {
       nextUs = cycle(nextUs);
+      if (switchboard.hasStopped()) {
+        finishing.run();
+      }
     }
   }
 

@@ -60,13 +60,18 @@ public final class Node {
           new ClientSocket(settings.socket(), selector, switchboard, self(settings))) {
         Loop loop = new Loop(selector, udp, clients, switchboard, clock);
         try (Closeable _ = metrics(settings, loop, switchboard.protocol(), clients, udp)) {
-          termination.onSignal(() -> loop.submit(switchboard::stop));
+          termination.onSignal(() -> loop.submit(clients::stop));
           log.info(
               ("ready node=" + settings.identity().name())
                   + (" listen=" + settings.listen())
                   + (" socket=" + settings.socket()));
           warmUp();
-          serve(loop);
+          serve(loop, termination);
+          if (clients.cutShort() > 0) {
+            log.warn(
+                "clients that had stopped reading lose what was queued for them: "
+                    + clients.cutShort());
+          }
         }
       }
       log.info("stopped");
@@ -97,9 +102,9 @@ public final class Node {
     }
   }
 
-  private static void serve(Loop loop) throws IOException {
+  private static void serve(Loop loop, Termination termination) throws IOException {
     try {
-      loop.run();
+      loop.run(termination::prolong);
     } catch (RuntimeException e) {
       throw new IllegalStateException("an invariant broke, so this node stops", e);
     }

@@ -10,17 +10,33 @@ final class Termination implements AutoCloseable {
 
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private boolean succeeded;
+  private volatile boolean prolonged;
 
   void onSignal(Runnable stop) {
     Runnable hook =
         () -> {
           stop.run();
-          if (ended.completeOnTimeout(false, PATIENCE_S, TimeUnit.SECONDS).join()) {
+          if (awaitEnd()) {
             // Otherwise the JVM reports death by the signal.
             Runtime.getRuntime().halt(0);
           }
         };
     Runtime.getRuntime().addShutdownHook(new Thread(hook, "termination"));
+  }
+
+  private boolean awaitEnd() {
+    do {
+      prolonged = false;
+      if (ended.copy().completeOnTimeout(false, PATIENCE_S, TimeUnit.SECONDS).join()) {
+        return true;
+      }
+    } while (prolonged && !ended.isDone());
+    return ended.getNow(false);
+  }
+
+  /** The node is not stuck: a client is still reading what it is owed. */
+  void prolong() {
+    prolonged = true;
   }
 
   void succeed() {

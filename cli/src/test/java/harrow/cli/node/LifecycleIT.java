@@ -89,6 +89,27 @@ class LifecycleIT {
   }
 
   @Test
+  void sigtermWaitsForAClientToReadWhatWasDelivered() throws Exception {
+    Device ana = machine.device("ana").start();
+    Line reader = ana.connect().join();
+    reader.awaitMembers(1);
+    Line sender = ana.connect().join();
+    for (int i = 0; i < 80; i++) {
+      sender.send("x".repeat(10_000)).await("outcome");
+    }
+
+    ana.process.destroy();
+    while (Files.exists(ana.socket)) {
+      Thread.sleep(10);
+    }
+    for (int seq = 1; seq <= 80; seq++) {
+      assertThat(reader.await("message").get("seq").asInt()).isEqualTo(seq);
+    }
+    assertThat(reader.await("left").get("reason").asText()).isEqualTo("shutdown");
+    assertThat(ana.process.waitFor()).isZero();
+  }
+
+  @Test
   void checkingTheSettingsStartsNothing() throws Exception {
     Device ana = machine.device("ana").with("check", true);
     assertThat(machine.run("", ana.command()).status()).isZero();

@@ -27,6 +27,8 @@ public final class ClientSocket implements Closeable {
   private final Budget budget = new Budget();
   private final Page page;
   private final List<Connection> connections = new ArrayList<>();
+  private boolean stopping;
+  private int cutShort;
 
   public ClientSocket(Path path, Selector selector, Switchboard switchboard, Self self)
       throws IOException {
@@ -54,6 +56,10 @@ public final class ClientSocket implements Closeable {
 
   /** Closes connections that are over, and returns when the node should next run a cycle. */
   public long reap(long nowUs) throws IOException {
+    if (server.isOpen() && switchboard.hasStopped()) {
+      close();
+      connections.forEach(Connection::finish);
+    }
     long nextUs = Long.MAX_VALUE;
     for (Connection connection : connections) {
       if (connection.isOver(nowUs)) {
@@ -63,6 +69,22 @@ public final class ClientSocket implements Closeable {
       nextUs = Math.min(nextUs, connection.tend(nowUs));
     }
     return nextUs;
+  }
+
+  /** Leaves every group, and then serves each client for as long as it reads what it is owed. */
+  public void stop(long nowUs) {
+    switchboard.stop(nowUs);
+    connections.forEach(connection -> connection.expectReading(nowUs));
+    stopping = true;
+  }
+
+  public boolean hasStopped() {
+    return !server.isOpen() && connections.isEmpty();
+  }
+
+  /** How many clients the stop left without all that was queued for them. */
+  public int cutShort() {
+    return cutShort;
   }
 
   /** Whether any client has been moving bulk since this was last asked. */
@@ -78,11 +100,15 @@ public final class ClientSocket implements Closeable {
     return connections.size();
   }
 
-  /** The connections themselves end with the process. */
+  /**
+   * Takes no more clients. The path is given up only once, since it may be another node's later.
+   */
   @Override
   public void close() throws IOException {
-    Files.deleteIfExists(path);
-    server.close();
+    if (server.isOpen()) {
+      Files.deleteIfExists(path);
+      server.close();
+    }
   }
 
   private void accept(long nowUs, Selector selector) throws IOException {
@@ -93,6 +119,9 @@ public final class ClientSocket implements Closeable {
     Connection connection = new Connection(channel, selector, switchboard, budget, page);
     if (connections.size() < MAX_CLIENTS) {
       connections.add(connection);
+      if (stopping) {
+        connection.expectReading(nowUs);
+      }
     } else {
       String reason = "this node already has " + MAX_CLIENTS + " clients";
       connection.tell(new Notice.Rejected(reason, null, null));
@@ -103,6 +132,7 @@ public final class ClientSocket implements Closeable {
 
   private void drop(long nowUs, Connection connection) throws IOException {
     connections.remove(connection);
+    cutShort += stopping && connection.backlogBytes() > 0 ? 1 : 0;
     connection.close(nowUs);
   }
 }

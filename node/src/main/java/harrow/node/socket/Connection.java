@@ -15,6 +15,11 @@ final class Connection implements Outlet, Lines.Sink {
   /** A pipe into socat ends its input at once, and still wants to hear how its sends went. */
   private static final long LINGER_US = 5_000_000;
 
+  /**
+   * A node that is stopping waits this long for a client to read on. It is within a leave's 5 s.
+   */
+  static final long STALL_US = 4_000_000;
+
   /** A client that is behind is looked at this often, so a much longer gap is the node's doing. */
   private static final long LOOK_US = 10_000;
 
@@ -34,6 +39,13 @@ final class Connection implements Outlet, Lines.Sink {
   private long nowUs;
   private long servedBytes;
   private long closeByUs = Long.MAX_VALUE;
+  private boolean finishing;
+  private boolean readOn;
+
+  /** What is left of the backlog with which it began to finish. Later answers prolong nothing. */
+  private long owedBytes = Long.MAX_VALUE;
+
+  private long stalledAtUs = Long.MAX_VALUE;
 
   Connection(
       SocketChannel channel, Selector selector, Switchboard switchboard, Budget budget, Page page)
@@ -85,7 +97,8 @@ final class Connection implements Outlet, Lines.Sink {
   long tend(long nowUs) {
     this.nowUs = nowUs;
     showInterest();
-    long nextUs = session.isOnTrial(nowUs) ? Math.min(closeByUs, nowUs + LOOK_US) : closeByUs;
+    boolean watched = finishing || session.isOnTrial(nowUs);
+    long nextUs = watched ? Math.min(closeByUs, nowUs + LOOK_US) : closeByUs;
     return respite.endsUs() > nowUs ? Math.min(nextUs, respite.endsUs()) : nextUs;
   }
 
@@ -122,7 +135,9 @@ final class Connection implements Outlet, Lines.Sink {
 
   /** Writes what the socket takes. A client that asks without reading is no longer heard. */
   void flush() {
-    if (!blocked) {
+    // The selector speaks up only when most of a socketful has gone, which takes a slow reader
+    // long.
+    if (!blocked || finishing) {
       drain();
     }
     showInterest();
@@ -140,17 +155,40 @@ final class Connection implements Outlet, Lines.Sink {
   }
 
   private void drain() {
+    long beforeBytes = outbox.bytes();
     try {
       outbox.drainTo(channel);
     } catch (IOException _) {
       broken = true;
     }
     blocked = outbox.bytes() > 0;
+    long takenBytes = beforeBytes - outbox.bytes();
+    readOn |= takenBytes > 0 && owedBytes > 0;
+    owedBytes -= finishing ? takenBytes : 0;
+  }
+
+  /**
+   * The node has left its groups, so the connection ends when the client has all that is queued.
+   */
+  void finish() {
+    finishing = true;
+    owedBytes = outbox.bytes();
+    drain();
+  }
+
+  /** The node is stopping, and from now on minds whether the client reads. */
+  void expectReading(long nowUs) {
+    stalledAtUs = nowUs + STALL_US;
+    readOn = false;
   }
 
   boolean isOver(long nowUs) {
+    if (stalledAtUs != Long.MAX_VALUE && (readOn || !blocked)) {
+      expectReading(nowUs);
+    }
     return broken
         || nowUs >= closeByUs
+        || (finishing && (outbox.bytes() == 0 || nowUs >= stalledAtUs))
         || (inputEnded && outbox.bytes() == 0 && !session.awaitsOutcomes());
   }
 

@@ -1,0 +1,142 @@
+package harrow.node.socket;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.Entropy;
+import harrow.node.clients.Switchboard;
+import harrow.protocol.Engine;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Effects;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Memory;
+import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node is told to stop while a client is behind, on a clock that the test turns. */
+class StoppingTest {
+  private static final Address HERE = Address.v4(1, 1);
+  private static final int MESSAGES = 80;
+  private static final long STEP_US = 10_000;
+
+  private final Switchboard switchboard = new Switchboard(StoppingTest::engine);
+  private final StringBuilder heard = new StringBuilder();
+  private Selector selector;
+  private ClientSocket clients;
+  private SocketChannel client;
+  private long nowUs;
+  private long stopUs;
+
+  @BeforeEach
+  void fallBehindAndStop(@TempDir Path directory) throws IOException {
+    Path path = directory.resolve("s");
+    selector = Selector.open();
+    clients = new ClientSocket(path, selector, switchboard, new Self("ana", HERE, "", List.of()));
+    client = SocketChannel.open(UnixDomainSocketAddress.of(path));
+    client.configureBlocking(false);
+    say("{'op':'join','group':'ops'}");
+    for (int i = 0; i < MESSAGES; i++) {
+      say("{'op':'send','group':'ops','ref':'r','text':'" + "x".repeat(10_000) + "'}");
+      for (int step = 0; step < 10; step++) {
+        cycle();
+      }
+    }
+    stopUs = nowUs;
+    clients.stop(nowUs);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    clients.close();
+    client.close();
+    selector.close();
+  }
+
+  @Test
+  void aClientThatReadsOnGetsEverythingAndThenLeftHoweverLongThatTakes() throws IOException {
+    while (read(400)) {
+      cycle();
+    }
+    assertThat(nowUs - stopUs).isGreaterThan(2 * Connection.STALL_US);
+    List<String> lines = heard.toString().lines().toList();
+    assertThat(lines).filteredOn(line -> line.contains("\"message\"")).hasSize(MESSAGES);
+    assertThat(lines.getLast()).contains("left", "shutdown");
+    assertThat(clients.hasStopped()).isTrue();
+    assertThat(clients.cutShort()).isZero();
+  }
+
+  @Test
+  void oneThatDoesNotReadIsGivenUpWithinFiveSecondsAndCounted() throws IOException {
+    while (nowUs - stopUs < 5_000_000) {
+      cycle();
+    }
+    assertThat(clients.hasStopped()).isTrue();
+    assertThat(clients.cutShort()).isOne();
+  }
+
+  @Test
+  void oneThatKeepsAskingCannotKeepTheNodeForEver() throws IOException {
+    while (!clients.hasStopped()) {
+      assertThat(nowUs - stopUs).isLessThan(30_000_000);
+      say("{'op':'send','group':'ops','text':'','ref':'" + "r".repeat(1000) + "'}");
+      read(1000);
+      cycle();
+    }
+  }
+
+  private void cycle() throws IOException {
+    nowUs += STEP_US;
+    List<SelectionKey> ready = new ArrayList<>();
+    selector.selectNow(ready::add);
+    for (SelectionKey key : ready) {
+      clients.onReady(nowUs, key);
+    }
+    switchboard.advance(nowUs);
+    clients.flush();
+    clients.reap(nowUs);
+  }
+
+  private void say(String request) throws IOException {
+    client.write(UTF_8.encode(request.replace('\'', '"') + "\n"));
+  }
+
+  /** Returns whether the stream goes on. */
+  private boolean read(int most) throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(most);
+    boolean open = client.read(buffer) >= 0;
+    heard.append(UTF_8.decode(buffer.flip()));
+    return open;
+  }
+
+  private static Engine engine(Switchboard.Listeners listeners) {
+    Entropy entropy = Entropy.seeded(1);
+    var identity = CertificateAuthority.create(entropy).issue("ana", List.of("ops"), entropy);
+    Effects effects =
+        new Effects() {
+          @Override
+          public void transmit(Address to, byte[] datagram, int length) {}
+
+          @Override
+          public void emit(Event event) {
+            listeners.accept(event);
+          }
+
+          @Override
+          public void remember(Memory memory) {}
+        };
+    var settings = new Engine.Settings(identity, HERE, "", List.of(), List.of());
+    return new Engine(settings, Memory.EMPTY, entropy, effects, 0);
+  }
+}
