@@ -64,6 +64,10 @@ final class Broker {
         log("out of " + left.group() + ": " + left.reason());
         publishView(left.group(), new byte[0]);
         List.copyOf(sessions.values()).forEach(session -> session.lost(left.group()));
+        // The library rejoins only after the node's restart.
+        if (left.reason().equals(Event.Left.SLOW)) {
+          var _ = groups.join(left.group());
+        }
       }
       case Event.Connected(String node) -> log("connected to the node " + node);
       case Event.Disconnected _ -> log("the node has stopped; waiting for it to return");

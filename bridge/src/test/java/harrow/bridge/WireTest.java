@@ -31,10 +31,12 @@ class WireTest {
 
   private final List<Sent> sent = new ArrayList<>();
   private final List<String> log = new ArrayList<>();
+  private final List<String> joined = new ArrayList<>();
   private final Groups groups =
       new Groups() {
         @Override
         public CompletableFuture<Optional<String>> join(String group) {
+          joined.add(group);
           return CompletableFuture.completedFuture(
               group.equals("g") ? Optional.empty() : Optional.of("not granted"));
         }
@@ -82,6 +84,12 @@ class WireTest {
     assertThat(sent.get(2).send()).isEqualTo(sent.get(0).send());
     sent.get(2).outcome().complete(STABLE);
     assertThat(heard()).isEqualTo("40020001" + "40020002");
+  }
+
+  @Test
+  void aBridgeThatWasPutOutAsSlowJoinsAgain() {
+    broker.on(new Event.Left("g", "slow", false));
+    assertThat(joined).containsExactly("g");
   }
 
   @Test

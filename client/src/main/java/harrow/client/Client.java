@@ -3,7 +3,6 @@ package harrow.client;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,9 +30,9 @@ import java.util.function.Consumer;
  * other direction, {@link #send} waits while {@value #WINDOW} sends of the same priority have no
  * outcome.
  *
- * <p><b>Reconnection.</b> If the node goes away, open sends end {@link Outcome.Unknown} and each
- * group ends with {@link Event.Left}. When the node is back the client joins those groups again, as
- * a new member that has missed whatever was sent meanwhile.
+ * <p><b>Reconnection.</b> If the node goes away, politely or not, open sends end {@link
+ * Outcome.Unknown} and each group ends with {@link Event.Left}. When the node is back the client
+ * joins those groups again, as a new member that has missed whatever was sent meanwhile.
  */
 public final class Client implements AutoCloseable {
   /** How many sends of each priority may be waiting for their outcomes. */
@@ -44,7 +43,7 @@ public final class Client implements AutoCloseable {
   private final Path socket;
   private final Consumer<Event> listener;
   private final Map<Priority, Semaphore> windows = new ConcurrentHashMap<>();
-  private final Set<String> toRejoin = ConcurrentHashMap.newKeySet();
+  private final Set<String> wanted = ConcurrentHashMap.newKeySet();
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread reader =
       Thread.ofPlatform().daemon().name("harrow-client").unstarted(this::serve);
@@ -53,7 +52,7 @@ public final class Client implements AutoCloseable {
   private Client(Path socket, Consumer<Event> listener) throws IOException {
     this.socket = socket;
     this.listener = listener;
-    this.session = new Session(Connection.open(socket), this::tell);
+    this.session = new Session(Connection.open(socket), this::tell, wanted);
   }
 
   /** Connects to the node that {@link NodeSocket#find} finds. */
@@ -87,8 +86,7 @@ public final class Client implements AutoCloseable {
   }
 
   /** Leaves a group politely. The node itself stays a member while any of its clients is one. */
-  public CompletableFuture<Event.Left> leave(String group) {
-    toRejoin.remove(group);
+  public synchronized CompletableFuture<Event.Left> leave(String group) {
     return session.leave(group);
   }
 
@@ -177,44 +175,31 @@ public final class Client implements AutoCloseable {
 
   private void serve() {
     do {
-      toRejoin.addAll(session.run());
+      session.run();
     } while (redial());
   }
 
   private boolean redial() {
     while (!closedWithin(REDIAL)) {
       try {
-        session = new Session(Connection.open(socket), this::tell);
+        resume(Connection.open(socket));
+        return true;
       } catch (IOException stillDown) {
-        continue;
+        // Until the client is closed.
       }
-      if (isClosed()) {
-        session.close();
-      }
-      List.copyOf(toRejoin).forEach(this::rejoin);
-      return true;
     }
     return false;
   }
 
-  private void rejoin(String group) {
-    var _ =
-        session
-            .join(group)
-            .whenComplete((_, failure) -> {
-              String reason = failure == null ? "" : reasonOf(failure);
-              if (reason.equals(Event.Left.DISCONNECTED)) {
-                return;
-              }
-              toRejoin.remove(group);
-              if (failure != null) {
-                tell(new Event.Problem("could not rejoin " + group + ": " + reason));
-              }
-            });
-  }
-
-  private static String reasonOf(Throwable failure) {
-    return String.valueOf((failure.getCause() == null ? failure : failure.getCause()).getMessage());
+  /** Under the lock, so that a group which is being left is not joined again. */
+  private synchronized void resume(Connection connection) {
+    session = new Session(connection, this::tell, wanted);
+    if (isClosed()) {
+      session.close();
+    }
+    for (String group : wanted) {
+      var _ = session.join(group);
+    }
   }
 
   private void tell(Event event) {

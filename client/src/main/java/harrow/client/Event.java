@@ -49,6 +49,17 @@ public sealed interface Event {
   record Left(String group, String reason, boolean confirmed) implements Event {
     /** The reason when the node went away. The client rejoins by itself when the node is back. */
     public static final String DISCONNECTED = "disconnected";
+
+    /** The reason when the node is stopping politely. The client rejoins after this too. */
+    public static final String SHUTDOWN = "shutdown";
+
+    /** The reason when the listener fell too far behind. The program may join again. */
+    public static final String SLOW = "slow";
+
+    /** Returns whether the node is going or gone, so that the client will rejoin by itself. */
+    public boolean nodeWentAway() {
+      return reason.equals(DISCONNECTED) || reason.equals(SHUTDOWN);
+    }
   }
 
   /** The node objected to something that no future is waiting for. */

@@ -3,13 +3,13 @@ package harrow.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Session {
   private static final String GONE = "the node is not running";
+  private static final String STOPPING = "the node is stopping";
   private static final int VIEWS_REMEMBERED = 8;
 
   private static final class Membership {
@@ -34,13 +35,16 @@ final class Session {
 
   private final Connection connection;
   private final Consumer<Event> listener;
+  private final Set<String> wanted;
   private final Map<String, Membership> memberships = new LinkedHashMap<>();
   private final Map<String, CompletableFuture<Outcome>> sends = new LinkedHashMap<>();
   private final Queue<CompletableFuture<Status>> statuses = new ArrayDeque<>();
   private long lastRef;
   private boolean ended;
 
-  Session(Connection connection, Consumer<Event> listener) {
+  /** Keeps {@code wanted}, which outlives it, as the groups to be in when the node is back. */
+  Session(Connection connection, Consumer<Event> listener, Set<String> wanted) {
+    this.wanted = wanted;
     this.connection = connection;
     this.listener = listener;
   }
@@ -63,9 +67,12 @@ final class Session {
   }
 
   synchronized CompletableFuture<Event.Left> leave(String group) {
+    boolean wasWanted = wanted.remove(group);
     Membership membership = memberships.get(group);
     if (membership == null) {
-      return failure("not in " + group);
+      return wasWanted
+          ? CompletableFuture.completedFuture(new Event.Left(group, "requested", false))
+          : failure("not in " + group);
     }
     if (!membership.leaving) {
       membership.leaving = true;
@@ -107,15 +114,15 @@ final class Session {
     }
   }
 
-  /** Dispatches what the node says until the connection ends. Returns the groups to rejoin. */
-  List<String> run() {
+  /** Dispatches what the node says until the connection ends. */
+  void run() {
     listener.accept(new Event.Connected(node()));
     try (connection) {
       while (true) {
         dispatch(connection.read());
       }
     } catch (IOException lost) {
-      return end();
+      end();
     }
   }
 
@@ -145,7 +152,7 @@ final class Session {
   }
 
   private void onLeft(Event.Left left) {
-    Membership membership = forget(left.group());
+    Membership membership = forget(left);
     listener.accept(left);
     if (membership != null) {
       finish(membership, left);
@@ -162,12 +169,17 @@ final class Session {
     Membership refused = forgetIfJoining(group);
     if (refused == null) {
       listener.accept(new Event.Problem(reason));
-    } else {
-      finish(refused, new Event.Left(group, reason, false));
+      return;
     }
+    Event.Left left = new Event.Left(group, reason, false);
+    if (!reason.equals(STOPPING) && wanted.remove(group)) {
+      listener.accept(new Event.Problem("could not rejoin " + group + ": " + reason));
+      listener.accept(left);
+    }
+    finish(refused, left);
   }
 
-  private List<String> end() {
+  private void end() {
     Map<String, Membership> lost;
     List<CompletableFuture<Outcome>> open;
     List<CompletableFuture<Status>> asked;
@@ -181,16 +193,11 @@ final class Session {
     listener.accept(new Event.Disconnected());
     open.forEach(send -> send.complete(new Outcome.Unknown()));
     asked.forEach(status -> status.completeExceptionally(new HarrowException(GONE)));
-    List<String> rejoin = new ArrayList<>();
     lost.forEach((group, membership) -> {
-      if (membership.joined.isDone() && !membership.leaving) {
-        rejoin.add(group);
-      }
       Event.Left left = new Event.Left(group, Event.Left.DISCONNECTED, false);
       listener.accept(left);
       finish(membership, left);
     });
-    return rejoin;
   }
 
   private static void finish(Membership membership, Event.Left left) {
@@ -201,6 +208,9 @@ final class Session {
   private synchronized @Nullable Membership remember(Event.View view) {
     Membership membership = memberships.get(view.group());
     if (membership != null) {
+      if (!membership.leaving) {
+        wanted.add(view.group());
+      }
       membership.views.put(view.view(), view.members());
       if (membership.views.size() > VIEWS_REMEMBERED) {
         membership.views.pollFirstEntry();
@@ -216,13 +226,16 @@ final class Session {
         : membership.views.getOrDefault(Wire.text(outcome, "view"), List.of());
   }
 
-  private synchronized @Nullable Membership forget(String group) {
-    return memberships.remove(group);
+  private synchronized @Nullable Membership forget(Event.Left left) {
+    if (!left.nodeWentAway()) {
+      wanted.remove(left.group());
+    }
+    return memberships.remove(left.group());
   }
 
   private synchronized @Nullable Membership forgetIfJoining(String group) {
     Membership membership = memberships.get(group);
-    return membership == null || membership.joined.isDone() ? null : forget(group);
+    return membership == null || membership.joined.isDone() ? null : memberships.remove(group);
   }
 
   private synchronized @Nullable CompletableFuture<Outcome> takeSend(JsonNode json) {

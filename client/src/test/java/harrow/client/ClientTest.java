@@ -15,6 +15,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -166,6 +167,70 @@ class ClientTest {
             new Event.Disconnected(),
             new Event.Left("g", Event.Left.DISCONNECTED, false),
             new Event.Connected("a"));
+  }
+
+  @Test
+  void aNodeThatStopsPolitelyIsRejoinedToo() throws Exception {
+    say("{'event':'left','group':'g','reason':'shutdown','confirmed':true}");
+    restartNode();
+    assertThat(nextRequests()).containsExactly("join");
+  }
+
+  @Test
+  void aRejoinThatMeetsAnotherStopIsTriedAgain() throws Exception {
+    restartNode();
+    assertThat(nextRequests()).containsExactly("join");
+    say("{'event':'error','group':'g','reason':'the node is stopping'}");
+    restartNode();
+    assertThat(nextRequests()).containsExactly("join");
+    say("{'event':'left','group':'g','reason':'shutdown','confirmed':false}");
+    restartNode();
+    assertThat(nextRequests()).containsExactly("join");
+  }
+
+  @Test
+  void aRejoinThatIsRefusedEndsTheMembershipForGood() throws Exception {
+    restartNode();
+    assertThat(nextRequests()).containsExactly("join");
+    say("{'event':'error','group':'g','reason':'not granted'}");
+    node.close();
+    accept();
+    assertThat(eventsUntil(Event.Connected.class))
+        .contains(new Event.Left("g", "not granted", false));
+    assertThat(nextRequests()).isEmpty();
+  }
+
+  @Test
+  void aGroupThatIsLeftWhileTheNodeStopsIsNotRejoined() throws Exception {
+    say("{'event':'left','group':'g','reason':'shutdown','confirmed':true}");
+    eventsUntil(Event.Left.class);
+    assertThat(client.leave("g").get().confirmed()).isFalse();
+    restartNode();
+    assertThat(nextRequests()).isEmpty();
+  }
+
+  private void restartNode() throws Exception {
+    node.close();
+    accept();
+    eventsUntil(Event.Connected.class);
+  }
+
+  private List<Event> eventsUntil(Class<? extends Event> kind) throws InterruptedException {
+    List<Event> taken = new ArrayList<>();
+    do {
+      taken.add(events.take());
+    } while (!kind.isInstance(taken.getLast()));
+    return taken;
+  }
+
+  /** The ops that the client has asked for by now, found by asking for a status behind them. */
+  private List<String> nextRequests() throws IOException {
+    var _ = client.status();
+    List<String> ops = new ArrayList<>();
+    for (JsonNode next = request(); !next.get("op").asText().equals("status"); next = request()) {
+      ops.add(next.get("op").asText());
+    }
+    return ops;
   }
 
   private static Event.Message from(String member, String text) {

@@ -7,11 +7,11 @@ import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Send;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -32,21 +32,31 @@ public final class ChatCommand implements Callable<Integer> {
 
   @Mixin private final NodeOption node = new NodeOption();
 
+  private final Queue<CompletableFuture<?>> open = new ConcurrentLinkedQueue<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Client aside = node.connect(_ -> {});
         ChatScreen screen = ChatScreen.open()) {
       ChatRoom room = new ChatRoom(group, screen, Narrator.asking(aside));
-      try (Client client = node.connect(room::on)) {
+      Stay stay = new Stay();
+      try (Client client =
+          node.connect(event -> {
+            room.on(event);
+            stay.on(event);
+          })) {
         NodeOption.await(client.join(group));
-        converse(client, screen, room);
+        try {
+          stay.during(() -> converse(client, screen, room));
+        } finally {
+          open.forEach(CompletableFuture::join);
+        }
       }
     }
     return 0;
   }
 
   private void converse(Client client, ChatScreen screen, ChatRoom room) {
-    List<CompletableFuture<?>> open = new ArrayList<>();
     for (Optional<String> line = screen.read(); line.isPresent(); line = screen.read()) {
       if (!line.get().isBlank()) {
         Payload text = new Payload.Text(line.get());
@@ -56,6 +66,5 @@ public final class ChatCommand implements Callable<Integer> {
         open.add(outcome.thenAccept(result -> room.settled(shown, result)));
       }
     }
-    open.forEach(CompletableFuture::join);
   }
 }

@@ -52,12 +52,7 @@ final class ChatRoom {
         view = next;
         rekeying = false;
       }
-      case Event.Left left -> {
-        view = null;
-        if (!left.reason().equals(Event.Left.DISCONNECTED)) {
-          print(Ink.BAD.on("You are out of " + group + ": " + left.reason()));
-        }
-      }
+      case Event.Left _ -> view = null;
       case Event.Disconnected _, Event.Problem _ -> {}
     }
     redraw();

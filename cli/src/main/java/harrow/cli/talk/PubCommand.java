@@ -6,6 +6,7 @@ import harrow.cli.front.Json;
 import harrow.cli.front.NodeOption;
 import harrow.cli.front.Words;
 import harrow.client.Client;
+import harrow.client.Event;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Priority;
@@ -89,6 +90,7 @@ public final class PubCommand implements Callable<Integer> {
   @Mixin private final NodeOption node = new NodeOption();
 
   private final Phaser open = new Phaser(1);
+  private final Stay stay = new Stay();
   private Narrator narrator = new Narrator(_ -> List.of());
   private volatile boolean allConfirmed = true;
 
@@ -99,16 +101,21 @@ public final class PubCommand implements Callable<Integer> {
     }
     try (Client aside = node.connect(_ -> {})) {
       narrator = Narrator.asking(aside);
-      try (Client client = node.connect(narrator::tell)) {
+      try (Client client = node.connect(this::hear)) {
         NodeOption.await(client.join(group));
         try {
-          sendAll(client);
+          stay.during(() -> sendAll(client));
         } finally {
           open.arriveAndAwaitAdvance();
         }
       }
     }
     return allConfirmed ? 0 : 1;
+  }
+
+  private void hear(Event event) {
+    var _ = narrator.tell(event);
+    stay.on(event);
   }
 
   private void sendAll(Client client) throws IOException {
@@ -118,7 +125,9 @@ public final class PubCommand implements Callable<Integer> {
       send(client, System.in.readNBytes(Payload.MAX_BYTES + 1), 0);
     } else {
       long number = 0;
-      for (byte[] line = readLine(System.in); line != null; line = readLine(System.in)) {
+      for (byte[] line = readLine(System.in);
+          line != null && !stay.isOver();
+          line = readLine(System.in)) {
         send(client, line, ++number);
       }
     }

@@ -82,7 +82,7 @@ public final class SubCommand implements Callable<Integer> {
     } else {
       narrator.tell(event).ifPresent(sentence -> System.err.println(Ink.NOTE.on(sentence)));
     }
-    if (event instanceof Event.Left left && !left.reason().equals(Event.Left.DISCONNECTED)) {
+    if (event instanceof Event.Left left && !left.nodeWentAway()) {
       done.completeExceptionally(
           new IOException("put out of " + left.group() + ": " + left.reason()));
     }

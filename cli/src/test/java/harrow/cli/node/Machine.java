@@ -100,14 +100,20 @@ final class Machine implements AutoCloseable {
     return ca;
   }
 
-  Ended run(String input, String... command) throws Exception {
-    Path output = Files.createTempFile(directory, "output", "");
+  /** Both of its output streams go to the file, and its input stays open. */
+  Process start(Path output, String... command) throws IOException {
     Process process =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(output.toFile())
             .start();
     processes.add(process);
+    return process;
+  }
+
+  Ended run(String input, String... command) throws Exception {
+    Path output = Files.createTempFile(directory, "output", "");
+    Process process = start(output, command);
     try (var in = process.getOutputStream()) {
       in.write(input.getBytes(UTF_8));
     }

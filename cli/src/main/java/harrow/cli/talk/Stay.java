@@ -1,0 +1,45 @@
+package harrow.cli.talk;
+
+import harrow.cli.front.NodeOption;
+import harrow.client.Event;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A command's time in a group. It ends with the command's input, or when the command is put out.
+ */
+final class Stay {
+  /** What the command does meanwhile. */
+  interface Work {
+    void run() throws IOException;
+  }
+
+  private final CompletableFuture<Void> over = new CompletableFuture<>();
+
+  void on(Event event) {
+    if (event instanceof Event.Left left && !left.nodeWentAway()) {
+      over.completeExceptionally(
+          new IOException("put out of " + left.group() + ": " + left.reason()));
+    }
+  }
+
+  boolean isOver() {
+    return over.isDone();
+  }
+
+  /** The work has a thread of its own, since nothing interrupts a read of standard input. */
+  void during(Work work) throws IOException, InterruptedException {
+    Thread.ofPlatform()
+        .daemon()
+        .name("input")
+        .start(() -> {
+          try {
+            work.run();
+            over.complete(null);
+          } catch (IOException | RuntimeException | Error e) {
+            over.completeExceptionally(e);
+          }
+        });
+    NodeOption.await(over);
+  }
+}
