@@ -106,7 +106,9 @@ final class Connection implements AutoCloseable {
   private void writeAll() {
     try {
       while (true) {
-        ByteBuffer line = UTF_8.encode(JSON.writeValueAsString(requests.take()) + "\n");
+        // As bytes, half a surrogate pair is escaped for the node to refuse, and not replaced.
+        byte[] json = JSON.writeValueAsBytes(requests.take());
+        ByteBuffer line = ByteBuffer.allocate(json.length + 1).put(json).put((byte) '\n').flip();
         while (line.hasRemaining()) {
           channel.write(line);
         }

@@ -12,6 +12,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Session {
   private static final String GONE = "the node is not running";
   private static final String STOPPING = "the node is stopping";
+  private static final String NOT_JOINED = "this client has not joined ";
   private static final int VIEWS_REMEMBERED = 8;
 
   private static final class Membership {
@@ -33,11 +35,14 @@ final class Session {
     boolean leaving;
   }
 
+  /** A send keeps its membership's views, since its outcome may come after {@code left}. */
+  private record Open(CompletableFuture<Outcome> outcome, @Nullable Membership membership) {}
+
   private final Connection connection;
   private final Consumer<Event> listener;
   private final Set<String> wanted;
   private final Map<String, Membership> memberships = new LinkedHashMap<>();
-  private final Map<String, CompletableFuture<Outcome>> sends = new LinkedHashMap<>();
+  private final Map<String, Open> sends = new LinkedHashMap<>();
   private final Queue<CompletableFuture<Status>> statuses = new ArrayDeque<>();
   private long lastRef;
   private boolean ended;
@@ -87,7 +92,7 @@ final class Session {
     }
     String ref = Long.toString(++lastRef);
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    sends.put(ref, outcome);
+    sends.put(ref, new Open(outcome, memberships.get(send.group())));
     connection.write(Wire.send(ref, send));
     return outcome;
   }
@@ -116,12 +121,14 @@ final class Session {
 
   /** Dispatches what the node says until the connection ends. */
   void run() {
-    listener.accept(new Event.Connected(node()));
     try (connection) {
+      listener.accept(new Event.Connected(node()));
       while (true) {
         dispatch(connection.read());
       }
-    } catch (IOException lost) {
+    } catch (IOException | IllegalArgumentException lostOrGarbled) {
+      // The listener hears of it as Disconnected.
+    } finally {
       end();
     }
   }
@@ -136,7 +143,7 @@ final class Session {
       case "rekeying" -> listener.accept(new Event.Rekeying(Wire.text(json, "group")));
       case "view" -> onView(Wire.view(json));
       case "left" -> onLeft(Wire.left(json));
-      case "outcome" -> complete(takeSend(json), Wire.outcome(json, sendingView(json)));
+      case "outcome" -> onOutcome(json);
       case "status" -> complete(takeStatus(), Wire.status(json));
       case "error" -> onError(json);
       default -> {}
@@ -159,13 +166,25 @@ final class Session {
     }
   }
 
+  private void onOutcome(JsonNode json) {
+    Open send = takeSend(json);
+    if (send != null) {
+      send.outcome().complete(Wire.outcome(json, membersOf(Wire.text(json, "view"), send)));
+    }
+  }
+
   private void onError(JsonNode json) {
     String reason = Wire.text(json, "reason");
     if (json.has("ref")) {
-      complete(takeSend(json), new Outcome.Refused(reason));
+      Open send = takeSend(json);
+      complete(send == null ? null : send.outcome(), new Outcome.Refused(reason));
       return;
     }
     String group = Wire.text(json, "group");
+    if (reason.startsWith(NOT_JOINED)) {
+      // A leave crossed with the end of its membership. It must not be taken for a later join's.
+      return;
+    }
     Membership refused = forgetIfJoining(group);
     if (refused == null) {
       listener.accept(new Event.Problem(reason));
@@ -186,7 +205,7 @@ final class Session {
     synchronized (this) {
       ended = true;
       lost = new HashMap<>(memberships);
-      open = List.copyOf(sends.values());
+      open = sends.values().stream().map(Open::outcome).toList();
       asked = List.copyOf(statuses);
       memberships.clear();
     }
@@ -219,11 +238,11 @@ final class Session {
     return membership;
   }
 
-  private synchronized List<Member> sendingView(JsonNode outcome) {
-    Membership membership = memberships.get(Wire.text(outcome, "group"));
-    return membership == null
-        ? List.of()
-        : membership.views.getOrDefault(Wire.text(outcome, "view"), List.of());
+  private synchronized List<Member> membersOf(String view, Open send) {
+    return Stream.concat(Stream.ofNullable(send.membership()), memberships.values().stream())
+        .flatMap(membership -> Stream.ofNullable(membership.views.get(view)))
+        .findFirst()
+        .orElse(List.of());
   }
 
   private synchronized @Nullable Membership forget(Event.Left left) {
@@ -238,7 +257,7 @@ final class Session {
     return membership == null || membership.joined.isDone() ? null : memberships.remove(group);
   }
 
-  private synchronized @Nullable CompletableFuture<Outcome> takeSend(JsonNode json) {
+  private synchronized @Nullable Open takeSend(JsonNode json) {
     return sends.remove(Wire.text(json, "ref"));
   }
 

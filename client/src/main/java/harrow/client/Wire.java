@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** The socket's JSON, to and from this package's types. Unknown fields are ignored. */
@@ -24,7 +25,7 @@ final class Wire {
         request("send")
             .put("group", send.group())
             .put("ref", ref)
-            .put("hold_ms", send.hold().toMillis())
+            .put("hold_ms", TimeUnit.MILLISECONDS.convert(send.hold()))
             .put("min_members", send.minMembers())
             .put("priority", send.priority().name().toLowerCase(Locale.ROOT));
     send.view().ifPresent(view -> json.put("view", view));
@@ -61,11 +62,16 @@ final class Wire {
         text(json, "group"), text(json, "reason"), json.path("confirmed").asBoolean());
   }
 
-  /** Reads an outcome, given the members of the view that it names. */
+  /**
+   * Reads an outcome, given the members of the view that it names, or none if it was never seen.
+   */
   static Outcome outcome(JsonNode json, List<Member> members) {
     String view = text(json, "view");
     long seq = json.path("seq").asLong();
     return switch (text(json, "result")) {
+      // A client that is put out can miss the view, and then cannot say who was reached.
+      case String result when members.isEmpty() && !result.equals("refused") ->
+          new Outcome.Unknown();
       case "stable" -> new Outcome.Stable(view, seq, members);
       case "partial" -> {
         List<Member> missing = members(json, "missing");

@@ -15,12 +15,14 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,13 +37,14 @@ class ClientTest {
   private SocketChannel node;
   private BufferedReader requests;
   private Client client;
+  private volatile Consumer<Event> listener = _ -> {};
 
   @BeforeEach
   void joinAGroupOfTwo(@TempDir Path dir) throws Exception {
     Path socket = dir.resolve("s");
     server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
     server.bind(UnixDomainSocketAddress.of(socket));
-    var connecting = new FutureTask<>(() -> Client.connect(socket, events::add));
+    var connecting = new FutureTask<>(() -> Client.connect(socket, this::hear));
     Thread.startVirtualThread(connecting);
     accept();
     client = connecting.get();
@@ -58,6 +61,11 @@ class ClientTest {
     client.close();
     node.close();
     server.close();
+  }
+
+  private void hear(Event event) {
+    events.add(event);
+    listener.accept(event);
   }
 
   private void accept() throws IOException {
@@ -207,6 +215,81 @@ class ClientTest {
     assertThat(client.leave("g").get().confirmed()).isFalse();
     restartNode();
     assertThat(nextRequests()).isEmpty();
+  }
+
+  @Test
+  void anOutcomeAfterLeftStillNamesWhoWasReached() throws Exception {
+    var outcome = client.send(Send.text("g", "x"));
+    say("{'event':'left','group':'g','reason':'slow','confirmed':false}");
+    answer("'result':'stable','seq':1");
+    assertThat(outcome.get())
+        .isEqualTo(new Outcome.Stable("v", 1, List.of(Member.parse("a/1"), Member.parse("b/1"))));
+  }
+
+  @Test
+  void anOutcomeInAViewThatWasNeverSeenIsUnknown() throws Exception {
+    var outcome = client.send(Send.text("g", "x"));
+    say(
+        "{'event':'outcome','group':'g','view':'w','ref':%s,'result':'stable'}"
+            .formatted(request().get("ref")));
+    assertThat(outcome.get()).isEqualTo(new Outcome.Unknown());
+  }
+
+  @Test
+  void aListenerThatThrowsAnErrorStrandsNothing() throws Exception {
+    listener =
+        _ -> {
+          listener = _ -> {};
+          throw new AssertionError("a listener's bug, which this test provokes");
+        };
+    var outcome = client.send(Send.text("g", "x"));
+    say("{'event':'rekeying','group':'g'}");
+    answer("'result':'stable'");
+    assertThat(outcome.get()).isInstanceOf(Outcome.Stable.class);
+  }
+
+  @Test
+  void aLineThatCannotBeReadEndsTheConnectionAndItsSends() throws Exception {
+    var outcome = client.send(Send.text("g", "x"));
+    say("{'event':'message','group':'g','data':'not base64!'}");
+    assertThat(outcome.get()).isEqualTo(new Outcome.Unknown());
+  }
+
+  @Test
+  void aLeaveFromTheListenerWhenTheNodeIsLostIsNotUndone() throws Exception {
+    listener =
+        event -> {
+          if (event instanceof Event.Left) {
+            var _ = client.leave("g");
+          }
+        };
+    restartNode();
+    assertThat(nextRequests()).isEmpty();
+  }
+
+  @Test
+  void theLateAnswerToALeaveDoesNotFailTheNextJoin() throws Exception {
+    var joined = client.leave("g").thenCompose(_ -> client.join("g"));
+    request();
+    say("{'event':'left','group':'g','reason':'slow','confirmed':false}");
+    request();
+    say("{'event':'error','group':'g','reason':'this client has not joined g'}");
+    say("{'event':'view','group':'g','view':'w','me':'a/2','members':['a/2']}");
+    assertThat(joined.get().view()).isEqualTo("w");
+  }
+
+  @Test
+  void halfAnEmojiReachesTheNodeAsItIsToBeRefusedThere() throws Exception {
+    for (String text : List.of("flood \ud83c", "\ud83cflood", "\udf0a", "\ud83c\udf0a")) {
+      client.send(Send.text("g", text));
+      assertThat(request().get("text").asText()).isEqualTo(text);
+    }
+  }
+
+  @Test
+  void aHoldWithoutEndIsTheLongestThatThereIs() throws Exception {
+    client.send(Send.text("g", "x").holdingFor(ChronoUnit.FOREVER.getDuration()));
+    assertThat(request().get("hold_ms").asLong()).isEqualTo(Long.MAX_VALUE);
   }
 
   private void restartNode() throws Exception {
