@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import harrow.bridge.Retained.Value;
 import harrow.client.Event;
 import harrow.client.Repeats;
 import io.netty.handler.codec.mqtt.MqttProperties;
@@ -19,7 +20,7 @@ import java.util.function.LongSupplier;
 final class Broker {
   private final Consumer<String> log;
   private final Groups groups;
-  private final LongSupplier clock;
+  private final Clocks clocks;
   private final Map<String, Reconciliation> reconciliations = new HashMap<>();
   private final Map<String, Session> sessions = new HashMap<>();
   private final Retained retained = new Retained();
@@ -29,7 +30,11 @@ final class Broker {
   Broker(Consumer<String> log, Groups groups, LongSupplier clock) {
     this.log = log;
     this.groups = groups;
-    this.clock = clock;
+    this.clocks = new Clocks(clock);
+  }
+
+  Clocks clocks() {
+    return clocks;
   }
 
   void attach(String clientId, Session session) {
@@ -44,7 +49,7 @@ final class Broker {
   }
 
   List<Publication> retained(String filter) {
-    return retained.matching(filter, clock.getAsLong());
+    return retained.matching(filter, clocks.nowMs());
   }
 
   void log(String line) {
@@ -82,9 +87,9 @@ final class Broker {
 
   private void reconcile(Event.View view) {
     stopReconciling(view.group());
+    clocks.forgetOffsets();
     if (view.nextSeq() == 1) {
-      reconciliations.put(
-          view.group(), new Reconciliation(view, clock.getAsLong(), retained, groups));
+      reconciliations.put(view.group(), new Reconciliation(view, clocks, retained, groups));
     } else {
       // What it missed of this view may have replaced any value, and will not be said again in it.
       retained.forget(view.group());
@@ -95,7 +100,11 @@ final class Broker {
     Optional<Reconciliation> current = Optional.ofNullable(reconciliations.get(message.group()));
     reconciliations.values().forEach(Reconciliation::retry);
     switch (Envelope.unwrap(message.group(), message.payload())) {
-      case Publication publication -> route(publication, message.view(), message.seq());
+      case Publication publication when !publication.retain() -> offer(publication);
+      case Publication publication ->
+          route(publication, new Stamp(message.view(), message.seq()), clocks.nowMs());
+      case Envelope.Stamped(Publication publication, Stamp stamp) ->
+          route(publication, stamp, clocks.dateMs(stamp));
       case Envelope.Digest digest -> current.ifPresent(each -> each.onDigest(digest));
       case Envelope.Again again ->
           current.flatMap(each -> each.onAgain(again)).ifPresent(this::offer);
@@ -105,15 +114,25 @@ final class Broker {
   private void publishView(String group, byte[] body) {
     route(
         new Publication(Topics.VIEWS + group, body, 1, true, MqttProperties.NO_PROPERTIES, ""),
-        "",
-        0);
+        clocks.stamp(),
+        clocks.nowMs());
   }
 
-  private void route(Publication publication, String view, long seq) {
-    if (publication.retain()) {
-      retained.keep(new Retained.Value(publication, view + "/" + seq, clock.getAsLong(), view));
-    }
+  private void route(Publication publication, Stamp stamp, long sinceMs) {
     offer(publication);
+    if (!publication.retain()) {
+      return;
+    }
+    Reconciliation current = reconciliations.get(publication.group());
+    String round = current == null ? "" : current.round();
+    Value value = new Value(publication, new Lineage(stamp, List.of()), sinceMs, round);
+    Optional<Value> held = retained.on(publication.topic());
+    if (held.isPresent() && held.get().hasReplaced(value)) {
+      // A resend came after its successor. Subscribers may lack it, but must not be left with it.
+      held.get().servedAt(clocks.nowMs()).ifPresent(this::offer);
+    } else {
+      retained.keep(held.map(value::replacing).orElse(value));
+    }
   }
 
   private void offer(Publication publication) {

@@ -20,6 +20,7 @@ import io.netty.handler.codec.mqtt.MqttProperties.StringProperty;
 import io.netty.handler.codec.mqtt.MqttProperties.UserProperty;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -39,16 +40,19 @@ final class Envelope {
   private static final long MOST_AGE_MS = 1L << 44;
 
   /** What {@link Again} may add to a retained publication's envelope. */
-  static final int AGAIN_BYTES = 128;
+  static final int AGAIN_BYTES = 128 + 56 * Lineage.MOST_AUTHORS;
 
   /** What a message of the group means to a bridge. */
-  sealed interface Content permits Publication, Digest, Again {}
+  sealed interface Content permits Publication, Stamped, Digest, Again {}
+
+  /** A retained publication from a bridge. A second copy bears the same stamp. */
+  record Stamped(Publication publication, Stamp stamp) implements Content {}
 
   /** Stands for the retained values that a bridge held when the view began. */
-  record Digest(String digest, String bridge) implements Content {}
+  record Digest(String digest, Stamp stamp) implements Content {}
 
   /** A retained value for those who missed it, with its age when the view began. */
-  record Again(Publication publication, String id, long ageMs) implements Content {}
+  record Again(Publication publication, Lineage lineage, long ageMs) implements Content {}
 
   private Envelope() {}
 
@@ -64,14 +68,21 @@ final class Envelope {
     return new Payload.Text(describe(publication).toString());
   }
 
+  static Payload wrap(Stamped stamped) {
+    ObjectNode json = describe(stamped.publication());
+    return new Payload.Text(json.put("stamp", stamped.stamp().toString()).toString());
+  }
+
   static Payload wrap(Again again) {
     ObjectNode json = describe(again.publication());
-    return new Payload.Text(json.put("again", again.id()).put("age_ms", again.ageMs()).toString());
+    json.put("again", again.lineage().stamp().toString()).put("age_ms", again.ageMs());
+    again.lineage().replaced().forEach(s -> json.withArrayProperty("replaced").add(s.toString()));
+    return new Payload.Text(json.toString());
   }
 
   static Payload wrap(String group, Digest digest) {
     ObjectNode json = JSON.createObjectNode().put("mqtt", group);
-    json.put("retained_digest", digest.digest()).put("bridge", digest.bridge());
+    json.put("retained_digest", digest.digest()).put("stamp", digest.stamp().toString());
     return new Payload.Text(json.toString());
   }
 
@@ -106,7 +117,7 @@ final class Envelope {
         return bare;
       }
       if (json.has("retained_digest")) {
-        return new Digest(json.get("retained_digest").asText(), json.path("bridge").asText());
+        return new Digest(json.get("retained_digest").asText(), stamp(json.path("stamp")));
       }
       Publication publication =
           new Publication(
@@ -118,13 +129,21 @@ final class Envelope {
               json.path("retain").asBoolean(),
               readProperties(json),
               json.path("origin").asText());
-      long ageMs = Math.clamp(json.path("age_ms").asLong(), 0, MOST_AGE_MS);
-      return json.has("again")
-          ? new Again(publication, json.get("again").asText(), ageMs)
-          : publication;
+      if (json.has("again")) {
+        List<Stamp> replaced = json.path("replaced").valueStream().map(Envelope::stamp).toList();
+        return new Again(
+            publication,
+            new Lineage(stamp(json.get("again")), replaced),
+            Math.clamp(json.path("age_ms").asLong(), 0, MOST_AGE_MS));
+      }
+      return json.has("stamp") ? new Stamped(publication, stamp(json.get("stamp"))) : publication;
     } catch (IOException | IllegalArgumentException unsound) {
       return bare;
     }
+  }
+
+  private static Stamp stamp(JsonNode text) {
+    return Stamp.parse(text.asText());
   }
 
   private static boolean isEnvelope(Payload payload) {

@@ -45,13 +45,15 @@ final class Outbox {
   }
 
   private final Groups groups;
+  private final Clocks clocks;
   private final Consumer<Boolean> hasRoom;
   private final Queue<Entry> waiting = new ArrayDeque<>();
   private final Queue<Entry> inFlight = new ArrayDeque<>();
   private final Set<String> busyTopics = new HashSet<>();
 
   /** Takes a switch by which a full outbox stops the client's socket being read. */
-  Outbox(Groups groups, Consumer<Boolean> hasRoom) {
+  Outbox(Groups groups, Clocks clocks, Consumer<Boolean> hasRoom) {
+    this.clocks = clocks;
     this.groups = groups;
     this.hasRoom = hasRoom;
   }
@@ -93,7 +95,10 @@ final class Outbox {
 
   private void start(Entry entry) {
     Optional<String> refusal = entry.joined.join();
-    Payload payload = Envelope.wrap(entry.publication);
+    Payload payload =
+        entry.publication.retain()
+            ? Envelope.wrap(new Envelope.Stamped(entry.publication, clocks.stamp()))
+            : Envelope.wrap(entry.publication);
     int room = Payload.MAX_BYTES - (entry.publication.retain() ? Envelope.AGAIN_BYTES : 0);
     if (refusal.isPresent()) {
       entry.verdict = new Verdict(PubAck.NOT_AUTHORIZED, refusal.get());

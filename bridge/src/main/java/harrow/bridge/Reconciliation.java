@@ -21,20 +21,24 @@ import java.util.stream.Collectors;
  * Brings a group's bridges to the same retained values within one view.
  *
  * <p>Each announces a digest of what it held when the view began. If they differ, the first to
- * announce each digest sends its values again, with their ages at that moment, and on each topic
- * the youngest wins. All see the same ages in the same order, so they agree whatever their clocks
- * say. What is published in the view itself is younger than any.
+ * announce each digest sends its values again, with their lineages and their ages at that moment.
+ * On each topic a value beats those that it replaced, and of the rest the youngest wins. All see
+ * the same ages in the same order, so they agree whatever their clocks say. What is published in
+ * the view itself is younger than any.
  */
 final class Reconciliation {
   private final Event.View view;
   private final long beganMs;
+  private final Clocks clocks;
   private final Retained retained;
   private final Groups groups;
   private final List<Value> brought;
   private final String digest;
-  private final String self = UUID.randomUUID().toString();
 
-  /** By topic, the youngest that lost to a value whose age only this bridge's clock has told. */
+  /** By topic, the values that this bridge brought and has not yet heard sent again. */
+  private final Map<String, Value> unheard = new HashMap<>();
+
+  /** For those topics, the winner among what every bridge has heard. */
   private final Map<String, Value> rivals = new HashMap<>();
 
   /** At most the digest and one value. */
@@ -46,13 +50,16 @@ final class Reconciliation {
   private boolean resending;
   private boolean ended;
 
-  Reconciliation(Event.View view, long nowMs, Retained retained, Groups groups) {
+  Reconciliation(Event.View view, Clocks clocks, Retained retained, Groups groups) {
     this.view = view;
-    this.beganMs = nowMs;
+    this.clocks = clocks;
+    this.beganMs = clocks.nowMs();
     this.retained = retained;
     this.groups = groups;
     brought = retained.of(view.group());
-    String ids = brought.stream().map(Value::id).sorted().collect(Collectors.joining(" "));
+    brought.forEach(value -> unheard.put(value.publication().topic(), value));
+    String ids =
+        brought.stream().map(v -> v.lineage().summary()).sorted().collect(Collectors.joining(" "));
     digest = UUID.nameUUIDFromBytes(ids.getBytes(UTF_8)).toString();
     // A group in which nothing is retained never sees any of this.
     if (!brought.isEmpty() && view.members().size() > 1) {
@@ -60,21 +67,27 @@ final class Reconciliation {
     }
   }
 
+  String round() {
+    return view.view();
+  }
+
   private void announce() {
     announced = true;
-    send(Envelope.wrap(view.group(), new Envelope.Digest(digest, self)), () -> {});
+    send(Envelope.wrap(view.group(), new Envelope.Digest(digest, clocks.stamp())), () -> {});
   }
 
   void onDigest(Envelope.Digest heard) {
+    // Its stamp shows how that bridge's clock stands, before it has published anything.
+    var _ = clocks.dateMs(heard.stamp());
     if (!heard.digest().equals(digest)) {
       differs = true;
     } else if (speaker.isEmpty()) {
-      speaker = Optional.of(heard.bridge());
+      speaker = Optional.of(heard.stamp().author());
     }
     if (!announced && speaker.isEmpty()) {
       announce();
     }
-    if (differs && !resending && speaker.equals(Optional.of(self))) {
+    if (differs && !resending && speaker.equals(Optional.of(clocks.self()))) {
       resending = true;
       resend(brought.iterator());
     }
@@ -86,7 +99,7 @@ final class Reconciliation {
       Value value = rest.next();
       Payload payload =
           Envelope.wrap(
-              new Envelope.Again(value.publication(), value.id(), beganMs - value.sinceMs()));
+              new Envelope.Again(value.publication(), value.lineage(), beganMs - value.sinceMs()));
       if (payload.bytes().length <= Payload.MAX_BYTES) {
         send(payload, () -> resend(rest));
         return;
@@ -97,31 +110,41 @@ final class Reconciliation {
   /** Returns the publication that has replaced this bridge's value, if one has. */
   Optional<Publication> onAgain(Envelope.Again again) {
     String topic = again.publication().topic();
-    Value heard =
-        new Value(
-            again.publication(), again.id(), beganMs - Math.max(1, again.ageMs()), view.view());
-    Optional<Value> own = retained.on(topic);
-    if (own.isPresent() && !own.get().datedIn().equals(view.view())) {
-      heard = younger(rivals.getOrDefault(topic, heard), heard);
-      if (!own.get().id().equals(again.id()) && own.get().sinceMs() >= heard.sinceMs()) {
-        rivals.put(topic, heard);
-        return Optional.empty();
-      }
-      rivals.remove(topic);
-    } else if (own.isPresent()) {
-      heard = younger(own.get(), heard);
-    }
-    retained.keep(heard);
+    Value heard = new Value(again.publication(), again.lineage(), beganMs - again.ageMs(), "");
+    Optional<Value> held = retained.on(topic);
+    Value next = choose(topic, held, heard);
+    retained.keep(next);
     boolean isNews =
-        own.isPresent()
-            ? !own.get().id().equals(heard.id())
-            : heard.publication().body().length > 0;
-    return isNews ? heard.servedAt(beganMs) : Optional.empty();
+        held.isPresent() ? !held.get().isCopyOf(next) : next.publication().body().length > 0;
+    return isNews ? next.servedAt(beganMs) : Optional.empty();
+  }
+
+  private Value choose(String topic, Optional<Value> held, Value heard) {
+    if (held.isPresent() && held.get().round().equals(round())) {
+      unheard.remove(topic);
+      Value fresh = held.get();
+      return heard.hasReplaced(fresh) ? heard.replacing(fresh) : fresh.replacing(heard);
+    }
+    Value own = unheard.get(topic);
+    if (own == null) {
+      return held.map(first -> winner(first, heard)).orElse(heard);
+    }
+    Value agreed = rivals.merge(topic, heard, Reconciliation::winner);
+    if (own.lineage().summary().equals(heard.lineage().summary())) {
+      unheard.remove(topic);
+      rivals.remove(topic);
+      return agreed;
+    }
+    // Only this bridge's clock has told its own value's age, so this choice is provisional.
+    return winner(own, agreed);
   }
 
   /** A tie goes to the one that was delivered first. */
-  private static Value younger(Value first, Value second) {
-    return second.sinceMs() > first.sinceMs() ? second : first;
+  private static Value winner(Value first, Value second) {
+    boolean overtakes =
+        second.hasReplaced(first)
+            || (!first.hasReplaced(second) && second.sinceMs() > first.sinceMs());
+    return overtakes ? second.replacing(first) : first.replacing(second);
   }
 
   void end() {

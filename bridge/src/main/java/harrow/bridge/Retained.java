@@ -16,11 +16,26 @@ final class Retained {
    * A topic's value. An empty body has cleared the topic, and is kept so that a bridge which missed
    * it cannot bring the old value back.
    *
-   * @param id the view and number under which it was first delivered
-   * @param sinceMs when that was, on this bridge's clock
-   * @param datedIn the view in which every bridge was last told of it
+   * @param sinceMs when it was published, on this bridge's clock
+   * @param round the {@link Reconciliation} during which it was delivered here, or else empty
    */
-  record Value(Publication publication, String id, long sinceMs, String datedIn) {
+  record Value(Publication publication, Lineage lineage, long sinceMs, String round) {
+    boolean hasReplaced(Value other) {
+      return lineage.hasReplaced(other.lineage);
+    }
+
+    boolean isCopyOf(Value other) {
+      return lineage.stamp().equals(other.lineage.stamp());
+    }
+
+    /**
+     * No bridge dates a value too early, so of two dates for one value the earlier is the truer.
+     */
+    Value replacing(Value loser) {
+      long earliestMs = isCopyOf(loser) ? Math.min(sinceMs, loser.sinceMs) : sinceMs;
+      return new Value(publication, lineage.replacing(loser.lineage), earliestMs, round);
+    }
+
     /** Returns it with the time that it has left, or nothing if it has expired. */
     Optional<Publication> servedAt(long nowMs) {
       if (publication.properties().getProperty(MqttProperties.PUBLICATION_EXPIRY_INTERVAL)
@@ -32,7 +47,7 @@ final class Retained {
     }
 
     private long bytes() {
-      return (long) ENTRY_BYTES + id.length() + publication.packetBytes(1);
+      return (long) ENTRY_BYTES + lineage.summary().length() + publication.packetBytes(1);
     }
   }
 

@@ -39,7 +39,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     this.clientId = clientId;
     this.v5 = connect.variableHeader().version() == 5;
     this.broker = broker;
-    this.outbox = new Outbox(groups, channel.config()::setAutoRead);
+    this.outbox = new Outbox(groups, broker.clocks(), channel.config()::setAutoRead);
     this.subscriber = new Subscriber(channel, clientId, connect, broker, groups, this::end);
     this.will = willOf(connect);
   }

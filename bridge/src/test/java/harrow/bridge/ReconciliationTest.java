@@ -8,7 +8,10 @@ import harrow.client.Member;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Send;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayDeque;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -125,6 +128,77 @@ class ReconciliationTest {
     assertThat(cho.serves()).isTrue();
   }
 
+  @Test
+  void aValueThatWasReadLateDoesNotBeatTheOneThatReplacedIt() {
+    heal();
+    Event.Message open = publish("open", ana, cho);
+    view(ana, cho);
+    deliverAll(ana, cho);
+    publish("shut", ana, cho);
+    nowMs += 5000;
+    ben.broker.on(open);
+    heal();
+    assertThat(all).allMatch(peer -> peer.serves("shut"));
+  }
+
+  @Test
+  void norDoesItHoweverManyViewsHavePassed() {
+    heal();
+    Event.Message open = deliver(ana.publishes("open"), ana);
+    for (int i = 0; i < 100; i++) {
+      view(ana);
+      deliver(ana.publishes("shut"), ana);
+    }
+    nowMs += 5000;
+    ben.broker.on(open);
+    heal();
+    assertThat(all).allMatch(peer -> peer.serves("shut"));
+  }
+
+  @Test
+  void norAtABridgeThatOnlyHeardOfTheReplacement() {
+    Event.Message open = publish("open", ana);
+    view(ana);
+    publish("shut", ana);
+    view(ana, cho);
+    deliverAll(ana, cho);
+    ben.broker.on(open);
+    view(ben, cho);
+    deliverAll(ben, cho);
+    assertThat(all).allMatch(peer -> peer.serves("shut"));
+  }
+
+  @Test
+  void aValueThatWasReadLateDoesNotBeatALaterOneOfAnotherSide() {
+    Event.Message open = deliver(ana.publishes("open"), ana);
+    nowMs += 8000;
+    deliver(cho.publishes("shut"), cho);
+    nowMs += 5000;
+    ben.broker.on(open);
+    view(ben, cho);
+    deliverAll(ben, cho);
+    assertThat(List.of(ben, cho)).allMatch(peer -> peer.serves("shut"));
+  }
+
+  /** Ana's send ended unknown, though Ben delivered it, and so she sends it again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondCopyDoesNotBeatTheValueThatReplacedTheFirst(boolean afterTheHeal) {
+    Payload open = ana.publishes("open");
+    deliver(open, ben);
+    deliver(ben.publishes("shut"), ben);
+    view(ana);
+    if (afterTheHeal) {
+      view(ana, ben);
+      deliver(open, ana, ben);
+    } else {
+      deliver(open, ana);
+      view(ana, ben);
+    }
+    deliverAll(ana, ben);
+    assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("shut"));
+  }
+
   private void heal() {
     view(ana, ben, cho);
     deliverAll(ana, ben, cho);
@@ -140,9 +214,9 @@ class ReconciliationTest {
     }
   }
 
-  private void publish(String text, Peer... side) {
+  private Event.Message publish(String text, Peer... side) {
     nowMs += 1000;
-    deliver(
+    return deliver(
         new Payload.Text("{\"mqtt\":\"g/level\",\"text\":\"%s\",\"retain\":true}".formatted(text)),
         side);
   }
@@ -162,11 +236,12 @@ class ReconciliationTest {
     next.outcome().complete(new Outcome.Stable(side[0].view, seq, List.of()));
   }
 
-  private void deliver(Payload payload, Peer... side) {
-    seq++;
+  private Event.Message deliver(Payload payload, Peer... side) {
+    Event.Message message = new Event.Message("g", side[0].view, ++seq, ana.me, payload);
     for (Peer peer : side) {
-      peer.broker.on(new Event.Message("g", peer.view, seq, ana.me, payload));
+      peer.broker.on(message);
     }
+    return message;
   }
 
   private final class Peer implements Groups {
@@ -179,6 +254,18 @@ class ReconciliationTest {
       me = Member.parse(name + "/1");
       offsetMs = startMs;
       broker = new Broker(_ -> {}, this, () -> nowMs + offsetMs);
+    }
+
+    /** Returns what this bridge sends when a client of its own publishes four letters, retained. */
+    Payload publishes(String text) {
+      nowMs += 1000;
+      String connect = "100c00044d515454040200000000";
+      String publish = "310d0007" + HexFormat.of().formatHex(("g/level" + text).getBytes(UTF_8));
+      EmbeddedChannel channel = new EmbeddedChannel();
+      Bridge.serve(channel.pipeline(), broker, this);
+      channel.writeInbound(Unpooled.wrappedBuffer(HexFormat.of().parseHex(connect + publish)));
+      channel.finishAndReleaseAll();
+      return sent.remove().send().payload();
     }
 
     boolean serves(String... values) {

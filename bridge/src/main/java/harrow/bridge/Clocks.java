@@ -1,0 +1,68 @@
+package harrow.bridge;
+
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.UUID;
+import java.util.function.LongSupplier;
+
+/**
+ * This bridge's clock, and how other bridges' clocks stand to it. As in NTP, the message that came
+ * fastest gives the offset, so one that waited at a paused node is still dated by its publication.
+ */
+final class Clocks {
+  /** Overflow forgets the bridge that has been silent longest. */
+  private static final int MOST_BRIDGES = 1024;
+
+  /** Two crystals drift apart by less than one part in this many. */
+  private static final int DRIFT = 5000;
+
+  private record Reading(long theirsMs, long oursMs) {}
+
+  private final String self = Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
+  private final LongSupplier clock;
+  private final SequencedMap<String, Reading> readings = new LinkedHashMap<>();
+  private long lastUs = Long.MIN_VALUE;
+
+  /** The clock counts milliseconds from any start, and neither stops nor runs backwards. */
+  Clocks(LongSupplier clock) {
+    this.clock = clock;
+  }
+
+  /** This bridge's random id. */
+  String self() {
+    return self;
+  }
+
+  long nowMs() {
+    return clock.getAsLong();
+  }
+
+  Stamp stamp() {
+    lastUs = Math.max(lastUs + 1, nowMs() * 1000);
+    return new Stamp(self, lastUs);
+  }
+
+  /** Returns when a stamp that has just been delivered was made, on this bridge's clock. */
+  long dateMs(Stamp stamp) {
+    long theirsMs = stamp.count() / 1000;
+    long oursMs = nowMs();
+    Reading last = readings.remove(stamp.author());
+    if (stamp.author().equals(self)) {
+      return Math.min(oursMs, theirsMs);
+    }
+    if (last != null) {
+      long elapsedMs = theirsMs - last.theirsMs();
+      oursMs = Math.min(oursMs, last.oursMs() + elapsedMs + Math.abs(elapsedMs) / DRIFT);
+    }
+    readings.put(stamp.author(), new Reading(theirsMs, oursMs));
+    if (readings.size() > MOST_BRIDGES) {
+      readings.pollFirstEntry();
+    }
+    return oursMs;
+  }
+
+  /** A frozen virtual machine's clock stands still. Such a freeze is followed by a view. */
+  void forgetOffsets() {
+    readings.clear();
+  }
+}
