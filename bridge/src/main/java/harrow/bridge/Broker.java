@@ -10,9 +10,11 @@ import harrow.client.Repeats;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -23,6 +25,7 @@ final class Broker {
   private final Clocks clocks;
   private final Map<String, Reconciliation> reconciliations = new HashMap<>();
   private final Map<String, Session> sessions = new HashMap<>();
+  private final Set<String> used = new HashSet<>();
   private final Retained retained = new Retained();
   private final Repeats repeats = new Repeats();
 
@@ -88,11 +91,11 @@ final class Broker {
   private void reconcile(Event.View view) {
     stopReconciling(view.group());
     clocks.forgetOffsets();
-    if (view.nextSeq() == 1) {
-      reconciliations.put(view.group(), new Reconciliation(view, clocks, retained, groups));
-    } else {
-      // What it missed of this view may have replaced any value, and will not be said again in it.
-      retained.forget(view.group());
+    Reconciliation first = Reconciliation.in(view, clocks, retained, groups);
+    reconciliations.put(view.group(), first);
+    if (!used.add(view.group()) && view.nextSeq() > 1) {
+      // What it missed may have replaced its values, and the others may lack some of them.
+      first.ask();
     }
   }
 
@@ -105,6 +108,9 @@ final class Broker {
           route(publication, new Stamp(message.view(), message.seq()), clocks.nowMs());
       case Envelope.Stamped(Publication publication, Stamp stamp) ->
           route(publication, stamp, clocks.dateMs(stamp));
+      case Envelope.Ask _ ->
+          current.ifPresent(
+              last -> reconciliations.put(message.group(), last.onAsk(message.seq())));
       case Envelope.Digest digest -> current.ifPresent(each -> each.onDigest(digest));
       case Envelope.Again again ->
           current.flatMap(each -> each.onAgain(again)).ifPresent(this::offer);

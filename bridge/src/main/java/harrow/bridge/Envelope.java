@@ -43,16 +43,20 @@ final class Envelope {
   static final int AGAIN_BYTES = 128 + 56 * Lineage.MOST_AUTHORS;
 
   /** What a message of the group means to a bridge. */
-  sealed interface Content permits Publication, Stamped, Digest, Again {}
+  sealed interface Content permits Publication, Stamped, Ask, Digest, Again {}
 
   /** A retained publication from a bridge. A second copy bears the same stamp. */
   record Stamped(Publication publication, Stamp stamp) implements Content {}
 
-  /** Stands for the retained values that a bridge held when the view began. */
-  record Digest(String digest, Stamp stamp) implements Content {}
+  /** Begins a new round of {@link Reconciliation}, whose number is this message's. */
+  record Ask() implements Content {}
 
-  /** A retained value for those who missed it, with its age when the view began. */
-  record Again(Publication publication, Lineage lineage, long ageMs) implements Content {}
+  /** Stands for the retained values that a bridge held when the round began. */
+  record Digest(long round, String digest, Stamp stamp) implements Content {}
+
+  /** A retained value for those who missed it, with its age when the round began. */
+  record Again(long round, Publication publication, Lineage lineage, long ageMs)
+      implements Content {}
 
   private Envelope() {}
 
@@ -76,12 +80,18 @@ final class Envelope {
   static Payload wrap(Again again) {
     ObjectNode json = describe(again.publication());
     json.put("again", again.lineage().stamp().toString()).put("age_ms", again.ageMs());
+    json.put("round", again.round());
     again.lineage().replaced().forEach(s -> json.withArrayProperty("replaced").add(s.toString()));
     return new Payload.Text(json.toString());
   }
 
+  static Payload ask(String group) {
+    return new Payload.Text(
+        JSON.createObjectNode().put("mqtt", group).put("retained_ask", true).toString());
+  }
+
   static Payload wrap(String group, Digest digest) {
-    ObjectNode json = JSON.createObjectNode().put("mqtt", group);
+    ObjectNode json = JSON.createObjectNode().put("mqtt", group).put("round", digest.round());
     json.put("retained_digest", digest.digest()).put("stamp", digest.stamp().toString());
     return new Payload.Text(json.toString());
   }
@@ -116,8 +126,12 @@ final class Envelope {
       if (!Topics.isName(topic) || !Topics.firstLevel(topic).equals(group)) {
         return bare;
       }
+      if (json.has("retained_ask")) {
+        return new Ask();
+      }
+      long round = json.path("round").asLong();
       if (json.has("retained_digest")) {
-        return new Digest(json.get("retained_digest").asText(), stamp(json.path("stamp")));
+        return new Digest(round, json.get("retained_digest").asText(), stamp(json.path("stamp")));
       }
       Publication publication =
           new Publication(
@@ -132,6 +146,7 @@ final class Envelope {
       if (json.has("again")) {
         List<Stamp> replaced = json.path("replaced").valueStream().map(Envelope::stamp).toList();
         return new Again(
+            round,
             publication,
             new Lineage(stamp(json.get("again")), replaced),
             Math.clamp(json.path("age_ms").asLong(), 0, MOST_AGE_MS));

@@ -18,16 +18,23 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 
 /**
- * Brings a group's bridges to the same retained values within one view.
+ * Brings a group's bridges to the same retained values. One round begins with each view, and
+ * another whenever a bridge that missed a part of the view asks for it.
  *
- * <p>Each announces a digest of what it held when the view began. If they differ, the first to
+ * <p>Each announces a digest of what it held when the round began. If they differ, the first to
  * announce each digest sends its values again, with their lineages and their ages at that moment.
  * On each topic a value beats those that it replaced, and of the rest the youngest wins. All see
  * the same ages in the same order, so they agree whatever their clocks say. What is published in
- * the view itself is younger than any.
+ * the round itself is younger than any.
  */
 final class Reconciliation {
+  private static final long FIRST = 0;
+
+  /** Matches no digest or value, since their ages count from a moment that this bridge missed. */
+  private static final long MISSED = -1;
+
   private final Event.View view;
+  private final long round;
   private final long beganMs;
   private final Clocks clocks;
   private final Retained retained;
@@ -50,8 +57,10 @@ final class Reconciliation {
   private boolean resending;
   private boolean ended;
 
-  Reconciliation(Event.View view, Clocks clocks, Retained retained, Groups groups) {
+  private Reconciliation(
+      Event.View view, long round, Clocks clocks, Retained retained, Groups groups) {
     this.view = view;
+    this.round = round;
     this.clocks = clocks;
     this.beganMs = clocks.nowMs();
     this.retained = retained;
@@ -61,24 +70,50 @@ final class Reconciliation {
     String ids =
         brought.stream().map(v -> v.lineage().summary()).sorted().collect(Collectors.joining(" "));
     digest = UUID.nameUUIDFromBytes(ids.getBytes(UTF_8)).toString();
+  }
+
+  /** Begins with a view, or where this bridge came into it. */
+  static Reconciliation in(Event.View view, Clocks clocks, Retained retained, Groups groups) {
+    boolean whole = view.nextSeq() == 1;
+    Reconciliation first =
+        new Reconciliation(view, whole ? FIRST : MISSED, clocks, retained, groups);
     // A group in which nothing is retained never sees any of this.
-    if (!brought.isEmpty() && view.members().size() > 1) {
-      announce();
+    if (whole && !first.brought.isEmpty() && view.members().size() > 1) {
+      first.announce();
     }
+    return first;
+  }
+
+  /** Asks every bridge for a new round. */
+  void ask() {
+    send(Envelope.ask(view.group()), () -> {});
+  }
+
+  /** Ends this round, and returns the one that the ask with this number begins. */
+  Reconciliation onAsk(long seq) {
+    end();
+    Reconciliation next = new Reconciliation(view, seq, clocks, retained, groups);
+    if (!next.brought.isEmpty()) {
+      next.announce();
+    }
+    return next;
   }
 
   String round() {
-    return view.view();
+    return view.view() + "/" + round;
   }
 
   private void announce() {
     announced = true;
-    send(Envelope.wrap(view.group(), new Envelope.Digest(digest, clocks.stamp())), () -> {});
+    send(Envelope.wrap(view.group(), new Envelope.Digest(round, digest, clocks.stamp())), () -> {});
   }
 
   void onDigest(Envelope.Digest heard) {
     // Its stamp shows how that bridge's clock stands, before it has published anything.
     var _ = clocks.dateMs(heard.stamp());
+    if (heard.round() != round) {
+      return;
+    }
     if (!heard.digest().equals(digest)) {
       differs = true;
     } else if (speaker.isEmpty()) {
@@ -99,7 +134,8 @@ final class Reconciliation {
       Value value = rest.next();
       Payload payload =
           Envelope.wrap(
-              new Envelope.Again(value.publication(), value.lineage(), beganMs - value.sinceMs()));
+              new Envelope.Again(
+                  round, value.publication(), value.lineage(), beganMs - value.sinceMs()));
       if (payload.bytes().length <= Payload.MAX_BYTES) {
         send(payload, () -> resend(rest));
         return;
@@ -109,6 +145,9 @@ final class Reconciliation {
 
   /** Returns the publication that has replaced this bridge's value, if one has. */
   Optional<Publication> onAgain(Envelope.Again again) {
+    if (again.round() != round) {
+      return Optional.empty();
+    }
     String topic = again.publication().topic();
     Value heard = new Value(again.publication(), again.lineage(), beganMs - again.ageMs(), "");
     Optional<Value> held = retained.on(topic);

@@ -63,10 +63,6 @@ final class Retained {
     }
   }
 
-  void forget(String group) {
-    of(group).forEach(value -> remove(value.publication().topic()));
-  }
-
   private void remove(String topic) {
     Value old = byTopic.remove(topic);
     bytes -= old == null ? 0 : old.bytes();

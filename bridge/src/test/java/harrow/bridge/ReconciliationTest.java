@@ -122,10 +122,37 @@ class ReconciliationTest {
   }
 
   @Test
-  void aBridgeThatComesLateIntoAViewDropsWhatMayBeStale() {
-    cho.broker.on(
-        new Event.View("g", "late", cho.me, List.of(ana.me, cho.me), List.of(cho.me), "key", 5));
-    assertThat(cho.serves()).isTrue();
+  void aBridgeThatComesLateIntoAViewKeepsItsValues() {
+    view(ana);
+    comeLate(cho, ana);
+    deliverAll(cho);
+    assertThat(cho.serves("4.2")).isTrue();
+  }
+
+  @Test
+  void aBridgeThatComesLateIntoAViewLearnsWhatItMissed() {
+    view(ana, ben);
+    deliverAll(ana, ben);
+    publish("9.9", ana, ben);
+    comeLate(cho, ana);
+    deliverAll(ana, ben, cho);
+    assertThat(all).allMatch(peer -> peer.serves("9.9"));
+  }
+
+  /** The others are at any step of their own comparison: two digests, then two values. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void aBridgeThatComesLateIntoAViewBringsWhatTheOthersMissed(int steps) {
+    publish("5.0", ben);
+    publish("9.9", cho);
+    view(ana, ben);
+    for (int i = 0; i < steps; i++) {
+      deliverNext(ana, ben);
+    }
+    nowMs += 60_000;
+    comeLate(cho, ana);
+    deliverAll(ana, ben, cho);
+    assertThat(all).allMatch(peer -> peer.serves("9.9"));
   }
 
   @Test
@@ -197,6 +224,12 @@ class ReconciliationTest {
     }
     deliverAll(ana, ben);
     assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("shut"));
+  }
+
+  private void comeLate(Peer late, Peer to) {
+    late.view = to.view;
+    late.broker.on(
+        new Event.View("g", to.view, late.me, List.of(to.me, late.me), List.of(late.me), "key", 5));
   }
 
   private void heal() {
