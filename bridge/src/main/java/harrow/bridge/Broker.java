@@ -25,6 +25,7 @@ final class Broker {
   private final Clocks clocks;
   private final Map<String, Reconciliation> reconciliations = new HashMap<>();
   private final Map<String, Session> sessions = new HashMap<>();
+  private final Map<String, Outbox> outboxes = new HashMap<>();
   private final Set<String> used = new HashSet<>();
   private final Retained retained = new Retained();
   private final Repeats repeats = new Repeats();
@@ -36,10 +37,6 @@ final class Broker {
     this.clocks = new Clocks(clock);
   }
 
-  Clocks clocks() {
-    return clocks;
-  }
-
   void attach(String clientId, Session session) {
     Session old = sessions.put(clientId, session);
     if (old != null) {
@@ -49,6 +46,18 @@ final class Broker {
 
   void detach(String clientId, Session session) {
     sessions.remove(clientId, session);
+    dropIdleOutbox(clientId);
+  }
+
+  Outbox outbox(String clientId) {
+    return outboxes.computeIfAbsent(
+        clientId, _ -> new Outbox(groups, clocks, () -> dropIdleOutbox(clientId)));
+  }
+
+  private void dropIdleOutbox(String clientId) {
+    if (!sessions.containsKey(clientId)) {
+      outboxes.computeIfPresent(clientId, (_, outbox) -> outbox.isEmpty() ? null : outbox);
+    }
   }
 
   List<Publication> retained(String filter) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One client's publications on their way into the groups. It outlives the connection, since a
- * sensor may publish and hang up.
+ * sensor may publish and hang up, and passes to the client's next one, which must not overtake it.
  *
  * <p>QoS 1 is at least once, so one that ends unknown is sent again. A topic has only one of those
  * in flight, or the second copy could overtake its successor (MQTT-4.6.0-6).
@@ -46,16 +46,26 @@ final class Outbox {
 
   private final Groups groups;
   private final Clocks clocks;
-  private final Consumer<Boolean> hasRoom;
+  private final Runnable whenEmpty;
   private final Queue<Entry> waiting = new ArrayDeque<>();
   private final Queue<Entry> inFlight = new ArrayDeque<>();
   private final Set<String> busyTopics = new HashSet<>();
+  private Consumer<Boolean> hasRoom = _ -> {};
 
-  /** Takes a switch by which a full outbox stops the client's socket being read. */
-  Outbox(Groups groups, Clocks clocks, Consumer<Boolean> hasRoom) {
+  Outbox(Groups groups, Clocks clocks, Runnable whenEmpty) {
     this.clocks = clocks;
     this.groups = groups;
-    this.hasRoom = hasRoom;
+    this.whenEmpty = whenEmpty;
+  }
+
+  /** Takes a switch by which a full outbox stops the client's socket being read. */
+  void serve(Consumer<Boolean> reading) {
+    hasRoom = reading;
+    hasRoom.accept(waiting.size() < MOST_QUEUED);
+  }
+
+  boolean isEmpty() {
+    return waiting.isEmpty() && inFlight.isEmpty();
   }
 
   /** Verdicts are given in the order of the calls, as PUBACKs must be (MQTT-4.6.0-2). */
@@ -82,6 +92,9 @@ final class Outbox {
         start(next);
       } else {
         hasRoom.accept(waiting.size() < MOST_QUEUED);
+        if (isEmpty()) {
+          whenEmpty.run();
+        }
         return;
       }
     }

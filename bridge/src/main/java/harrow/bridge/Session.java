@@ -20,7 +20,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** One connected MQTT client. Nothing of it is kept once it has gone. */
+/** One connected MQTT client. Only its {@link Outbox} is kept once it has gone. */
 final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   private static final int MOST_UNREAD_BYTES = 1 << 20;
 
@@ -39,7 +39,8 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     this.clientId = clientId;
     this.v5 = connect.variableHeader().version() == 5;
     this.broker = broker;
-    this.outbox = new Outbox(groups, broker.clocks(), channel.config()::setAutoRead);
+    this.outbox = broker.outbox(clientId);
+    outbox.serve(channel.config()::setAutoRead);
     this.subscriber = new Subscriber(channel, clientId, connect, broker, groups, this::end);
     this.will = willOf(connect);
   }
@@ -137,8 +138,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
         || header.reasonCode() == Disconnect.NORMAL_DISCONNECT.byteValue()) {
       will = null;
     }
-    ended = true;
-    var _ = channel.close();
+    close();
   }
 
   void offer(Publication publication) {
@@ -163,6 +163,18 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     if (v5) {
       write(MqttMessageBuilders.disconnect().reasonCode(code.byteValue()).build());
     }
+    close();
+  }
+
+  /** Queues the will at once, ahead of anything from the client's next connection. */
+  private void close() {
+    ended = true;
+    Publication last = will;
+    will = null;
+    if (last != null) {
+      outbox.add(last, verdict -> answer(last, 0, verdict));
+    }
+    broker.detach(clientId, this);
     var _ = channel.close();
   }
 
@@ -192,11 +204,6 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    ended = true;
-    broker.detach(clientId, this);
-    Publication last = will;
-    if (last != null) {
-      outbox.add(last, verdict -> answer(last, 0, verdict));
-    }
+    close();
   }
 }

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** MQTT bytes in, MQTT bytes out. The test plays the group {@code g} (67 in hex). */
 class WireTest {
@@ -100,6 +101,41 @@ class WireTest {
     assertThat(sent)
         .map(s -> ((Payload.Text) s.send().payload()).text())
         .containsExactly("1", "1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aClientsOldConnectionAndItsWillGoBeforeItsNewOne(boolean closed) {
+    String withWill = "1013 00044d515454 04 0e 0000 000161 000167 000177";
+    say(withWill + "3206 000167 0001 31" + "3206 000167 0002 32" + "3206 000167 0003 33");
+    if (closed) {
+      channel.close();
+    }
+    EmbeddedChannel old = channel;
+    channel = dial();
+    say(withWill + "3206 000167 0001 34");
+    old.runPendingTasks();
+
+    for (int i = 0; i < sent.size(); i++) {
+      sent.get(i).outcome().complete(STABLE);
+    }
+
+    assertThat(sent)
+        .map(s -> ((Payload.Text) s.send().payload()).text())
+        .containsExactly("1", "2", "3", "w", "4");
+    assertThat(heard()).isEqualTo("40020001");
+  }
+
+  @Test
+  void aClientThatComesBackToAFullOutboxIsReadOnceThereIsRoom() {
+    say(CONNECT_3 + "3206 000167 0001 31".repeat(200));
+    channel = dial();
+    say(CONNECT_3);
+    assertThat(channel.config().isAutoRead()).isFalse();
+    for (int i = 0; i < sent.size(); i++) {
+      sent.get(i).outcome().complete(STABLE);
+    }
+    assertThat(channel.config().isAutoRead()).isTrue();
   }
 
   @Test
