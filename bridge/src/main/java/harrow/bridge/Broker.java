@@ -49,6 +49,11 @@ final class Broker {
     dropIdleOutbox(clientId);
   }
 
+  /** A client's id is unique at one bridge only. */
+  String origin(String clientId) {
+    return clocks.self() + "/" + clientId;
+  }
+
   Outbox outbox(String clientId) {
     return outboxes.computeIfAbsent(
         clientId, _ -> new Outbox(groups, clocks, () -> dropIdleOutbox(clientId)));

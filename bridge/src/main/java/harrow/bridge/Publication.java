@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * An MQTT application message.
  *
- * @param origin the publisher's client id if it asked not to hear itself, and otherwise empty
+ * @param origin the publisher's bridge and client id if it asked not to hear itself, or else empty
  */
 record Publication(
     String topic, byte[] body, int qos, boolean retain, MqttProperties properties, String origin)

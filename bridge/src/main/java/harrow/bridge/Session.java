@@ -108,7 +108,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
               qos,
               message.fixedHeader().isRetain(),
               header.properties(),
-              subscriber.shunsOwn(header.topicName()) ? clientId : "");
+              subscriber.shunsOwn(header.topicName()) ? broker.origin(clientId) : "");
       int packetId = header.packetId();
       outbox.add(publication, verdict -> answer(publication, packetId, verdict));
     }

@@ -27,6 +27,7 @@ import java.util.function.BiConsumer;
 final class Subscriber {
   private final Channel channel;
   private final String clientId;
+  private final String origin;
   private final boolean v5;
   private final Broker broker;
   private final Groups groups;
@@ -45,6 +46,7 @@ final class Subscriber {
       BiConsumer<Disconnect, String> end) {
     this.channel = channel;
     this.clientId = clientId;
+    this.origin = broker.origin(clientId);
     this.v5 = connect.variableHeader().version() == 5;
     this.broker = broker;
     this.groups = groups;
@@ -139,7 +141,7 @@ final class Subscriber {
 
   /** Sends one copy, at the highest QoS of the subscriptions that want it (MQTT-3.3.4-2). */
   void offer(Publication publication) {
-    boolean own = publication.origin().equals(clientId);
+    boolean own = publication.origin().equals(origin);
     List<MqttSubscriptionOption> wanting =
         subscriptions.matching(publication.topic()).stream()
             .filter(option -> !(own && option.isNoLocal()))

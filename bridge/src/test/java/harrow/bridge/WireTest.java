@@ -173,6 +173,23 @@ class WireTest {
   }
 
   @Test
+  void noLocalHidesNothingFromTheSameIdAtAnotherBridge() {
+    String noLocal = CONNECT_5 + "8207 0001 00 000167 04";
+    say(noLocal + "3005 000167 00 31");
+    Event message =
+        new Event.Message("g", "v", 1, Member.parse("b/1"), sent.getFirst().send().payload());
+    broker.on(message);
+    assertThat(heard()).isEmpty();
+
+    Broker other = new Broker(log::add, groups, () -> 0);
+    channel = new EmbeddedChannel();
+    Bridge.serve(channel.pipeline(), other, groups);
+    say(noLocal);
+    other.on(message);
+    assertThat(heard()).isEqualTo("3005" + "000167" + "00" + "31");
+  }
+
+  @Test
   void aMemberCannotPublishOutsideItsGroup() {
     say(CONNECT_3 + "820e 0001 0009" + HexFormat.of().formatHex("$harrow/#".getBytes()) + "00");
     deliver("{\"mqtt\":\"$harrow/views/g\",\"text\":\"forged\"}");
