@@ -72,6 +72,7 @@ final class Doorway extends SimpleChannelInboundHandler<MqttMessage> {
     boolean v5 = header.version() == 5;
     if (header.willQos() > 2
         || (header.isWillFlag() && !Topics.isName(connect.payload().willTopic()))
+        || (header.isWillFlag() && !Publication.areSound(connect.payload().willProperties()))
         || (!header.isWillFlag() && (header.willQos() > 0 || header.isWillRetain()))) {
       hangUp(context);
     } else if (header.properties().getProperty(MqttProperties.AUTHENTICATION_METHOD) != null) {

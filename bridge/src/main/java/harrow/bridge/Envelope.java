@@ -143,6 +143,9 @@ final class Envelope {
               json.path("retain").asBoolean(),
               readProperties(json),
               json.path("origin").asText());
+      if (!Publication.areSound(publication.properties())) {
+        return bare;
+      }
       if (json.has("again")) {
         List<Stamp> replaced = json.path("replaced").valueStream().map(Envelope::stamp).toList();
         return new Again(

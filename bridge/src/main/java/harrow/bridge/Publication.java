@@ -18,6 +18,23 @@ record Publication(
     return Topics.firstLevel(topic);
   }
 
+  /** Whether these properties can be passed on without making a subscriber hang up. */
+  static boolean areSound(MqttProperties properties) {
+    return properties.listAll().stream().allMatch(p -> isSound(p.propertyId(), p.value()));
+  }
+
+  private static boolean isSound(int id, Object value) {
+    return switch (value) {
+      case String topic when id == MqttProperties.RESPONSE_TOPIC -> Topics.isName(topic);
+      case String text -> Topics.isText(text);
+      case StringPair pair -> Topics.isText(pair.key) && Topics.isText(pair.value);
+      case List<?> pairs -> pairs.stream().allMatch(pair -> isSound(id, pair));
+      case Integer format when id == MqttProperties.PAYLOAD_FORMAT_INDICATOR ->
+          format == 0 || format == 1;
+      default -> true;
+    };
+  }
+
   /** Returns the size of its MQTT 5 PUBLISH packet, or at most a few bytes more. */
   int packetBytes(int atQos) {
     int listed = properties.listAll().stream().mapToInt(p -> 1 + valueBytes(p.value())).sum();

@@ -100,6 +100,8 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
       end(Disconnect.TOPIC_ALIAS_INVALID, "topic aliases are not supported");
     } else if (!Topics.isName(header.topicName())) {
       end(Disconnect.TOPIC_NAME_INVALID, "not a topic name: " + header.topicName());
+    } else if (!Publication.areSound(header.properties())) {
+      end(Disconnect.MALFORMED_PACKET, "a property holds what MQTT disallows, such as a newline");
     } else {
       Publication publication =
           new Publication(

@@ -15,7 +15,19 @@ final class Topics {
   }
 
   static boolean isName(String topic) {
-    return !topic.isEmpty() && !hasWildcard(topic) && topic.indexOf('\0') < 0;
+    return !topic.isEmpty() && !hasWildcard(topic) && isText(topic);
+  }
+
+  /** A client may hang up on any other string (5.0 section 1.5.4), and Mosquitto's do. */
+  static boolean isText(String string) {
+    return string.codePoints().noneMatch(Topics::isDisallowed);
+  }
+
+  private static boolean isDisallowed(int point) {
+    boolean nonCharacter = (point & 0xfffe) == 0xfffe || (point >= 0xfdd0 && point <= 0xfdef);
+    return nonCharacter
+        || Character.isISOControl(point)
+        || Character.getType(point) == Character.SURROGATE;
   }
 
   static boolean hasWildcard(String topic) {

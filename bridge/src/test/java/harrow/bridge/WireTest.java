@@ -154,6 +154,14 @@ class WireTest {
     "a second CONNECT, 100e 00044d515454 05 02 0000 00 000161, 82",
     "an endless length, 30ffffffff7f, 81",
     "reserved flags, 8007 0001 00 000167 00, 81",
+    "a CR in a topic, 3006 0003672f0d 00, 90",
+    "a C1 control in a topic, 3007 0004672fc285 00, 90",
+    "a non-character in a topic, 3008 0005672fefbfbf 00, 90",
+    "a topic that is not UTF-8, 3006 0003672fff 00, 81",
+    "a CR in the content type, 3008 000167 04 0300010d, 81",
+    "a newline in a user property, 300b 000167 07 2600016100010a, 81",
+    "a wildcard in the response topic, 3008 000167 04 08000123, 81",
+    "an unknown payload format, 3006 000167 02 0102, 81",
     "a misplaced wildcard, 8208 0001 00 00026723 00, 81",
   })
   void version5IsToldWhyItIsDropped(String what, String packet, String reason) {
@@ -194,6 +202,33 @@ class WireTest {
     say(CONNECT_3 + "820e 0001 0009" + HexFormat.of().formatHex("$harrow/#".getBytes()) + "00");
     deliver("{\"mqtt\":\"$harrow/views/g\",\"text\":\"forged\"}");
     assertThat(heard()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"mqtt\":\"g/\\r\"}",
+        "{\"mqtt\":\"g/\\ud800\"}",
+        "{\"mqtt\":\"g/x\",\"content_type\":\"\\r\"}",
+        "{\"mqtt\":\"g/x\",\"user\":[[\"\\ufffe\",\"\"]]}",
+        "{\"mqtt\":\"g/x\",\"format\":2}"
+      })
+  void anEnvelopeThatWouldMakeSubscribersHangUpIsABarePayload(String envelope) {
+    say(CONNECT_5 + "8209 0001 00 0003672f23 00");
+    deliver(envelope);
+    assertThat(heard()).endsWith("000167" + "00" + HexFormat.of().formatHex(envelope.getBytes()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1015 00044d515454 04 06 0000 000161 0003672f0d 000177",
+        "1019 00044d515454 05 06 0000 00 000161 040300010d 000167 000177"
+      })
+  void aWillThatWouldMakeSubscribersHangUpIsRefused(String connect) {
+    assertThat(say(connect)).isEmpty();
+    assertThat(channel.isOpen()).isFalse();
+    assertThat(sent).isEmpty();
   }
 
   @Test
