@@ -114,7 +114,9 @@ final class Outbox {
             : Envelope.wrap(entry.publication);
     int room = Payload.MAX_BYTES - (entry.publication.retain() ? Envelope.AGAIN_BYTES : 0);
     if (refusal.isPresent()) {
-      entry.verdict = new Verdict(PubAck.NOT_AUTHORIZED, refusal.get());
+      boolean passing = Groups.PASSING.contains(refusal.get());
+      entry.verdict =
+          new Verdict(passing ? PubAck.UNSPECIFIED_ERROR : PubAck.NOT_AUTHORIZED, refusal.get());
     } else if (payload.bytes().length > room) {
       entry.verdict = new Verdict(PubAck.QUOTA_EXCEEDED, "over 64 KiB with its topic: split it up");
     } else {

@@ -162,7 +162,8 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     }
     ended = true;
     broker.log("dropped " + clientId + ": " + reason);
-    if (v5) {
+    // Mosquitto's clients come back after a lost connection, but end for good at any DISCONNECT.
+    if (v5 && code != Disconnect.SERVER_SHUTTING_DOWN) {
       write(MqttMessageBuilders.disconnect().reasonCode(code.byteValue()).build());
     }
     close();

@@ -34,6 +34,7 @@ final class Subscriber {
   private final BiConsumer<Disconnect, String> end;
   private final Subscriptions subscriptions = new Subscriptions();
   private final Inbox inbox;
+  private final List<String> awaitedGroups = new ArrayList<>();
   // A SUBSCRIBE may wait for a join, and a later UNSUBSCRIBE must not overtake it.
   private CompletableFuture<Void> lastRequest = CompletableFuture.completedFuture(null);
 
@@ -62,16 +63,19 @@ final class Subscriber {
     } else if (header.properties().getProperty(MqttProperties.SUBSCRIPTION_IDENTIFIER) != null) {
       end.accept(Disconnect.SUBSCRIPTION_IDENTIFIERS_NOT_SUPPORTED, "it set a subscription id");
     } else {
+      List<String> needed =
+          wanted.stream().flatMap(s -> Topics.groupOf(s.topicFilter()).stream()).toList();
+      awaitedGroups.addAll(needed);
       var refusals = wanted.stream().map(s -> refusal(s.topicFilter())).toList();
       lastRequest =
           CompletableFuture.allOf(refusals.toArray(CompletableFuture[]::new))
               .runAfterBoth(
                   lastRequest,
-                  () ->
-                      grant(
-                          header.messageId(),
-                          wanted,
-                          refusals.stream().map(r -> r.join()).toList()));
+                  () -> {
+                    needed.forEach(awaitedGroups::remove);
+                    grant(
+                        header.messageId(), wanted, refusals.stream().map(r -> r.join()).toList());
+                  });
     }
   }
 
@@ -87,14 +91,25 @@ final class Subscriber {
     return groups
         .join(group.get())
         .thenApply(refused -> {
-          refused.ifPresent(
-              why -> broker.log(clientId + " cannot subscribe to " + filter + ": " + why));
+          refused.ifPresent(why -> explain(filter, why));
           return refused.map(_ -> SubAck.NOT_AUTHORIZED);
         });
   }
 
+  private void explain(String filter, String why) {
+    if (Groups.PASSING.contains(why)) {
+      // Clients come back after a lost connection, but take a refusal for final.
+      end.accept(Disconnect.SERVER_SHUTTING_DOWN, "it cannot have " + filter + " yet: " + why);
+    } else {
+      broker.log(clientId + " cannot subscribe to " + filter + ": " + why);
+    }
+  }
+
   private void grant(
       int packetId, List<MqttTopicSubscription> wanted, List<Optional<SubAck>> refusals) {
+    if (!channel.isOpen()) {
+      return;
+    }
     int[] codes = new int[wanted.size()];
     List<MqttTopicSubscription> toCatchUp = new ArrayList<>();
     for (int i = 0; i < codes.length; i++) {
@@ -166,7 +181,7 @@ final class Subscriber {
   }
 
   boolean needs(String group) {
-    return subscriptions.needs(group);
+    return subscriptions.needs(group) || awaitedGroups.contains(group);
   }
 
   void acknowledged(int packetId) {

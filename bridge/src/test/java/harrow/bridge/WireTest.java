@@ -12,8 +12,10 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -33,11 +35,15 @@ class WireTest {
   private final List<Sent> sent = new ArrayList<>();
   private final List<String> log = new ArrayList<>();
   private final List<String> joined = new ArrayList<>();
+  private final Map<String, CompletableFuture<Optional<String>>> joins = new HashMap<>();
   private final Groups groups =
       new Groups() {
         @Override
         public CompletableFuture<Optional<String>> join(String group) {
           joined.add(group);
+          if (joins.containsKey(group)) {
+            return joins.get(group).copy();
+          }
           return CompletableFuture.completedFuture(
               group.equals("g") ? Optional.empty() : Optional.of("not granted"));
         }
@@ -178,6 +184,28 @@ class WireTest {
     channel = dial();
     say(CONNECT_3);
     assertThat(say("820e 0001" + filters)).isEqualTo("90050001" + "018080");
+  }
+
+  /** Clients come back after a lost connection, but take "not authorized" for final. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"the node is not running", "the node is stopping", "disconnected", "shutdown"})
+  void nobodyIsCalledUnauthorizedWhileTheNodeIsAway(String reason) {
+    joins.put("g", CompletableFuture.completedFuture(Optional.of(reason)));
+    say(CONNECT_5);
+    assertThat(say("3206 000167 0001 00")).matches("400.000180(00)?");
+    assertThat(say("8207 0002 00 000167 01")).isEmpty();
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void aSubscriptionThatWaitsIsNotGrantedAGroupThatWasLostMeanwhile() {
+    joins.put("h", new CompletableFuture<>());
+    say(CONNECT_3 + "820a 0001 000167 01 000168 01");
+    broker.on(new Event.Left("g", "slow", false));
+    joins.get("h").complete(Optional.empty());
+    assertThat(heard()).isEmpty();
+    assertThat(channel.isOpen()).isFalse();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.cli.field.Field.Laptop;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -14,14 +15,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Mosquitto's own clients, against a bridge on each of three real nodes. */
 class MosquittoIT {
   private static Field field;
+  private static List<Job> bridges;
 
   @BeforeAll
   static void startBridges(@TempDir Path dir) {
     field = new Field(dir);
-    field.withNodes().laptops().stream()
-        .map(laptop -> laptop.start("harrow mqtt"))
-        .toList()
-        .forEach(bridge -> bridge.shows("served on 127.0.0.1:1883"));
+    bridges =
+        field.withNodes().laptops().stream().map(laptop -> laptop.start("harrow mqtt")).toList();
+    bridges.forEach(bridge -> bridge.shows("served on 127.0.0.1:1883"));
   }
 
   @AfterAll
@@ -76,6 +77,32 @@ class MosquittoIT {
     for (Laptop laptop : field.laptops()) {
       assertThat(laptop.run("mosquitto_sub -t ops/well/depth -C 1").out()).isEqualTo("9.9\n");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mqttv311", "mqttv5"})
+  void aSubscriberAndItsRetainedValuesComeThroughARestartOfTheNode(String version) {
+    String topic = "ops/" + version;
+    Job sub = subscribe(field.cho, "-V %s -i %1$s -t '%s/#'".formatted(version, topic));
+    field.cho.run("mosquitto_pub -q 1 -r -m kept -t " + topic + "/a");
+    sub.shows("/a kept");
+
+    field.cho.node.kill();
+    bridges.getLast().shows("dropped " + version + ": it cannot have");
+    field.cho.startNode();
+    field.laptops().forEach(laptop -> laptop.sees(3));
+
+    sub.shows("(?s)/a kept.*/a kept");
+    field.cho.run("mosquitto_pub -q 1 -m new -t " + topic + "/b");
+    sub.shows("/b new").kill();
+  }
+
+  @Test
+  void aTopicThatMosquittoWouldHangUpOnDoesNotReachIt() {
+    Job sub = subscribe(field.ben, "-t 'ops/gauge/#'");
+    field.ana.run("harrow pub ops '{\"mqtt\":\"ops/gauge/7\\r\",\"text\":\"1\",\"retain\":true}'");
+    field.ana.run("mosquitto_pub -q 1 -t ops/gauge/8 -m 2");
+    sub.shows("ops/gauge/8 2").kill();
   }
 
   /** Longer than the bridge's queues, of 128 publications and of 256 events. */
