@@ -33,7 +33,7 @@ final class Broker {
   /** The clock counts milliseconds from any start, and neither stops nor runs backwards. */
   Broker(Consumer<String> log, Groups groups, LongSupplier clock) {
     this.log = log;
-    this.groups = groups;
+    this.groups = new OrderedJoins(groups);
     this.clocks = new Clocks(clock);
   }
 

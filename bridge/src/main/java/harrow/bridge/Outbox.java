@@ -30,15 +30,18 @@ final class Outbox {
 
   private static final class Entry {
     final Publication publication;
+    final Stamp stamp;
     final CompletableFuture<Optional<String>> joined;
     final Consumer<Verdict> whenDone;
     @Nullable Verdict verdict;
 
     Entry(
         Publication publication,
+        Stamp stamp,
         CompletableFuture<Optional<String>> joined,
         Consumer<Verdict> whenDone) {
       this.publication = publication;
+      this.stamp = stamp;
       this.joined = joined;
       this.whenDone = whenDone;
     }
@@ -75,7 +78,8 @@ final class Outbox {
         group.startsWith("$")
             ? CompletableFuture.completedFuture(Optional.of("topics under $ are read-only"))
             : groups.join(group);
-    waiting.add(new Entry(publication, joined, whenDone));
+    // Stamped on arrival, so that no later value is undone by one that was kept waiting.
+    waiting.add(new Entry(publication, clocks.stamp(), joined, whenDone));
     var _ = joined.thenRun(this::advance);
     hasRoom.accept(waiting.size() < MOST_QUEUED);
   }
@@ -110,7 +114,7 @@ final class Outbox {
     Optional<String> refusal = entry.joined.join();
     Payload payload =
         entry.publication.retain()
-            ? Envelope.wrap(new Envelope.Stamped(entry.publication, clocks.stamp()))
+            ? Envelope.wrap(new Envelope.Stamped(entry.publication, entry.stamp))
             : Envelope.wrap(entry.publication);
     int room = Payload.MAX_BYTES - (entry.publication.retain() ? Envelope.AGAIN_BYTES : 0);
     if (refusal.isPresent()) {

@@ -144,6 +144,34 @@ class WireTest {
     assertThat(channel.config().isAutoRead()).isTrue();
   }
 
+  /** As from `mosquitto_pub`, which has a new id each time and does not wait at QoS 0. */
+  @Test
+  void publicationsThatWaitForAJoinKeepTheirOrderAcrossClients() {
+    joins.put("g", new CompletableFuture<>());
+    for (int i = 1; i <= 3; i++) {
+      channel = dial();
+      say("100c 00044d515454 04 02 0000 0000" + "3004 000167 3" + i + "e000");
+    }
+    joins.get("g").complete(Optional.empty());
+    assertThat(sent)
+        .map(s -> ((Payload.Text) s.send().payload()).text())
+        .containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void aRetainedValueThatWaitedBehindItsClientsBacklogDoesNotBeatALaterOne() {
+    String anonymous = "100c 00044d515454 04 02 0000 0000";
+    say(anonymous + "3004 000167 30".repeat(40) + "3104 000167 31" + "e000");
+    channel = dial();
+    say(anonymous + "3104 000167 32");
+    for (int i = 0; i < sent.size(); i++) {
+      deliver(((Payload.Text) sent.get(i).send().payload()).text());
+      sent.get(i).outcome().complete(STABLE);
+    }
+    assertThat(sent).hasSize(42);
+    assertThat(broker.retained("g")).map(kept -> new String(kept.body())).containsExactly("2");
+  }
+
   @Test
   void aRefusalIsNeverAPubackInVersion3() {
     say(CONNECT_3 + "3205 000167 0001");
