@@ -8,10 +8,11 @@ refused every line. After SIGKILL all came back. A bridge that was put out as `s
 
 **Fix.** The client keeps the set of groups that it wants to be in. A group enters it with its first view, and goes only on
 `leave`, on `slow`, or when the node refuses it. A refused rejoin ends with `Left`. `sub`, `chat` and `pub` exit with 1 on that
-and on `slow`, even while they wait for input. The bridge joins again after `slow`. It costs nothing.
+and on `slow`, even while they wait for input. The bridge joins again after `slow`, and once more at the next connection
+in case the node stopped during that join. It costs nothing.
 
 **Test.** Four cases in `ClientTest`, from `aNodeThatStopsPolitelyIsRejoinedToo` on; `RestartIT` with the three commands as
-processes; `WireTest.aBridgeThatWasPutOutAsSlowJoinsAgain`. In the first cases, all four programs and the slow bridge now come
+processes; `WireTest.aBridgeThatWasPutOutAsSlowJoinsAgain` and `theBridgeComesBackToAGroupThatItWasPutOutOf`. In the first cases, all four programs and the slow bridge now come
 back.
 
 **Found by.** Review.

@@ -88,14 +88,26 @@ final class Broker {
         List.copyOf(sessions.values()).forEach(session -> session.lost(left.group()));
         // The library rejoins only after the node's restart.
         if (left.reason().equals(Event.Left.SLOW)) {
-          var _ = groups.join(left.group());
+          rejoin(left.group());
         }
       }
-      case Event.Connected(String node) -> log("connected to the node " + node);
+      case Event.Connected(String node) -> {
+        log("connected to the node " + node);
+        // The library rejoins by itself, but not a group that was lost as slow just before.
+        List.copyOf(used).forEach(this::rejoin);
+      }
       case Event.Disconnected _ -> log("the node has stopped; waiting for it to return");
       case Event.Problem(String reason) -> log(reason);
       case Event.Rekeying _ -> {}
     }
+  }
+
+  private void rejoin(String group) {
+    var _ =
+        groups
+            .join(group)
+            .thenAccept(
+                refusal -> refusal.ifPresent(why -> log("not back in " + group + ": " + why)));
   }
 
   private void stopReconciling(String group) {

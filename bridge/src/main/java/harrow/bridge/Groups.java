@@ -15,8 +15,8 @@ interface Groups {
           "the node is not running",
           "the node is stopping",
           Event.Left.DISCONNECTED,
-          "shutdown",
-          "slow");
+          Event.Left.SHUTDOWN,
+          Event.Left.SLOW);
 
   /** Joins unless already joined. The result is empty, or else why the node refused. */
   CompletableFuture<Optional<String>> join(String group);

@@ -237,6 +237,18 @@ class WireTest {
   }
 
   @Test
+  void theBridgeComesBackToAGroupThatItWasPutOutOf() {
+    Member me = Member.parse("a/1");
+    broker.on(new Event.View("g", "v", me, List.of(me), List.of(me), "key", 1));
+    joins.put("g", CompletableFuture.completedFuture(Optional.of("disconnected")));
+    broker.on(new Event.Left("g", "slow", false));
+    assertThat(joined).containsExactly("g");
+
+    broker.on(new Event.Connected("a"));
+    assertThat(joined).containsExactly("g", "g");
+  }
+
+  @Test
   void noLocalHidesNothingFromTheSameIdAtAnotherBridge() {
     String noLocal = CONNECT_5 + "8207 0001 00 000167 04";
     say(noLocal + "3005 000167 00 31");
