@@ -16,26 +16,32 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a node's {@link Memory}. A disk that is damaged or full earns a warning and no more. */
+/**
+ * Keeps a node's {@link Memory}. A disk that is damaged or full earns a warning, and is tried again
+ * until it takes it: a revocation that is lost lets its device back in.
+ */
 public final class StateDirectory implements Closeable {
   private static final int MAX_BYTES = 4 << 20;
+  private static final int RETRY_S = 1;
 
   private final Path directory;
   private final Path file;
   private final Consumer<String> warn;
-  private final ExecutorService writer = Executors.newSingleThreadExecutor();
+  private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor();
 
   /** A queue of one: only the newest memory is worth writing. */
   private final AtomicReference<@Nullable Memory> unsaved = new AtomicReference<>();
 
   private @Nullable FileChannel lock;
-  private boolean failing;
+  private @Nullable Future<?> retries;
 
   private StateDirectory(Path directory, Consumer<String> warn) {
     this.directory = directory;
@@ -47,9 +53,7 @@ public final class StateDirectory implements Closeable {
   public static StateDirectory open(Path directory, Consumer<String> warn) throws IOException {
     StateDirectory state = new StateDirectory(directory, warn);
     try {
-      Files.createDirectories(
-          directory,
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      state.makeDirectory();
     } catch (AccessDeniedException | FileAlreadyExistsException e) {
       String why = e instanceof AccessDeniedException ? "permission denied" : "a file is there";
       throw new IOException("cannot make the state directory " + directory + ": " + why, e);
@@ -89,19 +93,25 @@ public final class StateDirectory implements Closeable {
     if (memory != null) {
       try {
         replace(MemoryFormat.encode(memory));
-        failing = false;
-      } catch (IOException e) {
-        if (!failing) {
-          warn.accept("going on without saving peers and revocations: " + e);
+        if (retries != null) {
+          retries.cancel(false);
+          retries = null;
+          warn.accept("peers and revocations are saved again");
         }
-        failing = true;
+      } catch (IOException e) {
+        unsaved.compareAndSet(null, memory);
+        if (retries == null) {
+          warn.accept("cannot save peers and revocations, and will keep trying: " + e);
+          retries = writer.scheduleWithFixedDelay(this::flush, RETRY_S, RETRY_S, TimeUnit.SECONDS);
+        }
       }
     }
-    return !failing;
+    return retries == null;
   }
 
   @Override
   public void close() throws IOException {
+    flush();
     writer.close();
     if (lock != null) {
       lock.close();
@@ -118,7 +128,15 @@ public final class StateDirectory implements Closeable {
     }
   }
 
+  private void makeDirectory() throws IOException {
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+  }
+
   private void replace(byte[] bytes) throws IOException {
+    // The disk may have had no room for it at the start.
+    makeDirectory();
     Path draft = directory.resolve("memory.new");
     Files.deleteIfExists(draft);
     try (FileChannel out = FileChannel.open(draft, CREATE_NEW, WRITE)) {

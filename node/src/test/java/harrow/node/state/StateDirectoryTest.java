@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class StateDirectoryTest {
@@ -33,6 +34,47 @@ class StateDirectoryTest {
       assertThat(state.load()).usingRecursiveComparison().isEqualTo(MEMORY);
     }
     assertThat(warnings).singleElement().asString().contains("2 damaged lines");
+  }
+
+  @Test
+  @Timeout(60)
+  void whatTheDiskRefusedIsSavedOnceItCanBeWithoutBeingAsked() throws Exception {
+    try (var state = StateDirectory.open(directory, warnings::add)) {
+      failToSave(state);
+      while (state.load().revocations().isEmpty()) {
+        Thread.sleep(10);
+      }
+      assertThat(state.flush()).isTrue();
+    }
+  }
+
+  @Test
+  void whatTheDiskRefusedIsSavedAtTheLatestWhenTheNodeStops() throws IOException {
+    try (var state = StateDirectory.open(directory, warnings::add)) {
+      failToSave(state);
+    }
+    try (var state = StateDirectory.open(directory, warnings::add)) {
+      assertThat(state.load()).usingRecursiveComparison().isEqualTo(MEMORY);
+    }
+  }
+
+  @Test
+  void aDirectoryThatCouldNotBeMadeAtTheStartIsMadeLater() throws IOException {
+    Path obstacle = Files.createFile(directory.resolve("obstacle"));
+    try (var state = StateDirectory.open(obstacle.resolve("a/state"), warnings::add)) {
+      Files.delete(obstacle);
+      state.save(MEMORY);
+      assertThat(state.flush()).isTrue();
+    }
+  }
+
+  /** Has the disk refuse one save, and then mends it. */
+  private void failToSave(StateDirectory state) throws IOException {
+    Path obstacle = Files.createDirectories(directory.resolve("memory").resolve("obstacle"));
+    state.save(MEMORY);
+    assertThat(state.flush()).isFalse();
+    Files.delete(obstacle);
+    Files.delete(obstacle.getParent());
   }
 
   @Test
