@@ -15,6 +15,9 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code harrow} command. */
@@ -57,9 +60,27 @@ public final class Main {
     OneLineErrors errors = new OneLineErrors();
     return harrow
         .setExpandAtFiles(false)
+        .setPosixClusteredShortOptionsAllowed(false)
+        .setExecutionStrategy(Main::execute)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(errors)
         .setExecutionExceptionHandler(errors);
+  }
+
+  /**
+   * Help wins over everything, and exits with 0. After pub's group, it may be a script's message.
+   */
+  private static int execute(ParseResult parsed) {
+    ParseResult verb = parsed.subcommand();
+    if (verb != null
+        && verb.commandSpec().userObject() instanceof PubCommand
+        && (verb.isUsageHelpRequested() || verb.isVersionHelpRequested())
+        && verb.hasMatchedPositional(0)) {
+      throw new ParameterException(
+          verb.commandSpec().commandLine(),
+          "nothing was sent: put -- before a message that starts with a dash");
+    }
+    return new RunLast().execute(parsed);
   }
 
   private static List<Class<?>> verbsFor(String word) {

@@ -77,6 +77,11 @@ public final class Words {
                 list(missing)));
   }
 
+  /** Whether the JVM put its mark in place of bytes that it could not decode. */
+  public static boolean isGarbled(String text) {
+    return text.contains("\ufffd");
+  }
+
   /** Returns one line in which another member's control characters cannot drive the terminal. */
   public static String payload(Payload payload) {
     return switch (payload) {

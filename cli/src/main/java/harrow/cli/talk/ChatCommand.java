@@ -1,5 +1,6 @@
 package harrow.cli.talk;
 
+import harrow.cli.front.Ink;
 import harrow.cli.front.NodeOption;
 import harrow.cli.front.Words;
 import harrow.client.Client;
@@ -52,8 +53,9 @@ public final class ChatCommand implements Callable<Integer> {
           open.forEach(CompletableFuture::join);
         }
       }
+      // A person has seen what became of each line, but a script has only this.
+      return room.allConfirmed() || Ink.onTerminal() ? 0 : 1;
     }
-    return 0;
   }
 
   private void converse(Client client, ChatScreen screen, ChatRoom room) {
@@ -61,7 +63,11 @@ public final class ChatCommand implements Callable<Integer> {
       if (!line.get().isBlank()) {
         Payload text = new Payload.Text(line.get());
         ChatRoom.Line shown = room.said(Words.payload(text));
-        CompletableFuture<Outcome> outcome = client.send(Send.of(group, text));
+        CompletableFuture<Outcome> outcome =
+            Words.isGarbled(line.get())
+                ? CompletableFuture.completedFuture(
+                    new Outcome.Refused("it is not text in this locale"))
+                : client.send(Send.of(group, text));
         open.removeIf(CompletableFuture::isDone);
         open.add(outcome.thenAccept(result -> room.settled(shown, result)));
       }

@@ -35,6 +35,7 @@ final class ChatRoom {
   private Event.@Nullable View view;
   private String name = "";
   private boolean rekeying;
+  private boolean allConfirmed = true;
 
   ChatRoom(String group, ChatScreen screen, Narrator narrator) {
     this.group = group;
@@ -67,9 +68,14 @@ final class ChatRoom {
 
   synchronized void settled(Line line, Outcome outcome) {
     open.remove(line);
+    allConfirmed &= outcome instanceof Outcome.Confirmed;
     redraw();
     String ending = Words.outcome(outcome, narrator.away(group, outcome));
     print(Ink.BOLD.on(name + ":") + " " + line.text + "  [" + ending + "]");
+  }
+
+  synchronized boolean allConfirmed() {
+    return allConfirmed;
   }
 
   private void heard(Event.Message message) {

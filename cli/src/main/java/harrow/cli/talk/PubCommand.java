@@ -38,6 +38,7 @@ import picocli.CommandLine.Parameters;
     footer = {
       "  harrow pub ops 'the bridge is out'",
       "  harrow pub ops --min-members 3 'all teams: check in'",
+      "  harrow pub ops -- \"$text\"    # even if it starts with a dash",
       "  tail -f gauge.log | harrow pub sensors",
       "  harrow pub maps --whole < route.gpx"
     })
@@ -98,6 +99,13 @@ public final class PubCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (minMembers < 1 || holdS < 0) {
       throw new IllegalArgumentException("--min-members starts at 1, and --hold at 0");
+    }
+    if (words != null && whole) {
+      throw new IllegalArgumentException("--whole sends standard input, so give no MESSAGE");
+    }
+    if (words != null && words.stream().anyMatch(Words::isGarbled)) {
+      throw new IllegalArgumentException(
+          "the message is not text in this locale: send it on standard input, which takes any bytes");
     }
     try (Client aside = node.connect(_ -> {})) {
       narrator = Narrator.asking(aside);

@@ -1,0 +1,68 @@
+package harrow.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.cli.node.Machine.Device;
+import harrow.cli.node.Machine.Ended;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands as scripts run them, where the exit status is all that anyone looks at. */
+@Timeout(120)
+class ScriptsIT {
+  @TempDir Path directory;
+  @AutoClose private Machine machine;
+  @AutoClose private Line member;
+  private Device ana;
+
+  @BeforeEach
+  void startANode() throws Exception {
+    machine = new Machine(directory);
+    ana = machine.device("ana").start();
+    member = ana.connect().join();
+    member.awaitMembers(1);
+  }
+
+  @Test
+  void aMessageThatLooksLikeAnOptionIsSentOrFails() throws Exception {
+    for (String text : List.of("-help is on its way", "-Valley is closed", "-h", "--version")) {
+      Ended ended = shell("harrow pub ops '" + text + "'");
+      assertThat(ended.status()).as(text).isNotZero();
+      assertThat(ended.output()).hasLineCount(1);
+    }
+    assertThat(shell("echo lost | harrow pub ops --whole words").status()).isNotZero();
+    assertSends("harrow pub ops -- -h", "-h");
+    assertSends("harrow pub ops -5 degrees", "-5 degrees");
+    assertThat(shell("harrow pub --help").status()).isZero();
+  }
+
+  @Test
+  void textIsSentAsItWasGivenOrRefused() throws Exception {
+    String absent = "unset LC_ALL LC_CTYPE; export LANG=xx_XX.UTF-8; ";
+    assertThat(shell(absent + "harrow pub ops $'caf\\351'").status()).isOne();
+    assertThat(shell(absent + "echo $'caf\\351' | harrow chat ops").status()).isOne();
+    assertSends(absent + "harrow pub ops $'caf\\303\\251'", "caf\u00e9");
+    assertSends(absent + "echo $'caf\\303\\251' | harrow chat ops", "caf\u00e9");
+  }
+
+  private void assertSends(String script, String text) throws Exception {
+    Ended ended = shell(script);
+    assertThat(ended.status()).as(ended.output()).isZero();
+    assertThat(member.await("message").get("text").asText()).isEqualTo(text);
+  }
+
+  private Ended shell(String script) throws Exception {
+    return machine.run("", bash(script));
+  }
+
+  private String[] bash(String script) {
+    String path = Path.of(machine.launcher).toAbsolutePath().getParent().toString();
+    String exports = "export PATH='%s':$PATH HARROW_SOCKET='%s'; ".formatted(path, ana.socket);
+    return new String[] {"bash", "-o", "pipefail", "-c", exports + script};
+  }
+}
