@@ -11,6 +11,7 @@ import harrow.cli.talk.PubCommand;
 import harrow.cli.talk.SubCommand;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -48,7 +49,11 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(commandLine(args).execute(args));
+    StandardOutput output = StandardOutput.install();
+    int status = commandLine(args).execute(args);
+    Optional<String> failure = output.failure();
+    failure.ifPresent(reason -> System.err.println("harrow: cannot write the output: " + reason));
+    System.exit(failure.isPresent() ? Math.max(status, 1) : status);
   }
 
   /** A parser for these arguments. Modelling a verb costs start-up time, so most are left out. */

@@ -86,7 +86,7 @@ public final class SubCommand implements Callable<Integer> {
       done.completeExceptionally(
           new IOException("put out of " + left.group() + ": " + left.reason()));
     }
-    // An error means that the pipe's reader has seen enough.
+    // Main tells a full disk from a pipe whose reader has seen enough.
     if (remaining == 0 || System.out.checkError()) {
       done.complete(null);
     }

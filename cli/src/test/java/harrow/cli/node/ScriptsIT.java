@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.cli.node.Machine.Device;
 import harrow.cli.node.Machine.Ended;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -48,6 +49,28 @@ class ScriptsIT {
     assertThat(shell(absent + "echo $'caf\\351' | harrow chat ops").status()).isOne();
     assertSends(absent + "harrow pub ops $'caf\\303\\251'", "caf\u00e9");
     assertSends(absent + "echo $'caf\\303\\251' | harrow chat ops", "caf\u00e9");
+  }
+
+  @Test
+  void outputThatCannotBeWrittenIsAnErrorUnlessItsReaderHasSeenEnough() throws Exception {
+    for (Ended full :
+        List.of(
+            subHearing("harrow sub ops > /dev/full", "x"), shell("harrow status > /dev/full"))) {
+      assertThat(full.status()).isOne();
+      assertThat(full.output()).contains("cannot write the output: No space left on device");
+    }
+    assertThat(subHearing("exec > >(true); wait $!; harrow sub ops", "x").status()).isZero();
+  }
+
+  /** Runs a script that has a sub in it, which is sent the text once it has joined. */
+  private Ended subHearing(String script, String text) throws Exception {
+    Path output = Files.createTempFile(directory, "output", "");
+    Process sub = machine.start(output, bash(script));
+    while (!Files.readString(output).contains("You are")) {
+      Thread.sleep(20);
+    }
+    member.send(text);
+    return new Ended(sub.waitFor(), Files.readString(output));
   }
 
   private void assertSends(String script, String text) throws Exception {
