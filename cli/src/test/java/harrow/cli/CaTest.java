@@ -1,6 +1,7 @@
 package harrow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -14,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +86,44 @@ class CaTest {
     assertThat(run("sign ~/ca --groups * --out ~/keys ~/impostor/ana/request").err())
         .contains("holds another key");
     assertThat(identity("keys/ana").credential().grants()).containsExactly("ops-*", "medics");
+  }
+
+  @Test
+  void anAuthorityWhoseKeyIsKeptElsewhereIsLeftAlone() throws IOException {
+    JsonNode before = show("~/ca");
+    succeed("init ~/other");
+    succeed("request --out ~/device ca");
+    Files.move(home.resolve("ca/authority.key"), home.resolve("stick"));
+
+    assertThat(run("revoke ~/ca ben").err()).contains("put authority.key back");
+    assertThat(run("init ~/ca").err()).contains("put authority.key back");
+    assertThat(run("issue ~/other --groups a --out ~ ca").exit()).isOne();
+    assertThat(run("sign ~/other --groups a --out ~ ~/device/ca/request").exit()).isOne();
+    Files.move(home.resolve("stick"), home.resolve("ca/authority.key"));
+    assertThat(show("~/ca")).isEqualTo(before);
+  }
+
+  @Test
+  void ofTwoCommandsThatBothFoundNoKeyTheSecondFails() throws IOException {
+    String key = Files.readString(home.resolve("keys/ana/device.key"));
+    assertThatThrownBy(
+            () -> CredentialFiles.saveIdentity(home.resolve("keys/ana"), identity("keys/ben")))
+        .hasMessageContaining("never overwritten");
+    assertThat(home.resolve("keys/ana/device.key")).hasContent(key);
+    assertThat(identity("keys/ana").name()).isEqualTo("ana");
+  }
+
+  @Test
+  void everyDirectoryThatChangesIsSynced() throws IOException {
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      succeed("issue ~/ca --groups a --out ~/new cleo");
+      recording.dump(home.resolve("recording"));
+    }
+    assertThat(RecordingFile.readAllEvents(home.resolve("recording")))
+        .map(event -> Path.of(event.getString("path")))
+        .contains(home, home.resolve("ca"), home.resolve("new"), home.resolve("new/cleo"));
   }
 
   @ParameterizedTest

@@ -1,6 +1,5 @@
 package harrow.crypto;
 
-import static harrow.crypto.TextFiles.OWNER_ONLY;
 import static harrow.crypto.TextFiles.PUBLIC;
 
 import harrow.crypto.CertificateAuthority.Entry;
@@ -48,8 +47,7 @@ public final class CredentialFiles {
   }
 
   public static void saveDeviceKey(Path directory, DeviceKey key) throws CredentialException {
-    TextFiles.writeLine(
-        directory.resolve(DEVICE_KEY), "device-key", key.seed().bytes(), OWNER_ONLY);
+    TextFiles.createKey(directory.resolve(DEVICE_KEY), "device-key", key.seed().bytes());
   }
 
   /** Writes the public files of a device's directory. */
@@ -81,11 +79,17 @@ public final class CredentialFiles {
     return ca;
   }
 
-  /** Saves a new authority, or the ledger of one that is there. Never replaces another's key. */
+  /** Saves a new authority, or the ledger of one that is there. Never replaces another's files. */
   public static void saveCa(Path directory, CertificateAuthority ca) throws CredentialException {
     Path keyFile = directory.resolve(AUTHORITY_KEY);
-    boolean exists = Files.exists(keyFile);
-    if (exists && !loadAuthority(directory).fingerprint().equals(ca.authority().fingerprint())) {
+    if (!Files.exists(keyFile)) {
+      if (isAuthoritys(directory)) {
+        throw keyIsAway(directory);
+      }
+      // The key goes first, since only one of two commands can make it.
+      TextFiles.createKey(keyFile, "authority-key", ca.seed().bytes());
+      saveAuthority(directory, ca.authority());
+    } else if (!loadAuthority(directory).fingerprint().equals(ca.authority().fingerprint())) {
       throw new CredentialException(directory + " already holds an authority");
     }
     StringBuilder ledger = new StringBuilder();
@@ -94,10 +98,20 @@ public final class CredentialFiles {
             ledger.append(
                 name + " " + entry.generation() + (entry.revoked() ? " revoked\n" : " valid\n")));
     TextFiles.write(directory.resolve(LEDGER), ledger.toString(), PUBLIC);
-    if (!exists) {
-      saveAuthority(directory, ca.authority());
-      TextFiles.writeLine(keyFile, "authority-key", ca.seed().bytes(), OWNER_ONLY);
-    }
+  }
+
+  /** Whether the directory is an authority's, even if its key is kept elsewhere. */
+  public static boolean isAuthoritys(Path directory) {
+    return Files.exists(directory.resolve(AUTHORITY_KEY))
+        || Files.exists(directory.resolve(LEDGER));
+  }
+
+  public static CredentialException keyIsAway(Path directory) {
+    return new CredentialException(
+        directory
+            + " holds an authority's ledger, but not its key: put "
+            + AUTHORITY_KEY
+            + " back");
   }
 
   public static KeyRequest loadRequest(Path file) throws CredentialException {
@@ -124,12 +138,12 @@ public final class CredentialFiles {
   }
 
   /**
-   * Whether the directory holds an authority's key, or a device's that did not make the request.
+   * Whether the directory is an authority's, or holds a device's key that did not make the request.
    */
   public static boolean holdsAnotherKey(Path directory, KeyRequest request)
       throws CredentialException {
     Path keyFile = directory.resolve(DEVICE_KEY);
-    return Files.exists(directory.resolve(AUTHORITY_KEY))
+    return isAuthoritys(directory)
         || (Files.exists(keyFile)
             && !Arrays.equals(
                 loadDeviceKey(keyFile).request(request.name()).encode(), request.encode()));

@@ -22,7 +22,7 @@ import java.util.Base64;
  * being pasted into a message.
  */
 final class TextFiles {
-  static final String OWNER_ONLY = "rw-------";
+  private static final String OWNER_ONLY = "rw-------";
   static final String PUBLIC = "rw-r--r--";
 
   private static final String PREFIX = "harrow-";
@@ -49,7 +49,16 @@ final class TextFiles {
 
   static void writeLine(Path file, String kind, byte[] bytes, String mode)
       throws CredentialException {
-    write(file, PREFIX + kind + " " + Base64.getEncoder().encodeToString(bytes) + "\n", mode);
+    write(file, line(kind, bytes), mode);
+  }
+
+  /** Writes a secret. Of two commands that try at once, one fails. */
+  static void createKey(Path file, String kind, byte[] bytes) throws CredentialException {
+    put(file, line(kind, bytes), OWNER_ONLY, false);
+  }
+
+  private static String line(String kind, byte[] bytes) {
+    return PREFIX + kind + " " + Base64.getEncoder().encodeToString(bytes) + "\n";
   }
 
   static String read(Path file, int maxBytes) throws CredentialException {
@@ -67,8 +76,15 @@ final class TextFiles {
 
   /** Replaces the file whole or not at all. It is never readable beyond its mode, even briefly. */
   static void write(Path file, String text, String mode) throws CredentialException {
+    put(file, text, mode, true);
+  }
+
+  private static void put(Path file, String text, String mode, boolean replace)
+      throws CredentialException {
+    boolean placed = true;
     try {
-      Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+      Path directory = file.toAbsolutePath().resolveSibling("");
+      createDirectories(directory);
       Path draft = Files.createTempFile(directory, ".", ".tmp");
       try (FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE)) {
         ByteBuffer bytes = ISO_8859_1.encode(text);
@@ -77,12 +93,51 @@ final class TextFiles {
         }
         out.force(true);
         Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(mode));
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        if (replace) {
+          Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        } else {
+          placed = placeIfAbsent(draft, file);
+        }
       } finally {
         Files.deleteIfExists(draft);
       }
+      sync(directory);
     } catch (IOException e) {
       throw new CredentialException("cannot write " + file + ": " + reason(e));
+    }
+    if (!placed) {
+      throw new CredentialException(file + " exists, and a key is never overwritten");
+    }
+  }
+
+  private static boolean placeIfAbsent(Path draft, Path file) throws IOException {
+    try {
+      try {
+        Files.createLink(file, draft);
+      } catch (FileSystemException noLinksHere) {
+        // As on a FAT stick. The name is claimed first, which fails too if it is taken.
+        Files.createFile(file);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      }
+      return true;
+    } catch (FileAlreadyExistsException taken) {
+      return false;
+    }
+  }
+
+  private static void createDirectories(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectories(parent);
+      Files.createDirectories(directory);
+      sync(parent);
+    }
+  }
+
+  /** A new name is safe from a power cut only once its directory is on the disk too. */
+  private static void sync(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+      channel.force(true);
     }
   }
 

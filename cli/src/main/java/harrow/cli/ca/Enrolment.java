@@ -1,6 +1,7 @@
 package harrow.cli.ca;
 
 import harrow.crypto.CertificateAuthority;
+import harrow.crypto.CredentialFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -30,7 +31,12 @@ final class Enrolment {
     return out.resolve(name);
   }
 
-  static void requireAbsent(Path keyFile) throws IOException {
+  /** Fails unless a new device can have the directory. */
+  static void requireVacant(Path directory) throws IOException {
+    if (CredentialFiles.isAuthoritys(directory)) {
+      throw new IOException(directory + " belongs to an authority: choose another --out");
+    }
+    Path keyFile = directory.resolve(CredentialFiles.DEVICE_KEY);
     if (Files.exists(keyFile)) {
       throw new IOException(
           keyFile + " exists, and a key is never overwritten: move it away first");

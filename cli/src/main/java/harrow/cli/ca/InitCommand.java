@@ -27,7 +27,8 @@ final class InitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (Files.exists(directory.resolve(CredentialFiles.CREDENTIAL))) {
+    if (Files.exists(directory.resolve(CredentialFiles.CREDENTIAL))
+        || Files.exists(directory.resolve(CredentialFiles.DEVICE_KEY))) {
       throw new IOException(directory + " belongs to a device: choose another directory");
     }
     CertificateAuthority ca = CertificateAuthority.create(Entropy.system());

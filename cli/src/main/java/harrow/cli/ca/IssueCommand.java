@@ -43,23 +43,22 @@ final class IssueCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    for (String name : names) {
-      Enrolment.requireAbsent(
-          enrolment.directoryOf(Names.checkNode(name)).resolve(CredentialFiles.DEVICE_KEY));
-    }
     Entropy entropy = Entropy.system();
     List<Identity> issued = new ArrayList<>();
     try (OpenAuthority open = new OpenAuthority(directory)) {
+      for (String name : names) {
+        Enrolment.requireVacant(enrolment.directoryOf(Names.checkNode(name)));
+      }
       for (String name : new LinkedHashSet<>(names)) {
         Enrolment.warnIfEnrolled(open.ca(), name, spec.commandLine().getErr());
         issued.add(open.ca().issue(name, enrolment.grants(), entropy));
       }
       open.saveLedger();
-    }
-    for (Identity identity : issued) {
-      Path out = enrolment.directoryOf(identity.name());
-      CredentialFiles.saveIdentity(out, identity);
-      spec.commandLine().getOut().println("issued " + identity.name() + " in " + out);
+      for (Identity identity : issued) {
+        Path out = enrolment.directoryOf(identity.name());
+        CredentialFiles.saveIdentity(out, identity);
+        spec.commandLine().getOut().println("issued " + identity.name() + " in " + out);
+      }
     }
     return 0;
   }

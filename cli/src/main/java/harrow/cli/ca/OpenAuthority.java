@@ -18,7 +18,9 @@ final class OpenAuthority implements AutoCloseable {
 
   OpenAuthority(Path directory) throws IOException {
     if (!Files.exists(directory.resolve(CredentialFiles.AUTHORITY_KEY))) {
-      throw new IOException("no authority in " + directory + ": make one with `harrow ca init`");
+      throw CredentialFiles.isAuthoritys(directory)
+          ? CredentialFiles.keyIsAway(directory)
+          : new IOException("no authority in " + directory + ": make one with `harrow ca init`");
     }
     this.directory = directory;
     lock = FileChannel.open(directory.resolve(".lock"), CREATE, WRITE);

@@ -39,7 +39,7 @@ final class RequestCommand implements Callable<Integer> {
     KeyRequest request = key.request(name);
     Path directory = out.resolve(name);
     Path file = directory.resolve(CredentialFiles.REQUEST);
-    Enrolment.requireAbsent(directory.resolve(CredentialFiles.DEVICE_KEY));
+    Enrolment.requireVacant(directory);
     CredentialFiles.saveDeviceKey(directory, key);
     CredentialFiles.saveRequest(file, request);
     PrintWriter say = spec.commandLine().getOut();
