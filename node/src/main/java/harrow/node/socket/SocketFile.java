@@ -1,5 +1,7 @@
 package harrow.node.socket;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.StandardProtocolFamily;
@@ -9,13 +11,16 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.Set;
 
 /** Claims the socket's path: from a node that crashed, but never from one that runs. */
 final class SocketFile {
   private static final int BACKLOG = 256;
+
+  // From stat(2). Java's own attributes do not tell a socket from a FIFO or a device.
+  private static final int S_IFMT = 0xf000;
+  private static final int S_IFSOCK = 0xc000;
 
   private SocketFile() {}
 
@@ -26,7 +31,7 @@ final class SocketFile {
       if (directory != null) {
         Files.createDirectories(directory);
       }
-      if (Files.exists(path)) {
+      if (Files.exists(path, NOFOLLOW_LINKS)) {
         removeIfStale(path);
       }
       server.bind(UnixDomainSocketAddress.of(path), BACKLOG);
@@ -43,7 +48,7 @@ final class SocketFile {
   }
 
   private static void removeIfStale(Path path) throws IOException {
-    if (!Files.readAttributes(path, BasicFileAttributes.class).isOther()) {
+    if (((int) Files.getAttribute(path, "unix:mode", NOFOLLOW_LINKS) & S_IFMT) != S_IFSOCK) {
       throw new IOException("something that is not a socket is there");
     }
     try (SocketChannel probe = SocketChannel.open(StandardProtocolFamily.UNIX)) {
