@@ -62,15 +62,20 @@ final class Connection implements AutoCloseable {
   }
 
   private static SocketChannel dial(Path socket) throws IOException {
+    NodeSocket.requireTrusted(socket);
     try {
       return SocketChannel.open(UnixDomainSocketAddress.of(socket));
     } catch (IOException e) {
       throw new IOException(
           denied(e)
               ? "no permission to use " + socket + ": join the group that owns it, or use sudo"
-              : "no node is running at " + socket + ": start one with `harrow node`",
+              : noNodeAt(socket),
           e);
     }
+  }
+
+  static String noNodeAt(Path socket) {
+    return "no node is running at " + socket + ": start one with `harrow node`";
   }
 
   /** The JDK reports EACCES as a BindException, on connect too. */

@@ -5,7 +5,11 @@ import java.net.ConnectException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -45,9 +49,37 @@ public final class NodeSocket {
     if (runtime != null && !runtime.isEmpty()) {
       places.add(Path.of(runtime, "harrow.sock"));
     }
-    String user = System.getenv().getOrDefault("USER", System.getProperty("user.name"));
-    places.add(Path.of("/tmp/harrow-" + user, "harrow.sock"));
+    places.add(inTmp());
     return places;
+  }
+
+  private static Path inTmp() {
+    String user = System.getenv().getOrDefault("USER", System.getProperty("user.name"));
+    return Path.of("/tmp/harrow-" + user, "harrow.sock");
+  }
+
+  /**
+   * Anyone can make the directory in /tmp first, and pose as the node. It is checked at each dial,
+   * since it may have been cleaned away and made again.
+   */
+  static void requireTrusted(Path socket) throws IOException {
+    if (!socket.equals(inTmp())) {
+      return;
+    }
+    Path directory = socket.resolveSibling("");
+    PosixFileAttributes found;
+    try {
+      found = Files.readAttributes(directory, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+    } catch (NoSuchFileException e) {
+      throw new IOException(Connection.noNodeAt(socket), e);
+    }
+    String owner = found.owner().getName();
+    if (!(owner.equals(System.getProperty("user.name")) || owner.equals(System.getenv("USER")))
+        || !found.permissions().equals(PosixFilePermissions.fromString("rwx------"))) {
+      throw new IOException(
+          directory
+              + " is not private to you, so what listens there may not be your node: remove it, or give --socket");
+    }
   }
 
   private static boolean inUse(Path place) {

@@ -6,6 +6,7 @@ import harrow.cli.node.Machine.Device;
 import harrow.cli.node.Machine.Ended;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,6 +61,26 @@ class ScriptsIT {
       assertThat(full.output()).contains("cannot write the output: No space left on device");
     }
     assertThat(subHearing("exec > >(true); wait $!; harrow sub ops", "x").status()).isZero();
+  }
+
+  @Test
+  void aSocketInTmpIsUsedOnlyIfItsDirectoryIsTheUsersAlone() throws Exception {
+    Path place = Files.createTempDirectory(Path.of("/tmp"), "harrow-");
+    Path socket = Files.createSymbolicLink(place.resolve("harrow.sock"), ana.socket);
+    String user = place.getFileName().toString().substring("harrow-".length());
+    String pub = "USER=%s HARROW_SOCKET=%s harrow pub ops ".formatted(user, socket);
+    try {
+      assertThat(shell(pub + "secret").status()).isZero();
+      Files.setPosixFilePermissions(place, PosixFilePermissions.fromString("rwxrwxrwx"));
+      assertThat(shell(pub + "secret").output()).contains("not private");
+      Files.setPosixFilePermissions(place, PosixFilePermissions.fromString("rwx------"));
+      // The directory is now somebody else's, as the command sees it.
+      assertThat(shell("HARROW_JAVA_OPTS=-Duser.name=victim " + pub + "secret").output())
+          .contains("not private");
+    } finally {
+      Files.delete(socket);
+      Files.delete(place);
+    }
   }
 
   /** Runs a script that has a sub in it, which is sent the text once it has joined. */
