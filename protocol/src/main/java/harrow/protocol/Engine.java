@@ -181,6 +181,16 @@ public final class Engine implements Protocol {
   }
 
   @Override
+  public void withdraw(long nowUs, String name, long client) {
+    moveTo(nowUs);
+    Group group = find(name);
+    if (group != null) {
+      group.withdraw(client);
+      station.agenda.soon();
+    }
+  }
+
+  @Override
   public void throttle(long nowUs, String name, boolean on) {
     moveTo(nowUs);
     Group group = find(name);

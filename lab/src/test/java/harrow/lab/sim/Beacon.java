@@ -66,6 +66,9 @@ final class Beacon implements Protocol {
   }
 
   @Override
+  public void withdraw(long nowUs, String group, long client) {}
+
+  @Override
   public void throttle(long nowUs, String group, boolean on) {}
 
   @Override

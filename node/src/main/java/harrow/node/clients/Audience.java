@@ -11,6 +11,7 @@ final class Audience {
 
   private final String group;
   private final List<Session> sessions = new ArrayList<>();
+  private final List<Session> putOut = new ArrayList<>();
   private Event.@Nullable View view;
   private long nextSeq;
   private boolean rekeying;
@@ -76,6 +77,13 @@ final class Audience {
     return offer(new Notice.Message(message));
   }
 
+  /** The clients that had to be put out since this was last asked. */
+  List<Session> takePutOut() {
+    List<Session> taken = List.copyOf(putOut);
+    putOut.clear();
+    return taken;
+  }
+
   void dismiss(Event.Left left) {
     tellAll(new Notice.Left(group, left.reason(), left.confirmed()));
     sessions.clear();
@@ -86,6 +94,7 @@ final class Audience {
     int before = sessions.size();
     for (int i = before - 1; i >= 0; i--) {
       if (!sessions.get(i).hasRoom()) {
+        putOut.add(sessions.get(i));
         detach(sessions.get(i), SLOW);
       }
     }

@@ -60,6 +60,7 @@ final class Seat {
   }
 
   void join(long nowUs, Session session) {
+    withdrawPutOut(nowUs);
     if (phase == Phase.TAKEN) {
       audience.attach(session);
       return;
@@ -87,6 +88,7 @@ final class Seat {
       session.tell(new Notice.Left(group, reason, false));
     } else if (holds(session)) {
       if (standing || audience.size() > 1) {
+        protocol.withdraw(nowUs, group, session.id);
         audience.detach(session, reason);
       } else {
         giveUp(nowUs, reason);
@@ -128,6 +130,7 @@ final class Seat {
 
   /** Brings the membership into line with its clients, and returns when to do so again. */
   long tend(long nowUs) {
+    withdrawPutOut(nowUs);
     if (phase == Phase.VACANT && !waiting.isEmpty()) {
       admitWaiting(nowUs);
     }
@@ -138,6 +141,12 @@ final class Seat {
       throttle(nowUs, audience.holdingUp());
     }
     return parked.expire(nowUs);
+  }
+
+  private void withdrawPutOut(long nowUs) {
+    for (Session session : audience.takePutOut()) {
+      protocol.withdraw(nowUs, group, session.id);
+    }
   }
 
   private void admitWaiting(long nowUs) {

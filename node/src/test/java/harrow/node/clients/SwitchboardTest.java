@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SwitchboardTest {
   private final Pair pair = new Pair();
@@ -42,6 +44,30 @@ class SwitchboardTest {
     assertThat(other.await(Notice.Outcome.class).result()).isInstanceOf(Result.Stable.class);
     assertThat(ana.all(Notice.Outcome.class)).isEmpty();
     assertThat(ana.await(Notice.View.class).view()).isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"leaves", "disconnects", "falls behind", "has no room for a view"})
+  void heldSendsEndWithTheirClientsMembershipAndOthersStay(String how) {
+    Client other = pair.join(pair.ana);
+    Request.Send held = new Request.Send(GROUP, "r", new Payload(new byte[1], false), 60_000, 3);
+    other.ask(held).send("behind it");
+    ana.ask(held);
+    switch (how) {
+      case "leaves" -> other.leave();
+      case "disconnects" -> pair.ana.disconnect(pair.nowUs, other.session);
+      case "falls behind" -> other.backlogBytes = Pace.LIMIT_BYTES / Pace.FULL_AT;
+      default -> {
+        other.backlogBytes = Pace.LIMIT_BYTES;
+        bo.leave();
+      }
+    }
+    pair.runFor(3_000_000);
+    assertThat(other.session.awaitsOutcomes()).isFalse();
+    assertThat(other.all(Notice.Outcome.class))
+        .allMatch(each -> each.result() instanceof Result.Refused);
+    assertThat(ana.all(Notice.Message.class)).isEmpty();
+    assertThat(pair.ana.protocol().status(pair.nowUs).groups().getFirst().heldSends()).isOne();
   }
 
   @Test

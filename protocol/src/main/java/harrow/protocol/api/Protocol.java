@@ -25,6 +25,9 @@ public interface Protocol {
   /** Ends with exactly one {@link Event.Outcome}, perhaps before this returns. */
   void send(long nowUs, String group, Send send);
 
+  /** Refuses the sends of one client that are still held. */
+  void withdraw(long nowUs, String group, long client);
+
   /** While on, deliveries go on but are not acknowledged, which soon stops the group's senders. */
   void throttle(long nowUs, String group, boolean on);
 

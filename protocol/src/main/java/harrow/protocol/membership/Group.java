@@ -145,6 +145,11 @@ public final class Group {
     }
   }
 
+  public void withdraw(long client) {
+    passUs = LONG_AGO;
+    outbox.withdraw(client);
+  }
+
   public void throttle(boolean on) {
     passUs = LONG_AGO;
     views.throttle(on);

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -163,6 +164,20 @@ public final class Outbox {
       }
     }
     return open.pending().isAdmitted(priority);
+  }
+
+  public void withdraw(long client) {
+    for (Line line : lines.values()) {
+      if (line.clients.remove(client)) {
+        List<Held> own = line.held.stream().filter(entry -> entry.send.client() == client).toList();
+        line.held.removeIf(entry -> entry.send.client() == client);
+        line.weight -= own.stream().mapToInt(Held::weight).sum();
+        // The next poll works out afresh what holds the others.
+        line.firstExpiryUs = station.nowUs();
+        own.forEach(entry -> refuse(entry.send, "this client left the group first"));
+      }
+    }
+    lines.values().removeIf(line -> line.held.isEmpty());
   }
 
   public void refuseAll(String reason) {
