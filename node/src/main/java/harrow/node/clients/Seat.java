@@ -18,11 +18,17 @@ final class Seat {
     LEAVING
   }
 
+  private record Deferred(Session session, Notice.Left left) {}
+
+  /** Beyond it, a client that joins and leaves again and again during its own leave is refused. */
+  private static final int MAX_DEFERRED = 64;
+
   private final String group;
   private final Protocol protocol;
   private final Sends sends;
   private final Audience audience;
   private final List<Session> waiting = new ArrayList<>();
+  private final List<Deferred> deferred = new ArrayList<>();
   private final Parked parked;
   private Phase phase = Phase.VACANT;
   private boolean standing;
@@ -65,6 +71,10 @@ final class Seat {
       audience.attach(session);
       return;
     }
+    if (audience.has(session) && deferred.size() >= MAX_DEFERRED) {
+      session.tell(new Notice.Rejected("too many leaves are open; wait for left", group, null));
+      return;
+    }
     waiting.add(session);
     if (phase == Phase.VACANT) {
       admitWaiting(nowUs);
@@ -85,7 +95,13 @@ final class Seat {
   void leave(long nowUs, Session session, String reason) {
     if (waiting.remove(session)) {
       parked.refuseAllOf(session, "left the group before it had a view");
-      session.tell(new Notice.Left(group, reason, false));
+      Notice.Left left = new Notice.Left(group, reason, false);
+      if (audience.has(session)) {
+        // It is still hearing its last membership, whose end must be told first.
+        deferred.add(new Deferred(session, left));
+      } else {
+        session.tell(left);
+      }
     } else if (holds(session)) {
       if (standing || audience.size() > 1) {
         protocol.withdraw(nowUs, group, session.id);
@@ -122,6 +138,8 @@ final class Seat {
         phase = Phase.VACANT;
         throttled = false;
         audience.dismiss(left);
+        deferred.forEach(each -> each.session.tell(each.left));
+        deferred.clear();
         return true;
       }
     }

@@ -82,6 +82,29 @@ class SwitchboardTest {
   }
 
   @Test
+  void leavesAreAnsweredInOrderAndNothingFollowsThem() {
+    ana.heard.clear();
+    ana.send("r").leave().join().leave();
+    pair.runFor(6_000_000);
+    assertThat(ana.all(Notice.Message.class)).hasSize(1);
+    assertThat(ana.all(Notice.Left.class)).hasSize(2);
+    assertThat(ana.heard)
+        .endsWith(
+            new Notice.Left(GROUP, "requested", true), new Notice.Left(GROUP, "requested", false));
+  }
+
+  @Test
+  void onlySoManyLeavesWaitForTheirAnswers() {
+    ana.leave();
+    for (int i = 0; i < 1000; i++) {
+      ana.join().leave();
+    }
+    pair.runFor(6_000_000);
+    assertThat(ana.all(Notice.Left.class)).hasSize(65);
+    assertThat(ana.all(Notice.Rejected.class)).hasSize(2 * (1000 - 64));
+  }
+
+  @Test
   void aSendThatMayNotBeHeldIsRefusedDuringALeave() {
     ana.leave().join().ask(new Request.Send(GROUP, "r", new Payload(new byte[1], false), 0, 0));
     assertThat(ana.await(Notice.Outcome.class).result()).isInstanceOf(Result.Refused.class);
