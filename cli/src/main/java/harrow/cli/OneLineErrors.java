@@ -1,5 +1,6 @@
 package harrow.cli;
 
+import harrow.cli.front.Words;
 import harrow.lab.linux.MachineException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -55,6 +56,6 @@ final class OneLineErrors implements IParameterExceptionHandler, IExecutionExcep
 
   private static void say(CommandLine command, String message) {
     String line = message.strip().replaceAll("\\s*\\R\\s*", " ");
-    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + line);
+    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + Words.plain(line));
   }
 }

@@ -19,8 +19,19 @@ public final class Log {
 
   void info(String text) {
     // As bytes, since views are logged while messages wait, and println's encoder is slow.
-    String line = Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + text + "\n";
+    String line = Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + plain(text) + "\n";
     out.writeBytes(line.getBytes(out.charset()));
+  }
+
+  /** Names come from other devices, and must not forge a line or drive a terminal. */
+  private static String plain(String text) {
+    char[] chars = text.toCharArray();
+    for (int i = 0; i < chars.length; i++) {
+      if (Character.isISOControl(chars[i]) || Character.getType(chars[i]) == Character.FORMAT) {
+        chars[i] = '?';
+      }
+    }
+    return new String(chars);
   }
 
   void unlisted(String group, String device) {

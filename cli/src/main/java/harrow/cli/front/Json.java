@@ -10,6 +10,7 @@ import harrow.client.Member;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import java.util.Locale;
+import java.util.stream.Collectors;
 
 /** The output of {@code --json}: one object to a line, with the field names of the socket. */
 public final class Json {
@@ -23,6 +24,14 @@ public final class Json {
 
   public static ObjectNode of(Record value) {
     return MAPPER.valueToTree(value);
+  }
+
+  /** The same JSON, with an escape for all that a terminal would act on. Jackson leaves some. */
+  public static String line(ObjectNode json) {
+    return Words.UNPRINTABLE
+        .matcher(json.toString())
+        .replaceAll(found ->
+            found.group().chars().mapToObj("\\\\u%04x"::formatted).collect(Collectors.joining()));
   }
 
   public static ObjectNode event(Event event) {

@@ -17,6 +17,9 @@ public final class Words {
 
   private static final Pattern DIGIT_GROUP = Pattern.compile("(.{6})(?=.)");
 
+  /** Controls, and what breaks a line or turns its direction. */
+  static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
+
   private Words() {}
 
   public static List<String> names(Collection<Member> members) {
@@ -26,11 +29,11 @@ public final class Words {
   /** Returns "a", "a and b", "a, b and c", or for a crowd "a, b, … and 292 others". */
   public static String list(List<String> names) {
     if (names.size() <= 1) {
-      return String.join("", names);
+      return plain(String.join("", names));
     }
     int named = names.size() > MOST_NAMES ? MOST_NAMES - 1 : names.size() - 1;
     String rest = names.size() > MOST_NAMES ? (names.size() - named) + " others" : names.getLast();
-    return String.join(", ", names.subList(0, named)) + " and " + rest;
+    return plain(String.join(", ", names.subList(0, named)) + " and " + rest);
   }
 
   public static String count(long n, String noun) {
@@ -75,6 +78,11 @@ public final class Words {
                 reached.size(),
                 reached.size() + missing.size(),
                 list(missing)));
+  }
+
+  /** Returns a name, a label or a reason with nothing in it that a terminal would act on. */
+  public static String plain(String text) {
+    return UNPRINTABLE.matcher(text).replaceAll("\ufffd");
   }
 
   /** Whether the JVM put its mark in place of bytes that it could not decode. */

@@ -3,6 +3,7 @@ package harrow.cli.inspect;
 import harrow.cli.front.Ink;
 import harrow.cli.front.Json;
 import harrow.cli.front.NodeOption;
+import harrow.cli.front.Words;
 import harrow.client.Client;
 import harrow.client.Status;
 import java.io.IOException;
@@ -124,11 +125,12 @@ public final class NetcheckCommand implements Callable<Integer> {
 
   private void print(Diagnosis found) {
     if (json) {
-      System.out.println(Json.of(found));
+      System.out.println(Json.line(Json.of(found)));
       return;
     }
-    String who = found.name().isEmpty() ? "" : found.name() + " at ";
+    String who = found.name().isEmpty() ? "" : Words.plain(found.name()) + " at ";
     String verdict = (found.ok() ? Ink.GOOD : Ink.BAD).on(found.verdict().replace('_', ' '));
-    System.out.println(who + found.address() + ": " + verdict + ": " + found.explanation());
+    System.out.println(
+        who + found.address() + ": " + verdict + ": " + Words.plain(found.explanation()));
   }
 }

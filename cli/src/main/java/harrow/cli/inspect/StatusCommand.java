@@ -72,7 +72,7 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private void show(String page, boolean first) {
-    if (Ink.onTerminal() && !json) {
+    if (Ink.writesToTerminal() && !json) {
       // Writing over the last page neither flickers nor fills the scrollback.
       String lines = (page + "\n").replace("\n", ERASE_LINE + "\n");
       System.out.print((first ? CLEAR : "") + HOME + lines + ERASE_BELOW);
@@ -83,7 +83,7 @@ public final class StatusCommand implements Callable<Integer> {
 
   private String render(Status status) {
     return json
-        ? Json.of(status).toString()
+        ? Json.line(Json.of(status))
         : String.join("\n", new StatusPage(status, all).lines());
   }
 }

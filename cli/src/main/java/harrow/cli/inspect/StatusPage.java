@@ -18,7 +18,12 @@ record StatusPage(Status status, boolean all) {
 
   List<String> lines() {
     List<String> lines = new ArrayList<>();
-    lines.add(Ink.BOLD.on(status.node()) + " in site " + status.site() + ", at " + status.listen());
+    lines.add(
+        Ink.BOLD.on(status.node())
+            + " in site "
+            + Words.plain(status.site())
+            + ", at "
+            + status.listen());
     lines.add(uplink(status.uplink()));
     lines.add(
         Ink.FAINT.on(
@@ -128,11 +133,11 @@ record StatusPage(Status status, boolean all) {
   }
 
   private String names(List<String> names) {
-    return all ? String.join(", ", names) : Words.list(names);
+    return all ? Words.plain(String.join(", ", names)) : Words.list(names);
   }
 
   private static String orDash(String text) {
-    return text.isEmpty() ? "-" : text;
+    return text.isEmpty() ? "-" : Words.plain(text);
   }
 
   private static List<String> heading(String... titles) {

@@ -182,7 +182,7 @@ public final class PubCommand implements Callable<Integer> {
     if (json) {
       var result = Json.outcome(outcome).put("group", group);
       away.forEach(result.putArray("away")::add);
-      System.out.println(line == 0 ? result : result.put("line", line));
+      System.out.println(Json.line(line == 0 ? result : result.put("line", line)));
     } else {
       (confirmed ? System.out : System.err).println(label(line) + Words.outcome(outcome, away));
     }

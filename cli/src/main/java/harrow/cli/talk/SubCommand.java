@@ -23,8 +23,8 @@ import picocli.CommandLine.Parameters;
     name = "sub",
     header = "Print a group's messages as they arrive.",
     description = {
-      "A terminal shows each message with its sender; a pipe gets only the messages, one to a"
-          + " line. Joins, leaves, splits and merges are told on standard error."
+      "A terminal shows each message on one line, with its sender; a pipe gets only the messages,"
+          + " unchanged, each followed by a newline. Joins, leaves, splits and merges are told on standard error."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -41,9 +41,11 @@ public final class SubCommand implements Callable<Integer> {
   private long remaining = Long.MAX_VALUE;
 
   @Option(names = "--from", description = "Show the sender in a pipe too.")
-  private boolean showSender = Ink.onTerminal();
+  private boolean showSender;
 
-  @Option(names = "--raw", description = "Write the bytes of each message, and no newline.")
+  @Option(
+      names = "--raw",
+      description = "Give a file or a pipe the bytes of each message, and no newline.")
   private boolean raw;
 
   @Option(names = "--json", description = "Print messages and views as lines of JSON.")
@@ -51,6 +53,7 @@ public final class SubCommand implements Callable<Integer> {
 
   @Mixin private final NodeOption node = new NodeOption();
 
+  private final boolean terminal = Ink.writesToTerminal();
   private final Repeats repeats = new Repeats();
   private final CompletableFuture<Void> done = new CompletableFuture<>();
 
@@ -78,7 +81,7 @@ public final class SubCommand implements Callable<Integer> {
     if (event instanceof Event.Message message) {
       repeats.admit(message).ifPresent(this::print);
     } else if (json) {
-      write(Json.event(event).toString());
+      write(Json.line(Json.event(event)));
     } else {
       narrator.tell(event).ifPresent(sentence -> System.err.println(Ink.NOTE.on(sentence)));
     }
@@ -95,8 +98,8 @@ public final class SubCommand implements Callable<Integer> {
   private void print(Event.Message message) {
     remaining--;
     if (json) {
-      write(Json.event(message).toString());
-    } else if (showSender && !raw) {
+      write(Json.line(Json.event(message)));
+    } else if (terminal || (showSender && !raw)) {
       String where = groups.size() > 1 ? Ink.FAINT.on("[" + message.group() + "] ") : "";
       String sender = Ink.BOLD.on(message.from().name() + ":");
       System.out.println(where + sender + " " + Words.payload(message.payload()));
