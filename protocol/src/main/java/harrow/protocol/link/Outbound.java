@@ -52,6 +52,9 @@ final class Outbound {
   private long endNumber;
   private int inFlightBytes;
 
+  /** The part of those that has arrived or been lost, though the last receipt did not say which. */
+  private int departedBytes;
+
   Outbound(boolean control) {
     this.control = control;
   }
@@ -66,11 +69,12 @@ final class Outbound {
   /**
    * Whether there is a repair, or a new chunk, that a window of that size allows. As in RFC 6675
    * the first hole is filled whatever the window: until it is, a receipt may be too short to speak
-   * of the chunks that take the window up.
+   * of the chunks that take the window up. Those of them that have left the network hold back no
+   * repair, or hundreds of holes would take a round trip each.
    */
   boolean isReady(int windowBytes) {
     if (hasRepairs()) {
-      return inFlightBytes < windowBytes || inFlight.element().lost;
+      return inFlightBytes - departedBytes < windowBytes || inFlight.element().lost;
     }
     return inFlightBytes < windowBytes && !queue.isEmpty() && inFlight.size() < MAX_IN_FLIGHT;
   }
@@ -131,6 +135,7 @@ final class Outbound {
 
   /** Takes the peer's word on what it holds. What it lacks is lost if sent before that time. */
   void acknowledge(Receipt receipt, long lostBeforeUs, Fates fates) {
+    departedBytes = 0;
     for (Sent sent : inFlight) {
       if (!sent.held && receipt.holds(sent.chunk.number())) {
         inFlightBytes -= sent.lost ? 0 : sent.chunk.length();
@@ -144,6 +149,8 @@ final class Outbound {
         sent.lost = true;
         repairs.add(sent);
         fates.onLost(sent);
+      } else if (sent.isOpen() && sent.sentUs < lostBeforeUs) {
+        departedBytes += sent.chunk.length();
       }
     }
     while (!inFlight.isEmpty() && inFlight.element().held) {

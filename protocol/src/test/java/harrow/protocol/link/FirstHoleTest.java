@@ -18,22 +18,41 @@ class FirstHoleTest {
         public void onLost(Outbound.Sent sent) {}
       };
 
+  private static final int SHRUNK_WINDOW = 10 * CHUNK_BYTES;
+
+  private final Outbound lane = new Outbound(false);
+
   @Test
   void isFilledThoughChunksBeyondTheReceiptTakeUpTheWindow() {
-    Outbound lane = new Outbound(false);
+    loseEveryOtherChunk(CHUNKS / 2);
+
+    assertThat(lane.isReady(SHRUNK_WINDOW)).isTrue();
+    assertThat(lane.nextRepair(CHUNK_BYTES).chunk.number()).isZero();
+    assertThat(lane.isReady(SHRUNK_WINDOW)).as("the other holes wait for the window").isFalse();
+  }
+
+  @Test
+  void aWindowOfHolesIsFilledOnceThoseChunksHaveLeftTheNetwork() {
+    loseEveryOtherChunk(CHUNKS);
+
+    int repairs = 0;
+    while (lane.isReady(SHRUNK_WINDOW)) {
+      assertThat(lane.nextRepair(CHUNK_BYTES).chunk.number()).isEqualTo(2L * repairs++);
+    }
+
+    assertThat(repairs).isEqualTo(SHRUNK_WINDOW / CHUNK_BYTES);
+  }
+
+  /** Each is sent at the time of its number, and the peer has echoed a packet of that time. */
+  private void loseEveryOtherChunk(long echoedUs) {
     BitSet everyOther = new BitSet();
     for (int number = 0; number < CHUNKS; number++) {
       lane.add(new byte[CHUNK_BYTES], Urgency.MESSAGES, 0);
-      lane.nextNew(CHUNK_BYTES);
+      lane.nextNew(CHUNK_BYTES).sentUs = number;
       everyOther.set(number, number % 2 == 1);
     }
     Receipt receipt = Receipt.of(0, everyOther);
     assertThat(receipt.complete()).isFalse();
-    lane.acknowledge(receipt, Long.MAX_VALUE, UNHEEDED);
-
-    int shrunkWindow = 10 * CHUNK_BYTES;
-    assertThat(lane.isReady(shrunkWindow)).isTrue();
-    assertThat(lane.nextRepair(CHUNK_BYTES).chunk.number()).isZero();
-    assertThat(lane.isReady(shrunkWindow)).as("the other holes wait for the window").isFalse();
+    lane.acknowledge(receipt, echoedUs, UNHEEDED);
   }
 }
