@@ -232,6 +232,11 @@ public final class Link {
     return down;
   }
 
+  /** Whether the credential that the peer last proved has been revoked. */
+  public boolean isRevoked() {
+    return links.isRevoked(credential());
+  }
+
   /** Whether it has answered lately, and nothing is known against it. */
   public boolean isLively() {
     return !down && agenda.nowUs() - answeredUs < LIVELY_US && !isSuspect();
@@ -448,6 +453,15 @@ public final class Link {
       // If it still hears us, this is how it learns that the link is one-way.
       sender.acknowledgeAtOnce();
     }
+  }
+
+  /** R2: the verdict comes at once. With no session left, the detector would need many dials. */
+  void expel() {
+    hangUp();
+    down = true;
+    downSinceUs = LONG_AGO;
+    watch.end();
+    abandon();
   }
 
   /** Resets the link, if a stream has begun. */

@@ -189,12 +189,11 @@ public final class Links {
     }
   }
 
-  /** Hangs up on every peer whose credential has been revoked. */
+  /** Gives up, and hangs up on, every peer whose credential has been revoked. */
   public void expelRevoked() {
     for (Link link : List.copyOf(all())) {
       if (isRevoked(link.credential())) {
-        link.hangUp();
-        link.abandon();
+        link.expel();
       }
     }
   }
@@ -311,7 +310,7 @@ public final class Links {
     }
   }
 
-  private boolean isRevoked(@Nullable Credential credential) {
+  boolean isRevoked(@Nullable Credential credential) {
     return credential != null
         && station.revocations.covers(credential.name(), credential.generation());
   }

@@ -208,7 +208,8 @@ public final class Offers {
           .values()
           .removeIf(offer ->
               offer.atUs() < (offer.invites() && offer.place().sure() ? unsureUs : staleUs)
-                  || tree.edge(offer.link()) != null);
+                  || tree.edge(offer.link()) != null
+                  || offer.link().isRevoked());
       Tree.Edge parent = tree.parent();
       answerInviters(parent == null || inRollCall ? Agenda.NEVER : parent.ledUs);
       reviewGuests();

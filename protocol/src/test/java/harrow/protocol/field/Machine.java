@@ -1,0 +1,189 @@
+package harrow.protocol.field;
+
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
+import harrow.protocol.Engine;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Effects;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Memory;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Result;
+import harrow.protocol.api.Send;
+import harrow.protocol.api.Status;
+import harrow.protocol.roster.Rank;
+import harrow.protocol.station.Contact;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One machine of a {@link Field}, with its node, its disk and its own clock. */
+final class Machine implements Effects {
+  /** What a poll costs, so that time passes. */
+  private static final long POLL_US = 50;
+
+  final String name;
+  final String site;
+  Memory disk = Memory.EMPTY;
+  int viewsInstalled;
+  int sendsNotStable;
+
+  private final Field field;
+  private final Identity identity;
+
+  /** It receives at all of them, and sends from the last. */
+  private final List<Address> addresses = new ArrayList<>();
+
+  private @Nullable Engine engine;
+  private Event.@Nullable View view;
+  private long clockBehindUs;
+  private long asleepSinceUs = NEVER;
+  private long alarmUs = NEVER;
+  private long tokens;
+
+  Machine(Field field, String name, String site) {
+    this.field = field;
+    this.name = name;
+    this.site = site;
+    identity = field.authority.issue(name, List.of("*"), field.entropy);
+    addresses.add(field.newAddress());
+  }
+
+  /** Starts or restarts the node, with what is on the disk. */
+  Machine start(Machine... peers) {
+    List<Address> seeds = Stream.of(peers).map(Machine::address).toList();
+    var settings = new Engine.Settings(identity, Address.v4(0, 7400), site, seeds, List.of());
+    engine = new Engine(settings, disk, Entropy.seeded(field.entropy.nextLong()), this, clockUs());
+    view = null;
+    wakeIn(0);
+    return this;
+  }
+
+  void kill() {
+    engine = null;
+    view = null;
+  }
+
+  /** The lid is closed: its clock stands still, and what is sent to it is lost. */
+  void sleep() {
+    asleepSinceUs = field.nowUs();
+  }
+
+  void wake() {
+    clockBehindUs += field.nowUs() - asleepSinceUs;
+    asleepSinceUs = NEVER;
+    wakeIn(0);
+  }
+
+  Machine join(String group) {
+    engine().join(clockUs(), group);
+    return this;
+  }
+
+  void send() {
+    sendsNotStable++;
+    Payload payload = new Payload(new byte[200], false);
+    engine().send(clockUs(), Field.GROUP, new Send(++tokens, 1, payload, 30_000, 0));
+  }
+
+  void revoke(Machine device) {
+    engine().revoke(clockUs(), field.authority.revoke(device.name).encode());
+  }
+
+  Status status() {
+    return engine().status(clockUs());
+  }
+
+  /** The view of {@link Field#GROUP} that is open. */
+  Event.@Nullable View view() {
+    return view;
+  }
+
+  long rank() {
+    return Rank.of(Field.GROUP, new Contact(name, site, address()));
+  }
+
+  Address address() {
+    return addresses.getLast();
+  }
+
+  boolean isAt(Address address) {
+    return addresses.contains(address);
+  }
+
+  /** The engine, which is polled once the caller is done with it. */
+  Engine engine() {
+    if (engine == null) {
+      throw new IllegalStateException(name + " is not running");
+    }
+    wakeIn(POLL_US);
+    return engine;
+  }
+
+  void receive(Address from, byte[] datagram) {
+    if (isRunning()) {
+      engine().receive(clockUs(), from, datagram, datagram.length);
+    }
+  }
+
+  private boolean isRunning() {
+    return engine != null && asleepSinceUs == NEVER;
+  }
+
+  private long clockUs() {
+    return field.nowUs() - clockBehindUs;
+  }
+
+  private void wakeIn(long delayUs) {
+    long atUs = field.nowUs() + delayUs;
+    if (atUs < alarmUs) {
+      alarmUs = atUs;
+      field.at(atUs, this::ring);
+    }
+  }
+
+  private void ring() {
+    if (alarmUs == field.nowUs()) {
+      alarmUs = NEVER;
+      if (engine != null && isRunning()) {
+        wakeIn(Math.clamp(engine.advance(clockUs()) - clockUs(), POLL_US, SECOND));
+      }
+    }
+  }
+
+  @Override
+  public void transmit(Address to, byte[] datagram, int length) {
+    field.carry(this, to, Arrays.copyOf(datagram, length));
+  }
+
+  @Override
+  public void emit(Event event) {
+    if (event.group().equals(Field.GROUP)) {
+      switch (event) {
+        case Event.View next -> {
+          view = next;
+          viewsInstalled++;
+        }
+        case Event.Rekeying _, Event.Left _ -> view = null;
+        case Event.Outcome outcome ->
+            sendsNotStable -= outcome.result() instanceof Result.Stable ? 1 : 0;
+        default -> {}
+      }
+    }
+  }
+
+  @Override
+  public void remember(Memory memory) {
+    disk = memory;
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}
