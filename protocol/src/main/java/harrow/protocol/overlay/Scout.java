@@ -53,7 +53,10 @@ public final class Scout {
   private final Offers offers;
   private final LinkedHashMap<String, Member> missing = new LinkedHashMap<>();
   private final Set<String> absent = new HashSet<>();
-  private final Set<Link> asked = new HashSet<>();
+
+  /** By name, since a link that was never tried is forgotten, and made anew in the next round. */
+  private final Set<String> asked = new HashSet<>();
+
   private List<Member> targets = List.of();
   private long root;
   private int scouts;
@@ -131,7 +134,7 @@ public final class Scout {
       return;
     }
     // Links are shared, so this may be the answer to another group's probe.
-    boolean ours = asked.remove(link);
+    boolean ours = asked.remove(link.name());
     if (member.rank() < root && link.run() == member.origin().run() && (ours || tree.isRoot())) {
       // Whatever its root is, it is better than ours, so a greeting would only cost a round trip.
       offers.add(Offer.ofRank(link, member.rank(), station.nowUs()));
@@ -184,9 +187,8 @@ public final class Scout {
   }
 
   private Link ask(Member member) {
-    Link link = links.to(member.contact());
-    asked.add(link);
-    return link;
+    asked.add(member.name());
+    return links.to(member.contact());
   }
 
   /** How many members may yet come back. */
