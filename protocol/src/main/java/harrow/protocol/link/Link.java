@@ -365,7 +365,7 @@ public final class Link {
       reset(header.epoch());
     }
     boolean afterOutage = isSuspect();
-    if (path.onHeader(nowUs, header, agenda.resumedUs(), agenda.waitUs())) {
+    if (path.onHeader(nowUs, header, session.skipped() < 0, agenda.resumedUs(), agenda.waitUs())) {
       answered(path.echoedUs());
       probeWanted |= path.seemsNear();
     }

@@ -105,12 +105,14 @@ final class Path implements Outbound.Fates {
   /**
    * Returns whether the header echoes a newer packet of ours than any before it.
    *
+   * @param overtaken whether a later packet has come already. Stamps cannot tell, since they wrap,
+   *     and this node's clock stands still while it sleeps.
    * @param resumedUs when this node last ran again after a pause. What waited in its socket
    *     meanwhile is no measure of the path, for it or for the peer.
    * @param waitUs how long this packet is known to have waited there
    */
-  boolean onHeader(long nowUs, Header header, long resumedUs, long waitUs) {
-    if (stampToEcho(nowUs) == Header.NONE || Header.between(peerStamp, header.stamp()) > 0) {
+  boolean onHeader(long nowUs, Header header, boolean overtaken, long resumedUs, long waitUs) {
+    if (stampToEcho(nowUs) == Header.NONE || (!overtaken && header.stamp() != peerStamp)) {
       peerStamp = header.stamp();
       peerStampUs = nowUs;
       stampWaited = nowUs == resumedUs;

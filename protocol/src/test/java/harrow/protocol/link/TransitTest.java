@@ -60,6 +60,7 @@ class TransitTest {
     new Header(true, false, 0, stamp, echo, held, dwellMs, 0, Header.Means.UNKNOWN, null)
         .write(out);
     nowUs += SLOW_US + oneWayUs + SLOW_US;
-    to.onHeader(nowUs, Header.read(new Reader(out.toBytes())), paused ? nowUs : LONG_AGO, SLOW_US);
+    to.onHeader(
+        nowUs, Header.read(new Reader(out.toBytes())), false, paused ? nowUs : LONG_AGO, SLOW_US);
   }
 }

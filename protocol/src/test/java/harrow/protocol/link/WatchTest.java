@@ -35,7 +35,7 @@ class WatchTest {
     Watch watch = new Watch(agenda, path, uplink, new NetworkHealth());
     for (long nowUs = ageUs; nowUs < ageUs + 2 * Promised.SPLIT_US; nowUs += MS) {
       agenda.moveTo(nowUs);
-      path.onHeader(nowUs, saying(nowUs, pressure), LONG_AGO, 0);
+      path.onHeader(nowUs, saying(nowUs, pressure), false, LONG_AGO, 0);
       watch.renew(RTT_US);
       watch.review(true);
       if (watch.detector.probeAtUs() <= nowUs) {

@@ -1,0 +1,30 @@
+package harrow.protocol.field;
+
+import static harrow.protocol.field.Field.MINUTE;
+import static harrow.protocol.station.Promised.HEAL_US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A machine's clock stands still while it sleeps, and its peers' clocks do not. */
+class SleepTest {
+  private final Field field = new Field(1);
+
+  /** Headers' stamps wrap in 36 minutes, so after half of that every new one looks old. */
+  @ParameterizedTest
+  @ValueSource(ints = {15, 19, 35, 60})
+  void aSleepOfSoManyMinutesCostsOneMerge(int minutes) {
+    List<Machine> members = field.group(1, 3);
+    members.getLast().sleep();
+    field.run(minutes * MINUTE);
+    members.getLast().wake();
+    field.awaitView(HEAL_US, members);
+    int views = members.getFirst().viewsInstalled;
+
+    field.run(MINUTE);
+
+    assertThat(members.getFirst().viewsInstalled).isEqualTo(views);
+  }
+}
