@@ -11,6 +11,7 @@ import java.util.Map;
  * @param authority the fingerprint of the authority that enrolled it
  * @param grants patterns of the groups that it may join
  * @param revoked names that it knows to be revoked
+ * @param informed peers that have confirmed that they hold every revocation handed to it
  */
 public record Status(
     String node,
@@ -22,6 +23,7 @@ public record Status(
     List<Group> groups,
     List<Peer> peers,
     List<String> revoked,
+    List<String> informed,
     Map<String, Long> counters) {
 
   /**

@@ -100,6 +100,7 @@ final class Wire {
         list(json, "groups", Wire::group),
         list(json, "peers", Wire::peer),
         texts(json, "revoked"),
+        texts(json, "informed"),
         Collections.unmodifiableMap(counters));
   }
 

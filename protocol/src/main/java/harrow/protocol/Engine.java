@@ -65,6 +65,10 @@ public final class Engine implements Protocol {
   private static final int MAX_GROUPS = 1024;
 
   private static final int PEERS_REMEMBERED = 12;
+
+  /** Those that were only introduced (D7) are remembered while there are fewer than this. */
+  private static final int PEERS_WANTED = 4;
+
   private static final int PEERS_GREETED = 6;
   private static final long REMEMBER_GAP_US = 10 * SECOND;
   private static final long PROBE_US = 4 * SECOND;
@@ -207,6 +211,7 @@ public final class Engine implements Protocol {
       throw new IllegalArgumentException(
           "that is not a revocation signed by this node's authority");
     }
+    revocations.askForReceipts();
   }
 
   @Override
@@ -287,6 +292,7 @@ public final class Engine implements Protocol {
         groups.stream().map(Group::status).toList(),
         links.status(),
         station.revocations.names(),
+        revocations.informed(),
         station.counters.snapshot());
   }
 
@@ -329,6 +335,11 @@ public final class Engine implements Protocol {
         .forEach(link -> peers.add(link.contact().address()));
     peers.addAll(memory.peers());
     settings.seeds.forEach(peers::remove);
+    directory
+        .reserveAddresses()
+        .filter(address -> !settings.seeds.contains(address))
+        .takeWhile(_ -> peers.size() < PEERS_WANTED)
+        .forEach(peers::add);
     Memory latest =
         new Memory(
             peers.stream().limit(PEERS_REMEMBERED).toList(), station.revocations.statements());
@@ -343,6 +354,7 @@ public final class Engine implements Protocol {
   private void enforceRevocations() {
     remember();
     links.expelRevoked();
+    directory.onRevocation();
     groups.forEach(Group::onRevocation);
     station.agenda.urgent();
   }
@@ -410,6 +422,7 @@ public final class Engine implements Protocol {
         case NodeFrame.Compare compare -> revocations.onCompare(link, compare);
         case NodeFrame.Revoked revoked -> revocations.onRevoked(link, revoked);
         case NodeFrame.Beacon beacon -> directory.onBeacon(link, beacon);
+        case NodeFrame.Introduction others -> directory.onIntroduction(link, others);
         case NodeFrame.SiteName name -> siteFinder.onName(link, name);
         case NodeFrame.UplinkNews news -> uplinkGossip.onNews(link, news);
         case NodeFrame.OutageNews news -> outageGossip.onNews(link, news);

@@ -3,6 +3,7 @@ package harrow.cli.ca;
 import harrow.cli.front.NodeOption;
 import harrow.client.Client;
 import harrow.client.Event;
+import harrow.client.Status;
 import harrow.crypto.CredentialFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -20,11 +21,19 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "announce",
     header = "Hand a revocation to a node, from which it spreads.",
-    description = "Needs no authority: the file is signed, and is no secret.",
+    description = {
+      "Needs no authority: the file is signed, and is no secret.",
+      "Says how many of the node's peers have taken it within three seconds."
+    },
     footerHeading = "%nExample:%n",
     footer = "  harrow ca announce ben.revocation")
 @SuppressWarnings("NullAway.Init") // Picocli fills the fields.
 final class AnnounceCommand implements Callable<Integer> {
+  /** Three seconds in all: a handshake and an exchange of revocations on the longest path. */
+  private static final int LOOKS = 30;
+
+  private static final int LOOK_GAP_MS = 100;
+
   @Spec private CommandSpec spec;
 
   @Parameters(arity = "1..*", paramLabel = "FILE", description = "From `harrow ca revoke`.")
@@ -58,8 +67,29 @@ final class AnnounceCommand implements Callable<Integer> {
         if (objection.get() != null) {
           throw new IOException(client.node() + " did not take " + file + ": " + objection.get());
         }
-        say.println(client.node() + " has taken " + file + ", and passes it on");
+        say.println(client.node() + " has taken " + file);
       }
+      say.println(spread(client));
     }
+  }
+
+  /** Waits until every peer has confirmed, or until those that can have had the time. */
+  private static String spread(Client client) throws IOException, InterruptedException {
+    Status status = NodeOption.await(client.status());
+    for (int look = 0; look < LOOKS && awaitsPeers(status); look++) {
+      Thread.sleep(LOOK_GAP_MS);
+      status = NodeOption.await(client.status());
+    }
+    int count = status.informed().size();
+    return count == 0
+        ? "no peer has taken it. %s will hand it to those it meets; announce it at another node too"
+            .formatted(status.node())
+        : count + (count == 1 ? " peer has" : " peers have") + " taken it from " + status.node();
+  }
+
+  private static boolean awaitsPeers(Status status) {
+    return status.peers().stream()
+        .anyMatch(
+            peer -> !peer.reach().equals("revoked") && !status.informed().contains(peer.name()));
   }
 }

@@ -112,7 +112,25 @@ class RevocationIT {
     }
   }
 
-  private void revoke(String name, Device messenger) throws Exception {
+  @Test
+  void theCommandSaysHowManyPeersTookIt() throws Exception {
+    machine = new Machine(directory);
+    Device ana = machine.device("ana").start();
+    machine.device("thief");
+    machine.device("burglar");
+    assertThat(revoke("burglar", ana)).contains("no peer has taken it").doesNotContain("passes");
+
+    Device bo = machine.device("bo").with("peer", ana.listen).start();
+    try (Line atAna = ana.connect().join();
+        Line atBo = bo.connect().join()) {
+      atAna.awaitMembers(2);
+      atBo.awaitMembers(2);
+      assertThat(revoke("thief", ana)).contains("1 peer has taken it from ana");
+    }
+  }
+
+  /** Returns what the command printed. */
+  private String revoke(String name, Device messenger) throws Exception {
     Path ca = directory.resolve("ca");
     CredentialFiles.saveCa(ca, machine.ca());
     Ended ended =
@@ -126,6 +144,7 @@ class RevocationIT {
             "--out=" + directory,
             "--socket=" + messenger.socket);
     assertThat(ended.status()).as(ended.output()).isZero();
+    return ended.output();
   }
 
   private Device startYearsOff(Device device, int years) throws Exception {

@@ -52,7 +52,8 @@ final class Beacon implements Protocol {
 
   @Override
   public Status status(long nowUs) {
-    return new Status(new Status.Site("", 0, false), List.of(), List.of(), List.of(), Map.of());
+    return new Status(
+        new Status.Site("", 0, false), List.of(), List.of(), List.of(), List.of(), Map.of());
   }
 
   @Override

@@ -148,6 +148,7 @@ public final class NoticeWriter {
     }
     json.writeEndArray();
     strings("revoked", status.revoked());
+    strings("informed", status.informed());
     json.writeObjectFieldStart("counters");
     for (var counter : status.counters().entrySet()) {
       json.writeNumberField(counter.getKey(), counter.getValue());

@@ -6,6 +6,7 @@ import java.util.Map;
 /**
  * A snapshot for people and monitors.
  *
+ * @param informed peers that have confirmed that they hold every revocation handed to this node
  * @param counters running totals, by the lower-case name of their {@link Counter}
  */
 public record Status(
@@ -13,6 +14,7 @@ public record Status(
     List<Group> groups,
     List<Peer> peers,
     List<String> revoked,
+    List<String> informed,
     Map<String, Long> counters) {
   /**
    * Where this node is.

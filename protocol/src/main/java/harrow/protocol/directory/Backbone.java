@@ -27,6 +27,7 @@ final class Backbone {
 
   private final Station station;
   private final Neighbours neighbours;
+  private final Reserves reserves;
   private final long me;
   private final Set<Link> children = new LinkedHashSet<>();
   private final LinkedHashMap<Long, Long> lastPulseOfDead = new LinkedHashMap<>();
@@ -41,9 +42,10 @@ final class Backbone {
   private long announcedUs = LONG_AGO;
   private long gossipUs = LONG_AGO;
 
-  Backbone(Station station, Neighbours neighbours) {
+  Backbone(Station station, Neighbours neighbours, Reserves reserves) {
     this.station = station;
     this.neighbours = neighbours;
+    this.reserves = reserves;
     me = station.entropy.nextLong();
     root = me;
     pulsedUs = station.nowUs();
@@ -106,9 +108,14 @@ final class Backbone {
   }
 
   void onAnswer(Link link) {
-    if (neighbours.contains(link)) {
+    if (neighbours.contains(link) || reserves.contains(link)) {
       tell(link);
     }
+  }
+
+  /** Any frame will do, since its stream begins with our revocations (R1). */
+  void onRevocation() {
+    reserves.forEachOfTheRevoked(this::tell);
   }
 
   /** Returns whether the way to the root has changed since the last poll. */
@@ -133,6 +140,7 @@ final class Backbone {
     if (station.agenda.due(gossipUs + (unsettled ? GOSSIP_US / 4 : 2 * GOSSIP_US))) {
       gossipUs = station.nowUs();
       neighbours.tryNext(this::tell);
+      reserves.tryNext();
     }
     boolean changed = moved;
     moved = false;
@@ -143,6 +151,10 @@ final class Backbone {
     lastPulseOfDead.put(root, pulse);
     if (lastPulseOfDead.size() > DEAD_ROOTS_REMEMBERED) {
       lastPulseOfDead.pollFirstEntry();
+    }
+    if (parent != null) {
+      // It may be the parent that is lost, and nothing else would ask it.
+      parent.probeAtLeisure();
     }
     root = me;
     parent = null;

@@ -6,6 +6,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import harrow.protocol.api.Address;
 import harrow.protocol.frame.NodeFrame.Beacon;
 import harrow.protocol.frame.NodeFrame.Claim;
+import harrow.protocol.frame.NodeFrame.Introduction;
 import harrow.protocol.frame.NodeFrame.Referral;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,8 @@ public final class Directory {
   private final Station station;
   private final Links links;
   private final Neighbours neighbours;
+  private final Introductions introductions;
+  private final Reserves reserves;
   private final Backbone backbone;
   private final BiConsumer<String, Contact> introduce;
   private final LinkedHashMap<String, List<Heard>> claims = new LinkedHashMap<>();
@@ -62,7 +66,9 @@ public final class Directory {
     this.links = links;
     this.introduce = introduce;
     neighbours = new Neighbours(station, links, peers);
-    backbone = new Backbone(station, neighbours);
+    introductions = new Introductions(station, links);
+    reserves = new Reserves(station, links);
+    backbone = new Backbone(station, neighbours, reserves);
   }
 
   /** Says, at each poll, whether this node heads a tree of the group. */
@@ -144,10 +150,26 @@ public final class Directory {
   }
 
   public void onBeacon(Link from, Beacon beacon) {
+    introductions.heardFrom(from);
+    reserves.heardFrom(from);
     backbone.onBeacon(from, beacon);
   }
 
+  public void onIntroduction(Link from, Introduction introduction) {
+    reserves.onIntroduction(from, introduction);
+  }
+
+  public void onRevocation() {
+    backbone.onRevocation();
+  }
+
+  /** Of nodes that this one has been told of, and may never have met. */
+  public Stream<Address> reserveAddresses() {
+    return reserves.addresses();
+  }
+
   public void onReset(Link link) {
+    introductions.onReset(link);
     backbone.onReset(link);
   }
 
@@ -157,6 +179,7 @@ public final class Directory {
 
   public void poll() {
     neighbours.poll();
+    introductions.poll();
     if (backbone.poll()) {
       for (Schedule schedule : mine.values()) {
         schedule.nextUs = Math.min(schedule.nextUs, station.nowUs());

@@ -6,6 +6,7 @@ import harrow.protocol.frame.LeaveFrame.Released;
 import harrow.protocol.frame.NodeFrame.Beacon;
 import harrow.protocol.frame.NodeFrame.Claim;
 import harrow.protocol.frame.NodeFrame.Compare;
+import harrow.protocol.frame.NodeFrame.Introduction;
 import harrow.protocol.frame.NodeFrame.OutageNews;
 import harrow.protocol.frame.NodeFrame.Preamble;
 import harrow.protocol.frame.NodeFrame.Referral;
@@ -79,7 +80,8 @@ public final class Codec {
           Compare.class,
           Revoked.class,
           UplinkNews.class,
-          OutageNews.class);
+          OutageNews.class,
+          Introduction.class);
 
   private static final Map<Class<?>, Integer> TYPES = new HashMap<>();
 
@@ -141,6 +143,7 @@ public final class Codec {
               in.oneOf(Revoked.Why.values()), in.list(Revoked.MAX_STATEMENTS, Reader::blob));
       case 30 -> new UplinkNews(in.number(), in.number(), in.number());
       case 31 -> new OutageNews(in.number(), in.number());
+      case 32 -> new Introduction(in.list(Introduction.MAX_OTHERS, Contact::read));
       default -> throw new MalformedException("unknown frame");
     };
   }

@@ -7,7 +7,7 @@ import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Writer;
 import java.util.List;
 
-/** Frames between any two enrolled nodes, whatever their groups (D1 to D6, R1). */
+/** Frames between any two enrolled nodes, whatever their groups (D1 to D7, R1). */
 public sealed interface NodeFrame extends Frame {
   /** Sends it in place of any of its kind that has not left, so a flood is not passed on (V15). */
   default void postTo(Link link) {
@@ -73,6 +73,16 @@ public sealed interface NodeFrame extends Frame {
     @Override
     public void write(Writer out) {
       out.id(root).number(pulse).flag(toParent);
+    }
+  }
+
+  /** A few of my other neighbours, whom you can turn to if I am lost (D7). */
+  record Introduction(List<Contact> others) implements NodeFrame {
+    public static final int MAX_OTHERS = 4;
+
+    @Override
+    public void write(Writer out) {
+      out.list(others, Contact::write);
     }
   }
 

@@ -154,6 +154,11 @@ public final class Link {
     stream.endHold();
   }
 
+  /** R1: whether the peer has said of every digest in this stream that it lacks nothing of it. */
+  public boolean hasSettledDigests() {
+    return !stream.isHeld();
+  }
+
   /** Keeps the link under watch for a while, for a tree whose longest round trip is that. */
   public void watch(long spanUs) {
     watch.renew(spanUs);
@@ -206,7 +211,7 @@ public final class Link {
   }
 
   /** Whether the peer has lately failed to answer, even if only a single probe. */
-  boolean isSilent() {
+  public boolean isSilent() {
     return down || isSuspect() || (answerAwaited && answerDueUs(LONG_AGO, 0) <= agenda.nowUs());
   }
 

@@ -125,6 +125,10 @@ final class Stream {
     holds = Math.max(0, holds - 1);
   }
 
+  boolean isHeld() {
+    return holds > 0;
+  }
+
   /** What the peer holds back has left this queue, and must be bounded as if it had not (R1). */
   boolean fillsPeersHold() {
     return holds > 0 && addedBytes() - bytesBeforeHold > FLOODED_BYTES;

@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,6 +65,9 @@ public final class RevocationExchange {
   private final BiConsumer<Link, Reader> deliver;
   private final Map<Link, Wait> waits = new LinkedHashMap<>();
 
+  /** The links that have been sent a digest since an operator last handed a revocation in. */
+  private final Set<Link> asked = new LinkedHashSet<>();
+
   /**
    * @param enforce run whenever a revocation has been learned
    * @param deliver given each frame that was held back, in order
@@ -82,8 +86,24 @@ public final class RevocationExchange {
     byte[] digest = known.digest();
     if (digest.length > 0) {
       link.onHoldBegun();
+      asked.add(link);
     }
     return new Preamble(link.contact().address(), digest);
+  }
+
+  /** Sends every peer the digest, which it settles only once it has all that this node knows. */
+  public void askForReceipts() {
+    asked.clear();
+    for (Link link : links.all()) {
+      if (link.isInUse()) {
+        link.send(Codec.encode(preambleFor(link)), Urgency.ROUTINE);
+      }
+    }
+  }
+
+  /** The peers that have shown that they hold every revocation that was handed in here. */
+  public List<String> informed() {
+    return asked.stream().filter(Link::hasSettledDigests).map(Link::name).toList();
   }
 
   /** Keeps a frame for later if the peer's revocations are still awaited, and says if it did. */
@@ -212,6 +232,7 @@ public final class RevocationExchange {
   }
 
   public void onReset(Link link) {
+    asked.remove(link);
     Wait wait = waits.remove(link);
     if (wait != null) {
       wait.held.clear();

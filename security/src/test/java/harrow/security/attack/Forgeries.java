@@ -11,6 +11,7 @@ import harrow.protocol.frame.LeaveFrame.Released;
 import harrow.protocol.frame.NodeFrame.Beacon;
 import harrow.protocol.frame.NodeFrame.Claim;
 import harrow.protocol.frame.NodeFrame.Compare;
+import harrow.protocol.frame.NodeFrame.Introduction;
 import harrow.protocol.frame.NodeFrame.OutageNews;
 import harrow.protocol.frame.NodeFrame.Preamble;
 import harrow.protocol.frame.NodeFrame.Referral;
@@ -93,6 +94,7 @@ final class Forgeries {
             new Beacon(0, 1, false),
             new Claim(GROUP, itself, true),
             new Referral(GROUP, siege.root().name(), List.of(itself)),
+            new Introduction(List.of(itself, siege.root().contact())),
             new SiteName(1, true, "!"),
             new UplinkNews(1, 0, 0),
             new OutageNews(1_000_000, 0),

@@ -1,0 +1,84 @@
+package harrow.protocol.directory;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+
+import harrow.protocol.api.Address;
+import harrow.protocol.frame.NodeFrame.Introduction;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.station.Contact;
+import harrow.protocol.station.Promised;
+import harrow.protocol.station.Station;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Tells each of this node's neighbours of a few others, so that none depends on this node (D7).
+ * They stand in a ring, and each is told of the two on either side, as in Chord's successor lists.
+ */
+final class Introductions {
+  /** By site and address, so that those who are cut off together know of each other. */
+  private static final Comparator<Contact> RING =
+      Comparator.comparing(Contact::site)
+          .thenComparing(Contact::address, Comparator.comparingLong(Address::high))
+          .thenComparing(Contact::address, Comparator.comparingLong(Address::low))
+          .thenComparing(Contact::name);
+
+  private static final int[] STEPS = {1, -1, 2, -2};
+
+  private final Station station;
+  private final Links links;
+
+  /** Whoever has sent a beacon in its present stream, and what it was last told. */
+  private final Map<Link, List<Contact>> told = new LinkedHashMap<>();
+
+  private boolean changed;
+  private long reviewedUs = LONG_AGO;
+
+  Introductions(Station station, Links links) {
+    this.station = station;
+    this.links = links;
+  }
+
+  void heardFrom(Link link) {
+    changed |= told.putIfAbsent(link, List.of()) == null;
+  }
+
+  void onReset(Link link) {
+    changed |= told.remove(link) != null;
+  }
+
+  void poll() {
+    if (!changed || !station.agenda.due(reviewedUs + Promised.FADE_US)) {
+      return;
+    }
+    reviewedUs = station.nowUs();
+    changed = false;
+    List<Link> ring = new ArrayList<>(told.keySet());
+    ring.sort(Comparator.comparing(Link::contact, RING));
+    for (int place = 0; place < ring.size(); place++) {
+      Link link = ring.get(place);
+      List<Contact> others = beside(ring, place);
+      if (told.getOrDefault(link, List.of()).containsAll(others)) {
+        continue;
+      }
+      if (link.isFar() && !links.budget().hasSpare()) {
+        changed = true;
+      } else {
+        told.put(link, others);
+        new Introduction(others).sendTo(link);
+      }
+    }
+  }
+
+  private static List<Contact> beside(List<Link> ring, int place) {
+    List<Contact> others = new ArrayList<>();
+    for (int i = 0; i < Math.min(STEPS.length, ring.size() - 1); i++) {
+      others.add(ring.get(Math.floorMod(place + STEPS[i], ring.size())).contact());
+    }
+    return others;
+  }
+}
