@@ -18,6 +18,8 @@ public record Entry(int sender, long counter, byte[] sealed) {
   /** Roughly what an entry costs in memory beyond its bytes. */
   private static final int OVERHEAD_BYTES = 48;
 
+  public static final int MAX_WEIGHT = MAX_SEALED_BYTES + OVERHEAD_BYTES;
+
   private static final int MAX_IN_FRAME = 4096;
 
   /** Says nothing, and is there only to be acknowledged (O13). No sealed message is empty. */

@@ -6,8 +6,11 @@ import java.util.List;
 
 /** A gap-free stretch of a view's order, still sealed. Positions count from 1. */
 public final class Log {
-  /** Overflow is dropped. Only a sequencer that ignores its own bound can cause it. */
-  private static final long MAX_WEIGHT = 8 << 20;
+  /**
+   * What may be unstable, and as much again for what comes before the next {@link #trim}. Overflow
+   * is dropped, and only a sequencer that ignores its own bound can cause it.
+   */
+  private static final long MAX_WEIGHT = 2L * Sequencer.MAX_UNSTABLE_WEIGHT;
 
   /** A frame of entries stops growing here, since a relay can pass on none of it before all. */
   static final int BATCH_WEIGHT = 2 << 10;
@@ -85,6 +88,18 @@ public final class Log {
       batched += entries.get(count).weight();
     }
     return entries.subList(0, count);
+  }
+
+  /**
+   * Drops the oldest entries, up to that position at most, that the sequencer must have found
+   * stable before it numbered the newest (O8). So no news of stability is needed to make room.
+   */
+  void trim(long upTo) {
+    long position = dropped;
+    for (long rest = weight; rest > Sequencer.MAX_UNSTABLE_WEIGHT && position < upTo; ) {
+      rest -= get(++position).weight();
+    }
+    dropUpTo(position);
   }
 
   void dropUpTo(long position) {

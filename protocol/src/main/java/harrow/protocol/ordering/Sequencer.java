@@ -28,6 +28,9 @@ final class Sequencer {
   private static final int MIN_BACKLOG_WEIGHT = 24 << 10;
   private static final int MAX_BACKLOG_WEIGHT = 4 << 20;
 
+  /** The last message to be numbered may overshoot the backlog. */
+  static final int MAX_UNSTABLE_WEIGHT = MAX_BACKLOG_WEIGHT + Entry.MAX_WEIGHT;
+
   /** Overflow is dropped, and its senders try again. */
   static final int MAX_WAITING_WEIGHT = 5 << 20;
 

@@ -35,6 +35,9 @@ final class Spreader {
   /** Should a courier fail and not say so, this long without any progress is the evidence. */
   private static final long STALLED_US = Promised.SPLIT_US / 2;
 
+  /** On a full uplink it may only be late. But other groups can keep the uplink full for ever. */
+  private static final long BUSY_STALLED_US = 3 * Promised.HEAL_US;
+
   /** A child that waits for no message of its own is told what is stable only to trim its log. */
   private static final long TRIM_US = 2 * SECOND;
 
@@ -123,7 +126,7 @@ final class Spreader {
     if (follower.acknowledged >= follower.entrusted) {
       follower.acknowledgedUs = agenda.nowUs();
     } else if (agenda.due(follower.acknowledgedUs + STALLED_US + 2 * follower.link.longRttUs())
-        && links.budget().hasSpare()) {
+        && (links.budget().hasSpare() || agenda.due(follower.acknowledgedUs + BUSY_STALLED_US))) {
       follower.sent = follower.entrusted = follower.acknowledged;
     }
   }

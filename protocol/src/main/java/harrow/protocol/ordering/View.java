@@ -102,6 +102,7 @@ public final class View {
 
   private void take(StreamFrame.Ordered run, boolean fromParent) {
     if (!isSequencer() && !run.entries().isEmpty()) {
+      log.trim(acknowledgedByMe);
       gaps.add(run.first(), run.entries());
       deliver();
     }
