@@ -271,11 +271,6 @@ public final class Link {
     return path.courierRate();
   }
 
-  /** Whether all that was sent has arrived. */
-  public boolean isDrained() {
-    return stream.isIdle();
-  }
-
   /** Whether a stream has begun in either direction since the last reset. */
   public boolean isInUse() {
     return stream.isInUse();

@@ -14,7 +14,7 @@ final class Upward {
   private final Map<Priority, Backlog> queues = new EnumMap<>(Priority.class);
   private int weight;
 
-  /** Overflow is dropped. The senders' windows keep honest traffic below it. */
+  /** Overflow is dropped. A burst by many senders can cause it. */
   void add(Priority priority, Entry entry) {
     Backlog queue = queues.computeIfAbsent(priority, _ -> new Backlog());
     int others = weight - queue.weight();

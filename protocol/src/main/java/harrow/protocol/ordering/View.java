@@ -158,7 +158,7 @@ public final class View {
    */
   public void poll(@Nullable Link parent, long roundTripUs) {
     admission.setRoundTrip(roundTripUs);
-    if (resubmitting || ((parent == null || parent.isDrained()) && pending.isStuck())) {
+    if (resubmitting || pending.isStuck()) {
       resubmitting = false;
       pending.forEachUnordered(this::submit);
     }
