@@ -47,6 +47,14 @@ final class Follower {
     this.sent = sent;
   }
 
+  /** It has had these by another way, and any of them may be its subtree's own. */
+  void skipTo(long position) {
+    if (sent < position) {
+      sent = position;
+      awaited = Math.max(awaited, position);
+    }
+  }
+
   void advance(List<Entry> batch) {
     for (int i = 0; i < batch.size(); i++) {
       sent++;

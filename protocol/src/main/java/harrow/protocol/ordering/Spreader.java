@@ -93,7 +93,7 @@ final class Spreader {
     }
     boolean behind = false;
     for (Follower follower : followers.all()) {
-      follower.sent = Math.max(follower.sent, log.start());
+      follower.skipTo(log.start());
       while (!follower.link.isFar() && isHungry(follower)) {
         List<Entry> batch = log.batch(follower.sent, end);
         send(follower, batch, frames.computeIfAbsent(follower.sent, after -> encode(after, batch)));

@@ -16,7 +16,7 @@ public abstract class Endpoint implements Network.Host, Links.Listener, Effects 
   public final Station station;
   protected final Contact peer;
   private final Network network;
-  private final Links links;
+  public final Links links;
 
   protected Endpoint(Network network, Identity identity, Contact me, Contact peer, long seed) {
     this.network = network;
