@@ -120,7 +120,9 @@ public final class Outbox {
       return;
     }
     Obstacle obstacle = open == null ? Obstacle.REKEY : obstacleTo(send, line, open);
-    if (open != null && obstacle == null) {
+    if (obstacle == null && !fresh && station.nowUs() > entry.untilUs) {
+      refuse(send, "hold_ms ran out before it could go out");
+    } else if (open != null && obstacle == null) {
       open.send(send);
     } else if (obstacle != null && station.agenda.due(entry.untilUs)) {
       refuse(send, obstacle.words + ", and hold_ms ran out");
