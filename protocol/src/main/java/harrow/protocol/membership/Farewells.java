@@ -1,5 +1,6 @@
 package harrow.protocol.membership;
 
+import harrow.crypto.Credential;
 import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
 import harrow.protocol.frame.TreeFrame.Report;
@@ -9,6 +10,7 @@ import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,7 +19,26 @@ import java.util.Set;
 final class Farewells {
   private static final int VIEWS_REMEMBERED = 4;
 
+  /** Far more than can leave in the life of one attempt. Overflow forgets the oldest. */
+  private static final int LEAVERS_REMEMBERED = 1024;
+
+  /** A membership that has ended, by its device's own word. */
+  private record Ended(String name, long generation, long incarnation) {
+    int placeIn(Roster roster) {
+      int place = roster.indexOf(name);
+      return place >= 0
+              && roster.get(place).generation() == generation
+              && roster.get(place).incarnation() == incarnation
+          ? place
+          : -1;
+    }
+  }
+
   private final Views views;
+
+  /** An attempt that one of these answered may come to us long after we have seen it off. */
+  private final LinkedHashSet<Ended> ended = new LinkedHashSet<>();
+
   private final Map<Link, Gone> leavers = new LinkedHashMap<>();
 
   private record Past(Roster roster, BitSet leavers) {
@@ -37,6 +58,12 @@ final class Farewells {
   }
 
   void onGone(Link from, Gone gone) {
+    if (from.credential() instanceof Credential proved) {
+      ended.add(new Ended(from.name(), proved.generation(), gone.incarnation()));
+      if (ended.size() > LEAVERS_REMEMBERED) {
+        ended.removeFirst();
+      }
+    }
     leavers.put(from, gone);
     review();
   }
@@ -81,6 +108,7 @@ final class Farewells {
       }
     }
     recent.values().forEach(past -> endIfListed(past, succession.next()));
+    views.noteDeparted(endedIn(succession.next().roster()));
     review();
   }
 
@@ -94,6 +122,17 @@ final class Farewells {
         views.end();
       }
     }
+  }
+
+  private BitSet endedIn(Roster roster) {
+    BitSet places = new BitSet();
+    for (Ended leaver : ended) {
+      int place = leaver.placeIn(roster);
+      if (place >= 0) {
+        places.set(place);
+      }
+    }
+    return places;
   }
 
   /** The members of a past view that have left, or have come to one that is without the leaver. */
