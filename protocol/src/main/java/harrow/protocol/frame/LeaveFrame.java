@@ -19,7 +19,7 @@ public sealed interface LeaveFrame extends Frame.ForGroup {
     }
   }
 
-  /** My view is without you, and these members of your last one have stopped sending in it. */
+  /** I will never send in that view, your last, and nor will these other members of it. */
   record Released(String group, long view, BitSet stopped) implements LeaveFrame {
     @Override
     public void write(Writer out) {

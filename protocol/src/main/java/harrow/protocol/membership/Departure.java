@@ -3,7 +3,6 @@ package harrow.protocol.membership;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
-import harrow.protocol.frame.TreeFrame.Absent;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.ordering.View;
@@ -57,22 +56,28 @@ final class Departure {
     int index = last.placeOfDevice(from);
     if (index >= 0 && frame instanceof Released released) {
       if (released.view() == gone.view()) {
+        onStopped(from, index);
         unconfirmed.andNot(released.stopped());
-        carriers.remove(from);
       }
-    } else if (index >= 0 && isGone(index, frame)) {
-      // It is not a member either, so it sends nothing, and someone else must carry our news.
-      if (unconfirmed.get(index)) {
-        unconfirmed.clear(index);
-        askUs = agenda.nowUs();
-      }
+    } else if (index >= 0
+        && frame instanceof Gone other
+        && other.incarnation() == roster.get(index).incarnation()) {
+      onStopped(from, index);
       if (unasked.get(index)) {
         ask(from);
       }
-      carriers.remove(from);
     } else {
       Group.turnAway(from, frame);
     }
+  }
+
+  /** It has had its say, so someone else must speak for the rest. */
+  private void onStopped(Link member, int index) {
+    if (unconfirmed.get(index)) {
+      unconfirmed.clear(index);
+      askUs = agenda.nowUs();
+    }
+    carriers.remove(member);
   }
 
   /** Returns whether the leave is confirmed. */
@@ -92,12 +97,6 @@ final class Departure {
     }
     carriers.forEach(link -> link.watch(Promised.LONGEST_RTT_US));
     return unconfirmed.isEmpty();
-  }
-
-  private boolean isGone(int index, Frame frame) {
-    return frame instanceof Gone other
-        ? other.incarnation() == roster.get(index).incarnation()
-        : frame instanceof Absent && !unasked.get(index);
   }
 
   private void ask(Link link) {

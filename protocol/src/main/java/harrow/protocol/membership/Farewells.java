@@ -41,7 +41,12 @@ final class Farewells {
 
   private final Map<Link, Gone> leavers = new LinkedHashMap<>();
 
-  private record Past(Roster roster, BitSet leavers) {
+  /**
+   * A view that has ended here.
+   *
+   * @param movers those who answered, from that view, the roll call that ended it
+   */
+  private record Past(Roster roster, BitSet movers, BitSet leavers) {
     void note(BitSet more) {
       leavers.or(more.get(0, roster.size()));
     }
@@ -100,7 +105,7 @@ final class Farewells {
   void onInstalled(Views.Succession succession) {
     View old = succession.old();
     if (old != null) {
-      Past past = new Past(old.roster(), new BitSet());
+      Past past = new Past(old.roster(), succession.movers(), new BitSet());
       past.note(succession.departed());
       recent.put(old.id(), past);
       if (recent.size() > VIEWS_REMEMBERED) {
@@ -135,13 +140,17 @@ final class Farewells {
     return places;
   }
 
-  /** The members of a past view that have left, or have come to one that is without the leaver. */
-  private BitSet stoppedIn(long view, View current) {
+  /**
+   * The members of a past view that came from it with us, or have left. To be listed in a later
+   * view shows nothing: one may have answered for that first, and installed the past view since.
+   */
+  private BitSet stoppedIn(long view) {
     Past past = recent.get(view);
     if (past == null) {
       return new BitSet();
     }
-    BitSet stopped = past.roster.placesOf(current.roster().members());
+    BitSet stopped = endedIn(past.roster);
+    stopped.or(past.movers);
     recent.values().forEach(other -> stopped.or(past.roster.placesOf(other.departed())));
     return stopped;
   }
@@ -163,8 +172,7 @@ final class Farewells {
             return false;
           }
           if (open) {
-            new Released(gone.group(), gone.view(), stoppedIn(gone.view(), view))
-                .sendTo(leaver.getKey());
+            new Released(gone.group(), gone.view(), stoppedIn(gone.view())).sendTo(leaver.getKey());
           }
           return open;
         });

@@ -23,6 +23,7 @@ import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Station;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -76,9 +77,11 @@ public final class Group {
     if (frame instanceof TreeFrame.Hello
         || frame instanceof TreeFrame.Attach
         || frame instanceof TreeFrame.Lead
-        || frame instanceof RollCallFrame.Call
-        || frame instanceof LeaveFrame.Gone) {
+        || frame instanceof RollCallFrame.Call) {
       new Absent(frame.group()).sendTo(from);
+    } else if (frame instanceof LeaveFrame.Gone gone) {
+      // It names the view, so that it cannot be taken for an answer to any later leave.
+      new LeaveFrame.Released(gone.group(), gone.view(), new BitSet()).sendTo(from);
     }
   }
 

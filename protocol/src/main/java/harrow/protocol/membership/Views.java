@@ -27,9 +27,10 @@ final class Views {
   /**
    * A view was installed.
    *
+   * @param movers the members of the old view that answered from it
    * @param departed the members of the old view that the terms, or this member, know to have left
    */
-  record Succession(@Nullable View old, View next, BitSet departed) {}
+  record Succession(@Nullable View old, View next, BitSet movers, BitSet departed) {}
 
   private final View.Context context;
   private final Station station;
@@ -176,7 +177,8 @@ final class Views {
             cause.name().toLowerCase(Locale.ROOT)));
     next.throttle(throttled);
     next.resume();
-    return new Succession(old, next, leavers);
+    return new Succession(
+        old, next, old == null ? new BitSet() : old.roster().placesOf(movers), leavers);
   }
 
   void poll() {

@@ -1,0 +1,85 @@
+package harrow.security.mesh;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Event;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RollCallFrame.Call;
+import harrow.protocol.frame.TreeFrame.Absent;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** B1: after a confirmed leave nobody seals in the leaver's last view. Frames are only late. */
+class ConfirmedLeaveTest {
+  /** A slow roll call lists a member that answered it before the leaver's last view was made. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void beingListedInALaterViewProvesNothing(int seed) {
+    Mesh mesh = new Mesh(seed);
+    List<Host> hosts = mesh.sites(6, 1, 5 * SECOND);
+    Host root = hosts.get(0);
+    Host head = hosts.get(2);
+    Host sender = hosts.get(3);
+    Host leaver = hosts.get(4);
+    Implant slow = new Implant(hosts.get(1));
+    List<Frame> late = new ArrayList<>();
+    slow.tamper((from, frame) ->
+        from.equals(root.name()) && (frame instanceof Call || !late.isEmpty()) && late.add(frame)
+            ? List.of()
+            : List.of(frame));
+    mesh.sever(root, head);
+    mesh.sever(root, leaver);
+    hosts.get(5).leave(GROUP);
+    mesh.runFor(50 * MS);
+    mesh.split(List.of(head, sender, leaver));
+    mesh.awaitView(3 * SECOND, List.of(head, sender, leaver));
+    String lastView = leaver.view(GROUP).view();
+
+    // The split heals while that roll call is open. The sender has taken it, and so declines it.
+    mesh.heal();
+    mesh.await(3 * SECOND, "the call reaches the head", () -> head.view(GROUP) == null);
+    leaver.leave(GROUP);
+    mesh.runFor(50 * MS);
+    mesh.split(List.of(sender));
+    slow.tamper((_, frame) -> List.of(frame));
+    late.forEach(frame -> slow.hear(root, frame));
+
+    assertTrueEnding(mesh, leaver, sender, lastView);
+  }
+
+  /** It was said before the sender joined, and has lain in a stalled link since. */
+  @Test
+  void norDoesAnOldWordThatAMemberIsAbsent() {
+    Mesh mesh = new Mesh(1);
+    List<Host> hosts = mesh.group("ana", "bo");
+    Host sender = hosts.getFirst();
+    Host leaver = hosts.getLast();
+    mesh.runFor(SECOND);
+    String lastView = leaver.view(GROUP).view();
+
+    mesh.split(List.of(sender));
+    leaver.leave(GROUP);
+    mesh.runFor(50 * MS);
+    new Implant(leaver).hear(sender, new Absent(GROUP));
+
+    assertTrueEnding(mesh, leaver, sender, lastView);
+  }
+
+  private static void assertTrueEnding(Mesh mesh, Host leaver, Host sender, String lastView) {
+    mesh.await(6 * SECOND, "the leave ends", () -> !leaver.isIn(GROUP));
+    boolean confirmed = leaver.all(Event.Left.class).getFirst().confirmed();
+    boolean stillThere = sender.view(GROUP) != null && sender.view(GROUP).view().equals(lastView);
+    sender.send(GROUP, "not for the leaver");
+
+    assertThat(confirmed && stillThere && sender.count(Counter.MESSAGES_SENT) > 0)
+        .as("the leave was confirmed, and then a message was sealed in the leaver's last view")
+        .isFalse();
+  }
+}
