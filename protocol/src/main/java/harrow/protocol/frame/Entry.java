@@ -1,6 +1,7 @@
 package harrow.protocol.frame;
 
 import harrow.protocol.api.Payload;
+import harrow.protocol.keytree.Witness;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
@@ -49,12 +50,17 @@ public record Entry(int sender, long counter, byte[] sealed) {
   }
 
   static List<Entry> readAll(Reader in) {
-    return in.list(MAX_IN_FRAME, Entry::read);
+    return in.list(MAX_IN_FRAME, each -> read(each, MAX_SEALED_BYTES));
   }
 
-  private static Entry read(Reader in) {
+  /** Those of a tail, which have a tag more (V16). */
+  static List<Entry> readTagged(Reader in) {
+    return in.list(MAX_IN_FRAME, each -> read(each, MAX_SEALED_BYTES + Witness.TAG_BYTES));
+  }
+
+  private static Entry read(Reader in, int maxBytes) {
     Entry entry = new Entry(in.upTo(Roster.MAX_MEMBERS), in.number(), in.blob());
-    MalformedException.require(entry.sealed.length <= MAX_SEALED_BYTES, "message too long");
+    MalformedException.require(entry.sealed.length <= maxBytes, "message too long");
     return entry;
   }
 }

@@ -167,7 +167,7 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
     }
   }
 
-  /** Some of the messages that were asked for, still sealed. */
+  /** Some of the messages that were asked for, still sealed, and each with a tag (V16). */
   record Tail(String group, long attempt, long view, long first, List<Entry> entries)
       implements RollCallFrame {
     @Override
@@ -176,7 +176,7 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
     }
 
     static Tail read(String group, Reader in) {
-      return new Tail(group, in.id(), in.id(), in.number(), Entry.readAll(in));
+      return new Tail(group, in.id(), in.id(), in.number(), Entry.readTagged(in));
     }
   }
 }

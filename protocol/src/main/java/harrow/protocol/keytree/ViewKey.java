@@ -8,7 +8,7 @@ import java.util.HexFormat;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** What is kept of a view's key: the cipher for its messages, and two one-way names for it (K5). */
+/** What is kept of a view's key: its messages' cipher, its witness, and two one-way names (K5). */
 public final class ViewKey {
   private static final byte[] NOTHING = {};
   private static final int KEY_ID_BYTES = 16;
@@ -16,6 +16,7 @@ public final class ViewKey {
   private final byte[] commitment;
   private final String keyId;
   private final Aead cipher;
+  private final Witness witness;
   private final Audit.@Nullable Place place;
   private long sealed;
 
@@ -27,6 +28,7 @@ public final class ViewKey {
     Secret messages = key.derive("harrow messages");
     cipher = new Aead(messages);
     messages.erase();
+    witness = new Witness(key);
     key.erase();
   }
 
@@ -74,7 +76,16 @@ public final class ViewKey {
     return authentic ? Optional.of(plain) : Optional.empty();
   }
 
-  public void erase() {
+  public Witness witness() {
+    return witness;
+  }
+
+  public void eraseCipher() {
     cipher.erase();
+  }
+
+  public void erase() {
+    eraseCipher();
+    witness.erase();
   }
 }

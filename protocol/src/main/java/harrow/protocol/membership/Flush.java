@@ -5,8 +5,10 @@ import harrow.protocol.frame.RollCallFrame.Fetch;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.frame.RollCallFrame.Tail;
+import harrow.protocol.keytree.Witness;
 import harrow.protocol.link.Link;
 import harrow.protocol.ordering.Log;
+import harrow.protocol.ordering.Tails;
 import harrow.protocol.ordering.View;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
@@ -37,7 +39,11 @@ final class Flush {
     final Map<Link, Feed> feeds = new LinkedHashMap<>();
     @Nullable Link asked;
 
-    Source(Holding holding, Log held) {
+    /** Null if this member was not in that view, and only passes on what others have tagged. */
+    final @Nullable Witness witness;
+
+    Source(Holding holding, Log held, @Nullable Witness witness) {
+      this.witness = witness;
       this.holding = holding;
       this.held = held;
     }
@@ -94,8 +100,11 @@ final class Flush {
     progressUs = agenda.nowUs();
     for (Origin origin : origins) {
       Holding holding = origin.holding();
-      Log log = mine != null && mine.id() == holding.view() ? mine.log() : new Log(holding.floor());
-      byView.put(holding.view(), new Source(holding, log));
+      byView.put(
+          holding.view(),
+          mine != null && mine.id() == holding.view()
+              ? new Source(holding, mine.log(), mine.witness())
+              : new Source(holding, new Log(holding.floor()), null));
     }
     if (mine != null) {
       mine.followers().retain(link -> rollCall.sizeBelow(link) > 0);
@@ -173,7 +182,11 @@ final class Flush {
     if (source != null && source.asked == from && fetchedWeight < MAX_FETCHED_WEIGHT) {
       fetchedWeight += Entry.weightOf(tail.entries());
       source.fetched = source.fetched != null ? source.fetched : new Log(tail.first() - 1);
-      source.fetched.extend(tail.first(), tail.entries());
+      source.fetched.extend(
+          tail.first(),
+          source.witness == null
+              ? tail.entries()
+              : Tails.check(source.witness, tail.first(), tail.entries()));
     }
   }
 
@@ -212,7 +225,9 @@ final class Flush {
     for (List<Entry> batch = source.batchAfter(feed.sent);
         !batch.isEmpty() && !link.isFlooded();
         batch = source.batchAfter(feed.sent)) {
-      new Tail(group, attempt, source.holding.view(), feed.sent + 1, batch).sendTo(link);
+      long first = feed.sent + 1;
+      List<Entry> tagged = source.witness == null ? batch : Tails.tag(source.witness, first, batch);
+      new Tail(group, attempt, source.holding.view(), first, tagged).sendTo(link);
       feed.sent += batch.size();
     }
   }

@@ -37,6 +37,10 @@ final class Views {
   private final String group;
   private @Nullable View current;
   private @Nullable View previous;
+
+  /** The view before the current one, for as long as its witness is kept (K9). */
+  private @Nullable View retired;
+
   private boolean open;
   private boolean throttled;
   private BitSet departed = new BitSet();
@@ -146,13 +150,15 @@ final class Views {
     settle(movers);
     if (old != null) {
       old.deliverUpTo(origin.holding().cut());
-      old.erase();
+      old.retire();
       next.follow(old);
       aftermath = new Aftermath(old);
       aftermath.settle(origin.holding().floor(), movers);
     }
     BitSet leavers = (BitSet) departed.clone();
     leavers.or(origin.holding().departed());
+    forgetRetired();
+    retired = old;
     previous = old;
     current = next;
     open = true;
@@ -205,6 +211,13 @@ final class Views {
     if (current != null) {
       new Aftermath(current).settle(Long.MAX_VALUE, List.of());
       current.erase();
+    }
+    forgetRetired();
+  }
+
+  private void forgetRetired() {
+    if (retired != null) {
+      retired.erase();
     }
   }
 

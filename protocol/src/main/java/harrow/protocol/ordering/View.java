@@ -12,6 +12,7 @@ import harrow.protocol.api.Send;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.keytree.ViewKey;
+import harrow.protocol.keytree.Witness;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Roster;
@@ -315,10 +316,19 @@ public final class View {
     throttled = on;
   }
 
-  /** Erases the key. The sealed log stays, for those who have yet to reach the cut. */
+  /** Erases the cipher. The sealed log and the witness stay, for those who are short of the cut. */
+  public void retire() {
+    delivering = false;
+    key.eraseCipher();
+  }
+
   public void erase() {
     delivering = false;
     key.erase();
+  }
+
+  public Witness witness() {
+    return key.witness();
   }
 
   public long acknowledged() {

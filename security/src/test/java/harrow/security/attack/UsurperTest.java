@@ -12,6 +12,7 @@ import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Fetch;
 import harrow.protocol.frame.RollCallFrame.Tail;
+import harrow.protocol.ordering.Tails;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.security.mesh.Host;
@@ -65,7 +66,7 @@ class UsurperTest {
   void askingAgainAndAgainDrawsATailOnce() {
     usurper.seize(Cause.MERGE);
     usurper.say(usurper.install(2));
-    usurper.say(new Tail(GROUP, ATTEMPT, usurper.view, 1, JUNK));
+    usurper.say(trueTail());
 
     for (long after : new long[] {0, 1, 0, (1L << 56) - 1, 0, 0}) {
       usurper.say(new Fetch(GROUP, ATTEMPT, usurper.view, after));
@@ -94,7 +95,7 @@ class UsurperTest {
     if (revoked) {
       victim.revoke(siege.mesh.ca.revoke(listed.name()).encode());
     }
-    usurper.say(new Tail(GROUP, ATTEMPT, usurper.view, 1, JUNK));
+    usurper.say(trueTail());
 
     assertThat(usurper.victimHasInstalled()).isEqualTo(!revoked);
   }
@@ -104,7 +105,7 @@ class UsurperTest {
     Stowaway third = new Stowaway(siege.mesh, "third");
     usurper.seize(Cause.MERGE);
     usurper.say(usurper.install(1));
-    Tail tail = new Tail(GROUP, ATTEMPT, usurper.view, 1, JUNK);
+    Tail tail = trueTail();
     Fetch fetch = new Fetch(GROUP, ATTEMPT, usurper.view, 0);
     third.hand.say(victim, tail);
     third.hand.say(victim, fetch);
@@ -115,5 +116,10 @@ class UsurperTest {
     assertThat(usurper.victimHasInstalled()).isTrue();
     assertThat(siege.sentToIntruder).hasAtLeastOneElementOfType(Tail.class);
     assertThat(third.received).noneMatch(Tail.class::isInstance);
+  }
+
+  /** As if a member of the view had served it. */
+  private Tail trueTail() {
+    return new Tail(GROUP, ATTEMPT, usurper.view, 1, Tails.tag(siege.view.witness(), 1, JUNK));
   }
 }
