@@ -54,7 +54,6 @@ enum Fault {
 
   SKIPPED_FLUSH(
       List.of(Promise.ONE_ORDER),
-      new Edit("protocol.membership.Views", "old.deliverUpTo(origin.holding().cut());", ""),
       new Edit("protocol.membership.Rekey", "old.catchUp(ready.origin().holding().cut())", "true")),
 
   HELD_MESSAGE_UNDER_THE_OLD_KEY(

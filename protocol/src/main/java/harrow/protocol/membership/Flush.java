@@ -5,7 +5,6 @@ import harrow.protocol.frame.RollCallFrame.Fetch;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.frame.RollCallFrame.Tail;
-import harrow.protocol.keytree.Witness;
 import harrow.protocol.link.Link;
 import harrow.protocol.ordering.Log;
 import harrow.protocol.ordering.Tails;
@@ -32,49 +31,24 @@ final class Flush {
   private static final class Source {
     final Holding holding;
 
-    /** What has come as the view's own traffic, and what the attempt has fetched to follow that. */
-    final Log held;
+    /** Null if this member was not in that view, and only passes on what others have tagged. */
+    final @Nullable View view;
 
-    @Nullable Log fetched;
-    final Map<Link, Feed> feeds = new LinkedHashMap<>();
+    final Log log;
+
+    /** The neighbours that are sent tails, and how far each has been served. */
+    final Map<Link, Long> served = new LinkedHashMap<>();
+
     @Nullable Link asked;
 
-    /** Null if this member was not in that view, and only passes on what others have tagged. */
-    final @Nullable Witness witness;
-
-    Source(Holding holding, Log held, @Nullable Witness witness) {
-      this.witness = witness;
+    Source(Holding holding, @Nullable View view) {
       this.holding = holding;
-      this.held = held;
+      this.view = view;
+      log = view == null ? new Log(holding.floor()) : view.log();
     }
 
     long end() {
-      boolean joined = fetched != null && fetched.start() <= held.end();
-      return Math.min(holding.cut(), Math.max(held.end(), joined ? fetchedEnd() : 0));
-    }
-
-    long fetchedEnd() {
-      return fetched == null ? 0 : Math.min(holding.cut(), fetched.end());
-    }
-
-    /** Empty if the message after that position is not here yet. */
-    List<Entry> batchAfter(long position) {
-      if (fetched != null && position >= fetched.start() && position < fetchedEnd()) {
-        return fetched.batch(position, fetchedEnd());
-      }
-      long heldEnd = Math.min(holding.cut(), held.end());
-      return position < heldEnd ? held.batch(position, heldEnd) : List.of();
-    }
-  }
-
-  /** What one neighbour is sent of an old view. A follower needs only what we have fetched. */
-  private static final class Feed {
-    final boolean follows;
-    long sent;
-
-    Feed(long after, boolean follows) {
-      this.follows = follows;
-      sent = after;
+      return Math.min(holding.cut(), log.end());
     }
   }
 
@@ -84,7 +58,7 @@ final class Flush {
   private final @Nullable Link caller;
   private final List<RollCall.Branch> branches;
   private final Map<Long, Source> byView = new HashMap<>();
-  private final @Nullable View mine;
+
   private int fetchedWeight;
   private long progress;
   private long progressUs;
@@ -93,7 +67,7 @@ final class Flush {
   Flush(Agenda agenda, String group, RollCall rollCall, List<Origin> origins, @Nullable View mine) {
     this.agenda = agenda;
     this.group = group;
-    this.mine = mine;
+
     attempt = rollCall.attempt();
     caller = rollCall.caller();
     branches = rollCall.branches();
@@ -102,11 +76,10 @@ final class Flush {
       Holding holding = origin.holding();
       byView.put(
           holding.view(),
-          mine != null && mine.id() == holding.view()
-              ? new Source(holding, mine.log(), mine.witness())
-              : new Source(holding, new Log(holding.floor()), null));
+          new Source(holding, mine != null && mine.id() == holding.view() ? mine : null));
     }
     if (mine != null) {
+      fetchedWeight = mine.fetchedWeight();
       mine.followers().retain(link -> rollCall.sizeBelow(link) > 0);
     }
     branches.forEach(this::anticipate);
@@ -117,10 +90,10 @@ final class Flush {
   private void anticipate(RollCall.Branch branch) {
     for (Holding held : branch.holdings()) {
       Source source = byView.get(held.view());
-      if (source != null && held.cut() < source.holding.cut()) {
-        boolean follows =
-            mine != null && mine.id() == held.view() && mine.followers().includes(branch.link());
-        source.feeds.put(branch.link(), new Feed(source.holding.floor(), follows));
+      if (source != null
+          && held.cut() < source.holding.cut()
+          && (source.view == null || !source.view.followers().includes(branch.link()))) {
+        source.served.put(branch.link(), source.holding.floor());
       }
     }
   }
@@ -143,7 +116,7 @@ final class Flush {
       source.asked = holderOf(source.holding);
       // The caller has seen from our answer what we lack, and sends it unasked.
       if (source.asked != null && source.asked != caller) {
-        new Fetch(group, attempt, view, source.held.end()).sendTo(source.asked);
+        new Fetch(group, attempt, view, source.log.end()).sendTo(source.asked);
       }
     }
     return false;
@@ -155,7 +128,7 @@ final class Flush {
    */
   boolean hasStalled(long view, long roundTripUs, boolean called) {
     Source source = byView.get(view);
-    long got = source == null ? 0 : source.held.carried() + fetchedWeight;
+    long got = source == null ? 0 : source.log.carried() + fetchedWeight;
     if (got > progress) {
       progress = got;
       progressUs = agenda.nowUs();
@@ -173,7 +146,7 @@ final class Flush {
   void onFetch(Link from, Fetch fetch) {
     Source source = byView.get(fetch.view());
     if (source != null && from == caller) {
-      source.feeds.putIfAbsent(from, new Feed(fetch.after(), false));
+      source.served.putIfAbsent(from, fetch.after());
     }
   }
 
@@ -181,55 +154,34 @@ final class Flush {
     Source source = byView.get(tail.view());
     if (source != null && source.asked == from && fetchedWeight < MAX_FETCHED_WEIGHT) {
       fetchedWeight += Entry.weightOf(tail.entries());
-      source.fetched = source.fetched != null ? source.fetched : new Log(tail.first() - 1);
-      source.fetched.extend(
-          tail.first(),
-          source.witness == null
-              ? tail.entries()
-              : Tails.check(source.witness, tail.first(), tail.entries()));
-    }
-  }
-
-  /**
-   * Adds what was fetched to the view's own log. Not before the install is certain: it came from
-   * members of the new view, who need not have been members of the old. For the same reason it is
-   * never fed to followers as the view's own traffic.
-   */
-  void handOver(long view) {
-    Source source = byView.get(view);
-    if (source == null || mine == null) {
-      return;
-    }
-    mine.spreadNoFurtherThan(Math.min(source.holding.cut(), source.held.end()));
-    while (source.held.end() < source.holding.cut()) {
-      source.held.force(source.batchAfter(source.held.end()));
+      if (source.view == null) {
+        source.log.extend(tail.first(), tail.entries());
+      } else {
+        source.view.takeTail(tail.first(), tail.entries());
+      }
     }
   }
 
   /** Passes on what has come so far, so that the hops of a long tail overlap. */
   void serve() {
     for (Source source : byView.values()) {
-      if (!source.feeds.isEmpty()) {
+      if (!source.served.isEmpty()) {
         reach(source.holding.view());
-        source.feeds.forEach((link, feed) -> serve(source, link, feed));
+        source.served.replaceAll((link, sent) -> serve(source, link, sent));
       }
     }
   }
 
-  private void serve(Source source, Link link, Feed feed) {
-    if (feed.follows && source.fetched == null) {
-      return;
+  private long serve(Source source, Link link, long after) {
+    long sent = Math.max(after, source.log.start());
+    while (sent < source.end() && !link.isFlooded()) {
+      List<Entry> batch = source.log.batch(sent, source.end());
+      List<Entry> tagged =
+          source.view == null ? batch : Tails.tag(source.view.witness(), sent + 1, batch);
+      new Tail(group, attempt, source.holding.view(), sent + 1, tagged).sendTo(link);
+      sent += batch.size();
     }
-    long start = feed.follows && source.fetched != null ? source.fetched.start() : 0;
-    feed.sent = Math.max(feed.sent, Math.max(start, source.held.start()));
-    for (List<Entry> batch = source.batchAfter(feed.sent);
-        !batch.isEmpty() && !link.isFlooded();
-        batch = source.batchAfter(feed.sent)) {
-      long first = feed.sent + 1;
-      List<Entry> tagged = source.witness == null ? batch : Tails.tag(source.witness, first, batch);
-      new Tail(group, attempt, source.holding.view(), first, tagged).sendTo(link);
-      feed.sent += batch.size();
-    }
+    return sent;
   }
 
   private @Nullable Link holderOf(Holding wanted) {

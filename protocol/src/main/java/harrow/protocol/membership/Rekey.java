@@ -232,7 +232,7 @@ final class Rekey {
         return;
       }
       phase = phase.afterFlush();
-      flush.handOver(views.id());
+
       host.onInstalled(views.install(ready.view(), ready.origin(), ready.cause()));
       for (Tree.Child child : tree.children()) {
         // A lead that went out during the fetch named the old view, and must be put right.
@@ -303,7 +303,7 @@ final class Rekey {
     return new Flushing(view, origin, current.cause());
   }
 
-  /** O9. An attempt that may fetch no more fails, and the next starts with nothing. */
+  /** O9. An attempt that may fetch no more fails. */
   void ration() {
     sated = station.tails.isOverdrawnBy(flush == null ? 0 : flush.fetchedWeight());
     if (coming() instanceof View view && station.backlogs.isOverdrawnBy(view.weight())) {

@@ -139,7 +139,7 @@ final class Views {
     return mine;
   }
 
-  /** V9: delivers up to the cut, which must be held, and moves on. */
+  /** V9: moves on. All up to the cut must have been delivered. */
   Succession install(View next, Origin origin, Cause cause) {
     end();
     View old = current;
@@ -149,7 +149,7 @@ final class Views {
     // Whoever comes with us from the current view had installed it.
     settle(movers);
     if (old != null) {
-      old.deliverUpTo(origin.holding().cut());
+      old.spreadNoFurtherThan(origin.holding().cut());
       old.retire();
       next.follow(old);
       aftermath = new Aftermath(old);

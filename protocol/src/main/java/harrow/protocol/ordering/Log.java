@@ -52,14 +52,6 @@ public final class Log {
     return entries.add(entry);
   }
 
-  /** Appends entries that are about to be delivered, whatever the bound. */
-  public void force(List<Entry> run) {
-    for (Entry entry : run) {
-      weight += entry.weight();
-      entries.add(entry);
-    }
-  }
-
   long weight() {
     return weight;
   }

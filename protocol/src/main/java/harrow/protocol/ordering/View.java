@@ -58,6 +58,7 @@ public final class View {
   private boolean throttled;
   private boolean ending;
   private long spreadUpTo = Long.MAX_VALUE;
+  private int fetchedWeight;
   private long delivered;
   private long acknowledgedByMe;
   private long seq;
@@ -110,6 +111,19 @@ public final class View {
     if (fromParent) {
       stable = Math.max(stable, Math.min(run.stable(), acknowledgedByMe));
     }
+  }
+
+  /** V16: throws unless a member of this view has served them. They are then as good as any. */
+  public void takeTail(long first, List<Entry> tagged) {
+    long before = log.carried();
+    log.trim(acknowledgedByMe);
+    gaps.add(first, Tails.check(witness(), first, tagged));
+    fetchedWeight += (int) (log.carried() - before);
+  }
+
+  /** Of what flushes have added to the log. It stays there if they fail. */
+  public int fetchedWeight() {
+    return fetchedWeight;
   }
 
   public void onReset(Link link) {
@@ -274,13 +288,6 @@ public final class View {
       station.agenda.soon();
     }
     return delivered >= reach;
-  }
-
-  public void deliverUpTo(long position) {
-    while (delivered < position) {
-      deliverNext();
-    }
-    acknowledge();
   }
 
   private void deliverNext() {
