@@ -40,6 +40,7 @@ final class Flush {
     final Map<Link, Long> served = new LinkedHashMap<>();
 
     @Nullable Link asked;
+    boolean fetching;
 
     Source(Holding holding, @Nullable View view) {
       this.holding = holding;
@@ -114,10 +115,13 @@ final class Flush {
     }
     if (source.asked == null) {
       source.asked = holderOf(source.holding);
-      // The caller has seen from our answer what we lack, and sends it unasked.
-      if (source.asked != null && source.asked != caller) {
-        new Fetch(group, attempt, view, source.log.end()).sendTo(source.asked);
-      }
+    }
+    // The caller has seen from our answer what we lack, and sends it unasked. But it does not send
+    // again what it has fed us and we have dropped.
+    boolean mustAsk = source.asked != caller || (source.view != null && source.view.hasDropped());
+    if (mustAsk && !source.fetching && source.asked != null) {
+      source.fetching = true;
+      new Fetch(group, attempt, view, source.log.end()).sendTo(source.asked);
     }
     return false;
   }
@@ -145,7 +149,8 @@ final class Flush {
 
   void onFetch(Link from, Fetch fetch) {
     Source source = byView.get(fetch.view());
-    if (source != null && from == caller) {
+    if (source != null
+        && (from == caller || branches.stream().anyMatch(each -> each.link() == from))) {
       source.served.putIfAbsent(from, fetch.after());
     }
   }

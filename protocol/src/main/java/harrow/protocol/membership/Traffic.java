@@ -51,7 +51,9 @@ final class Traffic {
       if (edge != null && frame instanceof StreamFrame.Ordered run) {
         edge.hasSent(run);
       }
-    } else if (view == null && frame instanceof StreamFrame.Ack ack) {
+    } else if (view != null) {
+      view.noteDropped();
+    } else if (frame instanceof StreamFrame.Ack ack) {
       keepEarly(tree.child(from), ack);
     }
     return view != null;
@@ -141,18 +143,21 @@ final class Traffic {
   }
 
   /**
-   * O9: returns whether it takes no more messages, and so needs a new view, whose flush makes up
-   * for them.
+   * O9: returns whether it takes no more messages, or has dropped some, and so needs a new view,
+   * whose flush makes up for them.
    */
   boolean ration() {
     View view = views.current();
     satedView = 0;
     if (view != null && station.backlogs.isOverdrawnBy(view.weight())) {
       satedView = view.id();
+    }
+    boolean ends = satedView != 0 || (views.open() instanceof View open && open.hasDropped());
+    if (ends) {
       views.end();
     }
     rekey.ration();
-    return satedView != 0;
+    return ends;
   }
 
   void pass() {

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 
 /** A reorder buffer: runs of entries that have come ahead of their turn, and wait for the log. */
 final class Gaps {
-  /** Overflow is dropped. Only a sequencer that ignores its own bound can cause it. */
+  /** What may be unstable, and some room for repeats. Overflow ends the view (O9). */
   private static final int MAX_WEIGHT = (4 << 20) + (768 << 10);
 
   private static final int RUN_WEIGHT = 96;
@@ -20,11 +20,13 @@ final class Gaps {
     this.log = log;
   }
 
-  void add(long first, List<Entry> entries) {
+  /** Returns false if there was no room for them. */
+  boolean add(long first, List<Entry> entries) {
     if (first <= log.end() + 1) {
       log.extend(first, entries);
-    } else if (weight < MAX_WEIGHT
-        && entries.size() > early.getOrDefault(first, List.of()).size()) {
+    } else if (weight >= MAX_WEIGHT) {
+      return false;
+    } else if (entries.size() > early.getOrDefault(first, List.of()).size()) {
       List<Entry> former = early.put(first, entries);
       weight += weightOf(entries) - (former == null ? 0 : weightOf(former));
     }
@@ -33,6 +35,7 @@ final class Gaps {
       weight -= weightOf(next.getValue());
       log.extend(next.getKey(), next.getValue());
     }
+    return true;
   }
 
   private static int weightOf(List<Entry> run) {

@@ -57,6 +57,7 @@ public final class View {
   private boolean resubmitting;
   private boolean throttled;
   private boolean ending;
+  private boolean dropped;
   private long spreadUpTo = Long.MAX_VALUE;
   private int fetchedWeight;
   private long delivered;
@@ -105,12 +106,21 @@ public final class View {
   private void take(StreamFrame.Ordered run, boolean fromParent) {
     if (!isSequencer() && !run.entries().isEmpty()) {
       log.trim(acknowledgedByMe);
-      gaps.add(run.first(), run.entries());
+      dropped |= !gaps.add(run.first(), run.entries());
       deliver();
     }
     if (fromParent) {
       stable = Math.max(stable, Math.min(run.stable(), acknowledgedByMe));
     }
+  }
+
+  /** O9: a frame for this view has been dropped, which its sender takes for delivered. */
+  public void noteDropped() {
+    dropped = true;
+  }
+
+  public boolean hasDropped() {
+    return dropped;
   }
 
   /** V16: throws unless a member of this view has served them. They are then as good as any. */

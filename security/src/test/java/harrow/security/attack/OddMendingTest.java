@@ -64,7 +64,7 @@ class OddMendingTest {
   }
 
   @Test
-  void aChildThatAsksAgainAndAgainDrawsNoTail() {
+  void aChildThatAsksAgainAndAgainDrawsOneTail() {
     List<Frame> frames = new ArrayList<>();
     inChild.record(frames, frame -> !(frame instanceof StreamFrame || frame instanceof Tail));
     root.send(GROUP, "to be fetched");
@@ -80,6 +80,6 @@ class OddMendingTest {
     }
     mesh.runFor(200 * MS);
 
-    assertThat(frames).noneMatch(Tail.class::isInstance);
+    assertThat(frames).filteredOn(Tail.class::isInstance).hasSize(1);
   }
 }
