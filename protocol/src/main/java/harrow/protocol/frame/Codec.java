@@ -31,6 +31,7 @@ import harrow.protocol.frame.TreeFrame.Check;
 import harrow.protocol.frame.TreeFrame.Detach;
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Lead;
+import harrow.protocol.frame.TreeFrame.Proved;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.frame.TreeFrame.Seek;
 import harrow.protocol.frame.TreeFrame.Sighted;
@@ -81,7 +82,8 @@ public final class Codec {
           Revoked.class,
           UplinkNews.class,
           OutageNews.class,
-          Introduction.class);
+          Introduction.class,
+          Proved.class);
 
   private static final Map<Class<?>, Integer> TYPES = new HashMap<>();
 
@@ -144,6 +146,7 @@ public final class Codec {
       case 30 -> new UplinkNews(in.number(), in.number(), in.number());
       case 31 -> new OutageNews(in.number(), in.number());
       case 32 -> new Introduction(in.list(Introduction.MAX_OTHERS, Contact::read));
+      case 33 -> new Proved(in.text(), in.id(), Proof.readAll(in));
       default -> throw new MalformedException("unknown frame");
     };
   }

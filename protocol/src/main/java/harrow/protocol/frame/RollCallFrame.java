@@ -97,12 +97,28 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
     }
   }
 
-  /** Up the tree: a subtree's blinded key, and who is in it. */
-  record Answer(String group, long attempt, byte[] blinded, List<Party> parties, List<Long> bases)
+  /** Up the tree: a subtree's blinded key, who is in it, and the proofs of where they come from. */
+  record Answer(
+      String group,
+      long attempt,
+      byte[] blinded,
+      List<Party> parties,
+      List<Long> bases,
+      List<Proof> proofs)
       implements RollCallFrame {
+    /** Of members that come from no view. */
+    public Answer(
+        String group, long attempt, byte[] blinded, List<Party> parties, List<Long> bases) {
+      this(group, attempt, blinded, parties, bases, List.of());
+    }
+
     @Override
     public void write(Writer out) {
-      out.id(attempt).raw(blinded).list(parties, Party::write).list(bases, (base, w) -> w.id(base));
+      out.id(attempt)
+          .raw(blinded)
+          .list(parties, Party::write)
+          .list(bases, (base, w) -> w.id(base))
+          .list(proofs, Proof::write);
     }
 
     static Answer read(String group, Reader in) {
@@ -111,7 +127,8 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           in.id(),
           in.raw(Step.KEY_BYTES),
           in.list(Roster.MAX_MEMBERS, r -> new Party(Holding.read(r), Delta.read(group, r))),
-          in.list(MAX_BASES, Reader::id));
+          in.list(MAX_BASES, Reader::id),
+          Proof.readAll(in));
     }
   }
 
@@ -135,13 +152,27 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
       int sequencer,
       List<Origin> origins,
       byte[] commitment,
-      List<Step> steps)
+      List<Step> steps,
+      List<Proof> proofs)
       implements RollCallFrame {
+    /** For a receiver that needs no proofs. */
+    public Install(
+        String group,
+        long attempt,
+        Delta members,
+        int sequencer,
+        List<Origin> origins,
+        byte[] commitment,
+        List<Step> steps) {
+      this(group, attempt, members, sequencer, origins, commitment, steps, List.of());
+    }
+
     @Override
     public void write(Writer out) {
       out.id(attempt);
       members.write(out);
       out.number(sequencer).list(origins, Origin::write).raw(commitment).list(steps, Step::write);
+      out.list(proofs, Proof::write);
     }
 
     static Install read(String group, Reader in) {
@@ -152,7 +183,8 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           in.upTo(Roster.MAX_MEMBERS),
           in.list(Roster.MAX_MEMBERS, Origin::read),
           in.raw(Hash.BYTES),
-          in.list(TreeFrame.Place.MAX_DEPTH, Step::read));
+          in.list(TreeFrame.Place.MAX_DEPTH, Step::read),
+          Proof.readAll(in));
     }
   }
 

@@ -190,6 +190,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
    * @param departed the members known to have left politely
    * @param found members out of the tree that have answered a probe, and should be waited for
    * @param size how many members the subtree has, of any view
+   * @param proofs of who in the subtree has installed the view, where they are needed (V17)
    */
   record Report(
       String group,
@@ -201,8 +202,25 @@ public sealed interface TreeFrame extends Frame.ForGroup {
       BitSet departed,
       BitSet found,
       int size,
-      Need need)
+      Need need,
+      List<Proof> proofs)
       implements TreeFrame {
+    /** Of a subtree that has nothing to prove. */
+    public Report(
+        String group,
+        long view,
+        long serial,
+        long held,
+        long acknowledged,
+        BitSet covered,
+        BitSet departed,
+        BitSet found,
+        int size,
+        Need need) {
+      this(
+          group, view, serial, held, acknowledged, covered, departed, found, size, need, List.of());
+    }
+
     /** What can be assumed of a subtree of that size while it installs that view. */
     public static Report awaiting(String group, long view, int size) {
       BitSet nobody = new BitSet();
@@ -210,21 +228,29 @@ public sealed interface TreeFrame extends Frame.ForGroup {
     }
 
     public Report acknowledging(long position) {
-      return new Report(group, view, serial, held, position, covered, departed, found, size, need);
+      return new Report(
+          group, view, serial, held, position, covered, departed, found, size, need, proofs);
+    }
+
+    public Report with(List<Proof> others) {
+      return new Report(
+          group, view, serial, held, acknowledged, covered, departed, found, size, need, others);
     }
 
     public Report numbered(long number) {
       return new Report(
-          group, view, number, held, acknowledged, covered, departed, found, size, need);
+          group, view, number, held, acknowledged, covered, departed, found, size, need, proofs);
     }
 
+    /** Whether a later one has no news. Proofs that it no longer needs to carry are none. */
     public boolean saysTheSameAs(Report other) {
       return view == other.view
           && size == other.size
           && need == other.need
           && covered.equals(other.covered)
           && departed.equals(other.departed)
-          && found.equals(other.found);
+          && found.equals(other.found)
+          && (other.proofs.isEmpty() || Proof.beyond(other.proofs, proofs).isEmpty());
     }
 
     @Override
@@ -237,7 +263,8 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           .bits(departed)
           .bits(found)
           .number(size)
-          .number(Codec.codeOf(need));
+          .number(Codec.codeOf(need))
+          .list(proofs, Proof::write);
     }
 
     static Report read(String group, Reader in) {
@@ -252,7 +279,16 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           in.bits(max),
           in.bits(max),
           in.upTo(max),
-          in.oneOf(Need.values()));
+          in.oneOf(Need.values()),
+          Proof.readAll(in));
+    }
+  }
+
+  /** From parent to child: the root's proofs on the subjects of your report in that view (V17). */
+  record Proved(String group, long view, List<Proof> proofs) implements TreeFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(view).list(proofs, Proof::write);
     }
   }
 

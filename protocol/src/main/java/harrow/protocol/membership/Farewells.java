@@ -44,9 +44,10 @@ final class Farewells {
   /**
    * A view that has ended here.
    *
-   * @param movers those who answered, from that view, the roll call that ended it
+   * @param stopped those who have answered from it or left, on its own members' word (V17)
+   * @param leavers those who have left, on anybody's
    */
-  private record Past(Roster roster, BitSet movers, BitSet leavers) {
+  private record Past(Roster roster, BitSet stopped, BitSet leavers) {
     void note(BitSet more) {
       leavers.or(more.get(0, roster.size()));
     }
@@ -84,6 +85,9 @@ final class Farewells {
       views.noteDeparted(report.departed());
     } else if (past != null) {
       past.note(report.departed());
+      if (past.roster.indexOf(view.roster().get(view.placeOf(from))) >= 0) {
+        past.stopped.or(report.departed());
+      }
       endIfListed(past, view);
     }
   }
@@ -105,7 +109,7 @@ final class Farewells {
   void onInstalled(Views.Succession succession) {
     View old = succession.old();
     if (old != null) {
-      Past past = new Past(old.roster(), succession.movers(), new BitSet());
+      Past past = new Past(old.roster(), succession.stopped(), new BitSet());
       past.note(succession.departed());
       recent.put(old.id(), past);
       if (recent.size() > VIEWS_REMEMBERED) {
@@ -150,8 +154,7 @@ final class Farewells {
       return new BitSet();
     }
     BitSet stopped = endedIn(past.roster);
-    stopped.or(past.movers);
-    recent.values().forEach(other -> stopped.or(past.roster.placesOf(other.departed())));
+    stopped.or(past.stopped);
     return stopped;
   }
 

@@ -149,7 +149,7 @@ final class Rekey {
     List<Link> children = tree.children().stream().map(child -> child.link).toList();
     Attempt attempt =
         new Attempt(
-            new RollCall(station, call, caller, views.bases(), children),
+            new RollCall(station, call, caller, views, children),
             caller == null ? null : tree.edge(caller));
     phase =
         phase instanceof Flushing flushing
@@ -233,7 +233,7 @@ final class Rekey {
       }
       phase = phase.afterFlush();
 
-      host.onInstalled(views.install(ready.view(), ready.origin(), ready.cause()));
+      host.onInstalled(views.install(ready.view(), ready.origin(), ready.proofs(), ready.cause()));
       for (Tree.Child child : tree.children()) {
         // A lead that went out during the fetch named the old view, and must be put right.
         child.led &= child.answered == flush.attempt() && child.toldView == views.id();
@@ -300,7 +300,7 @@ final class Rekey {
       parent.held = 0;
     }
     flush = new Flush(station.agenda, group, current, terms.origins(), views.current());
-    return new Flushing(view, origin, current.cause());
+    return new Flushing(view, origin, decision.proofs(), current.cause());
   }
 
   /** O9. An attempt that may fetch no more fails. */

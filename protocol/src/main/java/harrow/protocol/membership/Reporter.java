@@ -25,12 +25,14 @@ final class Reporter {
   private final Tree tree;
   private final Views views;
   private final Muster muster;
+  private final ProofRelay proofs;
 
   /** One count for all edges, so that no late acknowledgement can match a later report. */
   private long serial;
 
-  Reporter(Agenda agenda, String group, Tree tree, Views views, Muster muster) {
+  Reporter(Agenda agenda, String group, Tree tree, Views views, Muster muster, ProofRelay proofs) {
     this.muster = muster;
+    this.proofs = proofs;
     this.agenda = agenda;
     this.group = group;
     this.tree = tree;
@@ -92,7 +94,8 @@ final class Reporter {
             views.departed(),
             found,
             size,
-            need);
+            need,
+            proofs.unanswered());
   }
 
   private Need needOf(Tree.Child child, @Nullable View view) {

@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.crypto.Credential;
+import harrow.protocol.frame.Proof;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
@@ -47,14 +48,21 @@ final class RollCall {
 
   /** A child that has answered, and so is in the key. Its link may since have met another run. */
   record Branch(
-      Link link, long run, int slot, int size, List<Holding> holdings, List<Roster> bases) {}
+      Link link,
+      long run,
+      int slot,
+      int size,
+      List<Holding> holdings,
+      List<Roster> bases,
+      List<Proof> proofs) {}
 
   /** A view that has passed every check. */
-  record Decision(Terms terms, ViewKey key) {}
+  record Decision(Terms terms, ViewKey key, List<Proof> proofs) {}
 
   private final Station station;
   private final Call call;
   private final @Nullable Link caller;
+  private final Views views;
   private final List<Roster> bases;
   private final Fold fold;
   private final Tally tally = new Tally();
@@ -66,13 +74,13 @@ final class RollCall {
   private boolean answered;
   private boolean heldOpen;
 
-  /** The caller is null at the root. The bases are the rosters that this member holds. */
-  RollCall(
-      Station station, Call call, @Nullable Link caller, List<Roster> bases, List<Link> children) {
+  /** The caller is null at the root. */
+  RollCall(Station station, Call call, @Nullable Link caller, Views views, List<Link> children) {
     this.station = station;
     this.call = call;
     this.caller = caller;
-    this.bases = bases;
+    this.views = views;
+    bases = views.bases();
     startUs = station.nowUs();
     for (Link child : children) {
       include(child, true);
@@ -141,7 +149,14 @@ final class RollCall {
       tally.add(holdings.get(i), members.get(i));
     }
     branches.add(
-        new Branch(child, child.run(), slot.getAsInt(), count, holdings, shared(answer.bases())));
+        new Branch(
+            child,
+            child.run(),
+            slot.getAsInt(),
+            count,
+            holdings,
+            shared(answer.bases()),
+            answer.proofs()));
     return true;
   }
 
@@ -170,7 +185,8 @@ final class RollCall {
             call.attempt(),
             fold.blinded(),
             tally.parties(shared(call.bases())),
-            idsOf(bases))
+            idsOf(bases),
+            views.condense(proofs()))
         .sendTo(parent);
   }
 
@@ -180,8 +196,9 @@ final class RollCall {
     Terms terms = tally.terms(me);
     check(terms, me);
     ViewKey key = fold.key(List.of(), terms.encode()).orElseThrow();
-    relay(terms, key.commitment(), List.of());
-    return new Decision(terms, key);
+    List<Proof> proofs = views.condenseFor(terms.roster(), proofs());
+    relay(terms, key.commitment(), List.of(), proofs);
+    return new Decision(terms, key, proofs);
   }
 
   /** Checks an install, and recomputes its key from our own leaf. Throws if either fails. */
@@ -198,8 +215,15 @@ final class RollCall {
       key.erase();
       throw new MalformedException("our leaf leads to another key");
     }
-    relay(terms, install.commitment(), install.steps());
-    return new Decision(terms, key);
+    List<Proof> proofs = views.condenseFor(terms.roster(), install.proofs());
+    relay(terms, install.commitment(), install.steps(), proofs);
+    return new Decision(terms, key, proofs);
+  }
+
+  private List<Proof> proofs() {
+    List<Proof> all = views.proofsOfAnswer();
+    branches.forEach(branch -> all.addAll(branch.proofs));
+    return all;
   }
 
   /** V6: everyone with whom we made an exchange must be listed, and nobody revoked may be. */
@@ -233,7 +257,7 @@ final class RollCall {
             .anyMatch(member -> station.revocations.covers(member.name(), member.generation()));
   }
 
-  private void relay(Terms terms, byte[] commitment, List<Step> mine) {
+  private void relay(Terms terms, byte[] commitment, List<Step> mine, List<Proof> proofs) {
     Map<List<Roster>, Delta> deltas = new HashMap<>();
     for (Branch branch : branches) {
       if (left.contains(branch.link)) {
@@ -251,7 +275,8 @@ final class RollCall {
               terms.sequencer(),
               terms.origins(),
               commitment,
-              steps)
+              steps,
+              Proof.answering(proofs, branch.proofs))
           .sendTo(branch.link);
       // A head installs many groups at once, and its children need not wait for all of them.
       branch.link.push();

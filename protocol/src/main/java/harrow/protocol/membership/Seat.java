@@ -44,6 +44,7 @@ final class Seat implements Rekey.Host {
   private final Scout scout;
   private final Rekey rekey;
   private final Traffic traffic;
+  private final ProofRelay proofs;
   private final Reporter reporter;
   private final Alarms alarms;
   private final Coordinator coordinator;
@@ -76,7 +77,8 @@ final class Seat implements Rekey.Host {
     rekey = new Rekey(station, group, tree, views, this);
     farewells = new Farewells(views);
     traffic = new Traffic(station, tree, views, rekey, farewells);
-    reporter = new Reporter(station.agenda, group, tree, views, muster);
+    proofs = new ProofRelay(group, tree, views);
+    reporter = new Reporter(station.agenda, group, tree, views, muster, proofs);
     alarms = new Alarms(station.agenda);
     coordinator = new Coordinator(station.agenda, tree, muster, alarms, knowsPeers);
     unlisted = new Unlisted(station, group, tree, views);
@@ -142,6 +144,7 @@ final class Seat implements Rekey.Host {
       }
       case TreeFrame.Seek seek -> muster.onSeek(from, seek);
       case Lead lead -> onLead(from, lead);
+      case TreeFrame.Proved proved -> proofs.onProved(from, proved);
       case Report report -> traffic.onReport(from, report);
       case Alarm alarm -> {
         View view = traffic.viewFor(from, alarm.view());
@@ -306,6 +309,7 @@ final class Seat implements Rekey.Host {
     muster.reshape(view.id(), view.roster(), shape);
     scout.update(view.roster(), shape, lost);
     alarms.clear();
+    proofs.onInstalled();
     coordinator.viewInstalled(!lost.isEmpty());
     farewells.onInstalled(succession);
     for (Tree.Child child : tree.children()) {
@@ -396,6 +400,7 @@ final class Seat implements Rekey.Host {
       view.resubmit();
     }
     traffic.pass();
+    proofs.poll();
     reporter.poll(rekey.isUnderWay());
     passAlarms();
   }

@@ -6,6 +6,7 @@ import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.wire.Writer;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -14,13 +15,15 @@ import java.util.List;
 record Terms(Roster roster, int sequencer, List<Origin> origins) {
   /** V15: throws unless an install of them fits a frame, whatever its receiver holds already. */
   Terms {
-    int movers = 0;
+    BitSet movers = new BitSet();
     int departed = 0;
     for (Origin origin : origins) {
-      movers += origin.movers().cardinality();
+      // Each member checks only its own origin, which must therefore be the only one to name it.
+      require(!movers.intersects(origin.movers()), "a member comes from two views");
+      movers.or(origin.movers());
       departed += origin.holding().departed().cardinality();
     }
-    require(movers <= roster.size(), "more movers than members");
+    require(movers.cardinality() <= roster.size(), "more movers than members");
     require(departed <= RollCallFrame.MAX_DEPARTED, "too many leavers");
   }
 

@@ -5,10 +5,12 @@ import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
+import harrow.protocol.frame.Proof;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.keytree.ViewKey;
+import harrow.protocol.keytree.Witness;
 import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
@@ -27,10 +29,11 @@ final class Views {
   /**
    * A view was installed.
    *
-   * @param movers the members of the old view that answered from it
+   * @param stopped the members of the old view that are known, on its own members' word, to have
+   *     answered from it or left
    * @param departed the members of the old view that the terms, or this member, know to have left
    */
-  record Succession(@Nullable View old, View next, BitSet movers, BitSet departed) {}
+  record Succession(@Nullable View old, View next, BitSet stopped, BitSet departed) {}
 
   private final View.Context context;
   private final Station station;
@@ -38,14 +41,13 @@ final class Views {
   private @Nullable View current;
   private @Nullable View previous;
 
-  /** The view before the current one, for as long as its witness is kept (K9). */
-  private @Nullable View retired;
+  /** Of the view before the current one (K9). */
+  private @Nullable Witness retired;
 
   private boolean open;
   private boolean throttled;
   private BitSet departed = new BitSet();
   private @Nullable Aftermath aftermath;
-  private List<Member> movedWith = List.of();
 
   /** The roster from before a split, which the other side is likely to hold too (V8). */
   private Roster widest = Roster.EMPTY;
@@ -114,6 +116,39 @@ final class Views {
     return new Holding(current.id(), current.delivered(), current.delivered(), departed);
   }
 
+  /** V17: what this member adds to its answer, once it has paused. */
+  List<Proof> proofsOfAnswer() {
+    List<Proof> proofs = new ArrayList<>(proofOfInstall());
+    if (current != null) {
+      proofs.add(Testimony.ofAnswers(current).by(current.me(), current.delivered(), departed));
+    }
+    return proofs;
+  }
+
+  /** Who is known to have installed the current view from the one before, if that needs proof. */
+  List<Proof> proofOfInstall() {
+    return aftermath == null ? List.of() : aftermath.proved();
+  }
+
+  /** Sums those that this member can check, and keeps as many as fit a frame. */
+  List<Proof> condense(List<Proof> proofs) {
+    List<Proof> fewer = aftermath == null ? proofs : aftermath.condense(proofs);
+    return Proof.bounded(current == null ? fewer : Testimony.ofAnswers(current).condense(fewer));
+  }
+
+  /** The same for the install of that roster, without those that it makes needless. */
+  List<Proof> condenseFor(Roster next, List<Proof> proofs) {
+    return condense(
+        current == null || hasOutsiders(next, current)
+            ? proofs
+            : proofs.stream().filter(proof -> proof.subject() != id()).toList());
+  }
+
+  /** If it has none, only the old view's members have had a hand in its terms (V4, V6). */
+  private static boolean hasOutsiders(Roster next, View old) {
+    return old.roster().placesOf(next.members()).cardinality() < next.size();
+  }
+
   /** Our own origin among a view's terms. Throws unless it agrees with what we answered. */
   Origin originIn(Terms terms, Member me) {
     long delivered = current == null ? 0 : current.delivered();
@@ -140,30 +175,22 @@ final class Views {
   }
 
   /** V9: moves on. All up to the cut must have been delivered. */
-  Succession install(View next, Origin origin, Cause cause) {
+  Succession install(View next, Origin origin, List<Proof> proofs, Cause cause) {
     end();
     View old = current;
     Member me = next.roster().get(next.me());
     List<Member> movers = old == null ? List.of(me) : next.roster().select(origin.movers());
 
-    // Whoever comes with us from the current view had installed it.
-    settle(movers);
-    if (old != null) {
-      old.spreadNoFurtherThan(origin.holding().cut());
-      old.retire();
-      next.follow(old);
-      aftermath = new Aftermath(old);
-      aftermath.settle(origin.holding().floor(), movers);
-    }
+    BitSet stopped = old == null ? new BitSet() : leave(old, next, origin, proofs);
     BitSet leavers = (BitSet) departed.clone();
     leavers.or(origin.holding().departed());
     forgetRetired();
-    retired = old;
+    retired = old == null ? null : old.witness();
     previous = old;
     current = next;
     open = true;
     departed = new BitSet();
-    movedWith = movers;
+
     if (next.roster().size() >= widest.size() * 7 / 8
         || station.nowUs() - widestUs > WIDEST_LIFE_US) {
       widest = next.roster();
@@ -183,33 +210,63 @@ final class Views {
             cause.name().toLowerCase(Locale.ROOT)));
     next.throttle(throttled);
     next.resume();
-    return new Succession(
-        old, next, old == null ? new BitSet() : old.roster().placesOf(movers), leavers);
+    return new Succession(old, next, stopped, leavers);
+  }
+
+  /** Gives the outcomes that are known by now, and returns who has stopped in the old view. */
+  private BitSet leave(View old, View next, Origin origin, List<Proof> proofs) {
+    Holding claimed = origin.holding();
+    BitSet movers = old.roster().placesOf(next.roster().select(origin.movers()));
+    long floor = claimed.floor();
+    BitSet stopped = (BitSet) claimed.departed().clone();
+    boolean outsiders = hasOutsiders(next.roster(), old);
+    if (outsiders) {
+      Proof proved = Testimony.ofAnswers(old).sum(proofs);
+      movers = proved.places();
+      floor = proved.delivered();
+      stopped = proved.departed();
+    }
+    if (aftermath != null) {
+      // Whoever comes with us from the old view had installed it.
+      aftermath.end(old.roster().select(movers), proofs);
+    }
+    old.spreadNoFurtherThan(claimed.cut());
+    old.retire();
+    next.follow(old);
+    aftermath = new Aftermath(old);
+    aftermath.onAnswers(movers, floor);
+    if (outsiders && floor < claimed.cut()) {
+      aftermath.demand(Testimony.ofInstalls(old, next), claimed.cut());
+    }
+    stopped.or(movers);
+    stopped.or(departed);
+    return stopped;
   }
 
   void poll() {
     if (current != null && current.isSettled()) {
       previous = null;
-      settle(movedWith);
+      if (aftermath != null) {
+        aftermath.onSettled(station.agenda);
+      }
     }
   }
 
-  /** These members are known to have installed the current view. */
-  private void settle(List<Member> installers) {
-    if (aftermath != null && current != null && aftermath.hasOpenSends()) {
-      BitSet witnesses = current.roster().placesOf(installers);
-      witnesses.and(current.roster().placesOf(movedWith));
-      aftermath.settle(Long.MAX_VALUE, current.roster().select(witnesses));
+  void onInstallsProved(List<Proof> proofs) {
+    if (aftermath != null) {
+      aftermath.onProved(proofs);
     }
-    aftermath = null;
   }
 
   /** Ends the membership: every send has its outcome, and the key is erased. */
   void close() {
     open = false;
-    settle(List.of());
+    if (aftermath != null) {
+      aftermath.end(List.of(), List.of());
+      aftermath = null;
+    }
     if (current != null) {
-      new Aftermath(current).settle(Long.MAX_VALUE, List.of());
+      new Aftermath(current).end(List.of(), List.of());
       current.erase();
     }
     forgetRetired();
@@ -222,7 +279,8 @@ final class Views {
   }
 
   boolean hasPendingSends() {
-    return aftermath != null || (current != null && !current.pending().isEmpty());
+    return (aftermath != null && !aftermath.isOver())
+        || (current != null && !current.pending().isEmpty());
   }
 
   void throttle(boolean on) {

@@ -39,12 +39,17 @@ class LongestFramesTest {
   private final Holding holding =
       new Holding(1, LONG_NUMBER, LONG_NUMBER, farApart(RollCallFrame.MAX_DEPARTED / MOST));
 
+  private final List<Proof> proofs =
+      Proof.bounded(
+          Collections.nCopies(MOST, new Proof(1, farApart(1), 1, farApart(1), new byte[16])));
+
   @Test
   void theLongestAnswerFits() {
     Party party = new Party(holding, new Delta(1, new BitSet(), List.of(member)));
     List<Party> parties = Collections.nCopies(MOST, party);
 
-    assertFits(new Answer(LONG_NAME, 1, new byte[Step.KEY_BYTES], parties, List.of(1L, 2L)));
+    assertFits(
+        new Answer(LONG_NAME, 1, new byte[Step.KEY_BYTES], parties, List.of(1L, 2L), proofs));
   }
 
   @Test
@@ -59,7 +64,8 @@ class LongestFramesTest {
             MOST - 1,
             Collections.nCopies(MOST, new Origin(holding, farApart(1))),
             new byte[Hash.BYTES],
-            Collections.nCopies(Place.MAX_DEPTH + 1, step)));
+            Collections.nCopies(Place.MAX_DEPTH + 1, step),
+            proofs));
   }
 
   @Test

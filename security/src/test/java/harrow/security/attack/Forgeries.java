@@ -18,6 +18,7 @@ import harrow.protocol.frame.NodeFrame.Referral;
 import harrow.protocol.frame.NodeFrame.Revoked;
 import harrow.protocol.frame.NodeFrame.SiteName;
 import harrow.protocol.frame.NodeFrame.UplinkNews;
+import harrow.protocol.frame.Proof;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Decline;
@@ -38,6 +39,7 @@ import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Place;
+import harrow.protocol.frame.TreeFrame.Proved;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.frame.TreeFrame.Seek;
 import harrow.protocol.frame.TreeFrame.Sighted;
@@ -110,6 +112,7 @@ final class Forgeries {
             new Call(GROUP, attempt + 2, Cause.LOSS, 1, List.of()),
             new Attach(GROUP),
             new Report(GROUP, view, 1, 0, 1, all, all, new BitSet(), 1, Need.FROZEN),
+            new Proved(GROUP, view, List.of(new Proof(view, all, 1, all, new byte[16]))),
             new Alarm(GROUP, view, all),
             new Submit(view, Priority.NORMAL, forged),
             run,
