@@ -8,7 +8,7 @@ import harrow.protocol.station.Promised;
 /**
  * The delays of the path to one peer: its round-trip time as in RFC 9002, section 5, and how long
  * our packets queue on their way there, which is one-way delay above its base as in LEDBAT (RFC
- * 6817). The clocks at the two ends differ by a constant, which the base absorbs.
+ * 6817). The clocks at the two ends differ by what is mostly a constant, which the base absorbs.
  */
 public final class PathEstimator {
 
@@ -68,7 +68,8 @@ public final class PathEstimator {
     onRoundTrip(nowUs, sampleUs);
     baseOut.add(nowUs, sampleUs - backUs);
     baseBack.add(nowUs, backUs);
-    queueUs = sampleUs - backUs - baseOut.us();
+    // A queue on one way lengthens the whole round trip. A sleep or a drift of the clocks does not.
+    queueUs = Math.min(sampleUs - backUs - baseOut.us(), Math.max(0, sampleUs - minRtt.us()));
     if (isLongerRoute(nowUs, backUs - baseBack.us())) {
       minRtt.raise(2 * steadyLeastUs);
       baseOut.raise(steadyLeastUs);

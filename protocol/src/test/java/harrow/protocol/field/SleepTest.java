@@ -1,10 +1,12 @@
 package harrow.protocol.field;
 
 import static harrow.protocol.field.Field.MINUTE;
+import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Promised.HEAL_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,5 +28,23 @@ class SleepTest {
     field.run(MINUTE);
 
     assertThat(members.getFirst().viewsInstalled).isEqualTo(views);
+  }
+
+  /** The two clocks then differ by more than they did, which looks like a delay on one way. */
+  @Test
+  void aSleepIsNotTakenForAQueue() {
+    List<Machine> pair = field.group(2, 1);
+    pair.getLast().sleep();
+    field.run(MINUTE);
+    pair.getLast().wake();
+    field.awaitView(HEAL_US, pair);
+
+    for (int i = 0; i < 200; i++) {
+      pair.forEach(Machine::send);
+      field.run(100 * MS);
+      assertThat(pair).as("stable within a second").allMatch(node -> node.sendsNotStable <= 10);
+    }
+
+    assertThat(pair).noneMatch(node -> node.status().site().congested());
   }
 }
