@@ -28,7 +28,7 @@ final class Endpoint {
   final Entropy entropy;
   final Counters counters;
   final Sessions.Host host;
-  final SessionTable table = new SessionTable();
+  final SessionTable table;
 
   /** Every transport packet is sealed here, one at a time. */
   final byte[] outgoing = new byte[Protocol.MAX_DATAGRAM_BYTES];
@@ -47,6 +47,7 @@ final class Endpoint {
       Sessions.Host host) {
     this.identity = identity;
     this.runKey = runKey;
+    this.table = new SessionTable(runKey.id());
     this.greeting = greeting;
     this.credential = identity.credential().encodeWithoutDhKey();
     this.noise = new Noise(identity, Packets.prologue());

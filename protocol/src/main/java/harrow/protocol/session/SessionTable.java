@@ -15,25 +15,33 @@ final class SessionTable {
   private final BitSet taken = new BitSet();
   private @Nullable Session[] sessions = new Session[64];
 
+  /** An index is its slot under this mask, so what was sent to an earlier run finds no session. */
+  private final int mask;
+
+  SessionTable(long run) {
+    mask = Math.floorMod(run, MAX_INDEXES);
+  }
+
   boolean full() {
     return taken.nextClearBit(0) >= MAX_INDEXES;
   }
 
   int reserve() {
-    int index = taken.nextClearBit(0);
-    taken.set(index);
-    if (index >= sessions.length) {
+    int slot = taken.nextClearBit(0);
+    taken.set(slot);
+    if (slot >= sessions.length) {
       sessions = Arrays.copyOf(sessions, 2 * sessions.length);
     }
-    return index;
+    return slot ^ mask;
   }
 
   void put(int index, Session session) {
-    sessions[index] = session;
+    sessions[index ^ mask] = session;
   }
 
   @Nullable Session get(int index) {
-    return index < sessions.length ? sessions[index] : null;
+    int slot = index ^ mask;
+    return slot < sessions.length ? sessions[slot] : null;
   }
 
   void age(long nowUs) {
@@ -45,7 +53,7 @@ final class SessionTable {
   }
 
   void release(int index) {
-    sessions[index] = null;
-    taken.clear(index);
+    sessions[index ^ mask] = null;
+    taken.clear(index ^ mask);
   }
 }

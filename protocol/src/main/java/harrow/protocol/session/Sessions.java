@@ -123,7 +123,7 @@ public final class Sessions {
     Session session =
         endpoint.table.get(Packets.readUnsignedShort(packet, Packets.TRANSPORT_INDEX));
     if (session == null || !session.address().equals(from)) {
-      endpoint.counters.count(Counter.PACKETS_FORGED);
+      endpoint.counters.count(Counter.PACKETS_STRAY);
       return;
     }
     if (!session.open(nowUs, packet, length, plain)) {

@@ -52,7 +52,8 @@ class AttackTest {
 
   @Test
   void reflectedPacketsAreDropped() {
-    ann.connect(0, bob);
+    // Both ends have one index, so that only the keys tell the two directions apart.
+    ann.hear(0, bob, evesResponse(ann.dial(0, bob), eve));
     ann.hear(1, bob, ann.say("echo")).hear(2, bob, ann.dial(2, bob));
 
     assertThat(ann.heard).isEmpty();
@@ -213,9 +214,14 @@ class AttackTest {
   private byte[] emptyPacket(Noise.Keys keys, RunKey runKey) {
     Noise.Keys copy = new Noise.Keys(keys.sending().copy(), keys.receiving().copy());
     byte[] packet = new byte[Session.OVERHEAD_BYTES];
+    Packets.writeShort(packet, Packets.TRANSPORT_INDEX, firstIndexOf(bob));
     new TransportKeys(0, copy, runKey.agree(bob.runKey.publicKey()).orElseThrow())
         .seal(0, new byte[0], 0, packet);
     return packet;
+  }
+
+  private static int firstIndexOf(Device device) {
+    return new SessionTable(device.runKey.id()).reserve();
   }
 
   private Noise evesNoise() {
@@ -226,7 +232,7 @@ class AttackTest {
     byte[] first = Arrays.copyOfRange(initiation, Packets.INITIATION_NOISE, initiation.length);
     byte[] hello =
         new Hello(
-                0,
+                firstIndexOf(ann),
                 eve.runKey.publicKey(),
                 new byte[0],
                 claimed.identity.credential().encodeWithoutDhKey())

@@ -180,12 +180,12 @@ class RevocationTest {
     new Caller(mesh, replacement, runKey, greeting, root);
     root.revoke(revocation);
     mesh.runFor(DEADLINE_US);
-    long forged = root.count(Counter.PACKETS_FORGED);
+    long stray = root.count(Counter.PACKETS_STRAY);
     stolen.send(new byte[8]);
     mesh.runFor(100 * MS);
-    assertThat(root.count(Counter.PACKETS_FORGED))
+    assertThat(root.count(Counter.PACKETS_STRAY))
         .as("its session is closed")
-        .isEqualTo(forged + 1);
+        .isEqualTo(stray + 1);
   }
 
   @Test
