@@ -48,6 +48,10 @@ final class Line {
       }
     }
     heardUs = nowUs;
+  }
+
+  /** Merely hearing the peer is not enough: it drops what comes from a new address of ours (S7). */
+  void onAnswered() {
     ignoredSinceUs = NEVER;
     dialsUnheard = 0;
   }

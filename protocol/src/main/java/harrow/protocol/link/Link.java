@@ -407,6 +407,7 @@ public final class Link {
     long nowUs = agenda.nowUs();
     confirmedUs = Math.max(confirmedUs, sentUs);
     answeredUs = nowUs;
+    line.onAnswered();
     contested = false;
     long beganUs = down ? downSinceUs : watch.detector.outageBeganUs();
     long outageUs = watch.detector.onAnswered(nowUs, sentUs);

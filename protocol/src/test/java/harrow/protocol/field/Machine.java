@@ -80,6 +80,11 @@ final class Machine implements Effects {
     wakeIn(0);
   }
 
+  /** It gains an address, from which it now sends. The old one still receives. */
+  void dock() {
+    addresses.add(field.newAddress());
+  }
+
   Machine join(String group) {
     engine().join(clockUs(), group);
     return this;
