@@ -50,7 +50,7 @@ final class Neighbours {
   }
 
   void heardFrom(Link link) {
-    if (!addresses.contains(link.contact().address())) {
+    if (!isGiven(link)) {
       callers.addLast(link);
       if (callers.size() > MAX_CALLERS) {
         callers.removeFirst();
@@ -59,7 +59,11 @@ final class Neighbours {
   }
 
   boolean contains(Link link) {
-    return callers.contains(link) || addresses.contains(link.contact().address());
+    return callers.contains(link) || isGiven(link);
+  }
+
+  private boolean isGiven(Link link) {
+    return addresses.stream().anyMatch(address -> links.at(address) == link);
   }
 
   /** Visits those on the local network that are not known to be down. */

@@ -120,7 +120,7 @@ public final class Links {
     return byName.get(name);
   }
 
-  /** The link to whoever last proved to be at an address. */
+  /** The link to whoever last proved to be at an address, or answered for it (S16). */
   public @Nullable Link at(Address address) {
     return byAddress.get(address);
   }
@@ -128,9 +128,10 @@ public final class Links {
   /** Tries an address once. The listener hears of the link if it answers. */
   public void probe(Address address) {
     Link link = at(address);
-    if (link != null && link.contact().address().equals(address)) {
+    if (link != null && (link.contact().address().equals(address) || !link.isSilent())) {
       link.probe();
     } else if (!address.equals(station.contact().address())) {
+      byAddress.remove(address);
       noteStranger(address, strangers.getOrDefault(address, Status.Reach.NO_ANSWER));
       sessions.dial(station.nowUs(), address);
     }
@@ -355,8 +356,13 @@ public final class Links {
 
       session.attachment(link);
       strangers.remove(session.address());
-      byAddress.values().remove(link);
-      byAddress.put(session.address(), link);
+      if (at(session.address()) != link) {
+        byAddress.values().removeIf(link::equals);
+        byAddress.put(session.address(), link);
+      }
+      if (byAddress.putIfAbsent(session.dialled(), link) == null) {
+        strangers.remove(session.dialled());
+      }
       link.established(session, contact, roundTripUs);
     }
 

@@ -3,7 +3,6 @@ package harrow.protocol.session;
 import static harrow.protocol.session.Packets.ANSWER_BODY;
 import static harrow.protocol.session.Packets.ANSWER_ECHO;
 import static harrow.protocol.session.Packets.COOKIE_BYTES;
-import static harrow.protocol.session.Packets.ECHO_BYTES;
 import static harrow.protocol.session.Packets.INITIATION_NOISE;
 import static harrow.protocol.session.Packets.REFUSAL_VERSION;
 import static harrow.protocol.session.Packets.RESPONSE_NOISE;
@@ -13,9 +12,12 @@ import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Status.Reach;
 import harrow.protocol.session.Endpoint.Verdict;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 
@@ -39,6 +41,7 @@ final class Dialer {
   private static final int ANSWERS_FOR_EACH_REPEAT = 4;
 
   private static final class Dial {
+    final Address to;
     final int index;
     final Noise.Initiator handshake;
     final byte[] packet;
@@ -48,8 +51,14 @@ final class Dialer {
     int answersLeft;
     boolean hasCookie;
     boolean cookieSent;
+    boolean followed;
 
-    Dial(int index, Noise.Initiator handshake, long nowUs) {
+    /** The address that the host asked for, which is another if this dial follows an answer. */
+    Address asked;
+
+    Dial(Address to, int index, Noise.Initiator handshake, long nowUs) {
+      this.to = to;
+      asked = to;
       this.index = index;
       this.handshake = handshake;
       this.startedUs = nowUs;
@@ -64,19 +73,14 @@ final class Dialer {
       return (int) (nowUs - startedUs);
     }
 
-    boolean echoedBy(byte[] answer) {
-      return Arrays.equals(
-          answer,
-          ANSWER_ECHO,
-          ANSWER_BODY,
-          packet,
-          INITIATION_NOISE,
-          INITIATION_NOISE + ECHO_BYTES);
+    long echo() {
+      return ByteBuffer.wrap(packet).getLong(INITIATION_NOISE);
     }
   }
 
   private final Endpoint endpoint;
   private final SequencedMap<Address, Dial> dials = new LinkedHashMap<>();
+  private final Map<Long, Dial> byEcho = new HashMap<>();
 
   Dialer(Endpoint endpoint) {
     this.endpoint = endpoint;
@@ -96,12 +100,14 @@ final class Dialer {
       Hello hello = endpoint.hello(index);
       int room = Pieces.MAX_PACKET_BYTES - INITIATION_NOISE - Noise.INITIATION_OVERHEAD_BYTES;
       byte[] payload = hello.encode(Math.clamp(room - hello.size(), 0, PADDING_BYTES));
-      dial = new Dial(index, endpoint.noise.initiate(payload, endpoint.entropy), nowUs);
+      dial = new Dial(to, index, endpoint.noise.initiate(payload, endpoint.entropy), nowUs);
+      byEcho.put(dial.echo(), dial);
     }
     dials.putLast(to, dial);
     dial.repeatedUs = nowUs;
     dial.answersLeft = ANSWERS_FOR_EACH_REPEAT;
     dial.cookieSent = false;
+    dial.followed = false;
     send(nowUs, to, dial);
   }
 
@@ -111,10 +117,12 @@ final class Dialer {
       endpoint.counters.count(Counter.PACKETS_MALFORMED);
       return;
     }
-    Dial dial = dials.get(from);
-    if (dial == null || !dial.echoedBy(packet)) {
+    Dial dial = byEcho.get(ByteBuffer.wrap(packet).getLong(ANSWER_ECHO));
+    if (dial == null) {
       // Mostly the answer to a repeat, after the answer to the first has ended the dial.
       endpoint.counters.count(Counter.PACKETS_REPLAYED);
+    } else if (!from.equals(dial.to)) {
+      follow(nowUs, dial, from);
     } else if (packet[0] == Packets.COOKIE) {
       onCookie(nowUs, from, dial, packet);
     } else if (packet[0] == Packets.RESPONSE_PIECE) {
@@ -131,6 +139,22 @@ final class Dialer {
         // Anyone on the path can forge this, so the dial goes on (S3).
         endpoint.refuse(from, reasonIn(packet, length));
       }
+    }
+  }
+
+  /**
+   * S16: a machine with two addresses may answer from the other. That is only a hint, since whoever
+   * saw the initiation could forge it, so the other address gets a handshake of its own.
+   */
+  private void follow(long nowUs, Dial answered, Address from) {
+    if (answered.followed || !answered.asked.equals(answered.to)) {
+      endpoint.counters.count(Counter.HANDSHAKES_SHED);
+      return;
+    }
+    answered.followed = true;
+    dial(nowUs, from);
+    if (dials.get(from) instanceof Dial following) {
+      following.asked = answered.to;
     }
   }
 
@@ -185,6 +209,7 @@ final class Dialer {
         return;
       }
       dials.remove(from);
+      byEcho.remove(dial.echo());
       dial.handshake.erase();
       Session session =
           new Session(
@@ -193,6 +218,7 @@ final class Dialer {
               true,
               transport.get(),
               new Session.Remote(from, accept.credential(), hello.get()));
+      session.dialled = dial.asked;
       endpoint.table.put(dial.index, session);
       endpoint.counters.count(Counter.HANDSHAKES);
       int roundTripUs = dial.stamp(nowUs) - Packets.readInt(packet, ANSWER_BODY);
@@ -216,6 +242,7 @@ final class Dialer {
 
   private void forgetOldest() {
     Dial dial = dials.pollFirstEntry().getValue();
+    byEcho.remove(dial.echo());
     dial.handshake.erase();
     endpoint.table.release(dial.index);
   }

@@ -38,6 +38,8 @@ public final class Session {
   private boolean closed;
   private @Nullable Object attachment;
 
+  Address dialled;
+
   /** Set while this is the responder's half of a handshake that the initiator has yet to prove. */
   Responder.@Nullable Answer unproven;
 
@@ -47,6 +49,7 @@ public final class Session {
     this.initiator = initiator;
     this.keys = keys;
     this.address = remote.address();
+    this.dialled = address;
     this.credential = remote.credential();
     this.run = RunKey.idOf(credential, remote.hello().runKey());
     this.greeting = remote.hello().greeting();
@@ -70,6 +73,11 @@ public final class Session {
 
   public Address address() {
     return address;
+  }
+
+  /** The address that led to it, which is another if the peer answered from this one (S16). */
+  public Address dialled() {
+    return dialled;
   }
 
   /** Whether this node dialled. */
