@@ -83,6 +83,13 @@ final class Line {
         dialledUs + (gapUs << Math.clamp(dialsUnheard - 1, 0, MAX_DOUBLINGS)));
   }
 
+  /** Whether the peer has ignored its session for that long, and no dial can still be under way. */
+  boolean isIgnored(long nowUs, long forUs) {
+    return !open.isEmpty()
+        && ignoredSinceUs <= nowUs - forUs
+        && dialledUs <= nowUs - Math.max(forUs, Promised.FADE_US);
+  }
+
   /** Whether it is certain that nothing gets through without a dial. */
   boolean isUseless() {
     return open.isEmpty() || ignoredSinceUs == LONG_AGO;

@@ -322,6 +322,18 @@ public final class Link {
     return true;
   }
 
+  /** S17: the peer seems to be there. If it does not answer all the same, a dial is due now. */
+  void onDoubt() {
+    long nowUs = agenda.nowUs();
+    if (!line.isIgnored(nowUs, longRttUs() + Watch.ACK_DELAY_US)) {
+      if (hasSession() && !isLively() && !answerAwaited) {
+        probeAtLeisure();
+      }
+    } else if ((!isFar() || links.uplink.hintedDials.take(nowUs)) && links.mayDial(this)) {
+      line.dial(nowUs);
+    }
+  }
+
   void established(Session session, Contact proved, long roundTripUs) {
     long nowUs = agenda.nowUs();
     if (peer.isReplacedBy(session.credential(), session.run())) {

@@ -379,6 +379,13 @@ public final class Links {
     }
 
     @Override
+    public void doubted(Address address) {
+      if (at(address) instanceof Link link) {
+        link.onDoubt();
+      }
+    }
+
+    @Override
     public void refused(Address address, Status.Reach why) {
       noteStranger(address, why);
     }

@@ -18,6 +18,9 @@ final class Uplink {
   /** For peers that ignore their sessions. Most are cut off, so only our own uplink pays. */
   final DialAllowance redials = new DialAllowance(budget, 64);
 
+  /** For peers that seem to be there, and to have no use for their sessions (S17). */
+  final DialAllowance hintedDials = new DialAllowance(budget, 16);
+
   /** For peers that may be needed. A whole group may dial one site, which pays for the replies. */
   final DialAllowance firstDials = new DialAllowance(budget, 512);
 

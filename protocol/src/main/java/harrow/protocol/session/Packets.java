@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
  * response    type 1, echo 8, stamp 4, second Noise message
  * cookie      type 1, echo 8, cookie 16
  * refusal     type 1, echo 8, reason 1, version 1
+ * no session  type 1
  * transport   type 1, receiver's index 2, counter 4, ciphertext, tag 16
  * </pre>
  *
@@ -28,6 +29,7 @@ final class Packets {
   static final byte REFUSAL = 4;
   static final byte INITIATION_PIECE = 5;
   static final byte RESPONSE_PIECE = 6;
+  static final byte NO_SESSION = 7;
 
   /** A transport packet's type is this plus the phase of its key, modulo {@link #PHASES}. */
   static final byte TRANSPORT = 8;

@@ -135,6 +135,8 @@ public final class Session {
     }
     if (!keys.open(nowUs, counter, packet, length, plain)) {
       endpoint.counters.count(Counter.PACKETS_FORGED);
+      // After a long sleep of either end, the keys are too many phases apart (S12).
+      endpoint.host.doubted(address);
       return false;
     }
     skipped = window.mark(counter);

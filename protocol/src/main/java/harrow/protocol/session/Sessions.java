@@ -42,12 +42,22 @@ public final class Sessions {
      */
     void refused(Address address, Status.Reach why);
 
+    /**
+     * Something at that address is alive, and may be unable to use its session with us. Anyone can
+     * forge this, so it should do no more than bring a dial forward (S17).
+     */
+    default void doubted(Address address) {}
+
     boolean revoked(Credential credential);
   }
 
   private final Endpoint endpoint;
   private final Dialer dialer;
   private final Responder responder;
+
+  /** With their headers, these take a sixteenth of the thinnest uplink at most. */
+  private final TokenBucket notices = new TokenBucket(64, 16);
+
   private final byte[] plain = new byte[Session.MAX_PLAINTEXT_BYTES];
 
   /** The greeting is given, authenticated but not secret, to every peer. */
@@ -89,6 +99,7 @@ public final class Sessions {
       case Packets.INITIATION_PIECE -> responder.receivePiece(nowUs, from, datagram, length);
       case Packets.RESPONSE, Packets.RESPONSE_PIECE, Packets.COOKIE, Packets.REFUSAL ->
           dialer.receive(nowUs, from, datagram, length);
+      case Packets.NO_SESSION -> endpoint.host.doubted(from);
       default -> endpoint.counters.count(Counter.PACKETS_MALFORMED);
     }
   }
@@ -124,6 +135,9 @@ public final class Sessions {
         endpoint.table.get(Packets.readUnsignedShort(packet, Packets.TRANSPORT_INDEX));
     if (session == null || !session.address().equals(from)) {
       endpoint.counters.count(Counter.PACKETS_STRAY);
+      if (notices.take(nowUs)) {
+        endpoint.host.transmit(from, new byte[] {Packets.NO_SESSION}, 1);
+      }
       return;
     }
     if (!session.open(nowUs, packet, length, plain)) {

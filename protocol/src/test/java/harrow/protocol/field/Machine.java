@@ -85,6 +85,12 @@ final class Machine implements Effects {
     addresses.add(field.newAddress());
   }
 
+  /** It has a new address in place of the old, as from DHCP. */
+  void move() {
+    addresses.clear();
+    dock();
+  }
+
   Machine join(String group) {
     engine().join(clockUs(), group);
     return this;

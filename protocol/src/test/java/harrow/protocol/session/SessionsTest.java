@@ -86,15 +86,29 @@ class SessionsTest {
   }
 
   @Test
-  void aRestartedPeerIsSilentUntilDialledAgain() {
+  void aRestartedPeerSaysOnlyThatItHasNoSessionUntilDialledAgain() {
     ann.connect(0, bob);
     Device newBob = devices.restart(bob);
     byte[] stale = ann.say("stale");
-    assertThat(newBob.hear(1, ann, stale).outbox).isEmpty();
+    assertThat(newBob.hear(1, ann, stale).take()).containsExactly(Packets.NO_SESSION);
+    assertThat(newBob.outbox).isEmpty();
 
     ann.connect(2, newBob);
     newBob.hear(3, ann, ann.say("fresh")).hear(3, ann, ann.say("again"));
     assertThat(newBob.hear(3, ann, stale).heard).containsExactly("fresh", "again");
+  }
+
+  @Test
+  void aFloodOfStrayPacketsDrawsFewAnswersAndTheyDrawNone() {
+    ann.connect(0, bob);
+    Device newBob = devices.restart(bob);
+    byte[] stale = ann.say("stale");
+    for (long nowUs = 0; nowUs < 1_000_000; nowUs += 100) {
+      newBob.hear(nowUs, ann, stale);
+    }
+
+    assertThat(newBob.outbox).hasSizeLessThanOrEqualTo(64 + 16);
+    assertThat(ann.hear(0, bob, newBob.take()).outbox).isEmpty();
   }
 
   @Test
@@ -104,6 +118,7 @@ class SessionsTest {
     bob.sessions.close(old);
     old.send(new byte[1], 1);
     assertThat(bob.hear(1, ann, ann.say("late")).heard).isEmpty();
+    assertThat(bob.take()).containsExactly(Packets.NO_SESSION);
     assertThat(bob.outbox).isEmpty();
 
     ann.connect(2, bob);

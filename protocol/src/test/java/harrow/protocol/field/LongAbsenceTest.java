@@ -1,0 +1,71 @@
+package harrow.protocol.field;
+
+import static harrow.protocol.field.Field.GROUP;
+import static harrow.protocol.field.Field.MINUTE;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.station.Promised.HEAL_US;
+
+import harrow.protocol.api.Memory;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** After a long split dials are rare, and yet the old sessions may have become useless (S17). */
+class LongAbsenceTest {
+  private final Field field = new Field(1);
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, 70, 600})
+  void aLaptopComesBackWithANewAddress(int awaySeconds) {
+    List<Machine> members = field.group(1, 3);
+    Machine laptop = members.getLast();
+    field.cut((one, _) -> one == laptop);
+    field.run(awaySeconds * SECOND);
+    laptop.move();
+    field.heal();
+
+    field.awaitView(HEAL_US, members);
+  }
+
+  @Test
+  void deadPeersDoNotUseUpItsDials() {
+    List<Machine> members = field.group(10, 1);
+    members.subList(2, 10).forEach(Machine::kill);
+    field.cut((_, _) -> true);
+    field.run(2 * MINUTE);
+    members.get(1).move();
+    field.heal();
+
+    field.awaitView(HEAL_US, members.subList(0, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, 70, 600})
+  void theSeedComesBackWithAnEmptyDisk(int awaySeconds) {
+    List<Machine> members = field.group(2, 1);
+    Machine seed = members.getFirst();
+    seed.kill();
+    field.run(awaySeconds * SECOND);
+    seed.disk = Memory.EMPTY;
+    seed.start().join(GROUP);
+
+    field.awaitView(HEAL_US, members);
+  }
+
+  /** Its sessions' keys are then too many phases behind (S12). */
+  @ParameterizedTest
+  @CsvSource({"0, 70", "1, 70", "0, 110", "1, 110"})
+  void aLaptopSleepsWhileItIsAway(int sleeper, int awaySeconds) {
+    List<Machine> members = field.group(2, 1);
+    field.cut((_, _) -> true);
+    field.run(awaySeconds * SECOND);
+    members.get(sleeper).sleep();
+    field.run(16 * MINUTE);
+    members.get(sleeper).wake();
+    field.heal();
+
+    field.awaitView(HEAL_US, members);
+  }
+}
