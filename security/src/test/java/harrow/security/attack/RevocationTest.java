@@ -183,9 +183,7 @@ class RevocationTest {
     long stray = root.count(Counter.PACKETS_STRAY);
     stolen.send(new byte[8]);
     mesh.runFor(100 * MS);
-    assertThat(root.count(Counter.PACKETS_STRAY))
-        .as("its session is closed")
-        .isEqualTo(stray + 1);
+    assertThat(root.count(Counter.PACKETS_STRAY)).as("its session is closed").isEqualTo(stray + 1);
   }
 
   @Test
