@@ -49,6 +49,7 @@ public final class Bridge implements AutoCloseable {
     Groups groups = new NodeGroups();
     broker = new Broker(log, groups, Uptime::nowMs);
     client = Client.connect(socket, this::pass);
+    var _ = loop.scheduleWithFixedDelay(broker::tick, 0, Clocks.TICK_MS, TimeUnit.MILLISECONDS);
     bound =
         new ServerBootstrap()
             .group(loop)
@@ -108,6 +109,7 @@ public final class Bridge implements AutoCloseable {
     eventRoom.acquireUninterruptibly();
     loop.execute(() -> {
       eventRoom.release();
+      broker.tick();
       broker.on(event);
     });
   }

@@ -73,6 +73,11 @@ final class Broker {
     log.accept(line.replaceAll("\\p{Cc}", "?"));
   }
 
+  /** Must be called before each event, and at least every {@link Clocks#TICK_MS}. */
+  void tick() {
+    clocks.tick();
+  }
+
   void on(Event event) {
     switch (event) {
       case Event.Message message -> repeats.admit(message).ifPresent(this::deliver);
@@ -134,9 +139,9 @@ final class Broker {
           route(publication, new Stamp(message.view(), message.seq()), clocks.nowMs());
       case Envelope.Stamped(Publication publication, Stamp stamp) ->
           route(publication, stamp, clocks.dateMs(stamp));
-      case Envelope.Ask _ ->
+      case Envelope.Ask ask ->
           current.ifPresent(
-              last -> reconciliations.put(message.group(), last.onAsk(message.seq())));
+              last -> reconciliations.put(message.group(), last.onAsk(ask, message.seq())));
       case Envelope.Digest digest -> current.ifPresent(each -> each.onDigest(digest));
       case Envelope.Again again ->
           current.flatMap(each -> each.onAgain(again)).ifPresent(this::offer);

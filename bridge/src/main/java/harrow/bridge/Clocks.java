@@ -1,6 +1,7 @@
 package harrow.bridge;
 
 import java.util.LinkedHashMap;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.function.LongSupplier;
@@ -10,6 +11,11 @@ import java.util.function.LongSupplier;
  * fastest gives the offset, so one that waited at a paused node is still dated by its publication.
  */
 final class Clocks {
+  static final long TICK_MS = 250;
+
+  /** Ages are promised to within a second or so. */
+  private static final long STALL_MS = 1000;
+
   /** Overflow forgets the bridge that has been silent longest. */
   private static final int MOST_BRIDGES = 1024;
 
@@ -22,10 +28,15 @@ final class Clocks {
   private final LongSupplier clock;
   private final SequencedMap<String, Reading> readings = new LinkedHashMap<>();
   private long lastUs = Long.MIN_VALUE;
+  private long tickedMs;
+
+  /** When this bridge last woke from standing still, until it has read all that came meanwhile. */
+  private OptionalLong wokeMs = OptionalLong.empty();
 
   /** The clock counts milliseconds from any start, and neither stops nor runs backwards. */
   Clocks(LongSupplier clock) {
     this.clock = clock;
+    tickedMs = nowMs();
   }
 
   /** This bridge's random id. */
@@ -35,6 +46,19 @@ final class Clocks {
 
   long nowMs() {
     return clock.getAsLong();
+  }
+
+  void tick() {
+    long nowMs = nowMs();
+    if (nowMs - tickedMs > STALL_MS) {
+      wokeMs = OptionalLong.of(nowMs);
+    }
+    tickedMs = nowMs;
+  }
+
+  /** Whether what it reads now may have happened long ago. */
+  boolean mayBeBehind() {
+    return wokeMs.isPresent();
   }
 
   Stamp stamp() {
@@ -48,6 +72,9 @@ final class Clocks {
     long oursMs = nowMs();
     Reading last = readings.remove(stamp.author());
     if (stamp.author().equals(self)) {
+      if (wokeMs.isPresent() && theirsMs >= wokeMs.getAsLong()) {
+        wokeMs = OptionalLong.empty();
+      }
       return Math.min(oursMs, theirsMs);
     }
     if (last != null) {
@@ -63,6 +90,8 @@ final class Clocks {
 
   /** A frozen virtual machine's clock stands still. Such a freeze is followed by a view. */
   void forgetOffsets() {
-    readings.clear();
+    if (!mayBeBehind()) {
+      readings.clear();
+    }
   }
 }

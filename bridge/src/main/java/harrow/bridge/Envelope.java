@@ -49,7 +49,7 @@ final class Envelope {
   record Stamped(Publication publication, Stamp stamp) implements Content {}
 
   /** Begins a new round of {@link Reconciliation}, whose number is this message's. */
-  record Ask() implements Content {}
+  record Ask(Stamp stamp) implements Content {}
 
   /** Stands for the retained values that a bridge held when the round began. */
   record Digest(long round, String digest, Stamp stamp) implements Content {}
@@ -85,9 +85,9 @@ final class Envelope {
     return new Payload.Text(json.toString());
   }
 
-  static Payload ask(String group) {
-    return new Payload.Text(
-        JSON.createObjectNode().put("mqtt", group).put("retained_ask", true).toString());
+  static Payload wrap(String group, Ask ask) {
+    ObjectNode json = JSON.createObjectNode().put("mqtt", group).put("retained_ask", true);
+    return new Payload.Text(json.put("stamp", ask.stamp().toString()).toString());
   }
 
   static Payload wrap(String group, Digest digest) {
@@ -127,7 +127,7 @@ final class Envelope {
         return bare;
       }
       if (json.has("retained_ask")) {
-        return new Ask();
+        return new Ask(stamp(json.path("stamp")));
       }
       long round = json.path("round").asLong();
       if (json.has("retained_digest")) {

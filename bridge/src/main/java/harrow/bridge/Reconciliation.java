@@ -19,7 +19,8 @@ import java.util.stream.Collectors;
 
 /**
  * Brings a group's bridges to the same retained values. One round begins with each view, and
- * another whenever a bridge that missed a part of the view asks for it.
+ * another whenever a bridge that missed the beginning of one, or may have read it late, asks for
+ * it.
  *
  * <p>Each announces a digest of what it held when the round began. If they differ, the first to
  * announce each digest sends its values again, with their lineages and their ages at that moment.
@@ -51,6 +52,7 @@ final class Reconciliation {
   /** At most the digest and one value. */
   private final List<Runnable> retries = new ArrayList<>();
 
+  private boolean asked;
   private boolean announced;
   private Optional<String> speaker = Optional.empty();
   private boolean differs;
@@ -60,7 +62,7 @@ final class Reconciliation {
   private Reconciliation(
       Event.View view, long round, Clocks clocks, Retained retained, Groups groups) {
     this.view = view;
-    this.round = round;
+    this.round = clocks.mayBeBehind() ? MISSED : round;
     this.clocks = clocks;
     this.beganMs = clocks.nowMs();
     this.retained = retained;
@@ -79,22 +81,35 @@ final class Reconciliation {
         new Reconciliation(view, whole ? FIRST : MISSED, clocks, retained, groups);
     // A group in which nothing is retained never sees any of this.
     if (whole && !first.brought.isEmpty() && view.members().size() > 1) {
-      first.announce();
+      first.open();
     }
     return first;
   }
 
   /** Asks every bridge for a new round. */
   void ask() {
-    send(Envelope.ask(view.group()), () -> {});
+    if (!asked) {
+      asked = true;
+      send(Envelope.wrap(view.group(), new Envelope.Ask(clocks.stamp())), () -> {});
+    }
+  }
+
+  private void open() {
+    if (round == MISSED) {
+      ask();
+    } else {
+      announce();
+    }
   }
 
   /** Ends this round, and returns the one that the ask with this number begins. */
-  Reconciliation onAsk(long seq) {
+  Reconciliation onAsk(Envelope.Ask ask, long seq) {
     end();
+    // Its own ask shows a bridge that it has caught up.
+    var _ = clocks.dateMs(ask.stamp());
     Reconciliation next = new Reconciliation(view, seq, clocks, retained, groups);
     if (!next.brought.isEmpty()) {
-      next.announce();
+      next.open();
     }
     return next;
   }
@@ -111,6 +126,9 @@ final class Reconciliation {
   void onDigest(Envelope.Digest heard) {
     // Its stamp shows how that bridge's clock stands, before it has published anything.
     var _ = clocks.dateMs(heard.stamp());
+    if (round == MISSED) {
+      ask();
+    }
     if (heard.round() != round) {
       return;
     }

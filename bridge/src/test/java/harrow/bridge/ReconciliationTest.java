@@ -226,6 +226,40 @@ class ReconciliationTest {
     assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("shut"));
   }
 
+  @Test
+  void aBridgeThatStoodStillAcrossAHealDoesNotTakeItsValueForOlder() {
+    deliver(ben.publishes("open"), ben);
+    nowMs += 5000;
+    deliver(cho.publishes("shut"), cho);
+    readTheHealLate(cho, ben);
+    assertThat(List.of(ben, cho)).allMatch(peer -> peer.serves("shut"));
+  }
+
+  @Test
+  void norDoesItTakeAnothersValueForYounger() {
+    Peer dev = new Peer("dev", 0);
+    deliver(ben.publishes("open"), ben);
+    nowMs += 5000;
+    deliver(cho.publishes("shut"), cho);
+    readTheHealLate(dev, ben);
+    assertThat(dev.serves("open")).isTrue();
+    view(dev, cho);
+    deliverAll(dev, cho);
+    assertThat(List.of(dev, cho)).allMatch(peer -> peer.serves("shut"));
+  }
+
+  private void readTheHealLate(Peer late, Peer other) {
+    List<Member> both = List.of(late.me, other.me);
+    Event view = new Event.View("g", "healed", late.me, both, List.of(), "key", 1);
+    late.view = other.view = "healed";
+    late.broker.tick();
+    other.broker.on(view);
+    nowMs += 8000;
+    late.broker.tick();
+    late.broker.on(view);
+    deliverAll(late, other);
+  }
+
   private void comeLate(Peer late, Peer to) {
     late.view = to.view;
     late.broker.on(
