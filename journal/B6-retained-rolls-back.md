@@ -10,8 +10,7 @@ and was sent again could undo its successor in the same way.
 ages decide only between values of which neither replaced the other. And the stamp is a reading of the publisher's clock, so `Clocks` dates
 a value by its publication. The envelopes between bridges changed (`stamp`, `replaced`), so bridges of before and after do not compare their
 values. A retained publication is about 40 bytes longer, and may hold about 950 bytes less. Between values of different sides, neither of
-which replaced the other, a pause can still mislead: if it covers the first stamp of that bridge in the view, or a bridge reads the merged
-view itself late.
+which replaced the other, a pause can still mislead: if it covers the first stamp of that bridge in the view. B80 is its mirror image.
 
 **Test.** `ReconciliationTest`, five tests from `aValueThatWasReadLateDoesNotBeatTheOneThatReplacedIt` on. In the first case both bridges
 now retain `shut`, whichever node or bridge is paused.

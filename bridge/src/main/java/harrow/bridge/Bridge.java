@@ -36,6 +36,7 @@ import java.util.function.Consumer;
 public final class Bridge implements AutoCloseable {
   static final int MOST_PACKET_BYTES = Payload.MAX_BYTES + 1024;
   private static final int MOST_EVENTS_QUEUED = 256;
+  private static final int FINISH_S = 5;
 
   private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   // Sends wait here for room in the client's window. Each outbox bounds its share of the queue.
@@ -96,6 +97,26 @@ public final class Bridge implements AutoCloseable {
 
   public void awaitClose() throws InterruptedException {
     bound.channel().closeFuture().await();
+  }
+
+  /** Drops the clients, and gives their wills and queued publications a few seconds to go out. */
+  public void finish() {
+    if (loop.isShuttingDown()) {
+      return;
+    }
+    var _ = bound.channel().config().setAutoRead(false);
+    CompletableFuture<Void> drained = new CompletableFuture<>();
+    var _ =
+        loop.scheduleWithFixedDelay(
+            () -> {
+              if (broker.stop()) {
+                drained.complete(null);
+              }
+            },
+            0,
+            20,
+            TimeUnit.MILLISECONDS);
+    drained.completeOnTimeout(null, FINISH_S, TimeUnit.SECONDS).join();
   }
 
   @Override

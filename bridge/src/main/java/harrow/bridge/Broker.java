@@ -9,23 +9,30 @@ import harrow.client.Event;
 import harrow.client.Repeats;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** Hands what the groups deliver to the MQTT clients. Only the event loop calls it. */
 final class Broker {
+  /** Overflow drops the oldest. */
+  private static final int MOST_UNSENT_WILLS = 1024;
+
   private final Consumer<String> log;
   private final Groups groups;
   private final Clocks clocks;
   private final Map<String, Reconciliation> reconciliations = new HashMap<>();
   private final Map<String, Session> sessions = new HashMap<>();
   private final Map<String, Outbox> outboxes = new HashMap<>();
+  private final SequencedMap<String, Publication> unsentWills = new LinkedHashMap<>();
   private final Set<String> used = new HashSet<>();
   private final Retained retained = new Retained();
   private final Repeats repeats = new Repeats();
@@ -38,6 +45,7 @@ final class Broker {
   }
 
   void attach(String clientId, Session session) {
+    unsentWills.remove(clientId);
     Session old = sessions.put(clientId, session);
     if (old != null) {
       old.end(Disconnect.SESSION_TAKEN_OVER, "another client took its id");
@@ -65,6 +73,49 @@ final class Broker {
     }
   }
 
+  /** A will has no client left to send it again, so the bridge keeps one that could not go out. */
+  void publishWill(String clientId, Publication will) {
+    Stamp stamp = clocks.stamp();
+    outbox(clientId)
+        .add(
+            will,
+            stamp,
+            verdict -> {
+              if (verdict.code() != PubAck.SUCCESS) {
+                log(clientId + "'s will could not go to " + will.topic() + ": " + verdict.reason());
+              }
+              if (verdict.code() == PubAck.UNSPECIFIED_ERROR) {
+                keepWill(clientId, will, stamp);
+              }
+            });
+  }
+
+  private void keepWill(String clientId, Publication will, Stamp stamp) {
+    if (will.retain()) {
+      // It competes by its age, since its client may publish at another bridge meanwhile.
+      route(will, stamp, stamp.count() / 1000, "");
+      Optional.ofNullable(reconciliations.get(will.group())).ifPresent(Reconciliation::ask);
+    } else if (!sessions.containsKey(clientId)) {
+      unsentWills.put(clientId, will);
+      if (unsentWills.size() > MOST_UNSENT_WILLS) {
+        unsentWills.pollFirstEntry();
+      }
+    }
+  }
+
+  private void sendUnsentWills() {
+    Map<String, Publication> due = new LinkedHashMap<>(unsentWills);
+    unsentWills.clear();
+    due.forEach(this::publishWill);
+  }
+
+  /** Drops every client, which publishes its will, and returns whether all has gone out. */
+  boolean stop() {
+    List.copyOf(sessions.values())
+        .forEach(session -> session.end(Disconnect.SERVER_SHUTTING_DOWN, "the bridge is stopping"));
+    return outboxes.isEmpty();
+  }
+
   List<Publication> retained(String filter) {
     return retained.matching(filter, clocks.nowMs());
   }
@@ -83,6 +134,7 @@ final class Broker {
       case Event.Message message -> repeats.admit(message).ifPresent(this::deliver);
       case Event.View view -> {
         reconcile(view);
+        sendUnsentWills();
         publishView(view.group(), describe(view).getBytes(UTF_8));
       }
       case Event.Left left -> {
@@ -100,6 +152,7 @@ final class Broker {
         log("connected to the node " + node);
         // The library rejoins by itself, but not a group that was lost as slow just before.
         List.copyOf(used).forEach(this::rejoin);
+        sendUnsentWills();
       }
       case Event.Disconnected _ -> log("the node has stopped; waiting for it to return");
       case Event.Problem(String reason) -> log(reason);
@@ -132,13 +185,14 @@ final class Broker {
 
   private void deliver(Event.Message message) {
     Optional<Reconciliation> current = Optional.ofNullable(reconciliations.get(message.group()));
+    String round = current.map(Reconciliation::round).orElse("");
     reconciliations.values().forEach(Reconciliation::retry);
     switch (Envelope.unwrap(message.group(), message.payload())) {
       case Publication publication when !publication.retain() -> offer(publication);
       case Publication publication ->
-          route(publication, new Stamp(message.view(), message.seq()), clocks.nowMs());
+          route(publication, new Stamp(message.view(), message.seq()), clocks.nowMs(), round);
       case Envelope.Stamped(Publication publication, Stamp stamp) ->
-          route(publication, stamp, clocks.dateMs(stamp));
+          route(publication, stamp, clocks.dateMs(stamp), round);
       case Envelope.Ask ask ->
           current.ifPresent(
               last -> reconciliations.put(message.group(), last.onAsk(ask, message.seq())));
@@ -152,16 +206,15 @@ final class Broker {
     route(
         new Publication(Topics.VIEWS + group, body, 1, true, MqttProperties.NO_PROPERTIES, ""),
         clocks.stamp(),
-        clocks.nowMs());
+        clocks.nowMs(),
+        "");
   }
 
-  private void route(Publication publication, Stamp stamp, long sinceMs) {
+  private void route(Publication publication, Stamp stamp, long sinceMs, String round) {
     offer(publication);
     if (!publication.retain()) {
       return;
     }
-    Reconciliation current = reconciliations.get(publication.group());
-    String round = current == null ? "" : current.round();
     Value value = new Value(publication, new Lineage(stamp, List.of()), sinceMs, round);
     Optional<Value> held = retained.on(publication.topic());
     if (held.isPresent() && held.get().hasReplaced(value)) {

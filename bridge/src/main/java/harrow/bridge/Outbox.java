@@ -73,13 +73,17 @@ final class Outbox {
 
   /** Verdicts are given in the order of the calls, as PUBACKs must be (MQTT-4.6.0-2). */
   void add(Publication publication, Consumer<Verdict> whenDone) {
+    // Stamped on arrival, so that no later value is undone by one that was kept waiting.
+    add(publication, clocks.stamp(), whenDone);
+  }
+
+  void add(Publication publication, Stamp stamp, Consumer<Verdict> whenDone) {
     String group = publication.group();
     CompletableFuture<Optional<String>> joined =
         group.startsWith("$")
             ? CompletableFuture.completedFuture(Optional.of("topics under $ are read-only"))
             : groups.join(group);
-    // Stamped on arrival, so that no later value is undone by one that was kept waiting.
-    waiting.add(new Entry(publication, clocks.stamp(), joined, whenDone));
+    waiting.add(new Entry(publication, stamp, joined, whenDone));
     var _ = joined.thenRun(this::advance);
     hasRoom.accept(waiting.size() < MOST_QUEUED);
   }

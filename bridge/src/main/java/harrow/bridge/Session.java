@@ -172,12 +172,12 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   /** Queues the will at once, ahead of anything from the client's next connection. */
   private void close() {
     ended = true;
+    broker.detach(clientId, this);
     Publication last = will;
     will = null;
     if (last != null) {
-      outbox.add(last, verdict -> answer(last, 0, verdict));
+      broker.publishWill(clientId, last);
     }
-    broker.detach(clientId, this);
     var _ = channel.close();
   }
 

@@ -249,6 +249,37 @@ class WireTest {
   }
 
   @Test
+  void aWillThatFallsDueWhileTheNodeIsAwayGoesOutWhenItIsBack() {
+    dieWhileTheNodeIsAway("0e");
+    broker.on(new Event.Connected("a"));
+    assertThat(sent).map(s -> s.send().payload()).containsExactly(new Payload.Text("w"));
+  }
+
+  @Test
+  void butNotIfItsClientIsBackFirst() {
+    dieWhileTheNodeIsAway("0e");
+    channel = dial();
+    say(CONNECT_3);
+    broker.on(new Event.Connected("a"));
+    assertThat(sent).isEmpty();
+  }
+
+  @Test
+  void aRetainedOneIsComparedByItsAgeLikeAValueOfAnotherSide() {
+    dieWhileTheNodeIsAway("2e");
+    broker.on(new Event.Connected("a"));
+    assertThat(sent).isEmpty();
+    assertThat(broker.retained("g")).map(kept -> new String(kept.body())).containsExactly("w");
+  }
+
+  private void dieWhileTheNodeIsAway(String flags) {
+    say("1013 00044d515454 04" + flags + "0000 000161 000167 000177");
+    joins.put("g", CompletableFuture.completedFuture(Optional.of("the node is not running")));
+    channel.close();
+    joins.clear();
+  }
+
+  @Test
   void noLocalHidesNothingFromTheSameIdAtAnotherBridge() {
     String noLocal = CONNECT_5 + "8207 0001 00 000167 04";
     say(noLocal + "3005 000167 00 31");

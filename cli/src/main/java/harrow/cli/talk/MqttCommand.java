@@ -44,6 +44,7 @@ public final class MqttCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     InetSocketAddress address = address();
     try (Bridge bridge = Bridge.start(node.socket(), address, System.err::println)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(bridge::finish, "termination"));
       for (var joined : groups.stream().map(bridge::join).toList()) {
         NodeOption.await(joined);
       }

@@ -105,6 +105,16 @@ class MosquittoIT {
     sub.shows("ops/gauge/8 2").kill();
   }
 
+  @Test
+  void aBridgeThatIsStoppedPublishesItsClientsWills() {
+    Job sub = subscribe(field.ben, "-t ops/lamp");
+    Job bridge = field.ana.start("exec harrow mqtt --listen 127.0.0.1:1884").shows("served on");
+    Job lamp = subscribe(field.ana, "-p 1884 -t ops/none --will-topic ops/lamp --will-payload off");
+    bridge.process().destroy();
+    sub.shows("ops/lamp off").kill();
+    lamp.kill();
+  }
+
   /** Longer than the bridge's queues, of 128 publications and of 256 events. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
