@@ -66,9 +66,13 @@ public final class Bridge implements AutoCloseable {
             .awaitUninterruptibly();
   }
 
-  /** Connects to the node at this socket, and starts to accept MQTT clients. */
+  /**
+   * Connects to the node at this socket, and starts to accept MQTT clients. The log must never
+   * wait.
+   */
   public static Bridge start(Path socket, InetSocketAddress listen, Consumer<String> log)
       throws IOException {
+    NettyLog.sendTo(log);
     Bridge bridge = new Bridge(socket, listen, log);
     Throwable failure = bridge.bound.cause();
     if (failure != null) {

@@ -104,6 +104,14 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Log log = new Log(System.err);
+    try {
+      return run(log);
+    } finally {
+      log.drain();
+    }
+  }
+
+  private int run(Log log) throws IOException {
     Options flags =
         new Options(credentials, listen, site, peers, state, socket, groups, signedGroups, metrics);
     Settings settings =

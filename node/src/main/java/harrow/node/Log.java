@@ -7,10 +7,10 @@ import java.time.temporal.ChronoUnit;
 
 /** One line for each thing that an operator may ask about later. Never a key or a payload. */
 public final class Log {
-  private final PrintStream out;
+  private final Spool out;
 
   public Log(PrintStream out) {
-    this.out = out;
+    this.out = new Spool(out);
   }
 
   public void warn(String text) {
@@ -18,9 +18,12 @@ public final class Log {
   }
 
   void info(String text) {
-    // As bytes, since views are logged while messages wait, and println's encoder is slow.
-    String line = Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + plain(text) + "\n";
-    out.writeBytes(line.getBytes(out.charset()));
+    out.println(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + plain(text));
+  }
+
+  /** See {@link Spool#drain}. */
+  public void drain() {
+    out.drain();
   }
 
   /** Names come from other devices, and must not forge a line or drive a terminal. */

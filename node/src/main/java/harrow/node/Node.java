@@ -75,6 +75,7 @@ public final class Node {
         }
       }
       log.info("stopped");
+      log.drain();
       termination.succeed();
     }
   }

@@ -2,6 +2,7 @@ package harrow.cli.talk;
 
 import harrow.bridge.Bridge;
 import harrow.cli.front.NodeOption;
+import harrow.node.Spool;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -43,18 +44,26 @@ public final class MqttCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     InetSocketAddress address = address();
-    try (Bridge bridge = Bridge.start(node.socket(), address, System.err::println)) {
-      Runtime.getRuntime().addShutdownHook(new Thread(bridge::finish, "termination"));
+    Spool log = new Spool(System.err);
+    try (Bridge bridge = Bridge.start(node.socket(), address, log::println)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> finish(bridge, log), "termination"));
       for (var joined : groups.stream().map(bridge::join).toList()) {
         NodeOption.await(joined);
       }
-      System.err.println("MQTT is served on " + address.getHostString() + ":" + bridge.port());
+      log.println("MQTT is served on " + address.getHostString() + ":" + bridge.port());
       if (!address.getAddress().isLoopbackAddress()) {
-        System.err.println("Anyone who can reach that port can read and send, unencrypted.");
+        log.println("Anyone who can reach that port can read and send, unencrypted.");
       }
       bridge.awaitClose();
+    } finally {
+      log.drain();
     }
     return 0;
+  }
+
+  private static void finish(Bridge bridge, Spool log) {
+    bridge.finish();
+    log.drain();
   }
 
   private InetSocketAddress address() {

@@ -81,6 +81,14 @@ final class Machine implements AutoCloseable {
       return Files.readString(home.resolve("log"));
     }
 
+    /** The log is written a little after the event, so this waits up to a minute for the text. */
+    String logWith(String text) throws IOException, InterruptedException {
+      for (int i = 0; i < 3000 && !log().contains(text); i++) {
+        Thread.sleep(20);
+      }
+      return log();
+    }
+
     Line connect() throws IOException {
       return new Line(socket);
     }

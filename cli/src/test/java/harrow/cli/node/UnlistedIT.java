@@ -37,7 +37,8 @@ class UnlistedIT {
 
       assertThat(group(atAna).path("unlisted").toString()).isEqualTo("[\"trudy\"]");
       assertThat(group(atAna).path("members").toString()).doesNotContain("trudy");
-      assertThat(ana.log()).containsOnlyOnce("warning: unlisted group=ops device=trudy");
+      String warning = "warning: unlisted group=ops device=trudy";
+      assertThat(ana.logWith(warning)).containsOnlyOnce(warning);
       assertThat(page(metrics)).contains("harrow_group_unlisted{group=\"ops\"} 1");
       assertThat(machine.run("", machine.launcher, "status", "--socket=" + ana.socket).output())
           .contains("in no view: trudy");
@@ -69,7 +70,8 @@ class UnlistedIT {
       while (atAna.status().at("/counters/joins_unfinished").asLong() == 0) {
         Thread.sleep(100);
       }
-      assertThat(ana.log()).contains("unfinished_join group=ops device=trudy");
+      String line = "unfinished_join group=ops device=trudy";
+      assertThat(ana.logWith(line)).contains(line);
     }
   }
 

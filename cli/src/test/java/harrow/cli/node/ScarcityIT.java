@@ -1,0 +1,95 @@
+package harrow.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.cli.node.Machine.Device;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Timeout.ThreadMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The real node and bridge, when the machine denies them something. */
+@Timeout(value = 120, threadMode = ThreadMode.SEPARATE_THREAD)
+class ScarcityIT {
+  private static final String CONNECT = "100c00044d515454040200000000";
+  private static final String CONNACK = "20020000";
+  private static final String PUBLISH = "3307" + "00036f7073" + "0001";
+  private static final String PUBACK = "40020001";
+
+  private final List<AutoCloseable> held = new ArrayList<>();
+  private Machine machine;
+
+  @BeforeEach
+  void setUp(@TempDir Path directory) {
+    machine = new Machine(directory);
+    held.add(machine);
+  }
+
+  @AfterEach
+  void tearDown() throws Exception {
+    for (AutoCloseable each : held.reversed()) {
+      each.close();
+    }
+  }
+
+  @Test
+  void aNodeWhoseLogIsNotReadGoesOn() throws Exception {
+    Device ana = machine.device("ana");
+    Process node = startUntil(" ready ", ana.command());
+    try (Line client = ana.connect()) {
+      // Each view is a line, and together they are more than a pipe holds.
+      for (int i = 0; i < 1000; i++) {
+        client.say("{'op':'join','group':'ops-" + i + "'}");
+      }
+      for (int i = 0; i < 1000; i++) {
+        client.await("view");
+      }
+    }
+    node.toHandle().destroy();
+    assertThat(node.waitFor()).isZero();
+  }
+
+  @Test
+  void aBridgeWhoseLogIsNotReadGoesOn() throws Exception {
+    Device ana = machine.device("ana").start();
+    String address = Machine.freeTcpAddress();
+    startUntil(
+        "is served", machine.launcher, "mqtt", "--socket=" + ana.socket, "--listen=" + address);
+    Socket sensor = dial(address);
+    String misspelt = "3003" + "000178";
+    assertThat(say(sensor, CONNECT + misspelt.repeat(2000) + PUBLISH, 8))
+        .isEqualTo(CONNACK + PUBACK);
+  }
+
+  /** Reads its standard error up to a line, and no further. */
+  private Process startUntil(String text, String... command) throws IOException {
+    Process process = new ProcessBuilder(command).start();
+    held.add(() -> process.destroyForcibly().waitFor());
+    StringBuilder said = new StringBuilder();
+    while (said.indexOf(text) < 0) {
+      int next = process.getErrorStream().read();
+      assertThat(next).as(said.toString()).isNotNegative();
+      said.append((char) next);
+    }
+    return process;
+  }
+
+  private Socket dial(String address) throws IOException {
+    Socket socket = new Socket("127.0.0.1", Integer.parseInt(address.split(":", -1)[1]));
+    held.add(socket);
+    return socket;
+  }
+
+  private static String say(Socket socket, String hex, int answerBytes) throws IOException {
+    socket.getOutputStream().write(HexFormat.of().parseHex(hex));
+    return HexFormat.of().formatHex(socket.getInputStream().readNBytes(answerBytes));
+  }
+}
