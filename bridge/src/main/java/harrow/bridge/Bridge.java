@@ -1,5 +1,6 @@
 package harrow.bridge;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import harrow.client.Client;
 import harrow.client.Event;
 import harrow.client.Outcome;
@@ -9,6 +10,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -17,10 +19,13 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -38,13 +43,20 @@ public final class Bridge implements AutoCloseable {
   private static final int MOST_EVENTS_QUEUED = 256;
   private static final int FINISH_S = 5;
 
+  /** For the node's socket, the JVM, and connections that were accepted only to be closed. */
+  private static final int SPARE_DESCRIPTORS = 64;
+
   private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   // Sends wait here for room in the client's window. Each outbox bounds its share of the queue.
   private final ExecutorService sender = Executors.newSingleThreadExecutor();
   private final Semaphore eventRoom = new Semaphore(MOST_EVENTS_QUEUED);
+  private final Set<String> required = ConcurrentHashMap.newKeySet();
+  private final CompletableFuture<String> failure = new CompletableFuture<>();
+  private final long mostConnections = descriptorLimit() - SPARE_DESCRIPTORS;
   private final Broker broker;
   private final Client client;
   private final ChannelFuture bound;
+  private int connections;
 
   private Bridge(Path socket, InetSocketAddress listen, Consumer<String> log) throws IOException {
     Groups groups = new NodeGroups();
@@ -55,15 +67,19 @@ public final class Bridge implements AutoCloseable {
         new ServerBootstrap()
             .group(loop)
             .channel(NioServerSocketChannel.class)
+            // A client without a keep-alive that has vanished would hold its place for ever.
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    serve(channel.pipeline(), broker, groups);
+                    admit(channel, groups);
                   }
                 })
             .bind(listen)
             .awaitUninterruptibly();
+    bound.channel().closeFuture().addListener(_ -> failure.complete("its port has closed"));
+    loop.terminationFuture().addListener(_ -> failure.complete("its event loop has ended"));
   }
 
   /**
@@ -85,6 +101,23 @@ public final class Bridge implements AutoCloseable {
     return bridge;
   }
 
+  private static long descriptorLimit() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? unix.getMaxFileDescriptorCount()
+        : Long.MAX_VALUE;
+  }
+
+  private void admit(Channel channel, Groups groups) {
+    if (connections >= mostConnections) {
+      broker.log("refused " + channel.remoteAddress() + ": no more fit within `ulimit -n`");
+      var _ = channel.close();
+      return;
+    }
+    connections++;
+    channel.closeFuture().addListener(_ -> connections--);
+    serve(channel.pipeline(), broker, groups);
+  }
+
   static void serve(ChannelPipeline pipeline, Broker broker, Groups groups) {
     pipeline.addLast(
         new MqttDecoder(MOST_PACKET_BYTES), MqttEncoder.INSTANCE, new Doorway(broker, groups));
@@ -94,13 +127,15 @@ public final class Bridge implements AutoCloseable {
     return ((InetSocketAddress) bound.channel().localAddress()).getPort();
   }
 
-  /** Joins a group before any client has asked for it. */
+  /** Joins a group before any client has asked for it. The bridge fails if it cannot stay. */
   public CompletableFuture<Event.View> join(String group) {
+    required.add(group);
     return client.join(group);
   }
 
-  public void awaitClose() throws InterruptedException {
-    bound.channel().closeFuture().await();
+  /** Waits until the bridge can serve no more, and returns why. */
+  public String awaitFailure() {
+    return failure.join();
   }
 
   /** Drops the clients, and gives their wills and queued publications a few seconds to go out. */
@@ -134,8 +169,18 @@ public final class Bridge implements AutoCloseable {
     eventRoom.acquireUninterruptibly();
     loop.execute(() -> {
       eventRoom.release();
-      broker.tick();
-      broker.on(event);
+      try {
+        broker.tick();
+        broker.on(event);
+      } catch (RuntimeException | Error bug) {
+        // To go on would leave subscribers with a gap that they cannot see.
+        failure.complete("internal error: " + bug);
+      }
+      if (event instanceof Event.Left(String group, String reason, _)
+          && required.contains(group)
+          && !Groups.PASSING.contains(reason)) {
+        failure.complete("it is out of " + group + ": " + reason);
+      }
     });
   }
 

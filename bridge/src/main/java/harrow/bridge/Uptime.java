@@ -3,10 +3,9 @@ package harrow.bridge;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
-import java.nio.file.Files;
-import java.nio.file.Path;
 
 /**
  * The time since the machine started, including the time for which it was suspended. Java's own
@@ -14,15 +13,26 @@ import java.nio.file.Path;
  * for young ones, and they would replace the newer values at every other bridge.
  */
 final class Uptime {
-  private static final Path SOURCE = Path.of("/proc/uptime");
+  /** Kept open, since there may be no descriptor to spare later. */
+  private static final RandomAccessFile SOURCE = open();
 
   private Uptime() {}
 
   /** In steps of 10 ms. */
-  static long nowMs() {
+  static synchronized long nowMs() {
     try {
-      String seconds = Files.readString(SOURCE, US_ASCII).split(" ", 2)[0];
+      byte[] line = new byte[64];
+      SOURCE.seek(0);
+      String seconds = new String(line, 0, SOURCE.read(line), US_ASCII).split(" ", 2)[0];
       return new BigDecimal(seconds).movePointRight(3).longValue();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static RandomAccessFile open() {
+    try {
+      return new RandomAccessFile("/proc/uptime", "r");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

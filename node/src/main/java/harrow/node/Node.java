@@ -57,7 +57,7 @@ public final class Node {
         switchboard.stayIn(clock.nowUs(), group);
       }
       try (ClientSocket clients =
-          new ClientSocket(settings.socket(), selector, switchboard, self(settings))) {
+          new ClientSocket(settings.socket(), selector, switchboard, self(settings), log::warn)) {
         Loop loop = new Loop(selector, udp, clients, switchboard, clock);
         try (Closeable _ = metrics(settings, loop, switchboard.protocol(), clients, udp)) {
           termination.onSignal(() -> loop.submit(clients::stop));

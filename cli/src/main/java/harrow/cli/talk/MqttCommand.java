@@ -54,11 +54,11 @@ public final class MqttCommand implements Callable<Integer> {
       if (!address.getAddress().isLoopbackAddress()) {
         log.println("Anyone who can reach that port can read and send, unencrypted.");
       }
-      bridge.awaitClose();
+      log.println("harrow mqtt: cannot go on: " + bridge.awaitFailure());
+      return 1;
     } finally {
       log.drain();
     }
-    return 0;
   }
 
   private static void finish(Bridge bridge, Spool log) {

@@ -1,10 +1,15 @@
 package harrow.cli.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.cli.node.Machine.Device;
+import harrow.crypto.CredentialFiles;
+import harrow.crypto.Entropy;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -67,6 +72,90 @@ class ScarcityIT {
     String misspelt = "3003" + "000178";
     assertThat(say(sensor, CONNECT + misspelt.repeat(2000) + PUBLISH, 8))
         .isEqualTo(CONNACK + PUBACK);
+  }
+
+  @Test
+  void idleConnectionsToTheMetricsPortLeaveTheNodeItsDescriptors() throws Exception {
+    String address = Machine.freeTcpAddress();
+    Device ana = machine.device("ana").with("metrics", address).start();
+    limitDescriptors(ana.process.pid(), 128);
+    // The server hangs up on those that it has no room for.
+    for (int i = 0; i < 149; i++) {
+      dial(address);
+    }
+    assertThat(dial(address).getInputStream().read()).isNegative();
+    ana.connect().join().awaitMembers(1);
+  }
+
+  @Test
+  void aNodeThatIsOutOfDescriptorsKeepsNewClientsWaiting() throws Exception {
+    Device ana = machine.device("ana").start();
+    Line first = ana.connect();
+    limitDescriptors(ana.process.pid(), 3);
+    held.add(SocketChannel.open(UnixDomainSocketAddress.of(ana.socket)));
+    assertThat(ana.logWith("Too many open files")).contains("Too many open files");
+    first.status();
+    limitDescriptors(ana.process.pid(), 128);
+    ana.connect().status();
+  }
+
+  @Test
+  void aBridgeTurnsClientsAwayBeforeItIsOutOfDescriptors() throws Exception {
+    Device ana = machine.device("ana").start();
+    String address = Machine.freeTcpAddress();
+    startUntil(
+        "is served",
+        "prlimit",
+        "--nofile=128",
+        machine.launcher,
+        "mqtt",
+        "--socket=" + ana.socket,
+        "--listen=" + address);
+    Socket sensor = dial(address);
+    assertThat(say(sensor, CONNECT, 4)).isEqualTo(CONNACK);
+    List<Socket> crowd = new ArrayList<>();
+    do {
+      crowd.add(dial(address));
+    } while (isAdmitted(crowd.getLast()));
+
+    assertThat(say(sensor, PUBLISH, 4)).isEqualTo(PUBACK);
+    crowd.getFirst().close();
+    while (!isAdmitted(dial(address))) {
+      Thread.sleep(20);
+    }
+  }
+
+  @Test
+  void aBridgeThatCannotBeInItsGroupEnds() throws Exception {
+    Device ana = machine.device("ana").start();
+    Process bridge =
+        startUntil(
+            "is served",
+            machine.launcher,
+            "mqtt",
+            "--socket=" + ana.socket,
+            "--listen=127.0.0.1:0",
+            "--group=ops");
+    ana.kill();
+    Path narrower = ana.home.resolve("narrower");
+    CredentialFiles.saveIdentity(
+        narrower, machine.ca().issue("bo", List.of("medics"), Entropy.system()));
+    ana.with("credentials", narrower).start();
+    assertThat(bridge.waitFor()).isOne();
+    assertThat(new String(bridge.getErrorStream().readAllBytes(), UTF_8)).contains("not granted");
+  }
+
+  private void limitDescriptors(long pid, int most) throws Exception {
+    assertThat(machine.run("", "prlimit", "--pid=" + pid, "--nofile=" + most + ":").status())
+        .isZero();
+  }
+
+  private static boolean isAdmitted(Socket socket) {
+    try {
+      return say(socket, CONNECT, 4).equals(CONNACK);
+    } catch (IOException reset) {
+      return false;
+    }
   }
 
   /** Reads its standard error up to a line, and no further. */

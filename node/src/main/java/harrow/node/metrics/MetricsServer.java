@@ -30,9 +30,17 @@ public final class MetricsServer {
   /** A node's figures at one instant. */
   public record Reading(Status status, int clients, long packetsUnsent) {}
 
+  private static final String MOST_CONNECTIONS = "32";
+  private static final String PATIENCE_S = "30";
+
   private MetricsServer() {}
 
   public static Closeable start(Address address, Supplier<Reading> node) throws IOException {
+    // The JDK's server takes its bounds from nowhere else. Without them, whoever can reach the port
+    // can use up the node's descriptors.
+    System.setProperty("jdk.httpserver.maxConnections", MOST_CONNECTIONS);
+    System.setProperty("sun.net.httpserver.maxReqTime", PATIENCE_S);
+    System.setProperty("sun.net.httpserver.maxRspTime", PATIENCE_S);
     PrometheusRegistry registry = new PrometheusRegistry();
     registry.register((MultiCollector) () -> new MetricSnapshots(metrics(node.get())));
     try {

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The listening socket, and the connections that came from it. */
 public final class ClientSocket implements Closeable {
@@ -21,22 +22,31 @@ public final class ClientSocket implements Closeable {
   /** One more is told so, and closed. */
   private static final int MAX_CLIENTS = 256;
 
+  /** After a failure to accept, as when descriptors have run out. New clients wait meanwhile. */
+  private static final long PAUSE_US = 100_000;
+
   private final Path path;
   private final ServerSocketChannel server;
+  private final SelectionKey accepting;
+  private final Consumer<String> warn;
   private final Switchboard switchboard;
   private final Budget budget = new Budget();
   private final Page page;
   private final List<Connection> connections = new ArrayList<>();
+  private long resumeAtUs = Long.MAX_VALUE;
+  private boolean failing;
   private boolean stopping;
   private int cutShort;
 
-  public ClientSocket(Path path, Selector selector, Switchboard switchboard, Self self)
+  public ClientSocket(
+      Path path, Selector selector, Switchboard switchboard, Self self, Consumer<String> warn)
       throws IOException {
     this.path = path;
+    this.warn = warn;
     this.switchboard = switchboard;
     page = new Page(self);
     server = SocketFile.bind(path);
-    server.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
+    accepting = server.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
   }
 
   public void onReady(long nowUs, SelectionKey key) throws IOException {
@@ -60,7 +70,13 @@ public final class ClientSocket implements Closeable {
       close();
       connections.forEach(Connection::finish);
     }
-    long nextUs = Long.MAX_VALUE;
+    if (resumeAtUs <= nowUs) {
+      resumeAtUs = Long.MAX_VALUE;
+      if (server.isOpen()) {
+        accepting.interestOps(SelectionKey.OP_ACCEPT);
+      }
+    }
+    long nextUs = resumeAtUs;
     for (Connection connection : connections) {
       if (connection.isOver(nowUs)) {
         drop(nowUs, connection);
@@ -112,7 +128,19 @@ public final class ClientSocket implements Closeable {
   }
 
   private void accept(long nowUs, Selector selector) throws IOException {
-    SocketChannel channel = server.accept();
+    SocketChannel channel;
+    try {
+      channel = server.accept();
+      failing = false;
+    } catch (IOException e) {
+      if (!failing) {
+        warn.accept("new clients must wait: " + e.getMessage());
+      }
+      failing = true;
+      accepting.interestOps(0);
+      resumeAtUs = nowUs + PAUSE_US;
+      return;
+    }
     if (channel == null) {
       return;
     }

@@ -43,7 +43,9 @@ class StoppingTest {
   void fallBehindAndStop(@TempDir Path directory) throws IOException {
     Path path = directory.resolve("s");
     selector = Selector.open();
-    clients = new ClientSocket(path, selector, switchboard, new Self("ana", HERE, "", List.of()));
+    clients =
+        new ClientSocket(
+            path, selector, switchboard, new Self("ana", HERE, "", List.of()), _ -> {});
     client = SocketChannel.open(UnixDomainSocketAddress.of(path));
     client.configureBlocking(false);
     say("{'op':'join','group':'ops'}");
