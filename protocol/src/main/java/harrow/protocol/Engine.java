@@ -71,6 +71,7 @@ public final class Engine implements Protocol {
 
   private static final int PEERS_GREETED = 6;
   private static final long REMEMBER_GAP_US = 10 * SECOND;
+  private static final int MOST_PROBES = 256;
   private static final long PROBE_US = 4 * SECOND;
   private static final long PROBE_GAP_US = 250 * MS;
 
@@ -217,6 +218,10 @@ public final class Engine implements Protocol {
   @Override
   public void probe(long nowUs, Address address) {
     moveTo(nowUs);
+    if (probeUntilUs.size() >= MOST_PROBES && !probeUntilUs.containsKey(address)) {
+      throw new IllegalArgumentException(
+          "this node is already probing " + MOST_PROBES + " addresses; try again in a few seconds");
+    }
     if (probeUntilUs.put(address, nowUs + PROBE_US) == null) {
       links.forgetPacketSize(address);
     }

@@ -5,6 +5,7 @@ import harrow.cli.front.Json;
 import harrow.cli.front.NodeOption;
 import harrow.cli.front.Words;
 import harrow.client.Client;
+import harrow.client.Event;
 import harrow.client.Status;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -56,13 +57,21 @@ public final class NetcheckCommand implements Callable<Integer> {
 
   @Mixin private final NodeOption node = new NodeOption();
 
+  private volatile String refusal = "";
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (Client client = node.connect(_ -> {})) {
+    try (Client client = node.connect(this::hear)) {
       List<String> addresses = addresses(NodeOption.await(client.status()));
       List<Diagnosis> found = diagnose(client, addresses);
       found.forEach(this::print);
       return found.stream().allMatch(Diagnosis::ok) ? 0 : 1;
+    }
+  }
+
+  private void hear(Event event) {
+    if (event instanceof Event.Problem(String reason)) {
+      refusal = reason;
     }
   }
 
@@ -114,6 +123,9 @@ public final class NetcheckCommand implements Callable<Integer> {
       addresses.forEach(client::probe);
       Thread.sleep(POLL);
       Status status = NodeOption.await(client.status());
+      if (!refusal.isEmpty()) {
+        throw new IOException(refusal);
+      }
       if (poll > STALE_POLLS) {
         findings.note(status.peers());
       }

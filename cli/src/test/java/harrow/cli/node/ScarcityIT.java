@@ -145,6 +145,17 @@ class ScarcityIT {
     assertThat(new String(bridge.getErrorStream().readAllBytes(), UTF_8)).contains("not granted");
   }
 
+  @Test
+  void theNamesOfAClientsFieldsDoNotFillTheNodesHeap() throws Exception {
+    Device ana = machine.device("ana").start();
+    try (Line client = ana.connect()) {
+      for (int i = 0; i < 1500; i++) {
+        client.say("{'op':'status','" + i + "x".repeat(45_000) + "':0}").next();
+      }
+      client.status();
+    }
+  }
+
   private void limitDescriptors(long pid, int most) throws Exception {
     assertThat(machine.run("", "prlimit", "--pid=" + pid, "--nofile=" + most + ":").status())
         .isZero();

@@ -92,7 +92,7 @@ public final class Switchboard {
       case Request.Leave leave -> leave(nowUs, session, leave.group());
       case Request.Status _ -> session.tell(new Notice.Report(protocol.status(nowUs)));
       case Request.Revoke revoke -> revoke(nowUs, session, revoke.statement());
-      case Request.Probe probe -> protocol.probe(nowUs, probe.address());
+      case Request.Probe probe -> probe(nowUs, session, probe);
     }
   }
 
@@ -163,6 +163,14 @@ public final class Switchboard {
       String unsaved = "it is in force and spreading, but this node's disk could not save it";
       session.tell(
           saved.getAsBoolean() ? new Notice.Revoked() : new Notice.Rejected(unsaved, null, null));
+    } catch (IllegalArgumentException refusal) {
+      session.tell(new Notice.Rejected(String.valueOf(refusal.getMessage()), null, null));
+    }
+  }
+
+  private void probe(long nowUs, Session session, Request.Probe probe) {
+    try {
+      protocol.probe(nowUs, probe.address());
     } catch (IllegalArgumentException refusal) {
       session.tell(new Notice.Rejected(String.valueOf(refusal.getMessage()), null, null));
     }

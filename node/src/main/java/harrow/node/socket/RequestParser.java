@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import harrow.crypto.Names;
 import harrow.node.clients.Notice;
 import harrow.node.clients.Request;
@@ -23,8 +24,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns one line into a {@link Request}. Fields that it does not know are ignored. */
 public final class RequestParser {
+  /** Jackson remembers some thousands of names from one request to the next. */
+  private static final int MAX_NAME_BYTES = 256;
+
   static final JsonFactory JSON =
       new JsonFactoryBuilder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxNameLength(MAX_NAME_BYTES).build())
           .rootValueSeparator((String) null)
           .disable(JsonFactory.Feature.CHARSET_DETECTION)
           .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)

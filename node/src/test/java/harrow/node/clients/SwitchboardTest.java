@@ -4,6 +4,7 @@ import static harrow.node.clients.Pair.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.clients.Pair.Client;
+import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
@@ -209,6 +210,20 @@ class SwitchboardTest {
     assertThat(stranger.all(Notice.Rejected.class))
         .extracting(Notice.Rejected::group)
         .containsExactly(GROUP, "secret", null, GROUP);
+  }
+
+  @Test
+  void probesBeyondTheBoundAreRefusedUntilTheEarlierOnesEnd() {
+    Client scanner = pair.new Client(pair.ana);
+    for (int host = 0; host < 1000; host++) {
+      scanner.ask(new Request.Probe(Address.v4(0x0b000000 + host, 9)));
+    }
+    scanner.ask(new Request.Probe(Address.v4(0x0b000000, 9)));
+    assertThat(scanner.all(Notice.Rejected.class)).hasSize(1000 - 256);
+
+    pair.runFor(5_000_000);
+    scanner.ask(new Request.Probe(Address.v4(0x0c000000, 9)));
+    assertThat(scanner.all(Notice.Rejected.class)).hasSize(1000 - 256);
   }
 
   @Test

@@ -38,7 +38,11 @@ public interface Protocol {
    */
   void revoke(long nowUs, byte[] statement);
 
-  /** Tries for a few seconds to reach an address; {@link #status} shows what came of it. */
+  /**
+   * Tries for a few seconds to reach an address; {@link #status} shows what came of it.
+   *
+   * @throws IllegalArgumentException with a reason for a person, if too many are being tried
+   */
   void probe(long nowUs, Address address);
 
   /** Does all that is due, sends what should go out, and returns when to be called next. */
