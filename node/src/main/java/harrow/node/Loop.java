@@ -25,7 +25,7 @@ final class Loop {
   private final List<SelectionKey> ready = new ArrayList<>();
   private final Consumer<SelectionKey> collect = ready::add;
 
-  /** Each thread that adds to it then waits, so it is bounded by their number. */
+  /** Each errand has a thread or a client waiting for it, so it is bounded by their number. */
   private final Queue<LongConsumer> errands = new ConcurrentLinkedQueue<>();
 
   Loop(Selector selector, UdpPort udp, ClientSocket clients, Switchboard switchboard, Clock clock) {

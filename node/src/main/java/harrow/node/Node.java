@@ -38,6 +38,7 @@ public final class Node {
         StateDirectory state = StateDirectory.open(settings.state(), log::warn);
         Selector selector = Selector.open();
         UdpPort udp = UdpPort.bind(settings.listen(), selector)) {
+      CompletableFuture<Loop> running = new CompletableFuture<>();
       Switchboard switchboard =
           new Switchboard(
               listeners ->
@@ -52,13 +53,14 @@ public final class Node {
                           listeners.hasRoom(),
                           log),
                       clock.nowUs()),
-              state::flush);
+              saved -> state.whenSaved(ok -> running.join().submit(_ -> saved.accept(ok))));
       for (String group : settings.groups()) {
         switchboard.stayIn(clock.nowUs(), group);
       }
       try (ClientSocket clients =
           new ClientSocket(settings.socket(), selector, switchboard, self(settings), log::warn)) {
         Loop loop = new Loop(selector, udp, clients, switchboard, clock);
+        running.complete(loop);
         try (Closeable _ = metrics(settings, loop, switchboard.protocol(), clients, udp)) {
           termination.onSignal(() -> loop.submit(clients::stop));
           log.info(

@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -154,6 +156,36 @@ class ScarcityIT {
       }
       client.status();
     }
+  }
+
+  @Test
+  void aNodeGoesOnWhileItsDiskHangsOverARevocation() throws Exception {
+    Device ana = machine.device("ana");
+    machine.device("thief");
+    Path hang = ana.home.resolve("hang");
+    String shim = ana.home.resolve("shim.so").toString();
+    String source =
+        """
+        #include <unistd.h>
+        int fdatasync(int fd) { while (!access("%s", F_OK)) usleep(10000); return fsync(fd); }
+        """;
+    assertThat(
+            machine
+                .run(source.formatted(hang), "gcc", "-shared", "-fPIC", "-xc", "-", "-o", shim)
+                .status())
+        .isZero();
+    ana.environment.put("LD_PRELOAD", shim);
+    ana.start();
+    Files.createFile(hang);
+
+    String statement = Base64.getEncoder().encodeToString(machine.ca().revoke("thief").encode());
+    Line operator = ana.connect().say("{'op':'revoke','data':'" + statement + "'}");
+    Line other = ana.connect();
+    while (other.status().get("revoked").isEmpty()) {
+      Thread.sleep(20);
+    }
+    Files.delete(hang);
+    operator.await("revoked");
   }
 
   private void limitDescriptors(long pid, int most) throws Exception {

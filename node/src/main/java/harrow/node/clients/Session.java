@@ -13,6 +13,8 @@ public final class Session {
   /** The size of the sends that they are owed for. */
   long payloadBytes;
 
+  boolean awaitsDisk;
+
   Session(long id, Outlet outlet) {
     this.id = id;
     this.outlet = outlet;
@@ -21,6 +23,13 @@ public final class Session {
   /** Whether some send of this client has had no outcome yet. */
   public boolean awaitsOutcomes() {
     return owedBytes > 0;
+  }
+
+  /**
+   * Whether its revocation is being saved. Its later requests wait, so answers keep their order.
+   */
+  public boolean awaitsDisk() {
+    return awaitsDisk;
   }
 
   /** Whether the client is behind, and it may yet matter whose fault that is. */

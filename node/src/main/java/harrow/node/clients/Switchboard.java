@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -27,13 +26,19 @@ public final class Switchboard {
     }
   }
 
+  /** Where the protocol's memory goes. */
+  public interface Disk {
+    /** Says later, on the driving thread, whether all that was to be remembered has been saved. */
+    void whenSaved(Consumer<Boolean> saved);
+  }
+
   private static final String STOPPING = "the node is stopping";
 
   private final Map<String, Seat> seats = new LinkedHashMap<>();
   private final List<Session> sessions = new ArrayList<>();
   private final Sends sends = new Sends();
   private final Protocol protocol;
-  private final BooleanSupplier saved;
+  private final Disk disk;
   private long lastSessionId;
   private boolean stopping;
 
@@ -46,16 +51,12 @@ public final class Switchboard {
    * @param start makes the protocol, given where its events must go
    */
   public Switchboard(Function<Listeners, Protocol> start) {
-    this(start, () -> true);
+    this(start, saved -> saved.accept(true));
   }
 
-  /**
-   * The same, for a node whose disk can be slow or fail.
-   *
-   * @param saved waits until what the protocol asked to remember is on disk, and says whether it is
-   */
-  public Switchboard(Function<Listeners, Protocol> start, BooleanSupplier saved) {
-    this.saved = saved;
+  /** The same, for a node whose disk can be slow or fail. */
+  public Switchboard(Function<Listeners, Protocol> start, Disk disk) {
+    this.disk = disk;
     protocol = start.apply(new Listeners(this::hear, this::hasRoom));
   }
 
@@ -161,8 +162,11 @@ public final class Switchboard {
     try {
       protocol.revoke(nowUs, statement);
       String unsaved = "it is in force and spreading, but this node's disk could not save it";
-      session.tell(
-          saved.getAsBoolean() ? new Notice.Revoked() : new Notice.Rejected(unsaved, null, null));
+      session.awaitsDisk = true;
+      disk.whenSaved(saved -> {
+        session.awaitsDisk = false;
+        session.tell(saved ? new Notice.Revoked() : new Notice.Rejected(unsaved, null, null));
+      });
     } catch (IllegalArgumentException refusal) {
       session.tell(new Notice.Rejected(String.valueOf(refusal.getMessage()), null, null));
     }

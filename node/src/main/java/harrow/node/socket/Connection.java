@@ -114,7 +114,7 @@ final class Connection implements Outlet, Lines.Sink {
         closeByUs = nowUs + LINGER_US;
       }
       refusals = 0;
-      lines.serve(this::hasRoom);
+      lines.serve(() -> hasRoom() && !session.awaitsDisk());
       respite.refused(nowUs, refusals, switchboard.protocol().pressure());
     } catch (IOException _) {
       broken = true;
@@ -145,7 +145,7 @@ final class Connection implements Outlet, Lines.Sink {
 
   private void showInterest() {
     // Requests that wait for room are served when the socket next has some.
-    boolean wantsRoom = blocked || lines.isWaiting();
+    boolean wantsRoom = blocked || (lines.isWaiting() && !session.awaitsDisk());
     key.interestOps(
         (isListening() ? SelectionKey.OP_READ : 0) | (wantsRoom ? SelectionKey.OP_WRITE : 0));
   }
@@ -189,7 +189,10 @@ final class Connection implements Outlet, Lines.Sink {
     return broken
         || nowUs >= closeByUs
         || (finishing && (outbox.bytes() == 0 || nowUs >= stalledAtUs))
-        || (inputEnded && outbox.bytes() == 0 && !session.awaitsOutcomes());
+        || (inputEnded
+            && outbox.bytes() == 0
+            && !session.awaitsOutcomes()
+            && !session.awaitsDisk());
   }
 
   void close(long nowUs) throws IOException {

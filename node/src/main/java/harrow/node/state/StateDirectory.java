@@ -87,6 +87,11 @@ public final class StateDirectory implements Closeable {
     }
   }
 
+  /** Returns at once, and later gives the result of a {@link #flush}, on another thread. */
+  public void whenSaved(Consumer<Boolean> saved) {
+    writer.execute(() -> saved.accept(flush()));
+  }
+
   /** Waits for the disk, and returns whether all that was given to {@link #save} is on it. */
   public synchronized boolean flush() {
     Memory memory = unsaved.getAndSet(null);
