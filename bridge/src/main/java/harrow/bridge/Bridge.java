@@ -58,7 +58,8 @@ public final class Bridge implements AutoCloseable {
   private final ChannelFuture bound;
   private int connections;
 
-  private Bridge(Path socket, InetSocketAddress listen, Consumer<String> log) throws IOException {
+  private Bridge(Path socket, InetSocketAddress listen, Passwords passwords, Consumer<String> log)
+      throws IOException {
     Groups groups = new NodeGroups();
     broker = new Broker(log, groups, Uptime::nowMs);
     client = Client.connect(socket, this::pass);
@@ -73,7 +74,7 @@ public final class Bridge implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    admit(channel, groups);
+                    admit(channel, groups, passwords);
                   }
                 })
             .bind(listen)
@@ -86,10 +87,11 @@ public final class Bridge implements AutoCloseable {
    * Connects to the node at this socket, and starts to accept MQTT clients. The log must never
    * wait.
    */
-  public static Bridge start(Path socket, InetSocketAddress listen, Consumer<String> log)
+  public static Bridge start(
+      Path socket, InetSocketAddress listen, Passwords passwords, Consumer<String> log)
       throws IOException {
     NettyLog.sendTo(log);
-    Bridge bridge = new Bridge(socket, listen, log);
+    Bridge bridge = new Bridge(socket, listen, passwords, log);
     Throwable failure = bridge.bound.cause();
     if (failure != null) {
       bridge.close();
@@ -107,7 +109,7 @@ public final class Bridge implements AutoCloseable {
         : Long.MAX_VALUE;
   }
 
-  private void admit(Channel channel, Groups groups) {
+  private void admit(Channel channel, Groups groups, Passwords passwords) {
     if (connections >= mostConnections) {
       broker.log("refused " + channel.remoteAddress() + ": no more fit within `ulimit -n`");
       var _ = channel.close();
@@ -115,12 +117,19 @@ public final class Bridge implements AutoCloseable {
     }
     connections++;
     channel.closeFuture().addListener(_ -> connections--);
-    serve(channel.pipeline(), broker, groups);
+    serve(channel.pipeline(), broker, groups, passwords);
   }
 
   static void serve(ChannelPipeline pipeline, Broker broker, Groups groups) {
+    serve(pipeline, broker, groups, Passwords.NONE);
+  }
+
+  private static void serve(
+      ChannelPipeline pipeline, Broker broker, Groups groups, Passwords passwords) {
     pipeline.addLast(
-        new MqttDecoder(MOST_PACKET_BYTES), MqttEncoder.INSTANCE, new Doorway(broker, groups));
+        new MqttDecoder(MOST_PACKET_BYTES),
+        MqttEncoder.INSTANCE,
+        new Doorway(broker, groups, passwords));
   }
 
   public int port() {

@@ -3,6 +3,8 @@ package harrow.bridge;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_ACCEPTED;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_BAD_AUTHENTICATION_METHOD;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_IDENTIFIER_REJECTED;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_NOT_AUTHORIZED;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_NOT_AUTHORIZED_5;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_QOS_NOT_SUPPORTED;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_UNACCEPTABLE_PROTOCOL_VERSION;
 
@@ -28,9 +30,11 @@ final class Doorway extends SimpleChannelInboundHandler<MqttMessage> {
 
   private final Broker broker;
   private final Groups groups;
+  private final Passwords passwords;
   private boolean refused;
 
-  Doorway(Broker broker, Groups groups) {
+  Doorway(Broker broker, Groups groups, Passwords passwords) {
+    this.passwords = passwords;
     this.broker = broker;
     this.groups = groups;
   }
@@ -77,6 +81,9 @@ final class Doorway extends SimpleChannelInboundHandler<MqttMessage> {
       hangUp(context);
     } else if (header.properties().getProperty(MqttProperties.AUTHENTICATION_METHOD) != null) {
       refuse(context, CONNECTION_REFUSED_BAD_AUTHENTICATION_METHOD);
+    } else if (!passwords.admit(
+        connect.payload().userName(), connect.payload().passwordInBytes())) {
+      refuse(context, v5 ? CONNECTION_REFUSED_NOT_AUTHORIZED_5 : CONNECTION_REFUSED_NOT_AUTHORIZED);
     } else if (v5 && header.willQos() == 2) {
       refuse(context, CONNECTION_REFUSED_QOS_NOT_SUPPORTED);
     } else if (!v5 && !header.isCleanSession() && connect.payload().clientIdentifier().isEmpty()) {

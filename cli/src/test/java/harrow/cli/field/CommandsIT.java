@@ -63,7 +63,11 @@ class CommandsIT {
     assertThat(field.ana.start("harrow pub ops --min-members 4 --hold 0.2 hi").complaint())
         .startsWith("refused: ");
     assertThat(
-            field.ana.start("harrow mqtt --listen 10.9.9.9:1883 2>&1 | tail -1").succeeds().out())
+            field
+                .ana
+                .start("harrow mqtt --allow-anonymous --listen 10.9.9.9:1883 2>&1 | tail -1")
+                .succeeds()
+                .out())
         .contains("choose another --listen");
   }
 

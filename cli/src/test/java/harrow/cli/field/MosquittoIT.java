@@ -115,6 +115,23 @@ class MosquittoIT {
     lamp.kill();
   }
 
+  @Test
+  void beyondLoopbackOnlyARightPasswordGetsIn() {
+    String bridge = "harrow mqtt --listen 0.0.0.0:1885";
+    assertThat(field.ana.start(bridge).complaint())
+        .contains("--password-file", "--allow-anonymous");
+
+    field.ana.run("echo gauge:secret > passwords");
+    Job guarded = field.ana.start(bridge + " --password-file passwords").shows("served on");
+    String publish = "mosquitto_pub -h " + field.ana.ip + " -p 1885 -q 1 -t ops/x -m 1 ";
+    for (String wrong : List.of("", "-u gauge", "-u gauge -P guess", "-V 5 -u nobody -P secret")) {
+      assertThat(field.ben.start(publish + wrong).shows("(?i)not authori[sz]ed").exit())
+          .isNotZero();
+    }
+    field.ben.run(publish + "-u gauge -P secret");
+    guarded.kill();
+  }
+
   /** Longer than the bridge's queues, of 128 publications and of 256 events. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
