@@ -114,9 +114,9 @@ final class NodeCommand implements Callable<Integer> {
   private int run(Log log) throws IOException {
     Options flags =
         new Options(credentials, listen, site, peers, state, socket, groups, signedGroups, metrics);
-    Settings settings =
-        Settings.check(config == null ? flags : flags.or(ConfigFile.read(config)), log::warn);
+    Settings settings = Settings.check(config == null ? flags : flags.or(ConfigFile.read(config)));
     if (check) {
+      settings.checkPeerNames(log::warn);
       System.out.printf(
           "ok: %s would listen on %s, with its socket at %s and its state in %s%n",
           settings.identity().name(), settings.listen(), settings.socket(), settings.state());

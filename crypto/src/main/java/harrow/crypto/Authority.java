@@ -31,6 +31,14 @@ public final class Authority {
     return HexFormat.of().formatHex(Hash.of("authority id", publicKey), 0, 16);
   }
 
+  /**
+   * A tag that takes the authority's public key to make. No packet shows that key, but every device
+   * holds it, revoked or not, so the tag keeps out only passers-by.
+   */
+  public byte[] tag(String label, byte[] message) {
+    return Hash.of(label, publicKey, message);
+  }
+
   byte[] encode() {
     return publicKey.clone();
   }

@@ -11,8 +11,10 @@ import harrow.node.settings.Settings;
 import harrow.node.socket.ClientSocket;
 import harrow.node.socket.Self;
 import harrow.node.state.StateDirectory;
+import harrow.node.udp.Interfaces;
 import harrow.node.udp.UdpPort;
 import harrow.protocol.Engine;
+import harrow.protocol.api.Address;
 import harrow.protocol.api.Memory;
 import harrow.protocol.api.Protocol;
 import java.io.Closeable;
@@ -20,7 +22,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.channels.Selector;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Puts a node together, runs it until the process is told to end, and takes it apart. */
 public final class Node {
@@ -37,7 +41,11 @@ public final class Node {
     try (Termination termination = new Termination();
         StateDirectory state = StateDirectory.open(settings.state(), log::warn);
         Selector selector = Selector.open();
-        UdpPort udp = UdpPort.bind(settings.listen(), selector)) {
+        UdpPort udp = UdpPort.bind(settings.listen(), selector);
+        Interfaces interfaces = new Interfaces(settings.listen());
+        PeerNames names = new PeerNames(settings.peerNames(), log::warn)) {
+      List<Address> peers =
+          Stream.concat(settings.peers().stream(), names.first().stream()).toList();
       CompletableFuture<Loop> running = new CompletableFuture<>();
       Switchboard switchboard =
           new Switchboard(
@@ -46,9 +54,10 @@ public final class Node {
                       settings,
                       new World(
                           udp,
+                          interfaces,
                           clock,
                           state,
-                          settings.peers(),
+                          peers,
                           listeners.andThen(log::record),
                           listeners.hasRoom(),
                           log),
@@ -67,6 +76,7 @@ public final class Node {
               ("ready node=" + settings.identity().name())
                   + (" listen=" + settings.listen())
                   + (" socket=" + settings.socket()));
+          names.follow(peer -> seek(loop, switchboard.protocol(), peer));
           warmUp();
           serve(loop, termination);
           if (clients.cutShort() > 0) {
@@ -84,7 +94,7 @@ public final class Node {
 
   private static Protocol engine(Settings settings, World world, long nowUs) {
     Memory memory = world.state().load();
-    if (!memory.peers().containsAll(settings.peers())) {
+    if (!memory.peers().containsAll(world.seeds())) {
       world.remember(memory);
     }
     Engine.Settings own =
@@ -92,9 +102,15 @@ public final class Node {
             settings.identity(),
             settings.listen(),
             settings.site(),
-            settings.peers(),
+            world.seeds(),
             settings.signedGroups());
     return new Engine(own, memory, Entropy.system(), world, nowUs);
+  }
+
+  private static boolean seek(Loop loop, Protocol protocol, Address peer) {
+    CompletableFuture<Boolean> reached = new CompletableFuture<>();
+    loop.submit(nowUs -> reached.complete(protocol.seek(nowUs, peer)));
+    return reached.join();
   }
 
   /** The launcher asks for it where there are cores to spare. */

@@ -1,10 +1,12 @@
 package harrow.node;
 
 import harrow.node.state.StateDirectory;
+import harrow.node.udp.Interfaces;
 import harrow.node.udp.UdpPort;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
+import harrow.protocol.api.LocalNetwork;
 import harrow.protocol.api.Memory;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,6 +16,7 @@ import java.util.stream.Stream;
 /** Where the protocol's effects go. */
 record World(
     UdpPort udp,
+    Interfaces interfaces,
     Clock clock,
     StateDirectory state,
     List<Address> seeds,
@@ -24,6 +27,11 @@ record World(
   @Override
   public void transmit(Address to, byte[] datagram, int length) {
     udp.send(to, datagram, length);
+  }
+
+  @Override
+  public List<LocalNetwork> localNetworks() {
+    return interfaces.networks();
   }
 
   @Override

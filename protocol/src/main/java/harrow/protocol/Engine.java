@@ -19,6 +19,7 @@ import harrow.protocol.api.Send;
 import harrow.protocol.api.Status;
 import harrow.protocol.congestion.UplinkController;
 import harrow.protocol.directory.Directory;
+import harrow.protocol.directory.Knocker;
 import harrow.protocol.directory.OutageGossip;
 import harrow.protocol.directory.SiteFinder;
 import harrow.protocol.directory.UplinkGossip;
@@ -131,7 +132,11 @@ public final class Engine implements Protocol {
   @Override
   public void receive(long nowUs, Address from, byte[] datagram, int length) {
     moveTo(nowUs);
-    links.receive(from, datagram, length);
+    if (Knocker.isKnock(datagram, length)) {
+      directory.onKnock(from, datagram);
+    } else {
+      links.receive(from, datagram, length);
+    }
     station.agenda.cameAt(NEVER);
   }
 
@@ -226,6 +231,12 @@ public final class Engine implements Protocol {
       links.forgetPacketSize(address);
     }
     station.agenda.soon();
+  }
+
+  @Override
+  public boolean seek(long nowUs, Address peer) {
+    moveTo(nowUs);
+    return directory.seek(peer);
   }
 
   @Override

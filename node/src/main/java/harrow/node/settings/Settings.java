@@ -10,7 +10,6 @@ import harrow.protocol.api.Address;
 import java.io.IOException;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -20,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Settings that have been checked and completed.
  *
  * @param site empty if there is none
+ * @param peers those that were given by address
+ * @param peerNames the rest, which the node looks up while it runs
  * @param groups those that the node stays in while no client is attached
  * @param signedGroups globs over the groups in which every message is signed by its sender
  */
@@ -28,6 +29,7 @@ public record Settings(
     Address listen,
     String site,
     List<Address> peers,
+    List<String> peerNames,
     Path state,
     Path socket,
     List<String> groups,
@@ -36,7 +38,7 @@ public record Settings(
   private static final int METRICS_PORT = 9740;
 
   /** Every exception's message is one line that says what to mend. */
-  public static Settings check(Options options, Consumer<String> warn) throws IOException {
+  public static Settings check(Options options) throws IOException {
     if (options.credentials() == null) {
       throw new IOException("give --credentials DIR, which 'harrow ca issue' makes, or --config");
     }
@@ -53,7 +55,11 @@ public record Settings(
         identity,
         local(requireNonNullElse(options.listen(), "0.0.0.0")),
         site(requireNonNullElse(options.site(), "")),
-        peers(options.peers(), warn),
+        options.peers().stream()
+            .filter(text -> !Addresses.isName(text))
+            .map(Addresses::parse)
+            .toList(),
+        options.peers().stream().filter(Addresses::isName).toList(),
         options.state() != null ? options.state() : DefaultPaths.state(identity.name()),
         options.socket() != null ? options.socket() : DefaultPaths.socket(),
         List.copyOf(options.groups()),
@@ -61,24 +67,22 @@ public record Settings(
         metrics(options.metrics()));
   }
 
+  /** Looks each of the peers' names up, however long that takes. */
+  public void checkPeerNames(Consumer<String> warn) {
+    for (String name : peerNames) {
+      try {
+        Addresses.resolve(name);
+      } catch (UnknownHostException _) {
+        warn.accept("the peer " + name + " does not resolve");
+      }
+    }
+  }
+
   private static String site(String site) throws IOException {
     if (site.length() > Names.MAX_BYTES || !site.chars().allMatch(c -> c >= ' ' && c <= '~')) {
       throw new IOException("a site is at most " + Names.MAX_BYTES + " plain ASCII characters");
     }
     return site;
-  }
-
-  /** A valley that is cut off may have no DNS, and its nodes must start all the same. */
-  private static List<Address> peers(List<String> texts, Consumer<String> warn) {
-    List<Address> peers = new ArrayList<>();
-    for (String text : texts) {
-      try {
-        peers.add(Addresses.resolve(text));
-      } catch (UnknownHostException _) {
-        warn.accept("going on without the peer " + text + ", whose name does not resolve");
-      }
-    }
-    return List.copyOf(peers);
   }
 
   private static Optional<Address> metrics(@Nullable String text) throws IOException {

@@ -27,6 +27,16 @@ public final class Addresses {
     }
   }
 
+  /**
+   * Whether the host is a name, and no IP address.
+   *
+   * @throws IllegalArgumentException with a reason for a person, if it is neither
+   */
+  public static boolean isName(String text) {
+    String host = split(text).getHostString();
+    return !host.startsWith("[") && !host.matches("[0-9.]+");
+  }
+
   /** Like {@link #parse}, but looks a host name up. */
   public static Address resolve(String text) throws UnknownHostException {
     InetSocketAddress named = split(text);

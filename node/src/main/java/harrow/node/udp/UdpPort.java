@@ -43,6 +43,7 @@ public final class UdpPort implements Closeable {
     try {
       channel.setOption(StandardSocketOptions.SO_RCVBUF, BUFFER_BYTES);
       channel.setOption(StandardSocketOptions.SO_SNDBUF, BUFFER_BYTES);
+      channel.setOption(StandardSocketOptions.SO_BROADCAST, true);
       channel.bind(Addresses.toSocket(listen)).configureBlocking(false);
     } catch (IOException | UnsupportedAddressTypeException e) {
       channel.close();

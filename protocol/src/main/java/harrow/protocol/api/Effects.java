@@ -1,5 +1,7 @@
 package harrow.protocol.api;
 
+import java.util.List;
+
 /** Everything that the protocol does to the world. None of these may call back into it. */
 public interface Effects {
   /** Sends a datagram. The array is reused as soon as this returns. */
@@ -8,6 +10,14 @@ public interface Effects {
   /** How far the clock has run on since the protocol was told that time. */
   default long lagUs(long toldUs) {
     return 0;
+  }
+
+  /**
+   * The networks on which this node can send and hear a broadcast, as lately seen. That of the
+   * default route comes first. There are none unless it listens on every interface.
+   */
+  default List<LocalNetwork> localNetworks() {
+    return List.of();
   }
 
   void emit(Event event);

@@ -45,6 +45,11 @@ public interface Protocol {
    */
   void probe(long nowUs, Address address);
 
+  /** Adds a peer to those given at the start, and returns whether it is known to answer. */
+  default boolean seek(long nowUs, Address peer) {
+    return false;
+  }
+
   /** Does all that is due, sends what should go out, and returns when to be called next. */
   long advance(long nowUs);
 

@@ -167,6 +167,14 @@ final class Backbone {
     new Beacon(root, pulse, link == parent).sendTo(link);
   }
 
+  long root() {
+    return root;
+  }
+
+  boolean isRoot() {
+    return root == me;
+  }
+
   @Nullable Link parent() {
     return parent;
   }

@@ -55,6 +55,7 @@ public final class Directory {
   private final Introductions introductions;
   private final Reserves reserves;
   private final Backbone backbone;
+  private final Knocker knocker;
   private final BiConsumer<String, Contact> introduce;
   private final LinkedHashMap<String, List<Heard>> claims = new LinkedHashMap<>();
   private final Map<String, Schedule> mine = new HashMap<>();
@@ -69,6 +70,7 @@ public final class Directory {
     introductions = new Introductions(station, links);
     reserves = new Reserves(station, links);
     backbone = new Backbone(station, neighbours, reserves);
+    knocker = new Knocker(station, links, neighbours, backbone);
   }
 
   /** Says, at each poll, whether this node heads a tree of the group. */
@@ -159,6 +161,15 @@ public final class Directory {
     reserves.onIntroduction(from, introduction);
   }
 
+  public void onKnock(Address from, byte[] datagram) {
+    knocker.onKnock(from, datagram);
+  }
+
+  /** Takes that address as a given peer's, and returns whether a node is known to answer there. */
+  public boolean seek(Address address) {
+    return neighbours.seek(address);
+  }
+
   public void onRevocation() {
     backbone.onRevocation();
   }
@@ -186,6 +197,7 @@ public final class Directory {
         schedule.gapUs = Math.min(schedule.gapUs, 2 * FIRST_CLAIM_GAP_US);
       }
     }
+    knocker.poll();
   }
 
   private boolean isExpired(Heard heard) {

@@ -7,6 +7,7 @@ import harrow.protocol.api.Address;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.station.Station;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +18,12 @@ final class Neighbours {
   /** Overflow forgets the caller heard from longest ago. */
   private static final int MAX_CALLERS = 16;
 
+  /** Of the addresses that names have resolved to since the start. Overflow forgets the oldest. */
+  private static final int MAX_ADDED = 8;
+
+  /** More than are called back in the time of a handshake. Overflow forgets the oldest. */
+  private static final int MAX_KNOCKERS = 4;
+
   private static final long FIRST_RETRY_US = SECOND;
   private static final long LAST_RETRY_US = 4 * SECOND;
 
@@ -24,6 +31,8 @@ final class Neighbours {
   private final Links links;
   private final List<Address> addresses;
   private final LinkedHashSet<Link> callers = new LinkedHashSet<>();
+  private final int atStart;
+  private final ArrayDeque<Address> knockers = new ArrayDeque<>();
   private long dialUs;
   private long retryUs = FIRST_RETRY_US;
   private int turn;
@@ -31,7 +40,8 @@ final class Neighbours {
   Neighbours(Station station, Links links, List<Address> addresses) {
     this.station = station;
     this.links = links;
-    this.addresses = addresses;
+    this.addresses = new ArrayList<>(addresses);
+    atStart = addresses.size();
     dialUs = station.nowUs();
   }
 
@@ -49,6 +59,36 @@ final class Neighbours {
     }
   }
 
+  /** Takes that address as given, and returns whether a node is known to answer there. */
+  boolean seek(Address address) {
+    if (!addresses.contains(address)) {
+      addresses.add(address);
+      if (addresses.size() > atStart + MAX_ADDED) {
+        addresses.remove(atStart);
+      }
+      links.probe(address);
+    }
+    return !isUnreached(address);
+  }
+
+  /** D9: a node of another backbone has knocked from there. */
+  void callBack(Address address) {
+    knockers.add(address);
+    if (knockers.size() > MAX_KNOCKERS) {
+      knockers.remove();
+    }
+    links.probe(address);
+  }
+
+  boolean hasUnreached() {
+    return addresses.stream().anyMatch(this::isUnreached);
+  }
+
+  private boolean isUnreached(Address address) {
+    return !address.equals(station.contact().address())
+        && (!(links.at(address) instanceof Link link) || link.isSilent());
+  }
+
   void heardFrom(Link link) {
     if (!isGiven(link)) {
       callers.addLast(link);
@@ -59,7 +99,7 @@ final class Neighbours {
   }
 
   boolean contains(Link link) {
-    return callers.contains(link) || isGiven(link);
+    return callers.contains(link) || isGiven(link) || knockers.contains(link.contact().address());
   }
 
   private boolean isGiven(Link link) {

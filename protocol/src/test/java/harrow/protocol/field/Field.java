@@ -8,7 +8,9 @@ import harrow.crypto.Entropy;
 import harrow.protocol.api.Address;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
@@ -29,10 +31,14 @@ final class Field {
 
   private final PriorityQueue<Step> steps =
       new PriorityQueue<>(Comparator.comparingLong(Step::atUs).thenComparingLong(Step::number));
+  private final Map<String, Integer> subnets = new HashMap<>();
   private BiPredicate<Machine, Machine> cut = (_, _) -> false;
   private long nowUs;
   private long numbered;
   private int addresses;
+
+  /** Whether the local networks carry broadcasts. Some do not, so nothing else may need them. */
+  boolean broadcasts;
 
   Field(long seed) {
     entropy = Entropy.seeded(seed);
@@ -57,8 +63,10 @@ final class Field {
     return members;
   }
 
-  Address newAddress() {
-    return Address.v4(0x0a000001 + addresses++, 7400);
+  /** Each site is a subnet. */
+  Address newAddress(String site) {
+    int subnet = subnets.computeIfAbsent(site, _ -> subnets.size());
+    return Address.v4(0x0a000001 + (subnet << Machine.HOST_BITS) + addresses++, 7400);
   }
 
   /** Nothing passes between such machines, either way. It replaces any earlier cut. */
@@ -72,7 +80,8 @@ final class Field {
 
   void carry(Machine from, Address to, byte[] datagram) {
     for (Machine machine : machines) {
-      if (machine.isAt(to) && !cut.test(from, machine)) {
+      boolean broadcast = machine.site.equals(from.site) && to.equals(from.network().broadcast());
+      if (((broadcast && broadcasts) || machine.isAt(to)) && !cut.test(from, machine)) {
         Address source = from.address();
         long delayUs = machine.site.equals(from.site) ? NEAR_US : FAR_US;
         at(nowUs + delayUs, () -> machine.receive(source, datagram));

@@ -9,6 +9,7 @@ import harrow.protocol.Engine;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
+import harrow.protocol.api.LocalNetwork;
 import harrow.protocol.api.Memory;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Result;
@@ -19,17 +20,21 @@ import harrow.protocol.station.Contact;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One machine of a {@link Field}, with its node, its disk and its own clock. */
 final class Machine implements Effects {
+  static final int HOST_BITS = 12;
+
   /** What a poll costs, so that time passes. */
   private static final long POLL_US = 50;
 
   final String name;
   final String site;
   Memory disk = Memory.EMPTY;
+  BiConsumer<Address, byte[]> tap = (_, _) -> {};
   int viewsInstalled;
   int sendsNotStable;
 
@@ -51,7 +56,7 @@ final class Machine implements Effects {
     this.name = name;
     this.site = site;
     identity = field.authority.issue(name, List.of("*"), field.entropy);
-    addresses.add(field.newAddress());
+    addresses.add(field.newAddress(site));
   }
 
   /** Starts or restarts the node, with what is on the disk. */
@@ -82,7 +87,7 @@ final class Machine implements Effects {
 
   /** It gains an address, from which it now sends. The old one still receives. */
   void dock() {
-    addresses.add(field.newAddress());
+    addresses.add(field.newAddress(site));
   }
 
   /** It has a new address in place of the old, as from DHCP. */
@@ -121,6 +126,10 @@ final class Machine implements Effects {
 
   Address address() {
     return addresses.getLast();
+  }
+
+  LocalNetwork network() {
+    return new LocalNetwork(address(), Integer.SIZE - HOST_BITS);
   }
 
   boolean isAt(Address address) {
@@ -169,7 +178,14 @@ final class Machine implements Effects {
 
   @Override
   public void transmit(Address to, byte[] datagram, int length) {
-    field.carry(this, to, Arrays.copyOf(datagram, length));
+    byte[] bytes = Arrays.copyOf(datagram, length);
+    tap.accept(to, bytes);
+    field.carry(this, to, bytes);
+  }
+
+  @Override
+  public List<LocalNetwork> localNetworks() {
+    return List.of(network());
   }
 
   @Override

@@ -1,0 +1,58 @@
+package harrow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Address;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PeerNamesTest {
+  private static final Address OLD = Address.v4(1, 7400);
+  private static final Address NEW = Address.v4(2, 7400);
+  private static final Duration GAP = Duration.ofMillis(1);
+
+  private final List<String> warnings = new ArrayList<>();
+
+  @Test
+  void aNameIsLookedUpUntilItsPeerIsReachedAndThenNoMore() {
+    List<Optional<Address>> answers = List.of(Optional.empty(), Optional.of(OLD), Optional.of(NEW));
+    AtomicInteger lookups = new AtomicInteger();
+    AtomicInteger reached = new AtomicInteger();
+    CompletableFuture<Integer> lookupsAtLast = new CompletableFuture<>();
+    try (PeerNames names =
+        new PeerNames(
+            List.of("hub"), warnings::add, _ -> answers.get(lookups.getAndIncrement()), GAP)) {
+      names.follow(address -> {
+        if (address.equals(NEW) && reached.incrementAndGet() == 10) {
+          lookupsAtLast.complete(lookups.get());
+        }
+        return address.equals(NEW);
+      });
+
+      assertThat(lookupsAtLast.join()).isEqualTo(answers.size());
+      assertThat(names.first()).isEmpty();
+      assertThat(warnings).singleElement().asString().contains("hub");
+    }
+  }
+
+  @Test
+  void aNameServerThatIsSilentDoesNotKeepTheNodeFromStarting() {
+    CompletableFuture<Optional<Address>> late = new CompletableFuture<>();
+    CompletableFuture<Address> sought = new CompletableFuture<>();
+    try (PeerNames names = new PeerNames(List.of("a", "b"), warnings::add, _ -> late.join(), GAP)) {
+      assertThat(warnings).hasSize(2);
+
+      names.follow(sought::complete);
+      late.complete(Optional.of(NEW));
+
+      assertThat(sought.join()).isEqualTo(NEW);
+    }
+  }
+}

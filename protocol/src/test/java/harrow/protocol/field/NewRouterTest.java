@@ -1,0 +1,84 @@
+package harrow.protocol.field;
+
+import static harrow.protocol.field.Field.GROUP;
+import static harrow.protocol.field.Field.MINUTE;
+import static harrow.protocol.station.Promised.HEAL_US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Address;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** D9: every machine of a local network gets a new address at once. */
+class NewRouterTest {
+  private final Field field = new Field(1);
+  private final List<byte[]> knocks = new ArrayList<>();
+
+  NewRouterTest() {
+    field.broadcasts = true;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 12})
+  void theyMeetAgain(int count) {
+    List<Machine> members = field.group(1, count);
+
+    members.forEach(Machine::move);
+
+    field.run(HEAL_US);
+    field.awaitView(0, members);
+  }
+
+  @Test
+  void evenIfTheyWereOffMeanwhile() {
+    List<Machine> members = field.group(1, 3);
+
+    members.forEach(Machine::move);
+    members.forEach(node -> node.start().join(GROUP));
+
+    field.awaitView(HEAL_US, members);
+  }
+
+  @Test
+  void knocksAreRareAndOnlyWhileSomebodyIsMissing() {
+    List<Machine> members = field.group(1, 6);
+    members.forEach(this::recordKnocks);
+    field.run(MINUTE);
+    assertThat(knocks).isEmpty();
+
+    members.getLast().kill();
+    field.run(MINUTE);
+    knocks.clear();
+    field.run(MINUTE);
+
+    assertThat(knocks).hasSizeBetween(1, 21).allMatch(knock -> knock.length == 17);
+  }
+
+  @Test
+  void aStrangerWhoReplaysOneIsNotDialled() {
+    List<Machine> pair = field.group(1, 2);
+    recordKnocks(pair.getFirst());
+    field.cut((_, _) -> true);
+    field.run(MINUTE);
+    Address stranger = field.newAddress("site-0");
+    List<Address> sentTo = new ArrayList<>();
+    pair.getLast().tap = (to, _) -> sentTo.add(to);
+
+    pair.getLast().receive(stranger, knocks.getLast());
+
+    field.run(MINUTE);
+    assertThat(sentTo).doesNotContain(stranger);
+  }
+
+  private void recordKnocks(Machine node) {
+    node.tap =
+        (to, bytes) -> {
+          if (to.equals(node.network().broadcast())) {
+            knocks.add(bytes);
+          }
+        };
+  }
+}
