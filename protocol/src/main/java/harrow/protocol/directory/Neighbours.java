@@ -1,9 +1,11 @@
 package harrow.protocol.directory;
 
+import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Address;
+import harrow.protocol.api.LocalNetwork;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.station.Station;
@@ -36,6 +38,8 @@ final class Neighbours {
   private long dialUs;
   private long retryUs = FIRST_RETRY_US;
   private int turn;
+  private long localUs = LONG_AGO;
+  private int localTurn;
 
   Neighbours(Station station, Links links, List<Address> addresses) {
     this.station = station;
@@ -56,6 +60,24 @@ final class Neighbours {
       dialUs = retryUs > LAST_RETRY_US ? NEVER : station.nowUs() + retryUs;
       retryUs *= 2;
       station.agenda.wakeAt(dialUs);
+    }
+    if (station.nowUs() - localUs >= FIRST_RETRY_US) {
+      localUs = station.nowUs();
+      tryNextLocal();
+    }
+  }
+
+  /** A peer on this machine's own network costs the uplink nothing, so it is tried more often. */
+  private void tryNextLocal() {
+    List<LocalNetwork> networks = station.effects.localNetworks();
+    List<Address> unreached =
+        addresses.stream()
+            .filter(address -> networks.stream().anyMatch(network -> network.contains(address)))
+            .filter(this::isUnreached)
+            .toList();
+    if (!unreached.isEmpty()) {
+      localTurn = (localTurn + 1) % unreached.size();
+      links.probe(unreached.get(localTurn));
     }
   }
 

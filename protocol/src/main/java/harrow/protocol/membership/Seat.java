@@ -12,6 +12,7 @@ import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.ordering.View;
+import harrow.protocol.overlay.Greeter;
 import harrow.protocol.overlay.Muster;
 import harrow.protocol.overlay.Offers;
 import harrow.protocol.overlay.ParentSelector;
@@ -42,6 +43,7 @@ final class Seat implements Rekey.Host {
   private final ParentSelector selector;
   private final Muster muster;
   private final Scout scout;
+  private final Greeter greeter;
   private final Rekey rekey;
   private final Traffic traffic;
   private final ProofRelay proofs;
@@ -74,6 +76,7 @@ final class Seat implements Rekey.Host {
     selector = new ParentSelector(station.agenda, links, tree, offers);
     muster = new Muster(station.agenda, links, tree, offers, selector);
     scout = new Scout(station, links, tree, offers);
+    greeter = new Greeter(station.agenda, links, tree, offers, scout);
     rekey = new Rekey(station, group, tree, views, this);
     farewells = new Farewells(views);
     traffic = new Traffic(station, tree, views, rekey, farewells);
@@ -129,6 +132,7 @@ final class Seat implements Rekey.Host {
         noteIfFoldedIn(from);
         part(from);
         scout.onAbsent(from);
+        greeter.onAbsent(from);
       }
       case TreeFrame.Attach _ -> {
         dropChild(from);
@@ -350,6 +354,9 @@ final class Seat implements Rekey.Host {
     }
     rekey.advance();
     scout.poll();
+    if (views.open() instanceof View open) {
+      greeter.poll(open.roster());
+    }
     if (tree.isRoot() && !rekey.isUnderWay()) {
       Cause cause = coordinator.poll(views.current(), reporter.summary(), scout.expected());
       if (cause != null) {

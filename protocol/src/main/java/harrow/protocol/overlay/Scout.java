@@ -191,6 +191,10 @@ public final class Scout {
     return links.to(member.contact());
   }
 
+  boolean seeks(Link link) {
+    return missing.containsKey(link.name());
+  }
+
   /** How many members may yet come back. */
   public int expected() {
     return missing.size() - absent.size();

@@ -1,0 +1,15 @@
+# B53: a laptop that started out of range never merged, unless it could reach the root
+
+**How it showed.** A node made a view of one, and later came within range of a member but not of the root. The link was `up`, and 120 s later there were still two views.
+
+**Cause.** Scouts look only for members that a view has lost, and the directory introduces only roots.
+
+**Fix.** `Greeter` greets every peer that has a stream with this node, is granted the group and is not listed (T10). A given peer on the node's own subnet that does not answer is tried once a second, so that the link comes up in time.
+
+A granted peer that is not in the group costs one `Hello` and one `Absent` for each membership, over an uplink only when that has room. The faster dials stay on the local network.
+A given peer beyond the subnet still waits for its turn, lest a site's dials to a dead seed fill its uplink. That is every 0.75 s at a node that is alone or is its backbone's root, and every 6 s at any other.
+So two whole teams whose only way to each other is such a dial can take 6 s for each peer that the dialler knows, and 6 s more.
+
+**Test.** `StrangersTest`. On real processes there was one view 3.0 s after the link came up.
+
+**Found by** review.

@@ -1,0 +1,63 @@
+package harrow.protocol.field;
+
+import static harrow.protocol.field.Field.GROUP;
+import static harrow.protocol.field.Field.MINUTE;
+import static harrow.protocol.station.Promised.HEAL_US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** T10: sides that never shared a view miss nobody, and their roots may not reach each other. */
+class StrangersTest {
+  private final Field field = new Field(1);
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "3, false", "3, true"})
+  void theyMergeThroughOnePairOfMembers(int newcomers, boolean outranking) {
+    List<Machine> all = new ArrayList<>();
+    for (int i = 0; i < newcomers + 3; i++) {
+      all.add(field.add("n" + i, "site-0"));
+    }
+    Comparator<Machine> byRank = Comparator.comparingLong(Machine::rank);
+    all.sort(outranking ? byRank : byRank.reversed());
+    List<Machine> away = all.subList(0, newcomers);
+    List<Machine> home = all.subList(newcomers, all.size());
+    Machine caller = away.stream().max(byRank).orElseThrow();
+    Machine called = home.stream().max(byRank).orElseThrow();
+    field.cut((one, other) -> away.contains(one) && home.contains(other));
+    for (Machine node : all) {
+      node.start(node != caller && away.contains(node) ? caller : called).join(GROUP);
+    }
+    field.run(MINUTE);
+    field.awaitView(0, away);
+    field.awaitView(0, home);
+
+    field.cut((one, other) ->
+        away.contains(one) && home.contains(other) && (one != caller || other != called));
+
+    field.awaitView(HEAL_US, all);
+  }
+
+  @Test
+  void aPeerThatIsNotInTheGroupIsAskedOnce() {
+    Machine member = field.add("member", "site-0").start();
+    Machine other = field.add("other", "site-0").start(member);
+    field.run(MINUTE);
+    long idle = bytesInTenMinutes(other);
+    member.join(GROUP);
+    field.run(MINUTE);
+
+    assertThat(bytesInTenMinutes(other)).isLessThan(idle * 11 / 10);
+  }
+
+  private long bytesInTenMinutes(Machine node) {
+    long before = node.status().counters().get("bytes_sent");
+    field.run(10 * MINUTE);
+    return node.status().counters().get("bytes_sent") - before;
+  }
+}
