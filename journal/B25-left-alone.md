@@ -7,5 +7,6 @@
 **Fix.** The scout keeps names. It costs nothing.
 
 **Test.** `LeftAloneTest` counts the links that an engine holds after ten minutes alone. It held 523 for 31 peers.
+On real processes, with 302 missing and the clock run ten times as fast, the node still had 18 MiB live after 56 of its minutes.
 
 **Found by** review.
