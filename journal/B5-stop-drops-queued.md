@@ -6,13 +6,14 @@
 **Cause.** The loop ended as soon as the last leave had. Whatever was queued beyond the kernel's socket buffer ended with the
 process.
 
-**Fix.** After its leaves the node gives up the socket's path, and serves each client until that has all that was queued. It gives
-up on one that takes nothing for 4 s, and logs that. Answers to later requests do not prolong this. The cost: a stop takes more
-than 5 s while a client is more than 5 s behind and reading, and up to 4 s for one that is stalled. The service's `TimeoutStopSec`
-went from 10 to 90. The kernel frees a socket's buffer in pieces of some 32 KiB, so a client that reads under about 10 kB a second
-cannot be told from a stalled one.
+**Fix.** After its leaves the node gives up the socket's path, and serves each client until that has all that was queued. Answers
+to later requests do not prolong this. It gives up on a client whose socket has taken nothing for 40 s, counting time before the
+signal, and logs that. A first version waited 4 s, and a tester's steady reader of 5 kB a second lost a third of 3,000 messages:
+the kernel frees a socket's room in pieces of up to 72 KiB. So the floor is now about 2 kB a second. The cost: a stop takes more
+than 5 s while a client is more than 5 s behind and reading, and up to 40 s for one that stalled just before it. The service's
+`TimeoutStopSec` went from 10 to 90.
 
 **Test.** `LifecycleIT.sigtermWaitsForAClientToReadWhatWasDelivered` on a real process, and `StoppingTest` on a turned clock. In
-the first case the client now gets all 700, and `left`.
+the first case the client now gets all 700, and `left`; the tester's gets all 3,000.
 
 **Found by.** Review.

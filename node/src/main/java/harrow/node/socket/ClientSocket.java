@@ -90,7 +90,7 @@ public final class ClientSocket implements Closeable {
   /** Leaves every group, and then serves each client for as long as it reads what it is owed. */
   public void stop(long nowUs) {
     switchboard.stop(nowUs);
-    connections.forEach(connection -> connection.expectReading(nowUs));
+    connections.forEach(connection -> connection.giveGrace(nowUs));
     stopping = true;
   }
 
@@ -147,9 +147,6 @@ public final class ClientSocket implements Closeable {
     Connection connection = new Connection(channel, selector, switchboard, budget, page);
     if (connections.size() < MAX_CLIENTS) {
       connections.add(connection);
-      if (stopping) {
-        connection.expectReading(nowUs);
-      }
     } else {
       String reason = "this node already has " + MAX_CLIENTS + " clients";
       connection.tell(new Notice.Rejected(reason, null, null));

@@ -16,9 +16,13 @@ final class Connection implements Outlet, Lines.Sink {
   private static final long LINGER_US = 5_000_000;
 
   /**
-   * A node that is stopping waits this long for a client to read on. It is within a leave's 5 s.
+   * A node that is stopping gives up on a client whose socket has taken nothing for this long. The
+   * kernel makes room up to 72 KiB at a time, so this is what a reader of 2 kB a second needs.
    */
-  static final long STALL_US = 4_000_000;
+  static final long STALL_US = 40_000_000;
+
+  /** Even that client has this long from the signal to read on. It is within a leave's 5 s. */
+  private static final long GRACE_US = 4_000_000;
 
   /** A client that is behind is looked at this often, so a much longer gap is the node's doing. */
   private static final long LOOK_US = 10_000;
@@ -45,7 +49,7 @@ final class Connection implements Outlet, Lines.Sink {
   /** What is left of the backlog with which it began to finish. Later answers prolong nothing. */
   private long owedBytes = Long.MAX_VALUE;
 
-  private long stalledAtUs = Long.MAX_VALUE;
+  private long stalledAtUs;
 
   Connection(
       SocketChannel channel, Selector selector, Switchboard switchboard, Budget budget, Page page)
@@ -157,14 +161,12 @@ final class Connection implements Outlet, Lines.Sink {
   private void drain() {
     long beforeBytes = outbox.bytes();
     try {
-      outbox.drainTo(channel);
+      readOn |= outbox.drainTo(channel) && owedBytes > 0;
     } catch (IOException _) {
       broken = true;
     }
     blocked = outbox.bytes() > 0;
-    long takenBytes = beforeBytes - outbox.bytes();
-    readOn |= takenBytes > 0 && owedBytes > 0;
-    owedBytes -= finishing ? takenBytes : 0;
+    owedBytes -= finishing ? beforeBytes - outbox.bytes() : 0;
   }
 
   /**
@@ -176,15 +178,15 @@ final class Connection implements Outlet, Lines.Sink {
     drain();
   }
 
-  /** The node is stopping, and from now on minds whether the client reads. */
-  void expectReading(long nowUs) {
-    stalledAtUs = nowUs + STALL_US;
-    readOn = false;
+  /** The node has been told to stop. */
+  void giveGrace(long nowUs) {
+    stalledAtUs = Math.max(stalledAtUs, nowUs + GRACE_US);
   }
 
   boolean isOver(long nowUs) {
-    if (stalledAtUs != Long.MAX_VALUE && (readOn || !blocked)) {
-      expectReading(nowUs);
+    if (readOn) {
+      readOn = false;
+      stalledAtUs = nowUs + STALL_US;
     }
     return broken
         || nowUs >= closeByUs

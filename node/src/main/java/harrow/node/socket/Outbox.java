@@ -44,8 +44,9 @@ final class Outbox {
     return budget.allowance(bytes);
   }
 
-  /** Writes as much as the channel takes. */
-  void drainTo(WritableByteChannel channel) throws IOException {
+  /** Writes as much as the channel takes, and returns whether that was anything. */
+  boolean drainTo(WritableByteChannel channel) throws IOException {
+    boolean wrote = false;
     for (boolean taken = true; taken && !queue.isEmpty(); ) {
       page.clear();
       for (Parcel parcel : queue) {
@@ -54,12 +55,13 @@ final class Outbox {
         }
       }
       ByteBuffer text = page.text().position(begun);
-      channel.write(text);
+      wrote |= channel.write(text) > 0;
       taken = !text.hasRemaining();
       int whole = page.linesBefore(text.position());
       begun = text.position() - page.startOf(whole);
       remove(whole);
     }
+    return wrote;
   }
 
   void discard() {

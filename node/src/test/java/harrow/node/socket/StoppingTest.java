@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class StoppingTest {
   private static final Address HERE = Address.v4(1, 1);
   private static final int MESSAGES = 80;
-  private static final long STEP_US = 10_000;
+  private static final long STEP_US = 100_000;
 
   private final Switchboard switchboard = new Switchboard(StoppingTest::engine);
   private final StringBuilder heard = new StringBuilder();
@@ -40,7 +40,7 @@ class StoppingTest {
   private long stopUs;
 
   @BeforeEach
-  void fallBehindAndStop(@TempDir Path directory) throws IOException {
+  void fallBehind(@TempDir Path directory) throws IOException {
     Path path = directory.resolve("s");
     selector = Selector.open();
     clients =
@@ -55,6 +55,9 @@ class StoppingTest {
         cycle();
       }
     }
+  }
+
+  private void stop() {
     stopUs = nowUs;
     clients.stop(nowUs);
   }
@@ -68,7 +71,9 @@ class StoppingTest {
 
   @Test
   void aClientThatReadsOnGetsEverythingAndThenLeftHoweverLongThatTakes() throws IOException {
-    while (read(400)) {
+    stop();
+    // Three kilobytes a second.
+    while (read(300)) {
       cycle();
     }
     assertThat(nowUs - stopUs).isGreaterThan(2 * Connection.STALL_US);
@@ -80,7 +85,11 @@ class StoppingTest {
   }
 
   @Test
-  void oneThatDoesNotReadIsGivenUpWithinFiveSecondsAndCounted() throws IOException {
+  void oneThatHasLongStoppedReadingIsGivenUpWithinFiveSecondsAndCounted() throws IOException {
+    for (long endUs = nowUs + Connection.STALL_US; nowUs < endUs; ) {
+      cycle();
+    }
+    stop();
     while (nowUs - stopUs < 5_000_000) {
       cycle();
     }
@@ -89,9 +98,20 @@ class StoppingTest {
   }
 
   @Test
+  void oneThatHasJustStoppedIsGivenUpOnceThatIsClear() throws IOException {
+    stop();
+    while (nowUs - stopUs < Connection.STALL_US) {
+      cycle();
+    }
+    assertThat(clients.hasStopped()).isTrue();
+    assertThat(clients.cutShort()).isOne();
+  }
+
+  @Test
   void oneThatKeepsAskingCannotKeepTheNodeForEver() throws IOException {
+    stop();
     while (!clients.hasStopped()) {
-      assertThat(nowUs - stopUs).isLessThan(30_000_000);
+      assertThat(nowUs - stopUs).isLessThan(100_000_000 + Connection.STALL_US);
       say("{'op':'send','group':'ops','text':'','ref':'" + "r".repeat(1000) + "'}");
       read(1000);
       cycle();
