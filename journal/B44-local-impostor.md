@@ -5,12 +5,12 @@
 
 **Cause.** Only the node checked who owned that directory. And it listened first, and took the others' write bit away afterwards.
 
-**Fix.** The library checks the directory's owner and mode at every dial. The node binds inside a private directory, sets the
-mode, and then links the socket to its name, which also fails if another node got there first. The cost: the socket's file system
-must have hard links, the path of its directory can be at most 94 bytes long, and `ss` shows the name under which it was bound.
+**Fix.** The library checks the directory's owner and mode at every dial. The node sets the socket's mode before it binds, and
+Linux gives that to the file. If that cannot be done and the umask lets others in, the node does not start. A first version bound
+in a private directory and linked the socket into place. A tester found that it failed on a full disk, and that `systemd-tmpfiles`
+then cleaned the live socket away.
 
-**Test.** `ScriptsIT.aSocketInTmpIsUsedOnlyIfItsDirectoryIsTheUsersAlone` and
-`SocketFileTest.theSocketHasItsModeBeforeItHasItsName`. With two real users, `pub` now refuses the impostor, and the stranger gets
-in at 0 of 5 starts.
+**Test.** `ScriptsIT.aSocketInTmpIsUsedOnlyIfItsDirectoryIsTheUsersAlone` and `SocketFileTest`. With two real users, `pub` now
+refuses the impostor, and the stranger gets in at 0 of 5 starts. The tester's two cases pass.
 
 **Found by.** Review.

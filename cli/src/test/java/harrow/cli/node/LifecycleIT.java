@@ -7,6 +7,7 @@ import harrow.cli.node.Machine.Device;
 import harrow.cli.node.Machine.Ended;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
@@ -107,6 +108,17 @@ class LifecycleIT {
     }
     assertThat(reader.await("left").get("reason").asText()).isEqualTo("shutdown");
     assertThat(ana.process.waitFor()).isZero();
+  }
+
+  @Test
+  void noUmaskLetsOtherUsersOntoTheSocket(@TempDir Path directory) throws Exception {
+    Path careless = directory.resolve("careless");
+    Files.writeString(careless, "#!/bin/sh\numask 000; exec '" + machine.launcher + "' \"$@\"\n");
+    Files.setPosixFilePermissions(careless, PosixFilePermissions.fromString("rwx------"));
+    machine.launcher = careless.toString();
+    Device ana = machine.device("ana").start();
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(ana.socket)))
+        .isEqualTo("rwxrwxr-x");
   }
 
   @Test

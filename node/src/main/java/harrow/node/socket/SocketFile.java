@@ -1,6 +1,5 @@
 package harrow.node.socket;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
@@ -10,22 +9,14 @@ import java.net.UnixDomainSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.AccessDeniedException;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.HexFormat;
-import java.util.Set;
 
 /** Claims the socket's path: from a node that crashed, but never from one that runs. */
 final class SocketFile {
   private static final int BACKLOG = 256;
-  private static final String IN_USE =
-      "it is in use by another node; give this one its own --socket";
-
-  /** The longest that a client can connect to. */
-  private static final int MAX_PATH_BYTES = 106;
 
   // From stat(2). Java's own attributes do not tell a socket from a FIFO or a device.
   private static final int S_IFMT = 0xf000;
@@ -53,30 +44,23 @@ final class SocketFile {
   }
 
   /**
-   * Whoever can connect reads the groups. The umask may let our Unix group in, but no others. So
-   * the socket is made where nobody can reach it, and gets its name only once it has its mode.
+   * Whoever can connect reads the groups. The umask may let our Unix group in, but no others. Java
+   * listens as it binds, so the mode must be right from the start.
    */
   private static void bindPrivately(ServerSocketChannel server, Path path) throws IOException {
-    if (path.toString().getBytes(UTF_8).length > MAX_PATH_BYTES) {
-      throw new IOException("its path is over " + MAX_PATH_BYTES + " bytes long");
-    }
-    // No longer than "harrow.sock", since paths are so short.
-    Path nursery = path.resolveSibling("." + HexFormat.of().toHexDigits((int) System.nanoTime()));
-    Files.createDirectory(
-        nursery,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    Path draft = nursery.resolve("s");
     try {
-      server.bind(UnixDomainSocketAddress.of(draft), BACKLOG);
-      Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(draft);
-      permissions.remove(PosixFilePermission.OTHERS_WRITE);
-      Files.setPosixFilePermissions(draft, permissions);
-      Files.createLink(path, draft);
-    } catch (FileAlreadyExistsException e) {
-      throw new IOException(IN_USE, e);
-    } finally {
-      Files.deleteIfExists(draft);
-      Files.delete(nursery);
+      // Linux gives the file the mode of the unbound socket, less the umask.
+      Object descriptor =
+          Class.forName("sun.nio.ch.SelChImpl").getMethod("getFDVal").invoke(server);
+      Files.setPosixFilePermissions(
+          Path.of("/proc/self/fd/" + descriptor), PosixFilePermissions.fromString("rwxrwxr-x"));
+    } catch (ReflectiveOperationException | IOException _) {
+      // Then it is up to the umask, which is checked below.
+    }
+    server.bind(UnixDomainSocketAddress.of(path), BACKLOG);
+    if (Files.getPosixFilePermissions(path).contains(PosixFilePermission.OTHERS_WRITE)) {
+      Files.delete(path);
+      throw new IOException("other users could open it; set the umask to 007");
     }
   }
 
@@ -91,6 +75,6 @@ final class SocketFile {
       Files.delete(path);
       return;
     }
-    throw new IOException(IN_USE);
+    throw new IOException("it is in use by another node; give this one its own --socket");
   }
 }

@@ -6,6 +6,7 @@ import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.UnixDomainSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.WatchKey;
@@ -26,6 +27,15 @@ class SocketFileTest {
     assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor()).isZero();
     assertThatThrownBy(() -> SocketFile.bind(fifo).close()).hasMessageContaining("not a socket");
     assertThat(fifo).exists();
+  }
+
+  /** A cleaner of /tmp spares only the paths that the kernel lists as bound. */
+  @Test
+  void theKernelKnowsTheSocketByItsOwnName() throws Exception {
+    Path path = directory.resolve("sock");
+    try (var server = SocketFile.bind(path)) {
+      assertThat(server.getLocalAddress()).isEqualTo(UnixDomainSocketAddress.of(path));
+    }
   }
 
   @Test
