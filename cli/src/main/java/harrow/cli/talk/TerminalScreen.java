@@ -2,9 +2,11 @@ package harrow.cli.talk;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jline.reader.EndOfFileException;
 import org.jline.reader.LineReader;
+import org.jline.reader.Reference;
 import org.jline.reader.UserInterruptException;
 import org.jline.reader.impl.LineReaderImpl;
 import org.jline.terminal.Terminal;
@@ -23,6 +25,9 @@ final class TerminalScreen implements ChatScreen {
     editor = new LineReaderImpl(terminal, "harrow");
     editor.setOpt(LineReader.Option.ERASE_LINE_ON_FINISH);
     editor.setOpt(LineReader.Option.DISABLE_EVENT_EXPANSION);
+    // There is nothing to complete, and a tab that vanished would join two numbers into one.
+    Objects.requireNonNull(editor.getKeyMaps().get(LineReader.MAIN))
+        .bind(new Reference(LineReader.SELF_INSERT), "\t");
     // Live lines can change between one readLine and the next.
     editor
         .getWidgets()

@@ -1,5 +1,6 @@
 package harrow.cli.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.cli.node.Machine.Device;
@@ -81,6 +82,22 @@ class ScriptsIT {
       Files.delete(socket);
       Files.delete(place);
     }
+  }
+
+  @Test
+  void aTabThatIsTypedInChatIsSent() throws Exception {
+    Path output = directory.resolve("screen");
+    Process chat =
+        machine.start(
+            output,
+            bash("TERM=xterm script -qec 'stty cols 120 rows 30; harrow chat ops' /dev/null"));
+    while (!Files.readString(output).contains("> ")) {
+      Thread.sleep(20);
+    }
+    chat.getOutputStream().write("12\t5\r".getBytes(UTF_8));
+    chat.getOutputStream().flush();
+    assertThat(member.await("message").get("text").asText()).isEqualTo("12\t5");
+    chat.descendants().forEach(ProcessHandle::destroyForcibly);
   }
 
   /** Runs a script that has a sub in it, which is sent the text once it has joined. */
