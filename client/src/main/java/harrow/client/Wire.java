@@ -88,6 +88,8 @@ final class Wire {
     json.path("counters")
         .properties()
         .forEach(c -> counters.put(c.getKey(), c.getValue().asLong()));
+    Map<String, Integer> reissued = new TreeMap<>();
+    json.path("reissued").properties().forEach(r -> reissued.put(r.getKey(), r.getValue().asInt()));
     return new Status(
         text(json, "node"),
         text(json, "site"),
@@ -100,6 +102,7 @@ final class Wire {
         list(json, "groups", Wire::group),
         list(json, "peers", Wire::peer),
         texts(json, "revoked"),
+        Collections.unmodifiableMap(reissued),
         texts(json, "informed"),
         Collections.unmodifiableMap(counters));
   }

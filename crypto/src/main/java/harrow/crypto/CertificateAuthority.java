@@ -64,11 +64,18 @@ public final class CertificateAuthority {
 
   /** Like {@link #revoke(String)}, but works even if the ledger has lost the credential. */
   public Revocation revoke(Credential credential) {
+    return revoke(credential.name(), credential.generation());
+  }
+
+  /**
+   * Voids at least the generations up to this one, which an old copy of the ledger may not know.
+   */
+  public Revocation revoke(String name, int generation) {
     ledger.merge(
-        credential.name(),
-        new Entry(credential.generation(), true),
+        Names.checkNode(name),
+        new Entry(generation, true),
         (known, shown) -> known.generation() > shown.generation() ? known : shown);
-    return revoke(credential.name());
+    return revoke(name);
   }
 
   /** Every name that has been issued. */

@@ -33,6 +33,11 @@ public final class Revocation {
     return Statement.REVOCATION.parse(encoded, fields -> new Revocation(encoded.clone(), fields));
   }
 
+  /** Whom a statement claims to revoke. Its signature is not checked. */
+  public static Optional<String> nameIn(byte[] statement) {
+    return parse(statement).map(Revocation::name);
+  }
+
   public String name() {
     return name;
   }

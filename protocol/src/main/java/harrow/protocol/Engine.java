@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.crypto.Credential;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.crypto.Names;
@@ -40,11 +41,13 @@ import harrow.protocol.wire.Reader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A node's protocol: its links, its directory and its groups, and the traffic between them. */
@@ -308,8 +311,26 @@ public final class Engine implements Protocol {
         groups.stream().map(Group::status).toList(),
         links.status(),
         station.revocations.names(),
+        reissued(),
         revocations.informed(),
         station.counters.snapshot());
+  }
+
+  /** A replacement, or else a device that an authority with an old ledger failed to revoke. */
+  private Map<String, Integer> reissued() {
+    Map<String, Integer> latest = new TreeMap<>();
+    latest.put(station.identity.name(), station.identity.credential().generation());
+    for (Link link : links.all()) {
+      if (link.credential() instanceof Credential proved) {
+        latest.merge(proved.name(), proved.generation(), Math::max);
+      }
+    }
+    for (Group group : groups) {
+      group.members().forEach(each -> latest.merge(each.name(), each.generation(), Math::max));
+    }
+    latest.keySet().retainAll(new HashSet<>(station.revocations.names()));
+    latest.entrySet().removeIf(each -> station.revocations.covers(each.getKey(), each.getValue()));
+    return latest;
   }
 
   private void moveTo(long nowUs) {

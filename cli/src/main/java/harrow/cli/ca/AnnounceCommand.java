@@ -5,11 +5,13 @@ import harrow.client.Client;
 import harrow.client.Event;
 import harrow.client.Status;
 import harrow.crypto.CredentialFiles;
+import harrow.crypto.Revocation;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Command;
@@ -43,11 +45,14 @@ final class AnnounceCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    announce(node.socket(), files, spec.commandLine().getOut());
+    for (String uncovered : announce(node.socket(), files, spec.commandLine().getOut())) {
+      spec.commandLine().getErr().println("warning: unless it is the replacement, " + uncovered);
+    }
     return 0;
   }
 
-  static void announce(Path socket, List<Path> files, PrintWriter say)
+  /** Returns a sentence for each name that the node still sees with a valid credential. */
+  static List<String> announce(Path socket, List<Path> files, PrintWriter say)
       throws IOException, InterruptedException {
     AtomicReference<String> objection = new AtomicReference<>();
     try (Client client =
@@ -70,7 +75,22 @@ final class AnnounceCommand implements Callable<Integer> {
         say.println(client.node() + " has taken " + file);
       }
       say.println(spread(client));
+      List<String> uncovered = new ArrayList<>();
+      Map<String, Integer> reissued = NodeOption.await(client.status()).reissued();
+      for (Path file : files) {
+        String name = nameIn(file);
+        if (reissued.containsKey(name)) {
+          uncovered.add(
+              "%s of generation %d is NOT shut out: run `harrow ca revoke CA_DIR %1$s --generation %2$d`"
+                  .formatted(name, reissued.get(name)));
+        }
+      }
+      return uncovered;
     }
+  }
+
+  private static String nameIn(Path file) throws IOException {
+    return Revocation.nameIn(CredentialFiles.loadRevocation(file)).orElse("");
   }
 
   /** Waits until every peer has confirmed, or until those that can have had the time. */

@@ -32,6 +32,9 @@ import picocli.CommandLine.Spec;
     })
 @SuppressWarnings("NullAway.Init") // Picocli fills the fields.
 final class RevokeCommand implements Callable<Integer> {
+  /** It leaves the ledger's nine digits room for replacements. */
+  private static final int MAX_GENERATION = 1_000_000;
+
   @Spec private CommandSpec spec;
 
   @Parameters(index = "0", paramLabel = "CA_DIR", description = "From `harrow ca init`.")
@@ -46,6 +49,12 @@ final class RevokeCommand implements Callable<Integer> {
       description = "Revoke by credential, for when CA_DIR is an old copy that never saw it.")
   private List<Path> credentials = new ArrayList<>();
 
+  @Option(
+      names = "--generation",
+      paramLabel = "N",
+      description = "Revoke NAME up to generation N at least, for when CA_DIR is an old copy.")
+  private @Nullable Integer generation;
+
   @Option(names = "--out", paramLabel = "DIR", description = "Where to write. Default: here.")
   private Path out = Path.of("");
 
@@ -56,6 +65,11 @@ final class RevokeCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (names.isEmpty() && credentials.isEmpty()) {
       throw new ParameterException(spec.commandLine(), "name a device to revoke");
+    }
+    if (generation != null
+        && (names.size() != 1 || generation < 0 || generation > MAX_GENERATION)) {
+      throw new ParameterException(
+          spec.commandLine(), "--generation takes one NAME, and a number up to " + MAX_GENERATION);
     }
     PrintWriter say = spec.commandLine().getOut();
     List<Path> files = new ArrayList<>();
@@ -68,7 +82,11 @@ final class RevokeCommand implements Callable<Integer> {
     if (socket == null) {
       say.println("no node knows yet: give it to any one with `harrow ca announce`");
     } else {
-      AnnounceCommand.announce(socket, files, say);
+      // These statements are as late as the ledger knows, so whatever outlives them is news to it.
+      List<String> uncovered = AnnounceCommand.announce(socket, files, say);
+      if (!uncovered.isEmpty()) {
+        throw new IOException(directory + " is an old copy: " + String.join("; ", uncovered));
+      }
     }
     return 0;
   }
@@ -77,7 +95,9 @@ final class RevokeCommand implements Callable<Integer> {
     try (OpenAuthority open = new OpenAuthority(directory)) {
       CertificateAuthority ca = open.ca();
       List<Revocation> revocations = new ArrayList<>();
-      names.forEach(name -> revocations.add(ca.revoke(name)));
+      for (String name : names) {
+        revocations.add(generation == null ? ca.revoke(name) : ca.revoke(name, generation));
+      }
       for (Path file : credentials) {
         revocations.add(ca.revoke(CredentialFiles.loadCredential(file, ca.authority())));
       }

@@ -33,9 +33,21 @@ record StatusPage(Status status, boolean all) {
     lines.addAll(groups());
     lines.add("");
     lines.addAll(peers());
+    List<String> revoked = new ArrayList<>(status.revoked());
+    revoked.removeAll(status.reissued().keySet());
     if (!status.revoked().isEmpty()) {
       lines.add("");
-      lines.add("Revoked: " + Ink.BAD.on(names(status.revoked())));
+    }
+    if (!revoked.isEmpty()) {
+      lines.add("Revoked: " + Ink.BAD.on(names(revoked)));
+    }
+    if (!status.reissued().isEmpty()) {
+      List<String> valid = new ArrayList<>();
+      status
+          .reissued()
+          .forEach((name, generation) -> valid.add(name + " (generation " + generation + ")"));
+      lines.add(
+          "Revoked earlier, but in use with a later credential: " + Ink.WARN.on(names(valid)));
     }
     return lines;
   }

@@ -53,7 +53,13 @@ final class Beacon implements Protocol {
   @Override
   public Status status(long nowUs) {
     return new Status(
-        new Status.Site("", 0, false), List.of(), List.of(), List.of(), List.of(), Map.of());
+        new Status.Site("", 0, false),
+        List.of(),
+        List.of(),
+        List.of(),
+        Map.of(),
+        List.of(),
+        Map.of());
   }
 
   @Override

@@ -47,7 +47,7 @@ final class Weights {
 
   private static long of(Status status) {
     long entries = (long) status.groups().size() + status.peers().size() + status.counters().size();
-    long names = status.revoked().size() + status.informed().size();
+    long names = status.revoked().size() + status.reissued().size() + status.informed().size();
     for (Status.Group group : status.groups()) {
       names += group.members().size() + group.missing().size() + group.waitingFor().size();
       names += group.unlisted().size();

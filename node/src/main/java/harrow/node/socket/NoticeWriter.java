@@ -148,6 +148,11 @@ public final class NoticeWriter {
     }
     json.writeEndArray();
     strings("revoked", status.revoked());
+    json.writeObjectFieldStart("reissued");
+    for (var name : status.reissued().entrySet()) {
+      json.writeNumberField(name.getKey(), name.getValue());
+    }
+    json.writeEndObject();
     strings("informed", status.informed());
     json.writeObjectFieldStart("counters");
     for (var counter : status.counters().entrySet()) {

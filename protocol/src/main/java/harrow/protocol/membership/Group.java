@@ -20,6 +20,7 @@ import harrow.protocol.link.Links;
 import harrow.protocol.ordering.Admission;
 import harrow.protocol.ordering.Outbox;
 import harrow.protocol.ordering.View;
+import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Station;
@@ -268,6 +269,11 @@ public final class Group {
   /** Whether this member heads a tree, and so should be known to the directory. */
   public boolean isRoot() {
     return departure == null && seat.isRoot();
+  }
+
+  /** Those of its latest view, even if that has ended. */
+  public List<Member> members() {
+    return views.current() instanceof View view ? view.roster().members() : List.of();
   }
 
   public Status.Group status() {

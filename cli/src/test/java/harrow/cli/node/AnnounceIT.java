@@ -1,0 +1,73 @@
+package harrow.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.cli.node.Machine.Device;
+import harrow.cli.node.Machine.Ended;
+import harrow.crypto.CredentialFiles;
+import harrow.crypto.Entropy;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A revocation that shuts nobody out must not look like success. */
+@Timeout(120)
+class AnnounceIT {
+  @TempDir Path directory;
+  @AutoClose private Machine machine;
+  private Device ana;
+  private Device ben;
+
+  @BeforeEach
+  void enrol() throws Exception {
+    machine = new Machine(directory);
+    ana = machine.device("ana");
+    ben = machine.device("ben").with("peer", ana.listen);
+    machine.device("thief");
+    CredentialFiles.saveCa(directory.resolve("ca"), machine.ca());
+  }
+
+  @Test
+  void anOldCopyOfTheAuthorityIsToldWhichGenerationItMissed() throws Exception {
+    machine.ca().revoke("ben");
+    Path later = directory.resolve("later");
+    CredentialFiles.saveIdentity(
+        later, machine.ca().issue("ben", List.of("ops"), Entropy.system()));
+    try (Line atAna = ana.start().connect().join();
+        Line _ = ben.with("credentials", later).start().connect().join()) {
+      atAna.awaitMembers(2);
+
+      Ended missed = revoke("ben");
+      assertThat(missed.status()).isOne();
+      assertThat(missed.output()).contains("ben --generation 1");
+      assertThat(harrow("ca", "announce", directory + "/ben.revocation").output())
+          .contains("warning", "ben --generation 1");
+      assertThat(harrow("status").output())
+          .contains("ben (generation 1)")
+          .doesNotContain("Revoked: ben");
+
+      assertThat(revoke("ben", "--generation=1").status()).isZero();
+      atAna.awaitMembers(1);
+      assertThat(harrow("status").output()).contains("Revoked: ben");
+    }
+  }
+
+  private Ended revoke(String... words) throws Exception {
+    List<String> line =
+        new ArrayList<>(List.of("ca", "revoke", directory + "/ca", "--out=" + directory));
+    line.addAll(List.of(words));
+    return harrow(line.toArray(String[]::new));
+  }
+
+  private Ended harrow(String... words) throws Exception {
+    List<String> line = new ArrayList<>(List.of(machine.launcher));
+    line.addAll(List.of(words));
+    line.add("--socket=" + ana.socket);
+    return machine.run("", line.toArray(String[]::new));
+  }
+}
