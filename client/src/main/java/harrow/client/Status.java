@@ -29,6 +29,11 @@ public record Status(
     List<String> informed,
     Map<String, Long> counters) {
 
+  /** Returns whether the node knows that its own credential is void. */
+  public boolean selfRevoked() {
+    return revoked.contains(node) && !reissued.containsKey(node);
+  }
+
   /**
    * What the site's uplink is thought to carry.
    *

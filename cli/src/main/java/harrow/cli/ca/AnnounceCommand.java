@@ -65,16 +65,29 @@ final class AnnounceCommand implements Callable<Integer> {
                 objection.set("the node stopped");
               }
             })) {
-      for (Path file : files) {
-        client.revoke(CredentialFiles.loadRevocation(file));
-        // A node answers in order, so any objection comes before the status.
-        NodeOption.await(client.status());
-        if (objection.get() != null) {
-          throw new IOException(client.node() + " did not take " + file + ": " + objection.get());
-        }
-        say.println(client.node() + " has taken " + file);
+      if (NodeOption.await(client.status()).selfRevoked()) {
+        throw new IOException(
+            client.node() + " is itself revoked, and can tell nobody: announce at another node");
       }
-      say.println(spread(client));
+      // Peers hang up on a node once they have its own revocation, so that one goes last.
+      List<Path> own = new ArrayList<>();
+      for (Path file : files) {
+        if (nameIn(file).equals(client.node())) {
+          own.add(file);
+        } else {
+          handOver(client, file, objection, say);
+        }
+      }
+      if (own.size() < files.size()) {
+        say.println(spread(client));
+      }
+      for (Path file : own) {
+        handOver(client, file, objection, say);
+        say.println(
+            NodeOption.await(client.status()).selfRevoked()
+                ? "no peer will confirm that to a revoked node: announce it at another node too"
+                : spread(client));
+      }
       List<String> uncovered = new ArrayList<>();
       Map<String, Integer> reissued = NodeOption.await(client.status()).reissued();
       for (Path file : files) {
@@ -87,6 +100,18 @@ final class AnnounceCommand implements Callable<Integer> {
       }
       return uncovered;
     }
+  }
+
+  private static void handOver(
+      Client client, Path file, AtomicReference<String> objection, PrintWriter say)
+      throws IOException, InterruptedException {
+    client.revoke(CredentialFiles.loadRevocation(file));
+    // A node answers in order, so any objection comes before the status.
+    NodeOption.await(client.status());
+    if (objection.get() != null) {
+      throw new IOException(client.node() + " did not take " + file + ": " + objection.get());
+    }
+    say.println(client.node() + " has taken " + file);
   }
 
   private static String nameIn(Path file) throws IOException {

@@ -24,6 +24,10 @@ record StatusPage(Status status, boolean all) {
             + Words.plain(status.site())
             + ", at "
             + status.listen());
+    if (status.selfRevoked()) {
+      lines.add(
+          Ink.BAD.on("this node's credential is revoked, so no one can hear it: enrol it anew"));
+    }
     lines.add(uplink(status.uplink()));
     lines.add(
         Ink.FAINT.on(

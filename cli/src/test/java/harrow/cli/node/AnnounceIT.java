@@ -57,6 +57,26 @@ class AnnounceIT {
     }
   }
 
+  @Test
+  void aNodesOwnRevocationGoesLastAndAfterItNoOtherIsTaken() throws Exception {
+    try (Line atAna = ana.start().connect().join();
+        Line atBen = ben.start().connect().join()) {
+      atAna.awaitMembers(2);
+      atBen.awaitMembers(2);
+
+      assertThat(revoke("ana", "thief").output())
+          .containsSubsequence(
+              "has taken " + directory + "/thief", "has taken " + directory + "/ana");
+      atBen.awaitMembers(1);
+      assertThat(atBen.status().get("revoked").toString()).contains("ana", "thief");
+
+      Ended late = revoke("ben");
+      assertThat(late.status()).isOne();
+      assertThat(late.output()).contains("ana is itself revoked");
+      assertThat(harrow("status").output()).contains("this node's credential is revoked");
+    }
+  }
+
   private Ended revoke(String... words) throws Exception {
     List<String> line =
         new ArrayList<>(List.of("ca", "revoke", directory + "/ca", "--out=" + directory));
