@@ -7,7 +7,8 @@ import java.util.regex.Pattern;
 /**
  * Whether this node can talk with a peer, and if not, what to do.
  *
- * @param verdict ok, no_answer, one_way, other_authority, other_version, revoked or not_granted
+ * @param verdict ok, no_answer, one_way, other_authority, other_version, revoked, refuses_us or
+ *     not_granted
  */
 record Diagnosis(
     String name,
@@ -38,6 +39,11 @@ record Diagnosis(
               "other_version",
               "it answers, but in another version of the protocol; install the same Harrow on both");
       case "revoked" -> about(peer, "revoked", "its credential was revoked; enrol it anew");
+      case "refuses_us" ->
+          about(
+              peer,
+              "refuses_us",
+              "it says that THIS node's credential was revoked; enrol this one anew");
       default ->
           about(
               peer,

@@ -13,31 +13,54 @@ import java.util.Set;
  */
 final class Findings {
   private static final Set<String> SETTLED =
-      Set.of("up", "other_authority", "other_version", "revoked");
+      Set.of("up", "other_authority", "other_version", "revoked", "refuses_us");
 
-  private final Map<String, Status.Peer> byAddress = new LinkedHashMap<>();
+  /** An empty name stands for whoever is there. */
+  private record Target(String name, String address) {
+    boolean is(Status.Peer peer) {
+      return name.isEmpty() || peer.name().isEmpty()
+          ? peer.address().equals(address)
+          : peer.name().equals(name);
+    }
+  }
+
+  private final Map<Target, Status.Peer> found = new LinkedHashMap<>();
 
   Findings(List<String> addresses) {
+    this(addresses, List.of());
+  }
+
+  /** Another device that has been given the address of one that is meant does not answer for it. */
+  Findings(List<String> addresses, List<Status.Peer> meant) {
     for (String address : addresses) {
-      byAddress.put(address, new Status.Peer("", "", address, "probing", 0, 0, List.of()));
+      List<String> names =
+          meant.stream()
+              .filter(peer -> peer.address().equals(address) && !peer.name().isEmpty())
+              .map(Status.Peer::name)
+              .toList();
+      (names.isEmpty() ? List.of("") : names).forEach(name -> add(new Target(name, address)));
     }
+  }
+
+  private void add(Target target) {
+    found.put(target, new Status.Peer(target.name, "", target.address, "probing", 0, 0, List.of()));
   }
 
   void note(List<Status.Peer> peers) {
     for (Status.Peer peer : peers) {
-      byAddress.computeIfPresent(
-          peer.address(), (_, known) -> weight(peer) >= weight(known) ? peer : known);
+      found.replaceAll(
+          (target, known) -> target.is(peer) && weight(peer) >= weight(known) ? peer : known);
     }
   }
 
   /** Whether waiting longer could tell nothing more. */
   boolean areSettled() {
-    return byAddress.values().stream()
+    return found.values().stream()
         .allMatch(peer -> SETTLED.contains(peer.reach()) && !mayCarryMore(peer));
   }
 
   List<Status.Peer> peers() {
-    return List.copyOf(byAddress.values());
+    return List.copyOf(found.values());
   }
 
   /** The node tries large packets while it probes, and that takes several round trips. */

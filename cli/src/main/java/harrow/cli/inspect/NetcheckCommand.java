@@ -62,8 +62,14 @@ public final class NetcheckCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Client client = node.connect(this::hear)) {
-      List<String> addresses = addresses(NodeOption.await(client.status()));
-      List<Diagnosis> found = diagnose(client, addresses);
+      Status status = NodeOption.await(client.status());
+      List<String> addresses = addresses(status);
+      List<Status.Peer> meant =
+          status.peers().stream()
+              .filter(peer -> targets.isEmpty() || targets.contains(peer.name()))
+              .toList();
+      Findings findings = new Findings(addresses, meant);
+      List<Diagnosis> found = diagnose(client, addresses, findings);
       found.forEach(this::print);
       return found.stream().allMatch(Diagnosis::ok) ? 0 : 1;
     }
@@ -116,9 +122,8 @@ public final class NetcheckCommand implements Callable<Integer> {
     }
   }
 
-  private List<Diagnosis> diagnose(Client client, List<String> addresses)
+  private List<Diagnosis> diagnose(Client client, List<String> addresses, Findings findings)
       throws IOException, InterruptedException {
-    Findings findings = new Findings(addresses);
     for (int poll = 1; ; poll++) {
       addresses.forEach(client::probe);
       Thread.sleep(POLL);

@@ -57,7 +57,7 @@ class RevocationIT {
       assertThat(atFuture.status().path("revoked").toString()).contains("thief");
       try (Line atThief = thief.with("peer", future.listen).start().connect().join()) {
         assertThat(atThief.await("view").path("members")).hasSize(1);
-        while (!atThief.status().path("peers").toString().contains("revoked")) {
+        while (!atThief.status().path("peers").toString().contains("refuses_us")) {
           Thread.sleep(100);
         }
       }

@@ -100,6 +100,25 @@ class ScriptsIT {
     chat.descendants().forEach(ProcessHandle::destroyForcibly);
   }
 
+  @Test
+  void netcheckFailsForADeadNodeWhoseAddressAnotherHasTaken() throws Exception {
+    Device cho = machine.device("cho").with("peer", ana.listen).with("group", "ops").start();
+    member.awaitMembers(2);
+    cho.kill();
+    member.awaitMembers(1);
+    machine
+        .device("dan")
+        .with("listen", cho.listen)
+        .with("peer", ana.listen)
+        .with("group", "ops")
+        .start();
+    member.awaitMembers(2);
+
+    Ended checked = shell("harrow netcheck cho");
+    assertThat(checked.status()).isOne();
+    assertThat(checked.output()).contains("cho at " + cho.listen + ": no answer");
+  }
+
   /** Runs a script that has a sub in it, which is sent the text once it has joined. */
   private Ended subHearing(String script, String text) throws Exception {
     Path output = Files.createTempFile(directory, "output", "");

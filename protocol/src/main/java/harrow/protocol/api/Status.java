@@ -76,6 +76,8 @@ public record Status(
     OTHER_AUTHORITY,
     /** It speaks another version of the wire protocol. */
     OTHER_VERSION,
-    REVOKED
+    REVOKED,
+    /** It says that this node is revoked. */
+    REFUSES_US
   }
 }

@@ -51,7 +51,6 @@ public final class Links {
   private static final long SWEEP_US = SECOND;
 
   private static final int IP_AND_UDP_BYTES = 28;
-  private static final int MAX_STRANGERS = 64;
 
   /** Beyond this many links that no handshake has proved, hearsay about new names is dropped. */
   private static final int MAX_UNPROVED = 1024;
@@ -70,8 +69,7 @@ public final class Links {
   private final Map<Address, Link> byAddress = new HashMap<>();
   private final List<Link> active = new ArrayList<>();
 
-  /** Addresses that were dialled or refused and have proved no name. Overflow drops the oldest. */
-  private final LinkedHashMap<Address, Status.Reach> strangers = new LinkedHashMap<>();
+  private final Strangers strangers = new Strangers();
 
   /** The handshakes that searches may begin. */
   private final TokenBucket dials = new TokenBucket(96, 125);
@@ -132,7 +130,7 @@ public final class Links {
       link.probe();
     } else if (!address.equals(station.contact().address())) {
       byAddress.remove(address);
-      noteStranger(address, strangers.getOrDefault(address, Status.Reach.NO_ANSWER));
+      strangers.dialled(station.nowUs(), address);
       sessions.dial(station.nowUs(), address);
     }
   }
@@ -216,8 +214,7 @@ public final class Links {
       }
       peers.add(peer);
     }
-    strangers.forEach(
-        (address, reach) -> peers.add(new Status.Peer("", "", address, reach, 0, 0, List.of())));
+    peers.addAll(strangers.status(station.nowUs()));
     return peers;
   }
 
@@ -316,13 +313,6 @@ public final class Links {
         && station.revocations.covers(credential.name(), credential.generation());
   }
 
-  private void noteStranger(Address address, Status.Reach reach) {
-    strangers.put(address, reach);
-    if (strangers.size() > MAX_STRANGERS) {
-      strangers.pollFirstEntry();
-    }
-  }
-
   private final class Host implements Sessions.Host {
     @Override
     public void transmit(Address to, byte[] datagram, int length) {
@@ -387,7 +377,7 @@ public final class Links {
 
     @Override
     public void refused(Address address, Status.Reach why) {
-      noteStranger(address, why);
+      strangers.refused(station.nowUs(), address, why);
     }
 
     @Override

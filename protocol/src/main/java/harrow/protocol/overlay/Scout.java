@@ -201,6 +201,9 @@ public final class Scout {
   }
 
   public List<String> missingNames() {
-    return List.copyOf(missing.keySet());
+    return missing.values().stream()
+        .filter(member -> !station.revocations.covers(member.name(), member.generation()))
+        .map(Member::name)
+        .toList();
   }
 }

@@ -178,7 +178,9 @@ final class Dialer {
     if (length == REFUSAL_VERSION || refusal[REFUSAL_VERSION] != Packets.VERSION) {
       return Reach.OTHER_VERSION;
     }
-    return refusal[ANSWER_BODY] == Packets.REASON_REVOKED ? Reach.REVOKED : Reach.OTHER_AUTHORITY;
+    return refusal[ANSWER_BODY] == Packets.REASON_REVOKED
+        ? Reach.REFUSES_US
+        : Reach.OTHER_AUTHORITY;
   }
 
   private void onCookie(long nowUs, Address from, Dial dial, byte[] packet) {

@@ -160,7 +160,7 @@ class SessionsTest {
     ann.hear(2, bob, bob.hear(1, ann, ann.dial(0, bob)).take());
     bob.hear(5, ann, ann.hear(4, bob, bob.dial(3, ann)).take());
 
-    assertThat(ann.refusals).containsExactly(Reach.REVOKED);
+    assertThat(ann.refusals).containsExactly(Reach.REFUSES_US);
     assertThat(bob.refusals).containsExactly(Reach.REVOKED, Reach.REVOKED);
     assertThat(bob.established).isEmpty();
   }

@@ -1,0 +1,55 @@
+package harrow.protocol.link;
+
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Status;
+import harrow.protocol.api.Status.Reach;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/** Addresses that were dialled or refused and have proved no name. Only status reads them. */
+final class Strangers {
+  /** Overflow drops the oldest. */
+  private static final int MAX_STRANGERS = 64;
+
+  /** A refusal stops counting when a later dial has gone unanswered for this long. */
+  private static final long ANSWER_US = 2 * SECOND;
+
+  /** It also does when it has not been repeated for several of a dialler's longest pauses. */
+  private static final long MEMORY_US = 120 * SECOND;
+
+  private record Heard(Reach reach, long untilUs) {}
+
+  private final LinkedHashMap<Address, Heard> byAddress = new LinkedHashMap<>();
+
+  void dialled(long nowUs, Address address) {
+    Heard last = byAddress.getOrDefault(address, new Heard(Reach.NO_ANSWER, NEVER));
+    note(address, new Heard(last.reach, Math.min(last.untilUs, nowUs + ANSWER_US)));
+  }
+
+  void refused(long nowUs, Address address, Reach why) {
+    note(address, new Heard(why, nowUs + MEMORY_US));
+  }
+
+  void remove(Address address) {
+    byAddress.remove(address);
+  }
+
+  List<Status.Peer> status(long nowUs) {
+    return byAddress.entrySet().stream()
+        .map(each -> {
+          Reach reach = nowUs < each.getValue().untilUs ? each.getValue().reach : Reach.NO_ANSWER;
+          return new Status.Peer("", "", each.getKey(), reach, 0, 0, List.of());
+        })
+        .toList();
+  }
+
+  private void note(Address address, Heard heard) {
+    byAddress.put(address, heard);
+    if (byAddress.size() > MAX_STRANGERS) {
+      byAddress.pollFirstEntry();
+    }
+  }
+}
