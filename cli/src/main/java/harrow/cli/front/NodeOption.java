@@ -5,6 +5,7 @@ import harrow.client.Event;
 import harrow.client.NodeSocket;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -23,8 +24,25 @@ public final class NodeOption {
     return socket == null ? NodeSocket.find() : socket;
   }
 
-  public Client connect(Consumer<Event> listener) throws IOException {
-    return Client.connect(socket(), listener);
+  /** A node that has no room greets, objects and hangs up, so this waits for a first answer. */
+  public Client connect(Consumer<Event> listener) throws IOException, InterruptedException {
+    CompletableFuture<String> objection = new CompletableFuture<>();
+    Client client =
+        Client.connect(
+            socket(),
+            event -> {
+              if (event instanceof Event.Problem(String reason)) {
+                objection.complete(reason);
+              }
+              listener.accept(event);
+            });
+    try {
+      await(client.status());
+      return client;
+    } catch (IOException e) {
+      client.close();
+      throw new IOException(objection.getNow(e.getMessage()), e);
+    }
   }
 
   /** Waits for the node's answer. A refusal comes out in the node's own words. */

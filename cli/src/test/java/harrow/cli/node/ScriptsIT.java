@@ -8,6 +8,7 @@ import harrow.cli.node.Machine.Ended;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -117,6 +118,25 @@ class ScriptsIT {
     Ended checked = shell("harrow netcheck cho");
     assertThat(checked.status()).isOne();
     assertThat(checked.output()).contains("cho at " + cho.listen + ": no answer");
+  }
+
+  @Test
+  void aNodeThatHasNoRoomForAClientIsNotCalledStopped() throws Exception {
+    List<Line> crowd = new ArrayList<>();
+    try {
+      while (crowd.size() < 255) {
+        crowd.add(ana.connect());
+      }
+      for (String verb : List.of("status", "pub ops hi")) {
+        Ended ended = shell("harrow " + verb);
+        assertThat(ended.status()).isOne();
+        assertThat(ended.output()).hasLineCount(1).contains("already has 256 clients");
+      }
+    } finally {
+      for (Line line : crowd) {
+        line.close();
+      }
+    }
   }
 
   /** Runs a script that has a sub in it, which is sent the text once it has joined. */
