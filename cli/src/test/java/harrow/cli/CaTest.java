@@ -104,6 +104,25 @@ class CaTest {
   }
 
   @Test
+  void theKeyAndTheLedgerAreAWholeBackup() throws IOException {
+    JsonNode before = show("~/ca");
+    Files.delete(home.resolve("ca/authority"));
+    assertThat(show("~/ca")).isEqualTo(before);
+    assertThat(run("init ~/ca").err()).contains("already holds an authority");
+    succeed("revoke ~/ca ben --out ~");
+  }
+
+  @Test
+  void anInitThatFailsCanBeRunAgain() throws IOException {
+    Path obstacle = Files.createDirectories(home.resolve("new/authority/obstacle"));
+    assertThat(run("init ~/new").exit()).isOne();
+    Files.delete(obstacle);
+    Files.delete(obstacle.getParent());
+    succeed("init ~/new");
+    succeed("issue ~/new --groups a --out ~/keys cleo");
+  }
+
+  @Test
   void ofTwoCommandsThatBothFoundNoKeyTheSecondFails() throws IOException {
     String key = Files.readString(home.resolve("keys/ana/device.key"));
     assertThatThrownBy(

@@ -71,9 +71,11 @@ public final class CredentialFiles {
   }
 
   public static CertificateAuthority loadCa(Path directory) throws CredentialException {
-    Secret seed = new Secret(readKey(directory.resolve(AUTHORITY_KEY), "authority-key"));
-    CertificateAuthority ca = new CertificateAuthority(seed, readLedger(directory.resolve(LEDGER)));
-    if (!ca.authority().fingerprint().equals(loadAuthority(directory).fingerprint())) {
+    CertificateAuthority ca =
+        new CertificateAuthority(readSeed(directory), readLedger(directory.resolve(LEDGER)));
+    // The public half follows from the key, so a backup can do without it.
+    if (Files.exists(directory.resolve(AUTHORITY))
+        && !ca.authority().fingerprint().equals(loadAuthority(directory).fingerprint())) {
       throw TextFiles.damaged(directory.resolve(AUTHORITY_KEY));
     }
     return ca;
@@ -81,17 +83,39 @@ public final class CredentialFiles {
 
   /** Saves a new authority, or the ledger of one that is there. Never replaces another's files. */
   public static void saveCa(Path directory, CertificateAuthority ca) throws CredentialException {
-    Path keyFile = directory.resolve(AUTHORITY_KEY);
-    if (!Files.exists(keyFile)) {
-      if (isAuthoritys(directory)) {
-        throw keyIsAway(directory);
+    if (Files.exists(directory.resolve(AUTHORITY_KEY))) {
+      Authority there = new CertificateAuthority(readSeed(directory), Map.of()).authority();
+      if (!there.fingerprint().equals(ca.authority().fingerprint())) {
+        throw new CredentialException(directory + " already holds an authority");
       }
-      // The key goes first, since only one of two commands can make it.
-      TextFiles.createKey(keyFile, "authority-key", ca.seed().bytes());
-      saveAuthority(directory, ca.authority());
-    } else if (!loadAuthority(directory).fingerprint().equals(ca.authority().fingerprint())) {
-      throw new CredentialException(directory + " already holds an authority");
+      saveLedger(directory, ca);
+    } else if (isAuthoritys(directory)) {
+      throw keyIsAway(directory);
+    } else {
+      createCa(directory, ca);
     }
+  }
+
+  private static void createCa(Path directory, CertificateAuthority ca) throws CredentialException {
+    // The key goes first, since only one of two commands can make it.
+    Path keyFile = directory.resolve(AUTHORITY_KEY);
+    TextFiles.createKey(keyFile, "authority-key", ca.seed().bytes());
+    try {
+      saveAuthority(directory, ca.authority());
+      saveLedger(directory, ca);
+    } catch (CredentialException e) {
+      // Nothing has been signed with it, and it would stop the next try.
+      var _ = keyFile.toFile().delete();
+      throw e;
+    }
+  }
+
+  private static Secret readSeed(Path directory) throws CredentialException {
+    return new Secret(readKey(directory.resolve(AUTHORITY_KEY), "authority-key"));
+  }
+
+  private static void saveLedger(Path directory, CertificateAuthority ca)
+      throws CredentialException {
     StringBuilder ledger = new StringBuilder();
     ca.ledger()
         .forEach((name, entry) ->

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
+import harrow.crypto.Revocation;
 import harrow.node.clients.Switchboard;
 import harrow.node.drill.Drill;
 import harrow.node.metrics.MetricsServer;
@@ -23,6 +24,7 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.channels.Selector;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -104,7 +106,21 @@ public final class Node {
             settings.site(),
             world.seeds(),
             settings.signedGroups());
-    return new Engine(own, memory, Entropy.system(), world, nowUs);
+    Engine engine = new Engine(own, memory, Entropy.system(), world, nowUs);
+    Set<String> taken = Set.copyOf(engine.status(nowUs).revoked());
+    long lost =
+        memory.revocations().stream()
+            .filter(statement -> !taken.contains(Revocation.nameIn(statement).orElse("")))
+            .count();
+    if (lost > 0) {
+      world
+          .log()
+          .warn(
+              "ignored "
+                  + lost
+                  + " revocations in the state directory that are damaged, or another authority's");
+    }
+    return engine;
   }
 
   private static boolean seek(Loop loop, Protocol protocol, Address peer) {

@@ -70,6 +70,18 @@ class LifecycleIT {
   }
 
   @Test
+  void aRevocationThatWasDamagedOnTheDiskIsWarnedOf() throws Exception {
+    machine.device("thief");
+    Device ana = machine.device("ana");
+    byte[] statement = machine.ca().revoke("thief").encode();
+    statement[statement.length - 10] ^= 1;
+    Files.createDirectories(ana.state);
+    Files.writeString(
+        ana.state.resolve("memory"), "revocation " + Base64.getEncoder().encodeToString(statement));
+    assertThat(ana.start().log()).contains("ignored 1 revocations");
+  }
+
+  @Test
   void sigtermLeavesPolitelyAndPeersAreRemembered() throws Exception {
     Device bo = machine.device("bo");
     Path config = Files.writeString(bo.home.resolve("harrow.toml"), "groups = ['ops']");

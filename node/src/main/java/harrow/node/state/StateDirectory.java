@@ -1,9 +1,11 @@
 package harrow.node.state;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import harrow.protocol.api.Address;
 import harrow.protocol.api.Memory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -16,6 +18,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -68,16 +76,42 @@ public final class StateDirectory implements Closeable {
     return state;
   }
 
+  /** A file that cannot be read is set aside, lest a save replace it, and tried at each start. */
   public Memory load() {
-    if (!Files.isRegularFile(file)) {
-      return Memory.EMPTY;
+    Set<Address> peers = new LinkedHashSet<>();
+    Map<ByteBuffer, byte[]> revocations = new LinkedHashMap<>();
+    List<Path> sources = new ArrayList<>(List.of(file));
+    for (int number = 1; Files.exists(aside(number), NOFOLLOW_LINKS); number++) {
+      sources.add(aside(number));
     }
-    try (InputStream in = Files.newInputStream(file)) {
-      return MemoryFormat.decode(in.readNBytes(MAX_BYTES), warn);
-    } catch (IOException e) {
-      warn.accept("starting afresh, since the state cannot be read: " + e);
-      return Memory.EMPTY;
+    for (Path source : sources.stream().filter(Files::isRegularFile).toList()) {
+      try (InputStream in = Files.newInputStream(source)) {
+        Memory memory = MemoryFormat.decode(in.readNBytes(MAX_BYTES), warn);
+        peers.addAll(memory.peers());
+        memory
+            .revocations()
+            .forEach(statement -> revocations.put(ByteBuffer.wrap(statement), statement));
+      } catch (IOException e) {
+        Path vacant = aside(sources.size());
+        Path kept =
+            source.equals(file) && file.toFile().renameTo(vacant.toFile()) ? vacant : source;
+        warn.accept(
+            "starting without "
+                + kept
+                + ", which counts again at the first start that can read it: "
+                + e);
+      }
     }
+    Memory merged = new Memory(List.copyOf(peers), List.copyOf(revocations.values()));
+    if (sources.size() > 1) {
+      // So that what was set aside may be deleted, once it has been read.
+      save(merged);
+    }
+    return merged;
+  }
+
+  private Path aside(int number) {
+    return directory.resolve("memory.unread." + number);
   }
 
   /** Returns at once. */

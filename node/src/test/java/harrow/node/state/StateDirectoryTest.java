@@ -68,6 +68,30 @@ class StateDirectoryTest {
     }
   }
 
+  @Test
+  void aMemoryThatCannotBeReadIsKeptUntilItCanBe() throws IOException {
+    Path backup = directory.resolve("backup");
+    Files.createSymbolicLink(directory.resolve("memory"), backup);
+    // Not even root can read the start of this.
+    Files.createSymbolicLink(backup, Path.of("/proc/self/mem"));
+    for (int start = 0; start < 2; start++) {
+      try (var state = StateDirectory.open(directory, warnings::add)) {
+        state.save(state.load());
+      }
+    }
+    assertThat(warnings).isNotEmpty();
+
+    Files.delete(backup);
+    Files.write(backup, MemoryFormat.encode(MEMORY));
+    try (var state = StateDirectory.open(directory, warnings::add)) {
+      assertThat(state.load()).usingRecursiveComparison().isEqualTo(MEMORY);
+    }
+    Files.delete(backup);
+    try (var state = StateDirectory.open(directory, warnings::add)) {
+      assertThat(state.load()).usingRecursiveComparison().isEqualTo(MEMORY);
+    }
+  }
+
   /** Has the disk refuse one save, and then mends it. */
   private void failToSave(StateDirectory state) throws IOException {
     Path obstacle = Files.createDirectories(directory.resolve("memory").resolve("obstacle"));
