@@ -197,6 +197,7 @@ final class Broker {
           current.ifPresent(
               last -> reconciliations.put(message.group(), last.onAsk(ask, message.seq())));
       case Envelope.Digest digest -> current.ifPresent(each -> each.onDigest(digest));
+      case Envelope.Undo undo -> current.flatMap(each -> each.onUndo(undo)).ifPresent(this::offer);
       case Envelope.Again again ->
           current.flatMap(each -> each.onAgain(again)).ifPresent(this::offer);
     }
@@ -222,6 +223,10 @@ final class Broker {
       held.get().servedAt(clocks.nowMs()).ifPresent(this::offer);
     } else {
       retained.keep(held.map(value::replacing).orElse(value));
+      Reconciliation current = reconciliations.get(publication.group());
+      if (current != null && held.isPresent()) {
+        current.onReplaced(value, held.get());
+      }
     }
   }
 

@@ -14,7 +14,7 @@ final class Clocks {
   static final long TICK_MS = 250;
 
   /** Ages are promised to within a second or so. */
-  private static final long STALL_MS = 1000;
+  static final long PRECISION_MS = 1000;
 
   /** Overflow forgets the bridge that has been silent longest. */
   private static final int MOST_BRIDGES = 1024;
@@ -50,7 +50,7 @@ final class Clocks {
 
   void tick() {
     long nowMs = nowMs();
-    if (nowMs - tickedMs > STALL_MS) {
+    if (nowMs - tickedMs > PRECISION_MS) {
       wokeMs = OptionalLong.of(nowMs);
     }
     tickedMs = nowMs;
@@ -64,6 +64,11 @@ final class Clocks {
   Stamp stamp() {
     lastUs = Math.max(lastUs + 1, nowMs() * 1000);
     return new Stamp(self, lastUs);
+  }
+
+  /** Covers this bridge's stamps that are surely from before that moment. */
+  Stamp stampBefore(long atMs) {
+    return new Stamp(self, (atMs - PRECISION_MS) * 1000);
   }
 
   /** Returns when a stamp that has just been delivered was made, on this bridge's clock. */

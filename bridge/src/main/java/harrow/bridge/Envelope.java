@@ -40,10 +40,10 @@ final class Envelope {
   private static final long MOST_AGE_MS = 1L << 44;
 
   /** What {@link Again} may add to a retained publication's envelope. */
-  static final int AGAIN_BYTES = 128 + 56 * Lineage.MOST_AUTHORS;
+  static final int AGAIN_BYTES = 192 + 56 * Lineage.MOST_AUTHORS;
 
   /** What a message of the group means to a bridge. */
-  sealed interface Content permits Publication, Stamped, Ask, Digest, Again {}
+  sealed interface Content permits Publication, Stamped, Ask, Digest, Again, Undo {}
 
   /** A retained publication from a bridge. A second copy bears the same stamp. */
   record Stamped(Publication publication, Stamp stamp) implements Content {}
@@ -57,6 +57,9 @@ final class Envelope {
   /** A retained value for those who missed it, with its age when the round began. */
   record Again(long round, Publication publication, Lineage lineage, long ageMs)
       implements Content {}
+
+  /** A bridge's own values, up to a stamp, were delivered late and must give way to this one. */
+  record Undo(Stamp upTo, Again by) implements Content {}
 
   private Envelope() {}
 
@@ -78,11 +81,19 @@ final class Envelope {
   }
 
   static Payload wrap(Again again) {
+    return new Payload.Text(describe(again).toString());
+  }
+
+  static Payload wrap(Undo undo) {
+    return new Payload.Text(describe(undo.by()).put("undoes", undo.upTo().toString()).toString());
+  }
+
+  private static ObjectNode describe(Again again) {
     ObjectNode json = describe(again.publication());
     json.put("again", again.lineage().stamp().toString()).put("age_ms", again.ageMs());
     json.put("round", again.round());
     again.lineage().replaced().forEach(s -> json.withArrayProperty("replaced").add(s.toString()));
-    return new Payload.Text(json.toString());
+    return json;
   }
 
   static Payload wrap(String group, Ask ask) {
@@ -148,11 +159,13 @@ final class Envelope {
       }
       if (json.has("again")) {
         List<Stamp> replaced = json.path("replaced").valueStream().map(Envelope::stamp).toList();
-        return new Again(
-            round,
-            publication,
-            new Lineage(stamp(json.get("again")), replaced),
-            Math.clamp(json.path("age_ms").asLong(), 0, MOST_AGE_MS));
+        Again again =
+            new Again(
+                round,
+                publication,
+                new Lineage(stamp(json.get("again")), replaced),
+                Math.clamp(json.path("age_ms").asLong(), 0, MOST_AGE_MS));
+        return json.has("undoes") ? new Undo(stamp(json.get("undoes")), again) : again;
       }
       return json.has("stamp") ? new Stamped(publication, stamp(json.get("stamp"))) : publication;
     } catch (IOException | IllegalArgumentException unsound) {

@@ -26,7 +26,8 @@ import java.util.stream.Collectors;
  * announce each digest sends its values again, with their lineages and their ages at that moment.
  * On each topic a value beats those that it replaced, and of the rest the youngest wins. All see
  * the same ages in the same order, so they agree whatever their clocks say. What is published in
- * the round itself is younger than any.
+ * the round itself is taken for younger than any. Only its own bridge can know better, if it was
+ * kept waiting since before the round, and that bridge then undoes it.
  */
 final class Reconciliation {
   private static final long FIRST = 0;
@@ -49,7 +50,7 @@ final class Reconciliation {
   /** For those topics, the winner among what every bridge has heard. */
   private final Map<String, Value> rivals = new HashMap<>();
 
-  /** At most the digest and one value. */
+  /** At most the digest, one value, and an undoing for each topic. */
   private final List<Runnable> retries = new ArrayList<>();
 
   private boolean asked;
@@ -150,10 +151,7 @@ final class Reconciliation {
   private void resend(Iterator<Value> rest) {
     while (!ended && rest.hasNext()) {
       Value value = rest.next();
-      Payload payload =
-          Envelope.wrap(
-              new Envelope.Again(
-                  round, value.publication(), value.lineage(), beganMs - value.sinceMs()));
+      Payload payload = Envelope.wrap(againOf(value));
       if (payload.bytes().length <= Payload.MAX_BYTES) {
         send(payload, () -> resend(rest));
         return;
@@ -167,7 +165,7 @@ final class Reconciliation {
       return Optional.empty();
     }
     String topic = again.publication().topic();
-    Value heard = new Value(again.publication(), again.lineage(), beganMs - again.ageMs(), "");
+    Value heard = valueOf(again);
     Optional<Value> held = retained.on(topic);
     Value next = choose(topic, held, heard);
     retained.keep(next);
@@ -176,10 +174,61 @@ final class Reconciliation {
     return isNews ? next.servedAt(beganMs) : Optional.empty();
   }
 
+  /** A value that was just delivered has taken the place of another. */
+  void onReplaced(Value fresh, Value old) {
+    if (old.round().equals(datedHere())) {
+      undoIfOlder(fresh, old);
+    }
+  }
+
+  private void undoIfOlder(Value fresh, Value heard) {
+    Stamp before = clocks.stampBefore(heard.sinceMs());
+    if (before.covers(fresh.lineage().stamp())
+        && !heard.isCopyOf(fresh)
+        && !fresh.hasReplaced(heard)) {
+      Payload payload = Envelope.wrap(new Envelope.Undo(before, againOf(heard)));
+      if (payload.bytes().length <= Payload.MAX_BYTES) {
+        send(payload, () -> {});
+      }
+    }
+  }
+
+  /** Returns the publication that has been restored, if one has. */
+  Optional<Publication> onUndo(Envelope.Undo undo) {
+    String topic = undo.by().publication().topic();
+    Optional<Value> held = retained.on(topic).filter(v -> undo.upTo().covers(v.lineage().stamp()));
+    if (undo.by().round() != round || held.isEmpty()) {
+      return Optional.empty();
+    }
+    unheard.remove(topic);
+    rivals.remove(topic);
+    Value by = valueOf(undo.by());
+    // More of that bridge's values may still be on their way.
+    Lineage lineage =
+        by.lineage().replacing(new Lineage(undo.upTo(), held.get().lineage().replaced()));
+    retained.keep(new Value(by.publication(), lineage, by.sinceMs(), by.round()));
+    return by.servedAt(beganMs);
+  }
+
+  private Envelope.Again againOf(Value value) {
+    return new Envelope.Again(
+        round, value.publication(), value.lineage(), beganMs - value.sinceMs());
+  }
+
+  private Value valueOf(Envelope.Again again) {
+    return new Value(again.publication(), again.lineage(), beganMs - again.ageMs(), datedHere());
+  }
+
+  /** Marks a value whose age was told in this round. */
+  private String datedHere() {
+    return round() + " again";
+  }
+
   private Value choose(String topic, Optional<Value> held, Value heard) {
     if (held.isPresent() && held.get().round().equals(round())) {
       unheard.remove(topic);
       Value fresh = held.get();
+      undoIfOlder(fresh, heard);
       return heard.hasReplaced(fresh) ? heard.replacing(fresh) : fresh.replacing(heard);
     }
     Value own = unheard.get(topic);

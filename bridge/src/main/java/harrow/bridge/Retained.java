@@ -17,7 +17,7 @@ final class Retained {
    * it cannot bring the old value back.
    *
    * @param sinceMs when it was published, on this bridge's clock
-   * @param round the {@link Reconciliation} during which it was delivered here, or else empty
+   * @param round the {@link Reconciliation} in which it was delivered or dated here, if any
    */
   record Value(Publication publication, Lineage lineage, long sinceMs, String round) {
     boolean hasReplaced(Value other) {

@@ -11,10 +11,13 @@ import harrow.client.Send;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -246,6 +249,82 @@ class ReconciliationTest {
     view(dev, cho);
     deliverAll(dev, cho);
     assertThat(List.of(dev, cho)).allMatch(peer -> peer.serves("shut"));
+  }
+
+  /** Ana's node holds two values across the heal, and delivers them at any step of the round. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void aValueThatWaitedAtItsNodeDoesNotBeatALaterOne(int steps) {
+    List<Payload> held = List.of(ana.publishes("half"), ana.publishes("open"));
+    nowMs += 8000;
+    deliver(cho.publishes("shut"), cho);
+    view(ana, cho);
+    for (int i = 0; i < steps; i++) {
+      deliverNext(ana, cho);
+    }
+    held.forEach(payload -> deliver(payload, ana, cho));
+    deliverAll(ana, cho);
+    assertThat(List.of(ana, cho)).allMatch(peer -> peer.serves("shut"));
+    heal();
+    assertThat(all).allMatch(peer -> peer.serves("shut"));
+  }
+
+  @Test
+  void butItBeatsAnEarlierOne() {
+    deliver(cho.publishes("open"), cho);
+    Payload held = ana.publishes("shut");
+    nowMs += 8000;
+    view(ana, cho);
+    deliver(held, ana, cho);
+    deliverAll(ana, cho);
+    assertThat(List.of(ana, cho)).allMatch(peer -> peer.serves("shut"));
+  }
+
+  @Test
+  void andItBeatsOneThatItReplacedHoweverYoungThatSeems() {
+    Payload open = ana.publishes("open");
+    Payload held = ana.publishes("shut");
+    nowMs += 8000;
+    view(ben);
+    deliver(open, ben);
+    view(ana, ben);
+    deliver(held, ana, ben);
+    deliverAll(ana, ben);
+    assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("shut"));
+  }
+
+  /** Rounds are cut short, and bridges come late into views. */
+  @Test
+  void afterAnyHistoryOfSplitsTheLastValueWinsEverywhere() {
+    Random random = new Random(1);
+    String last = "4.2";
+    for (int step = 1000; step < 9000; step++) {
+      List<Peer> some = new ArrayList<>(all);
+      Collections.shuffle(some, random);
+      Peer[] side = some.subList(0, 1 + random.nextInt(3)).toArray(Peer[]::new);
+      sent.clear();
+      Payload value = random.nextBoolean() ? side[0].publishes(last = "" + step) : null;
+      view(side);
+      if (side.length < 3 && random.nextInt(4) == 0) {
+        comeLate(some.getLast(), side[0]);
+        side = Stream.concat(Stream.of(side), Stream.of(some.getLast())).toArray(Peer[]::new);
+      }
+      for (int i = random.nextInt(6); i > 0 && !sent.isEmpty(); i--) {
+        deliverNext(side);
+      }
+      if (value != null) {
+        deliver(value, side);
+      }
+      for (int i = random.nextInt(4); i > 0 && !sent.isEmpty(); i--) {
+        deliverNext(side);
+      }
+      if (step % 7 == 0) {
+        sent.clear();
+        heal();
+        String expected = last;
+        assertThat(all).as("step %d", step).allMatch(peer -> peer.serves(expected));
+      }
+    }
   }
 
   private void readTheHealLate(Peer late, Peer other) {
