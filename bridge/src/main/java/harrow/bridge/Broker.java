@@ -127,6 +127,7 @@ final class Broker {
   /** Must be called before each event, and at least every {@link Clocks#TICK_MS}. */
   void tick() {
     clocks.tick();
+    reconciliations.values().forEach(Reconciliation::tick);
   }
 
   void on(Event event) {

@@ -35,6 +35,9 @@ final class Reconciliation {
   /** Matches no digest or value, since their ages count from a moment that this bridge missed. */
   private static final long MISSED = -1;
 
+  /** A speaker sends a value each round trip. Each bridge adds up to as much, so one goes first. */
+  private static final long PATIENCE_MS = 10_000;
+
   private final Event.View view;
   private final long round;
   private final long beganMs;
@@ -53,6 +56,7 @@ final class Reconciliation {
   /** At most the digest, one value, and an undoing for each topic. */
   private final List<Runnable> retries = new ArrayList<>();
 
+  private long progressMs;
   private boolean asked;
   private boolean announced;
   private Optional<String> speaker = Optional.empty();
@@ -133,6 +137,7 @@ final class Reconciliation {
     if (heard.round() != round) {
       return;
     }
+    progressMs = clocks.nowMs();
     if (!heard.digest().equals(digest)) {
       differs = true;
     } else if (speaker.isEmpty()) {
@@ -144,6 +149,17 @@ final class Reconciliation {
     if (differs && !resending && speaker.equals(Optional.of(clocks.self()))) {
       resending = true;
       resend(brought.iterator());
+    }
+  }
+
+  /**
+   * Takes over from a speaker that has fallen silent. Its node may stay, so no view need follow.
+   */
+  void tick() {
+    long patienceMs = PATIENCE_MS + Math.floorMod(clocks.self().hashCode(), PATIENCE_MS);
+    if (differs && !resending && !unheard.isEmpty() && clocks.nowMs() - progressMs > patienceMs) {
+      resending = true;
+      resend(List.copyOf(unheard.values()).iterator());
     }
   }
 
@@ -167,7 +183,11 @@ final class Reconciliation {
     String topic = again.publication().topic();
     Value heard = valueOf(again);
     Optional<Value> held = retained.on(topic);
+    int owed = unheard.size();
     Value next = choose(topic, held, heard);
+    if (unheard.size() < owed) {
+      progressMs = clocks.nowMs();
+    }
     retained.keep(next);
     boolean isNews =
         held.isPresent() ? !held.get().isCopyOf(next) : next.publication().body().length > 0;

@@ -281,6 +281,27 @@ class ReconciliationTest {
   }
 
   @Test
+  void ifTheBridgeThatSpeaksForADigestStopsAnotherTakesOver() {
+    publish("9.9", ana, ben);
+    view(ana, ben, cho);
+    all.forEach(peer -> peer.broker.tick());
+    for (int digests = 0; digests < 3; digests++) {
+      deliverNext(ana, ben, cho);
+    }
+    assertThat(sent.remove().send().payload().toString()).contains("9.9");
+    deliverAll(ben, cho);
+
+    int takenOver = 0;
+    for (long endMs = nowMs + 60_000; nowMs < endMs; nowMs += Clocks.TICK_MS) {
+      List.of(ben, cho).forEach(peer -> peer.broker.tick());
+      takenOver += deliverAll(ben, cho);
+    }
+
+    assertThat(cho.serves("9.9")).isTrue();
+    assertThat(takenOver).isOne();
+  }
+
+  @Test
   void andItBeatsOneThatItReplacedHoweverYoungThatSeems() {
     Payload open = ana.publishes("open");
     Payload held = ana.publishes("shut");
