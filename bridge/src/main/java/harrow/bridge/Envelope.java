@@ -98,6 +98,8 @@ final class Envelope {
 
   static Payload wrap(String group, Ask ask) {
     ObjectNode json = JSON.createObjectNode().put("mqtt", group).put("retained_ask", true);
+    // By this a bridge from before asks knows that it is no publication.
+    json.put("retained_digest", "");
     return new Payload.Text(json.put("stamp", ask.stamp().toString()).toString());
   }
 
@@ -142,7 +144,12 @@ final class Envelope {
       }
       long round = json.path("round").asLong();
       if (json.has("retained_digest")) {
-        return new Digest(round, json.get("retained_digest").asText(), stamp(json.path("stamp")));
+        // A bridge from before stamps gives only its id.
+        Stamp stamp =
+            json.has("stamp")
+                ? stamp(json.get("stamp"))
+                : new Stamp(json.path("bridge").asText(), 0);
+        return new Digest(round, json.get("retained_digest").asText(), stamp);
       }
       Publication publication =
           new Publication(

@@ -297,6 +297,13 @@ class WireTest {
   }
 
   @Test
+  void theDigestOfABridgeFromBeforeStampsIsNoPublication() {
+    say(CONNECT_3 + "8206 0001 000167 00");
+    deliver("{\"mqtt\":\"g\",\"retained_digest\":\"d\",\"bridge\":\"b\"}");
+    assertThat(heard()).isEmpty();
+  }
+
+  @Test
   void aMemberCannotPublishOutsideItsGroup() {
     say(CONNECT_3 + "820e 0001 0009" + HexFormat.of().formatHex("$harrow/#".getBytes()) + "00");
     deliver("{\"mqtt\":\"$harrow/views/g\",\"text\":\"forged\"}");
