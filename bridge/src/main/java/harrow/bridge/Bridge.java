@@ -5,6 +5,7 @@ import harrow.client.Client;
 import harrow.client.Event;
 import harrow.client.Outcome;
 import harrow.client.Payload;
+import harrow.client.Priority;
 import harrow.client.Send;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -22,12 +23,12 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -47,8 +48,6 @@ public final class Bridge implements AutoCloseable {
   private static final int SPARE_DESCRIPTORS = 64;
 
   private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-  // Sends wait here for room in the client's window. Each outbox bounds its share of the queue.
-  private final ExecutorService sender = Executors.newSingleThreadExecutor();
   private final Semaphore eventRoom = new Semaphore(MOST_EVENTS_QUEUED);
   private final Set<String> required = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<String> failure = new CompletableFuture<>();
@@ -170,7 +169,6 @@ public final class Bridge implements AutoCloseable {
   @Override
   public void close() {
     client.close();
-    sender.shutdownNow();
     loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
@@ -194,6 +192,8 @@ public final class Bridge implements AutoCloseable {
   }
 
   private final class NodeGroups implements Groups {
+    private final Map<Priority, Lanes> lanes = new EnumMap<>(Priority.class);
+
     @Override
     public CompletableFuture<Optional<String>> join(String group) {
       return client
@@ -203,11 +203,11 @@ public final class Bridge implements AutoCloseable {
 
     @Override
     public CompletableFuture<Outcome> send(Send send) {
-      CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-      sender.execute(() -> {
-        var _ = client.send(send).thenAcceptAsync(outcome::complete, loop);
-      });
-      return outcome;
+      return lanes.computeIfAbsent(send.priority(), _ -> new Lanes(this::start)).send(send);
+    }
+
+    private CompletableFuture<Outcome> start(Send send) {
+      return client.trySend(send).thenApplyAsync(outcome -> outcome, loop);
     }
   }
 

@@ -1,0 +1,77 @@
+package harrow.bridge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A whole bridge. The test plays a node at which no send to the group {@code f} ever ends. */
+class CongestedGroupTest {
+  private static final String CONNECT = "100c00044d515454040200000000";
+  private static final String VIEW =
+      "{'event':'view','group':'%s','view':'v','me':'a/1','members':['a/1'],'next_seq':1}";
+
+  @Test
+  @Timeout(60)
+  void aGroupThatIsBehindHoldsUpNoOther(@TempDir Path directory) throws Exception {
+    Path path = directory.resolve("s");
+    var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    var starting = new FutureTask<>(() -> Bridge.start(path, listen, Passwords.NONE, _ -> {}));
+    try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+      server.bind(UnixDomainSocketAddress.of(path));
+      Thread.ofPlatform().start(starting);
+      SocketChannel node = server.accept();
+      say(node, "{'event':'hello','node':'a','protocol':1}");
+      try (node;
+          Bridge bridge = starting.get()) {
+        BufferedReader requests = new BufferedReader(Channels.newReader(node, UTF_8));
+        var joined = bridge.join("f");
+        assertThat(requests.readLine()).contains("join");
+        say(node, VIEW.formatted("f"));
+        joined.get();
+
+        for (int sensor = 0; sensor < 40; sensor++) {
+          publish(bridge, "3003000166".repeat(32));
+        }
+        publish(bridge, "300300016e");
+
+        JsonNode request;
+        do {
+          request = new ObjectMapper().readTree(requests.readLine());
+          if (request.path("op").asText().equals("join")) {
+            say(node, VIEW.formatted("n"));
+          }
+        } while (!(request.has("ref") && request.path("group").asText().equals("n")));
+      }
+    }
+  }
+
+  /** Returns once the bridge has read them, which its answer to a ping shows. */
+  private static void publish(Bridge bridge, String packets) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), bridge.port())) {
+      socket.getOutputStream().write(HexFormat.of().parseHex(CONNECT + packets + "c000"));
+      assertThat(socket.getInputStream().readNBytes(6)).asHexString().endsWith("D000");
+    }
+  }
+
+  private static void say(SocketChannel node, String event) throws IOException {
+    node.write(UTF_8.encode(event.replace('\'', '"') + "\n"));
+  }
+}
