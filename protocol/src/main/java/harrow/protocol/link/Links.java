@@ -74,6 +74,9 @@ public final class Links {
   /** The handshakes that searches may begin. */
   private final TokenBucket dials = new TokenBucket(96, 125);
 
+  /** The replies to handshakes that the budget pays for: a whole group's at once, and few after. */
+  private final TokenBucket paidReplies = new TokenBucket(512, 2);
+
   private boolean stirred;
   private long corroboratedUs = LONG_AGO;
   private long sweptUs = LONG_AGO;
@@ -316,10 +319,23 @@ public final class Links {
   private final class Host implements Sessions.Host {
     @Override
     public void transmit(Address to, byte[] datagram, int length) {
+      emit(to, datagram, length, takesUplink(to));
+    }
+
+    /** L10: or a stranger could spend the whole budget, though its junk crossed no uplink. */
+    @Override
+    public void reply(Address to, byte[] datagram) {
+      emit(to, datagram, datagram.length, takesUplink(to) && paidReplies.take(station.nowUs()));
+    }
+
+    private boolean takesUplink(Address to) {
+      return !(at(to) instanceof Link link) || link.isFar();
+    }
+
+    private void emit(Address to, byte[] datagram, int length, boolean paid) {
       station.counters.count(Counter.PACKETS_SENT);
       station.counters.add(Counter.BYTES_SENT, length);
-      Link link = at(to);
-      if (link == null || link.isFar()) {
+      if (paid) {
         uplink.budget.spend(length + IP_AND_UDP_BYTES);
       }
       station.effects.transmit(to, datagram, length);

@@ -250,7 +250,7 @@ final class Responder {
   }
 
   private void send(Address to, byte[] packet) {
-    endpoint.host.transmit(to, packet, packet.length);
+    endpoint.host.reply(to, packet);
   }
 
   private void forgetOldest() {

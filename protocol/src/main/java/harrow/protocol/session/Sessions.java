@@ -25,6 +25,11 @@ public final class Sessions {
     /** The array is reused as soon as this returns. */
     void transmit(Address to, byte[] datagram, int length);
 
+    /** The same for a cookie, a refusal or a response, which anyone at all can draw. */
+    default void reply(Address to, byte[] datagram) {
+      transmit(to, datagram, datagram.length);
+    }
+
     /**
      * The peer is proved. An initiator should send something at once, since the responder hears of
      * the session only then.
