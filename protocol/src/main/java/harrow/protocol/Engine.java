@@ -166,6 +166,7 @@ public final class Engine implements Protocol {
     Group group =
         new Group(station, links, name, signed, knowsPeers || !links.all().isEmpty(), observer);
     groups.add(group);
+    onGroupsChanged();
     peers.forEach(group::greet);
     station.agenda.soon();
   }
@@ -264,6 +265,7 @@ public final class Engine implements Protocol {
         if (!lives) {
           groups.remove(i--);
           byView.values().remove(group);
+          onGroupsChanged();
         }
       }
       station.backlogs.endPoll(groups.size());
@@ -335,6 +337,10 @@ public final class Engine implements Protocol {
 
   private void moveTo(long nowUs) {
     station.agenda.moveTo(nowUs);
+  }
+
+  private void onGroupsChanged() {
+    links.setGroups(groups.stream().map(Group::name).toList());
   }
 
   private @Nullable Group find(String name) {

@@ -47,7 +47,7 @@ public final class OutageGossip {
   }
 
   public void onNews(Link from, OutageNews news) {
-    if (!from.isFar()) {
+    if (from.speaksForSite()) {
       health.onFreeze(station.nowUs(), new Outage(news.lengthUs(), station.nowUs() - news.ageUs()));
       floodIfNews(from);
     }

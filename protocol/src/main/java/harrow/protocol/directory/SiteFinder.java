@@ -64,6 +64,9 @@ public final class SiteFinder {
   }
 
   public void onName(Link from, SiteName theirs) {
+    if (from.isBystander()) {
+      return;
+    }
     if (from.isFar() || theirs.name().isEmpty()) {
       // Our own samples may be behind the peer's. When they catch up we tell it, and it replies.
       from.probe();

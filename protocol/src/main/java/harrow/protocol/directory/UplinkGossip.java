@@ -66,7 +66,7 @@ public final class UplinkGossip {
   public void onNews(Link from, UplinkNews news) {
     long claimed = Math.min(news.capacity(), MAX_CAPACITY);
     boolean later = news.version() == version ? claimed > capacity : news.version() > version;
-    if (later && !from.isFar()) {
+    if (later && from.speaksForSite()) {
       version = news.version();
       capacity = claimed;
       controller.adopt(station.nowUs(), capacity, station.nowUs() - news.calmUs());

@@ -252,6 +252,25 @@ public final class Link {
     return path.isFar();
   }
 
+  /** L15: whether the peer has proved that it has no part in this node's groups. */
+  public boolean isBystander() {
+    return path.bystander;
+  }
+
+  /** Whether the peer is believed on what it says of this node's site (D5, D6). */
+  public boolean speaksForSite() {
+    return !isFar() && !isBystander();
+  }
+
+  /** The peer's credential, or this node's groups, may have changed. */
+  void reviewGrants() {
+    boolean was = path.bystander;
+    path.bystander = credential() instanceof Credential proved && links.isBystander(proved);
+    if (was && !path.bystander && Links.isNearby(this)) {
+      links.listener.onDistance(this);
+    }
+  }
+
   /** The round trip without queues, or a guess until it has been measured. */
   public long minRttUs() {
     return path.estimator().minRttUs();
@@ -348,6 +367,7 @@ public final class Link {
       reset(returns ? highestEpoch + 1 : 0);
     }
     peer.proved(proved, session.credential(), session.run());
+    path.bystander = links.isBystander(session.credential());
     String label = links.station.label();
     if (!label.isEmpty() && !proved.site().isEmpty()) {
       path.label(label.equals(proved.site()));
@@ -372,7 +392,9 @@ public final class Link {
     Reader in = new Reader(packet, offset, length);
     Header header = Header.read(in);
     line.heard(nowUs, session);
-    watch.health().onPacket(session.skipped());
+    if (!isBystander()) {
+      watch.health().onPacket(session.skipped());
+    }
     if (header.epoch() > stream.epoch) {
       reset(header.epoch());
     }
@@ -426,7 +448,7 @@ public final class Link {
     if (isWatched()) {
       watch.health().onOutage(nowUs, outageUs);
     }
-    if (!isFar() && (down || (isWatched() && outageUs > 0))) {
+    if (speaksForSite() && (down || (isWatched() && outageUs > 0))) {
       links.nearHealth.onFreeze(nowUs, new Outage(nowUs - beganUs, nowUs));
     }
     if (wasSuspect) {
@@ -434,7 +456,9 @@ public final class Link {
     }
     if (wasFar != isFar()) {
       wasFar = isFar();
-      links.listener.onDistance(this);
+      if (!isBystander()) {
+        links.listener.onDistance(this);
+      }
     }
     if (answerAwaited || down) {
       answerAwaited = confirmedUs < probedUs;

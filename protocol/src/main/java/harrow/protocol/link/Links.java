@@ -39,7 +39,7 @@ public final class Links {
     /** A link that was new, down or probed has answered. */
     void onAnswer(Link link);
 
-    /** A link has turned out to stay within the site, or has ceased to. */
+    /** A link has turned out to stay within the site, or has ceased to. It is no bystander's. */
     void onDistance(Link link);
 
     /** The frame that goes before all others in a stream. */
@@ -77,6 +77,7 @@ public final class Links {
   /** The replies to handshakes that the budget pays for: a whole group's at once, and few after. */
   private final TokenBucket paidReplies = new TokenBucket(512, 2);
 
+  private List<String> groups = List.of();
   private boolean stirred;
   private long corroboratedUs = LONG_AGO;
   private long sweptUs = LONG_AGO;
@@ -109,6 +110,18 @@ public final class Links {
       link.hint(contact);
     }
     return link;
+  }
+
+  /** The node is now in these groups, which decides who is a bystander. */
+  public void setGroups(List<String> names) {
+    groups = names;
+    List.copyOf(all()).forEach(Link::reviewGrants);
+  }
+
+  /** L15: whether it may join none of this node's groups, and is not granted all that this is. */
+  boolean isBystander(Credential peer) {
+    return !peer.grantsAllOf(station.identity.credential())
+        && groups.stream().noneMatch(peer::grants);
   }
 
   /** Whether a node that a peer speaks of may be tried. Any enrolled device can invent names. */
@@ -241,7 +254,7 @@ public final class Links {
     int silent = 0;
     int answering = 0;
     for (Link link : all()) {
-      if (!link.isFar() && station.nowUs() - link.usedUs() < Promised.HEAL_US) {
+      if (link.speaksForSite() && station.nowUs() - link.usedUs() < Promised.HEAL_US) {
         silent += link.isSilent() ? 1 : 0;
         answering += link.isSilent() ? 0 : 1;
       }

@@ -29,6 +29,10 @@ final class Path implements Outbound.Fates {
 
   final PathMtu mtu = new PathMtu();
   final CongestionWindow window = new CongestionWindow();
+
+  /** L15: what such a peer shows of delay and loss concerns its own link alone. */
+  boolean bystander;
+
   private final Transit transit = new Transit();
   private final Uplink uplink;
   private PathEstimator estimator = new PathEstimator();
@@ -81,7 +85,7 @@ final class Path implements Outbound.Fates {
   void onHandshake(long nowUs, long roundTripUs, long resumedUs, boolean pressed) {
     estimator.onRoundTrip(nowUs, roundTripUs);
     classify(roundTripUs);
-    if (isFar() && !pressed && nowUs - roundTripUs >= resumedUs) {
+    if (measuresUplink() && !pressed && nowUs - roundTripUs >= resumedUs) {
       // No floor is known yet, but whatever exceeds the longest round trip is a queue.
       controller().onQueue(nowUs, nowUs - roundTripUs, roundTripUs - Promised.LONGEST_RTT_US);
     }
@@ -144,7 +148,7 @@ final class Path implements Outbound.Fates {
     estimator.onEcho(
         nowUs, sampleUs, (long) Header.between(clockOffset, offset) * Header.STAMP_UNIT_US);
     classify(Math.min(sampleUs, transitUs));
-    if (isFar()) {
+    if (measuresUplink()) {
       controller().onDelivered(departedUs(sentUs), unechoedHeaders * Budget.HEADER_BYTES);
     }
     unechoedHeaders = 0;
@@ -161,7 +165,7 @@ final class Path implements Outbound.Fates {
     quickWanted =
         sampleUs < NEAR_US ? Math.clamp(quickWanted - 1, 0, quickNeeded - 1) : QUICK_IN_A_ROW;
     near = labelled ? near : quickWanted == 0 || (near && estimator.minRttUs() < 2 * NEAR_US);
-    if (isFar()) {
+    if (measuresUplink()) {
       uplink.onRoundTrip(estimator.longRttUs());
     }
   }
@@ -192,7 +196,7 @@ final class Path implements Outbound.Fates {
           new CongestionWindow.Sample(
               estimator.smoothedRttUs(), inFlightBytes, arrivedBytes, arrived, lost, isQueueing()));
     }
-    if (isFar()) {
+    if (measuresUplink()) {
       report(nowUs);
     }
   }
@@ -227,7 +231,7 @@ final class Path implements Outbound.Fates {
     arrived++;
     arrivedBytes += sent.chunk.length();
     largeArrived += sent.inLargePacket ? 1 : 0;
-    if (isFar()) {
+    if (measuresUplink()) {
       controller().onDelivered(departedUs(sent.sentUs), sent.chunk.length());
     }
   }
@@ -267,6 +271,10 @@ final class Path implements Outbound.Fates {
   /** Whether the path leaves the site, or may. */
   boolean isFar() {
     return !near;
+  }
+
+  private boolean measuresUplink() {
+    return isFar() && !bystander;
   }
 
   int peerPressure() {

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Any enrolled device of a site may say what the site is called (D5) and what its uplink carries
+ * Any granted device of a site may say what the site is called (D5) and what its uplink carries
  * (D6), and a parent may say that a member is missing (T7). No such lie costs a link or a view.
  */
 class FalseNewsTest {
@@ -38,8 +38,8 @@ class FalseNewsTest {
   private final Host victim = mesh.start(mesh.enrol("ana", GROUP), "here").join(GROUP);
   private final Host unlabelled = mesh.start(mesh.enrol("cy", GROUP), "").join(GROUP);
   private final Host far = mesh.start(mesh.enrol("bo", GROUP), "there").join(GROUP);
-  private final Host neighbour = mesh.start(mesh.enrol("mallory", "medics"), "here");
-  private final Host stranger = mesh.start(mesh.enrol("trudy", "medics"), "elsewhere");
+  private final Host neighbour = mesh.start(mesh.enrol("mallory", GROUP), "here");
+  private final Host stranger = mesh.start(mesh.enrol("trudy", GROUP), "elsewhere");
   private final List<Host> members = List.of(victim, unlabelled, far);
   private final Implant inside = new Implant(victim);
   private int sentFar;
@@ -141,7 +141,10 @@ class FalseNewsTest {
   void norOneOfSearchesFromOutsideTheGroup() {
     View view = inside.view(GROUP);
 
-    assertFloodIsCheap(neighbour, _ -> new Seek(GROUP, view.id(), view.roster().everyone()));
+    Host ungranted = mesh.start(mesh.enrol("oscar", "medics"), "here");
+    mesh.runFor(SECOND);
+
+    assertFloodIsCheap(ungranted, _ -> new Seek(GROUP, view.id(), view.roster().everyone()));
   }
 
   /** It comes faster than the links to the other neighbours can pass it on (V15). */
