@@ -6,6 +6,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.frame.NodeFrame.Beacon;
 import harrow.protocol.link.Link;
+import harrow.protocol.session.TokenBucket;
 import harrow.protocol.station.Station;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -31,6 +32,11 @@ final class Backbone {
   private final long me;
   private final Set<Link> children = new LinkedHashSet<>();
   private final LinkedHashMap<Long, Long> lastPulseOfDead = new LinkedHashMap<>();
+
+  /** V15: a false root may pulse as fast as it likes. Children then hear only the latest. */
+  private final TokenBucket relays = new TokenBucket(16, 2);
+
+  private boolean mustRelay;
   private @Nullable Link parent;
   private long root;
   private long pulse;
@@ -91,7 +97,17 @@ final class Backbone {
     pulse = newPulse;
     pulsedUs = station.nowUs();
     solicited = false;
-    children.forEach(this::tell);
+    mustRelay = true;
+    relayPulse();
+  }
+
+  private void relayPulse() {
+    if (mustRelay && relays.take(station.nowUs())) {
+      mustRelay = false;
+      children.forEach(this::tell);
+    } else if (mustRelay) {
+      station.agenda.wakeAt(station.nowUs() + ANNOUNCE_GAP_US);
+    }
   }
 
   private boolean isStale() {
@@ -130,6 +146,7 @@ final class Backbone {
       solicited = true;
       mustAnnounce = true;
     }
+    relayPulse();
     if (mustAnnounce && station.agenda.due(announcedUs + ANNOUNCE_GAP_US)) {
       mustAnnounce = false;
       announcedUs = station.nowUs();

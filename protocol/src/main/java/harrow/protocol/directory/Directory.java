@@ -113,7 +113,11 @@ public final class Directory {
     Link parent = backbone.parent();
     // A first claim stops at the first rival, which spreads the load of a cold start.
     if (parent != null && parent != from && (claim.insist() || rivals.isEmpty())) {
-      claim.sendTo(parent);
+      if (from == null) {
+        claim.sendTo(parent);
+      } else {
+        claim.passOnTo(parent);
+      }
     } else if (!rivals.isEmpty()) {
       onReferral(new Referral(claim.group(), name, rivals));
     }
@@ -128,7 +132,7 @@ public final class Directory {
     for (int i = 0; i < heard.size(); i++) {
       Heard claim = heard.get(i);
       if (claim.from != null && claim.claimant.name().equals(referral.claimant())) {
-        referral.sendTo(claim.from);
+        referral.passOnTo(claim.from);
         // One referral for each claim, so that none can circle while the backbone changes.
         heard.set(i, new Heard(claim.claimant, claim.rank, null, claim.atUs));
       }

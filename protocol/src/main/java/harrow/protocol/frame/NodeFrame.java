@@ -14,6 +14,11 @@ public sealed interface NodeFrame extends Frame {
     link.post(Codec.typeOf(this), Codec.encode(this));
   }
 
+  /** Sends a hint on another node's behalf, if there is room for such (V15). */
+  default void passOnTo(Link link) {
+    link.passOn(Codec.encode(this));
+  }
+
   @Override
   default Urgency urgency() {
     return Urgency.ROUTINE;
@@ -39,7 +44,7 @@ public sealed interface NodeFrame extends Frame {
 
     @Override
     public Urgency urgency() {
-      return Urgency.URGENT;
+      return Urgency.EXPRESS;
     }
   }
 
@@ -64,7 +69,7 @@ public sealed interface NodeFrame extends Frame {
 
     @Override
     public Urgency urgency() {
-      return Urgency.URGENT;
+      return Urgency.EXPRESS;
     }
   }
 

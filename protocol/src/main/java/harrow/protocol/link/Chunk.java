@@ -9,10 +9,10 @@ import harrow.protocol.wire.Writer;
  * A frame, or a piece of one, as it travels in a packet. Any chunk fits the smallest packet, so one
  * that was lost to a narrow path need not be cut again. A frame's pieces have consecutive numbers.
  *
- * @param after how many chunks of the control lane must be handed over before this one
+ * @param after how many chunks of the lane before its own must be handed over before this one
  */
 record Chunk(
-    boolean control,
+    Lane lane,
     long number,
     boolean first,
     boolean last,
@@ -33,12 +33,13 @@ record Chunk(
   private static final int AFTER = 8;
   private static final int LENGTH_SHIFT = 4;
 
-  /** The peer is known to have handed over that many control chunks. */
-  void write(Writer out, long controlDelivered) {
-    boolean waits = after > controlDelivered;
+  /** The peer is known to have handed over that many chunks of the lane before. */
+  void write(Writer out, long delivered) {
+    // An express chunk is written as a control chunk that waits for none.
+    boolean waits = after > delivered || lane == Lane.EXPRESS;
     out.number(
             (long) length << LENGTH_SHIFT
-                | (control ? CONTROL : 0)
+                | (lane.isInOrder() ? CONTROL : 0)
                 | (first ? FIRST : 0)
                 | (last ? LAST : 0)
                 | (waits ? AFTER : 0))
@@ -54,8 +55,9 @@ record Chunk(
     long number = in.number();
     long after = (flags & AFTER) != 0 ? in.number() : 0;
     byte[] bytes = in.raw(flags >> LENGTH_SHIFT);
+    boolean express = (flags & AFTER) != 0 && after == 0;
     return new Chunk(
-        (flags & CONTROL) != 0,
+        (flags & CONTROL) == 0 ? Lane.MESSAGES : express ? Lane.EXPRESS : Lane.CONTROL,
         number,
         (flags & FIRST) != 0,
         (flags & LAST) != 0,

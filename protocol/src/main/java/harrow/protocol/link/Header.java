@@ -51,7 +51,8 @@ record Header(
   private static final int RECEIPTS = 32;
   private static final int PRESSURE_SHIFT = 6;
 
-  record Receipts(Receipt control, Receipt messages) {}
+  /** That of the express lane takes no room until the lane is used. */
+  record Receipts(Receipt control, Receipt messages, Receipt express) {}
 
   /**
    * What the sender can afford.
@@ -97,7 +98,8 @@ record Header(
             | (means.rate > 0 ? UPLINK : 0)
             | (receipts != null ? RECEIPTS : 0)
             | means.pressure << PRESSURE_SHIFT);
-    out.number(epoch).fixed(stamp, STAMP_BYTES);
+    boolean express = receipts != null && !receipts.express.equals(Receipt.EMPTY);
+    out.number(epoch << 1 | (express ? 1 : 0)).fixed(stamp, STAMP_BYTES);
     if (echo != NONE) {
       out.fixed(echo, STAMP_BYTES).number(held | dwellMs << HOLD_BITS);
     }
@@ -110,12 +112,16 @@ record Header(
     if (receipts != null) {
       receipts.control.write(out);
       receipts.messages.write(out);
+      if (express) {
+        receipts.express.write(out);
+      }
     }
   }
 
   static Header read(Reader in) {
     int flags = in.u8();
-    long epoch = in.number();
+    long head = in.number();
+    boolean express = (head & 1) != 0;
     int stamp = (int) in.fixed(STAMP_BYTES);
     int echo = (flags & ECHO) != 0 ? (int) in.fixed(STAMP_BYTES) : NONE;
     int held = echo != NONE ? in.upTo(Integer.MAX_VALUE) : 0;
@@ -124,11 +130,14 @@ record Header(
     Means means =
         new Means(flags >> PRESSURE_SHIFT, uplink ? in.roughly() : 0, uplink ? in.roughly() : 0);
     Receipts receipts =
-        (flags & RECEIPTS) != 0 ? new Receipts(Receipt.read(in), Receipt.read(in)) : null;
+        (flags & RECEIPTS) != 0
+            ? new Receipts(
+                Receipt.read(in), Receipt.read(in), express ? Receipt.read(in) : Receipt.EMPTY)
+            : null;
     return new Header(
         (flags & PROBE) != 0,
         (flags & PADDED) != 0,
-        epoch,
+        head >> 1,
         stamp,
         echo,
         held & UNKNOWN_HOLD,

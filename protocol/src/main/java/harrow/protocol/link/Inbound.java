@@ -94,14 +94,18 @@ final class Inbound {
     return -1;
   }
 
-  /** The next whole frame, unless it must wait for more of the control lane than that. */
-  byte @Nullable [] nextFrame(long controlDelivered) {
-    if (wholes.isEmpty() || wholes.element().after > controlDelivered) {
+  /** The next whole frame, unless it must wait for more of the lane before than that. */
+  byte @Nullable [] nextFrame(long delivered) {
+    if (wholes.isEmpty() || wholes.element().after > delivered) {
       return null;
     }
     byte[] frame = wholes.remove().frame;
     heldBytes -= frame.length + HELD_OVERHEAD_BYTES;
     return frame;
+  }
+
+  boolean hasWholeFrames() {
+    return !wholes.isEmpty();
   }
 
   long expected() {

@@ -34,6 +34,9 @@ public final class Link {
   /** What may be queued beyond the window, so that a link that opens has something to send. */
   private static final int STOCK_BYTES = 2 << 10;
 
+  /** A second of the thinnest uplink. A measured rate would not do: a peer can inflate it. */
+  private static final long FAR_CONTROL_BYTES = Promised.LEAST_UPLINK_RATE;
+
   private final Links links;
   private final Agenda agenda;
   private final Peer peer;
@@ -54,6 +57,7 @@ public final class Link {
   private boolean answerAwaited;
   private boolean detecting;
   private boolean wasSuspect;
+  private boolean wasFlooded;
   private boolean wasFar = true;
   private boolean down;
 
@@ -90,12 +94,26 @@ public final class Link {
     }
     begin();
     stream.add(frame, urgency);
-    if (isFar()) {
+    if (drawsOnBudget()) {
       links.uplink.budget.addQueued(frame.length);
     }
-    if (urgency == Urgency.URGENT) {
+    if (urgency == Urgency.URGENT || urgency == Urgency.EXPRESS) {
       agenda.urgent();
     }
+  }
+
+  /** V15: queues a hint that another node has caused, unless such have had their share. */
+  public void passOn(byte[] hint) {
+    Share share = links.uplink.hearsay;
+    if (!isFlooded() && (!isFar() || share.openAtUs() <= agenda.nowUs())) {
+      share.spend(agenda.nowUs(), isFar() ? hint.length + Chunk.MAX_OVERHEAD_BYTES : 0);
+      send(hint, Urgency.ROUTINE);
+    }
+  }
+
+  /** Whether the uplink's budget pays for its packets (L10, L15). */
+  boolean drawsOnBudget() {
+    return isFar() && !isBystander();
   }
 
   /**
@@ -119,7 +137,8 @@ public final class Link {
    * Sends what is queued without waiting for the rest of the inputs at hand, if it costs nothing.
    */
   public void push() {
-    if (need() == Sender.Need.CONTROL && !(isFar() && links.uplink.budget.controller.isLimited())) {
+    if (need().compareTo(Sender.Need.CONTROL) <= 0
+        && !(isFar() && links.uplink.budget.controller.isLimited())) {
       sendNext();
     }
   }
@@ -140,9 +159,12 @@ public final class Link {
     return (int) Math.max(0, isFar() ? Math.min(room, links.uplink.budget.room()) : room);
   }
 
-  /** V15: whether whatever is passed on for another node must wait, lest the queue overflow. */
+  /**
+   * V15: whether whatever is passed on for another node must wait, lest the queue overflow or hold
+   * up every group.
+   */
   public boolean isFlooded() {
-    return stream.isFlooded();
+    return stream.isFlooded() || (isFar() && stream.controlOut.queuedBytes() > FAR_CONTROL_BYTES);
   }
 
   /** R1: the peer may acknowledge what arrives from now on and yet keep it, until it says so. */
@@ -519,6 +541,7 @@ public final class Link {
 
   /** The first step of a flush. */
   void prepare() {
+    wasFlooded |= isFlooded();
     path.review();
     detecting = watch.review(contested || !stream.isIdle());
   }
@@ -571,6 +594,12 @@ public final class Link {
    * says. Returns whether the link needs further polls.
    */
   boolean finish() {
+    if (wasFlooded && !isFlooded()) {
+      // What has waited for room (V15) should not wait for its group's next turn as well.
+      wasFlooded = false;
+      links.stir();
+      agenda.soon();
+    }
     if (detecting && probeAtUs() <= agenda.nowUs()) {
       ask();
     }

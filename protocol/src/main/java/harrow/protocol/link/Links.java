@@ -87,7 +87,7 @@ public final class Links {
     this.station = station;
     this.listener = listener;
     uplink = new Uplink(station.nowUs());
-    scheduler = new Scheduler(station.agenda, uplink);
+    scheduler = new Scheduler(station, uplink);
     byte[] greeting = new Writer(32).text(station.label()).toBytes();
     sessions =
         new Sessions(
@@ -342,7 +342,7 @@ public final class Links {
     }
 
     private boolean takesUplink(Address to) {
-      return !(at(to) instanceof Link link) || link.isFar();
+      return !(at(to) instanceof Link link) || link.drawsOnBudget();
     }
 
     private void emit(Address to, byte[] datagram, int length, boolean paid) {

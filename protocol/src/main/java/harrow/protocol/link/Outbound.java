@@ -41,7 +41,7 @@ final class Outbound {
 
   private record Queued(byte[] frame, Urgency urgency, long after) {}
 
-  private final boolean control;
+  private final Lane lane;
   private final ArrayDeque<Queued> queue = new ArrayDeque<>(2);
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>(2);
   private final ArrayDeque<Sent> repairs = new ArrayDeque<>(0);
@@ -55,8 +55,8 @@ final class Outbound {
   /** The part of those that has arrived or been lost, though the last receipt did not say which. */
   private int departedBytes;
 
-  Outbound(boolean control) {
-    this.control = control;
+  Outbound(Lane lane) {
+    this.lane = lane;
   }
 
   void add(byte[] frame, Urgency urgency, long after) {
@@ -107,14 +107,16 @@ final class Outbound {
     int length = Math.min(left, Chunk.MAX_BYTES);
     if (length > roomBytes) {
       // Control frames are cut alike whatever the room, so that their numbers are known at once.
-      if (control || roomBytes < MIN_PIECE_BYTES || first.frame.length <= Chunk.MAX_BYTES) {
+      if (lane.isInOrder()
+          || roomBytes < MIN_PIECE_BYTES
+          || first.frame.length <= Chunk.MAX_BYTES) {
         return null;
       }
       length = roomBytes;
     }
     Chunk chunk =
         new Chunk(
-            control,
+            lane,
             nextNumber++,
             takenOfFirst == 0,
             length == left,
@@ -168,7 +170,7 @@ final class Outbound {
     return null;
   }
 
-  /** Of the control lane: how many chunks there will have been once the queue is empty. */
+  /** Of a lane that is in order: how many chunks there will have been once the queue is empty. */
   long endNumber() {
     return endNumber;
   }
@@ -184,6 +186,16 @@ final class Outbound {
 
   long queuedBytes() {
     return queuedBytes;
+  }
+
+  /** Of the frames that the peer may not have whole yet. */
+  long unfinishedBytes() {
+    long bytes =
+        queuedBytes + (inFlight.isEmpty() ? takenOfFirst : inFlight.element().chunk.offset());
+    for (Sent sent : inFlight) {
+      bytes += sent.chunk.length() + (sent.chunk.last() ? QUEUED_OVERHEAD_BYTES : 0);
+    }
+    return bytes;
   }
 
   /** Of all frames that were ever queued. */

@@ -184,6 +184,7 @@ final class Path implements Outbound.Fates {
     arrived = arrivedBytes = lost = largeArrived = largeLost = 0;
     int inFlightBytes = stream.inFlightBytes();
     long lostBeforeUs = header.echoedUs(nowUs) - estimator.reorderingUs();
+    stream.expressOut.acknowledge(receipts.express(), lostBeforeUs, this);
     stream.controlOut.acknowledge(receipts.control(), lostBeforeUs, this);
     stream.messagesOut.acknowledge(receipts.messages(), lostBeforeUs, this);
     if (largeArrived + largeLost > 0) {

@@ -12,10 +12,12 @@ import java.util.BitSet;
  * @param complete whether that is all. If not, nothing is said of chunks after the last bit.
  */
 record Receipt(long expected, BitSet beyond, boolean complete) {
-  /** With both lanes' receipts this long, a header still fits the smallest packet. */
+  /** With every lane's receipt this long, a header still fits the smallest packet. */
   private static final int MAX_RUNS = 48;
 
   private static final BitSet NOTHING = new BitSet();
+
+  static final Receipt EMPTY = new Receipt(0, NOTHING, true);
 
   static Receipt of(long expected, BitSet held) {
     int end = 0;

@@ -1,24 +1,31 @@
 package harrow.protocol.link;
 
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Counters;
 import harrow.protocol.congestion.Budget;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
+import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Shares the uplink's budget among the far links: by strict priority between the kinds of {@link
- * Sender.Need}, and a packet each in turn within one. Near links cost it nothing.
+ * Sender.Need}, and a packet each in turn within one. Near links cost it nothing, and bystanders
+ * have a share apart (L15).
  */
 final class Scheduler {
   private final Agenda agenda;
+  private final Counters counters;
   private final Uplink uplink;
   private final Budget budget;
   private final List<Link> waiting = new ArrayList<>();
+  private final List<Link> bystanders = new ArrayList<>();
   private long turns;
 
-  Scheduler(Agenda agenda, Uplink uplink) {
-    this.agenda = agenda;
+  Scheduler(Station station, Uplink uplink) {
+    agenda = station.agenda;
+    counters = station.counters;
     this.uplink = uplink;
     budget = uplink.budget;
   }
@@ -28,13 +35,13 @@ final class Scheduler {
     int silent = 0;
     for (Link link : active) {
       link.prepare();
-      if (link.isFar()) {
+      if (link.drawsOnBudget()) {
         busy += agenda.nowUs() - link.lastPacketUs() < Promised.FADE_US ? 1 : 0;
         silent += link.isOverdue() ? 1 : 0;
       }
       while (link.need() != Sender.Need.NOTHING) {
         if (link.isFar() && budget.controller.isLimited()) {
-          waiting.add(link);
+          (link.isBystander() ? bystanders : waiting).add(link);
           break;
         }
         link.sendNext();
@@ -42,13 +49,15 @@ final class Scheduler {
     }
     uplink.count(busy, silent);
     while (!waiting.isEmpty() && budget.allows()) {
-      Link next = mostPressing();
-      next.turn = ++turns;
-      next.sendNext();
-      if (next.need() == Sender.Need.NOTHING) {
-        waiting.remove(next);
-      }
+      serveOneOf(waiting);
     }
+    while (!bystanders.isEmpty() && agenda.due(uplink.bystanders.openAtUs())) {
+      long sent = counters.get(Counter.BYTES_SENT);
+      serveOneOf(bystanders);
+      uplink.bystanders.spend(
+          agenda.nowUs(), counters.get(Counter.BYTES_SENT) - sent + Budget.HEADER_BYTES);
+    }
+    bystanders.clear();
     long queuedBytes = 0;
     for (Link link : waiting) {
       queuedBytes += link.waitingBytes();
@@ -60,7 +69,16 @@ final class Scheduler {
     waiting.clear();
   }
 
-  private Link mostPressing() {
+  private void serveOneOf(List<Link> links) {
+    Link next = mostPressing(links);
+    next.turn = ++turns;
+    next.sendNext();
+    if (next.need() == Sender.Need.NOTHING) {
+      links.remove(next);
+    }
+  }
+
+  private static Link mostPressing(List<Link> waiting) {
     Link best = waiting.getFirst();
     Sender.Need bestNeed = best.need();
     for (Link link : waiting) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Sender {
   /** What a link has to send, the most pressing first. */
   enum Need {
+    EXPRESS,
     CONTROL,
     PROBE,
     MESSAGES,
@@ -85,7 +86,8 @@ final class Sender {
   /** If it is nothing just yet, there will be a poll when that changes. */
   Need need(Stream stream) {
     int window = path.window.bytes();
-    boolean control = stream.controlOut.isReady(window);
+    boolean express = stream.expressOut.isReady(window);
+    boolean control = express || stream.controlOut.isReady(window);
     if (stream.hasNotes() && agenda.due(notesUs + path.gapUs())) {
       releaseNotes(stream);
     }
@@ -96,7 +98,10 @@ final class Sender {
       agenda.soon();
       return Need.NOTHING;
     }
-    return control ? Need.CONTROL : isGathering(stream) ? Need.NOTHING : Need.MESSAGES;
+    if (control) {
+      return express ? Need.EXPRESS : Need.CONTROL;
+    }
+    return isGathering(stream) ? Need.NOTHING : Need.MESSAGES;
   }
 
   /** The most to send in one poll: twice an even share of the window. */
@@ -149,6 +154,7 @@ final class Sender {
         careful ? Promised.LEAST_DATAGRAM_BYTES : Math.min(path.mtu.bytes(), suitableBytes());
     releaseNotes(stream);
     begin(stream, overdue, false);
+    fill(stream, stream.expressOut, limit);
     fill(stream, stream.controlOut, limit);
     fill(stream, stream.messagesOut, limit);
     while (hasCopies(stream)
@@ -209,7 +215,8 @@ final class Sender {
   /** RFC 9002's probe timeout: one chunk rides along, which saves a round trip if it was lost. */
   void sendProbe(Session session, Stream stream) {
     begin(stream, true, false);
-    Outbound.Sent oldest = stream.controlOut.oldestOpen();
+    Outbound.Sent oldest = stream.expressOut.oldestOpen();
+    oldest = oldest != null ? oldest : stream.controlOut.oldestOpen();
     oldest = oldest != null ? oldest : stream.messagesOut.oldestOpen();
     if (oldest != null
         && agenda.nowUs() - oldest.sentUs > path.estimator().longRttUs()
@@ -262,7 +269,7 @@ final class Sender {
   }
 
   private void pack(Stream stream, Outbound.Sent sent) {
-    sent.chunk.write(out, stream.controlOut.acknowledged());
+    sent.chunk.write(out, stream.deliveredBefore(sent.chunk.lane()));
     sent.sentUs = agenda.nowUs();
     packed.add(sent);
   }

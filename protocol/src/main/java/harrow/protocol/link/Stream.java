@@ -6,9 +6,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A link's two lanes in one epoch, which a reset replaces (L1). Control frames arrive in order, and
- * may overtake messages. Messages arrive in any order, but never before a control frame that was
- * queued ahead of them.
+ * A link's three lanes in one epoch, which a reset replaces (L1). Express frames arrive in order,
+ * and may overtake all but the preamble. Control frames arrive in order, and may overtake messages.
+ * Messages arrive in any order, but never before a control frame that was queued ahead of them.
  */
 final class Stream {
   /** Overflow resets the link. The groups' own windows keep honest traffic well below it. */
@@ -18,18 +18,21 @@ final class Stream {
   private static final int FLOODED_BYTES = 512 << 10;
 
   final long epoch;
-  final Outbound controlOut = new Outbound(true);
-  final Outbound messagesOut = new Outbound(false);
+  final Outbound expressOut = new Outbound(Lane.EXPRESS);
+  final Outbound controlOut = new Outbound(Lane.CONTROL);
+  final Outbound messagesOut = new Outbound(Lane.MESSAGES);
 
   /** Chunks that would be worth sending a second time, before any loss is known. */
   final ArrayDeque<Outbound.Sent> copies = new ArrayDeque<>(0);
 
+  private final Inbound expressIn = new Inbound(true);
   private final Inbound controlIn = new Inbound(true);
   private final Inbound messagesIn = new Inbound(false);
 
   /** Small frames that wait for a packet, each of which a later one of its key replaces. */
   private final Map<Long, byte[]> notes = new LinkedHashMap<>();
 
+  private boolean hadPreamble;
   private long controlDelivered;
   private boolean overflowed;
 
@@ -49,10 +52,12 @@ final class Stream {
     }
     if (urgency == Urgency.MESSAGES) {
       messagesOut.add(frame, urgency, controlOut.endNumber());
+    } else if (urgency == Urgency.EXPRESS) {
+      expressOut.add(frame, urgency, 0);
     } else {
       // What a note says should not be overtaken by a frame that, say, takes leave.
       releaseNotes();
-      controlOut.add(frame, urgency, 0);
+      controlOut.add(frame, urgency, expressOut.endNumber());
     }
   }
 
@@ -72,14 +77,31 @@ final class Stream {
   }
 
   void take(Chunk chunk) {
-    (chunk.control() ? controlIn : messagesIn).add(chunk);
+    switch (chunk.lane()) {
+      case EXPRESS -> expressIn.add(chunk);
+      case CONTROL -> controlIn.add(chunk);
+      case MESSAGES -> messagesIn.add(chunk);
+    }
+  }
+
+  /** How many chunks the peer is known to have handed over, of the lane that this one waits for. */
+  long deliveredBefore(Lane lane) {
+    if (lane != Lane.MESSAGES) {
+      return expressOut.acknowledged();
+    }
+    // A control chunk that the peer holds may yet be waiting for an express one.
+    return expressOut.isIdle() ? controlOut.acknowledged() : 0;
   }
 
   /** The next frame for the layers above. Messages go first where they may, as they were first. */
   byte @Nullable [] nextFrame() {
     byte[] frame = messagesIn.nextFrame(controlDelivered);
-    frame = frame != null ? frame : controlIn.nextFrame(Long.MAX_VALUE);
-    if (frame == null && controlDelivered < controlIn.expected()) {
+    frame = frame != null || !hadPreamble ? frame : expressIn.nextFrame(0);
+    if (frame == null) {
+      frame = controlIn.nextFrame(expressIn.expected());
+      hadPreamble |= frame != null;
+    }
+    if (frame == null && !controlIn.hasWholeFrames() && controlDelivered < controlIn.expected()) {
       controlDelivered = controlIn.expected();
       return messagesIn.nextFrame(controlDelivered);
     }
@@ -87,27 +109,29 @@ final class Stream {
   }
 
   Header.Receipts receipts() {
-    return new Header.Receipts(controlIn.receipt(), messagesIn.receipt());
+    return new Header.Receipts(controlIn.receipt(), messagesIn.receipt(), expressIn.receipt());
   }
 
   boolean isReady(int windowBytes) {
-    return controlOut.isReady(windowBytes) || messagesOut.isReady(windowBytes);
+    return expressOut.isReady(windowBytes)
+        || controlOut.isReady(windowBytes)
+        || messagesOut.isReady(windowBytes);
   }
 
   boolean hasRepairs() {
-    return controlOut.hasRepairs() || messagesOut.hasRepairs();
+    return expressOut.hasRepairs() || controlOut.hasRepairs() || messagesOut.hasRepairs();
   }
 
   boolean hasGap() {
-    return controlIn.hasGap() || messagesIn.hasGap();
+    return expressIn.hasGap() || controlIn.hasGap() || messagesIn.hasGap();
   }
 
   long queuedBytes() {
-    return controlOut.queuedBytes() + messagesOut.queuedBytes();
+    return expressOut.queuedBytes() + controlOut.queuedBytes() + messagesOut.queuedBytes();
   }
 
   int inFlightBytes() {
-    return controlOut.inFlightBytes() + messagesOut.inFlightBytes();
+    return expressOut.inFlightBytes() + controlOut.inFlightBytes() + messagesOut.inFlightBytes();
   }
 
   boolean isFlooded() {
@@ -116,8 +140,8 @@ final class Stream {
 
   void beginHold() {
     if (holds++ == 0) {
-      // The control frame that begins it may overtake every message that has not arrived.
-      bytesBeforeHold = addedBytes() - messagesOut.queuedBytes() - messagesOut.inFlightBytes();
+      // The frame that begins it may overtake every other that has not arrived.
+      bytesBeforeHold = addedBytes() - controlOut.unfinishedBytes() - messagesOut.unfinishedBytes();
     }
   }
 
@@ -144,10 +168,13 @@ final class Stream {
 
   /** Whether all that was sent has arrived. */
   boolean isIdle() {
-    return controlOut.isIdle() && messagesOut.isIdle() && notes.isEmpty();
+    return expressOut.isIdle() && controlOut.isIdle() && messagesOut.isIdle() && notes.isEmpty();
   }
 
   boolean isInUse() {
-    return !controlOut.isUnused() || !controlIn.isUnused() || !messagesIn.isUnused();
+    return !controlOut.isUnused()
+        || !controlIn.isUnused()
+        || !messagesIn.isUnused()
+        || !expressIn.isUnused();
   }
 }

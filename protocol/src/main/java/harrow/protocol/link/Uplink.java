@@ -24,6 +24,12 @@ final class Uplink {
   /** For peers that may be needed. A whole group may dial one site, which pays for the replies. */
   final DialAllowance firstDials = new DialAllowance(budget, 512);
 
+  /** For the directory's frames that are passed on for other nodes (V15). */
+  final Share hearsay = new Share(budget);
+
+  /** For all that goes to bystanders, in place of the budget (L15). */
+  final Share bystanders = new Share(budget);
+
   private int busyLinks;
   private int silentLinks;
   private long lostUs;

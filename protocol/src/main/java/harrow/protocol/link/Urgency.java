@@ -9,5 +9,7 @@ public enum Urgency {
   /** In the control lane, with the next tick, as part of a view change. */
   CONTROL,
   /** In the control lane, at once, as part of a view change. */
-  URGENT
+  URGENT,
+  /** In a lane of its own, at once, and so past whatever else is queued: for revocations. */
+  EXPRESS
 }

@@ -1,5 +1,7 @@
 package harrow.protocol.membership;
 
+import static harrow.protocol.station.Agenda.SECOND;
+
 import harrow.protocol.api.Counter;
 import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.RollCallFrame.Answer;
@@ -22,6 +24,7 @@ import harrow.protocol.membership.Phase.Idle;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Member;
+import harrow.protocol.session.TokenBucket;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
@@ -38,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 final class Rekey {
   /** Several times as many as a root can call in the life of one. Overflow forgets the oldest. */
   private static final int ATTEMPTS_REMEMBERED = 256;
+
+  private static final int CALLS_A_SECOND = 4;
 
   /** The member's surroundings. Nothing that they say can make an answer wrong. */
   interface Host {
@@ -65,6 +70,9 @@ final class Rekey {
   private @Nullable Flush flush;
 
   private boolean sated;
+
+  /** V15: a call beyond these waits a moment, in which the next of a flood takes its place. */
+  private final TokenBucket calls = new TokenBucket(32, CALLS_A_SECOND);
 
   /** Calls can come again by a slower branch, and a second answer would put a second leaf in. */
   private final ArrayDeque<Long> taken = new ArrayDeque<>();
@@ -147,9 +155,10 @@ final class Rekey {
       taken.remove();
     }
     List<Link> children = tree.children().stream().map(child -> child.link).toList();
+    long passOnUs = station.nowUs() + (calls.take(station.nowUs()) ? 0 : SECOND / CALLS_A_SECOND);
     Attempt attempt =
         new Attempt(
-            new RollCall(station, call, caller, views, children),
+            new RollCall(station, call, caller, views, children, passOnUs),
             caller == null ? null : tree.edge(caller));
     phase =
         phase instanceof Flushing flushing

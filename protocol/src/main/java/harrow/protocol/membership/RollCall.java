@@ -71,11 +71,19 @@ final class RollCall {
   private final Set<Link> left = new HashSet<>();
   private final List<Branch> branches = new ArrayList<>();
   private final long startUs;
+  private final long passOnUs;
   private boolean answered;
   private boolean heldOpen;
 
-  /** The caller is null at the root. */
-  RollCall(Station station, Call call, @Nullable Link caller, Views views, List<Link> children) {
+  /** The caller is null at the root. The call is not passed on before the time given. */
+  RollCall(
+      Station station,
+      Call call,
+      @Nullable Link caller,
+      Views views,
+      List<Link> children,
+      long passOnUs) {
+    this.passOnUs = passOnUs;
     this.station = station;
     this.call = call;
     this.caller = caller;
@@ -103,7 +111,7 @@ final class RollCall {
   void passCallOn() {
     for (Iterator<Link> each = uncalled.iterator(); each.hasNext(); ) {
       Link child = each.next();
-      if (awaited.contains(child) && !child.isFlooded()) {
+      if (awaited.contains(child) && !child.isFlooded() && station.agenda.due(passOnUs)) {
         each.remove();
         new Call(call.group(), call.attempt(), call.cause(), call.depth() + 1, idsOf(bases))
             .sendTo(child);

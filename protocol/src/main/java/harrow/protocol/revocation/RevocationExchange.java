@@ -30,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * (R1). A stream begins with a digest of them. If that is not the node's own, it holds the peer's
  * frames back and sends a {@link Sketch}, from which the peer works out what the node lacks.
  *
- * <p>The answer comes behind the held frames, so the link cannot refuse them. The peer therefore
- * limits what it sends after a digest, until the node says that the digest is settled.
+ * <p>The answer may come behind the held frames, so the link cannot refuse the held frames. The
+ * peer therefore limits what it sends after a digest, until the node says that the digest is
+ * settled.
  */
 public final class RevocationExchange {
   /** 288 bytes, which show up to five differences nineteen times in twenty. */
@@ -96,7 +97,7 @@ public final class RevocationExchange {
     asked.clear();
     for (Link link : links.all()) {
       if (link.isInUse()) {
-        link.send(Codec.encode(preambleFor(link)), Urgency.ROUTINE);
+        link.send(Codec.encode(preambleFor(link)), Urgency.EXPRESS);
       }
     }
   }
@@ -208,7 +209,7 @@ public final class RevocationExchange {
       if (link.isInUse() && link != source) {
         var frame =
             news.size() > MAX_NEWS ? preambleFor(link) : new Revoked(Revoked.Why.NEWS, news);
-        link.send(Codec.encode(frame), Urgency.URGENT);
+        link.send(Codec.encode(frame), Urgency.EXPRESS);
       }
     }
   }

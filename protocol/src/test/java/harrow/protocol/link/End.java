@@ -38,6 +38,10 @@ final class End extends Endpoint {
     link().send(frame(number, bytes), number % 5 == 0 ? Urgency.URGENT : Urgency.ROUTINE);
   }
 
+  void sendExpress(int number, int bytes) {
+    link().send(frame(number, bytes), Urgency.EXPRESS);
+  }
+
   void sendMessage(int number, int bytes) {
     link().send(frame(number, bytes), Urgency.MESSAGES);
   }

@@ -20,7 +20,7 @@ class FirstHoleTest {
 
   private static final int SHRUNK_WINDOW = 10 * CHUNK_BYTES;
 
-  private final Outbound lane = new Outbound(false);
+  private final Outbound lane = new Outbound(Lane.MESSAGES);
 
   @Test
   void isFilledThoughChunksBeyondTheReceiptTakeUpTheWindow() {

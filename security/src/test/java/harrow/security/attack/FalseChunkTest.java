@@ -132,7 +132,8 @@ class FalseChunkTest {
           .fixed(random.nextInt(), 3)
           .number(random.nextInt(2) * 0xffffff);
       out.fixed(random.nextInt(), 2).u8(random.nextInt(256)).u8(random.nextInt(256));
-      for (int lane = 0; lane < 2; lane++) {
+      // The lowest bit beside the epoch announces the express lane's receipt.
+      for (int lane = 0; lane < 2 + i / 100 % 2; lane++) {
         BitSet held = new BitSet();
         held.set(random.nextInt(2) * 2047);
         out.number(edges[random.nextInt(edges.length)] << 1 | 1)

@@ -15,20 +15,23 @@ final class Rogue {
   static final int FIRST = 2;
   static final int LAST = 4;
   private static final int AFTER = 8;
+  private static final int ECHO = 4;
   private static final int RECEIPTS = 32;
   private static final int EPOCH = 100;
 
   final Caller caller;
   private final long[] next = new long[2];
-  private Writer packet = header();
+  private final Mesh mesh;
+  private final Writer packet = new Writer(1400);
 
   Rogue(Mesh mesh, Identity identity, String label, Host victim) {
+    this.mesh = mesh;
     caller = new Caller(mesh, identity, new Writer(1).text(label).toBytes(), victim);
   }
 
   /** Adds a chunk that is handed over only after that many of the control lane. */
   void chunk(int flags, long after, byte[] bytes) {
-    if (packet.size() + bytes.length > 1400) {
+    if (packet.size() + bytes.length > 1350) {
       flush();
     }
     packet.number(bytes.length << 4 | flags | (after > 0 ? AFTER : 0)).number(next[flags & 1]++);
@@ -45,16 +48,14 @@ final class Rogue {
   }
 
   void flush() {
-    caller.send(packet.toBytes());
-    packet = header();
+    caller.send(header().raw(packet.toBytes()).toBytes());
+    packet.clear();
   }
 
-  private static Writer header() {
-    return new Writer(1400)
-        .u8(RECEIPTS)
-        .number(EPOCH)
-        .fixed(0, 3)
-        .number(1L << 30)
-        .number(1L << 30);
+  /** The mesh has one clock, so it can echo a stamp that it never read, and pass for alive. */
+  private Writer header() {
+    long stamp = mesh.nowUs() / 128;
+    Writer header = new Writer(1400).u8(ECHO | RECEIPTS).number(EPOCH).fixed(stamp, 3);
+    return header.fixed(stamp - 1, 3).number(0).number(1L << 30).number(1L << 30);
   }
 }

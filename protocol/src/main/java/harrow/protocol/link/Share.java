@@ -1,0 +1,33 @@
+package harrow.protocol.link;
+
+import harrow.protocol.congestion.Budget;
+import harrow.protocol.station.Agenda;
+
+/** A token bucket for traffic that any enrolled device can cause: a part of the uplink's rate. */
+final class Share {
+  /** Of the known rate, which after congestion is itself half of the capacity. */
+  private static final int PARTS = 4;
+
+  /** Half a second of the thinnest uplink, and some eighty claims. */
+  private static final int BURST_BYTES = 4 << 10;
+
+  private final Budget budget;
+  private long paidUpUs = Agenda.LONG_AGO;
+
+  Share(Budget budget) {
+    this.budget = budget;
+  }
+
+  /** From when more may be sent. */
+  long openAtUs() {
+    return paidUpUs - timeUs(BURST_BYTES);
+  }
+
+  void spend(long nowUs, long bytes) {
+    paidUpUs = Math.max(paidUpUs, nowUs) + timeUs(bytes);
+  }
+
+  private long timeUs(long bytes) {
+    return (long) (bytes * PARTS * Agenda.SECOND / budget.knownRate());
+  }
+}
