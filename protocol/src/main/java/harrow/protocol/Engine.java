@@ -253,6 +253,7 @@ public final class Engine implements Protocol {
         Collections.rotate(groups, 1);
       }
       links.judge();
+      revocations.poll();
       directory.poll();
       uplinkGossip.poll();
       outageGossip.poll();
@@ -492,6 +493,11 @@ public final class Engine implements Protocol {
       siteFinder.onDistance(link);
       uplinkGossip.onDistance(link);
       outageGossip.onDistance(link);
+    }
+
+    @Override
+    public long heldBytes(Link link) {
+      return revocations.heldBytes(link);
     }
 
     @Override

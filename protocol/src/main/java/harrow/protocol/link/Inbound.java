@@ -108,6 +108,10 @@ final class Inbound {
     return !wholes.isEmpty();
   }
 
+  int heldBytes() {
+    return heldBytes;
+  }
+
   long expected() {
     return expected;
   }

@@ -625,6 +625,11 @@ public final class Link {
     path.mtu.startOver();
   }
 
+  /** Of what has arrived and cannot be handed over yet. */
+  long heldBytes() {
+    return stream.heldBytes();
+  }
+
   /** Roughly what it will cost to send what is queued. */
   long waitingBytes() {
     return stream.queuedBytes() + (stream.hasRepairs() ? Chunk.MAX_BYTES : 0);

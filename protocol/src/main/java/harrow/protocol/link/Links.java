@@ -44,11 +44,19 @@ public final class Links {
 
     /** The frame that goes before all others in a stream. */
     byte[] preamble(Link link);
+
+    /** How much it keeps of that link's frames, which a reset would free. */
+    default long heldBytes(Link link) {
+      return 0;
+    }
   }
 
   private static final long IDLE_SESSION_US = 600 * SECOND;
   private static final long IDLE_HINT_US = 60 * SECOND;
   private static final long SWEEP_US = SECOND;
+
+  /** So many can add a few megabytes at most to what the links hold. */
+  private static final int PACKETS_BETWEEN_TRIMS = 64;
 
   private static final int IP_AND_UDP_BYTES = 28;
 
@@ -82,6 +90,7 @@ public final class Links {
   private long corroboratedUs = LONG_AGO;
   private long sweptUs = LONG_AGO;
   private int unproved;
+  private int untrimmed;
 
   public Links(Station station, Listener listener) {
     this.station = station;
@@ -393,6 +402,10 @@ public final class Links {
         } catch (MalformedException e) {
           station.counters.count(Counter.FRAMES_REJECTED);
           link.abandon();
+        }
+        if (++untrimmed == PACKETS_BETWEEN_TRIMS) {
+          untrimmed = 0;
+          station.counters.add(Counter.FRAMES_REJECTED, Hoard.trim(all(), listener));
         }
       }
     }

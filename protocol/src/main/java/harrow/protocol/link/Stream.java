@@ -126,6 +126,10 @@ final class Stream {
     return expressIn.hasGap() || controlIn.hasGap() || messagesIn.hasGap();
   }
 
+  long heldBytes() {
+    return (long) expressIn.heldBytes() + controlIn.heldBytes() + messagesIn.heldBytes();
+  }
+
   long queuedBytes() {
     return expressOut.queuedBytes() + controlOut.queuedBytes() + messagesOut.queuedBytes();
   }

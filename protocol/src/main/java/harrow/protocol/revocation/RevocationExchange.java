@@ -1,5 +1,6 @@
 package harrow.protocol.revocation;
 
+import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.protocol.api.Counter;
@@ -12,10 +13,12 @@ import harrow.protocol.link.Links;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.station.Revocations;
 import harrow.protocol.station.Station;
+import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -57,6 +60,7 @@ public final class RevocationExchange {
     byte[] digest = new byte[0];
     int heldBytes;
     int cells = FIRST_CELLS;
+    boolean asked;
   }
 
   private final Station station;
@@ -65,6 +69,10 @@ public final class RevocationExchange {
   private final Runnable enforce;
   private final BiConsumer<Link, Reader> deliver;
   private final Map<Link, Wait> waits = new LinkedHashMap<>();
+  private final Map<Link, Effort> efforts = new HashMap<>();
+
+  /** Each peer's latest question, while it is put off. It is never dropped: the asker waits. */
+  private final Map<Link, Compare> questions = new LinkedHashMap<>();
 
   /** The links that have been sent a digest since an operator last handed a revocation in. */
   private final Set<Link> asked = new LinkedHashSet<>();
@@ -136,7 +144,7 @@ public final class RevocationExchange {
     if (wait == null && !Arrays.equals(digest, known.digest())) {
       wait = new Wait();
       waits.put(link, wait);
-      ask(link, wait.cells);
+      ask(link, wait);
     } else {
       // It is our own, or it takes the place of an earlier one. The end of a wait settles the last.
       settle(link);
@@ -151,36 +159,78 @@ public final class RevocationExchange {
     link.send(Codec.encode(new Revoked(Revoked.Why.DIGEST_SETTLED, List.of())), Urgency.ROUTINE);
   }
 
-  private void ask(Link link, int cells) {
+  /** Does what has been put off (R5). */
+  public void poll() {
+    if (!questions.isEmpty() || !waits.isEmpty()) {
+      new LinkedHashMap<>(questions).forEach(this::onCompare);
+      waits.forEach(this::ask);
+    }
+  }
+
+  private boolean maySketch(Link link, boolean answers) {
+    Effort effort = effortFor(link);
+    long nowUs = station.nowUs();
+    boolean resting = answers && link.isBystander() && !effort.hasRested(nowUs);
+    if (resting || !effort.takeSketch(nowUs)) {
+      station.agenda.wakeAt(nowUs + SECOND / Effort.SKETCHES_A_SECOND);
+      return false;
+    }
+    return true;
+  }
+
+  private Effort effortFor(Link link) {
+    return efforts.computeIfAbsent(link, _ -> new Effort());
+  }
+
+  private void ask(Link link, Wait wait) {
+    if (wait.asked || !maySketch(link, false)) {
+      return;
+    }
+    wait.asked = true;
     long salt = station.entropy.nextLong();
-    Sketch sketch = Sketch.empty(salt, cells);
+    Sketch sketch = Sketch.empty(salt, wait.cells);
     known.fingerprints().forEach(sketch::toggle);
     new Compare(known.count(), salt, sketch.bytes()).sendTo(link);
   }
 
   public void onCompare(Link link, Compare compare) {
     Sketch sketch = new Sketch(compare.salt(), compare.sketch());
+    if (!maySketch(link, true)) {
+      questions.put(link, compare);
+      return;
+    }
+    questions.remove(link);
     known.fingerprints().forEach(sketch::toggle);
     Optional<Set<Long>> difference = sketch.drain();
     if (difference.isPresent()) {
-      new Revoked(Revoked.Why.ALL_YOU_LACK, known.statements(difference.get())).sendTo(link);
+      answer(link, known.statements(difference.get()));
     } else if (known.count() <= sketch.cells() || compare.count() <= known.count() / 2) {
       // The whole list is no longer than the next sketch would be, or half of it is needed anyway.
-      new Revoked(Revoked.Why.ALL_YOU_LACK, known.statements()).sendTo(link);
+      answer(link, known.statements());
     } else {
       new Revoked(Revoked.Why.SKETCH_TOO_SMALL, List.of()).sendTo(link);
     }
   }
 
+  private void answer(Link link, List<byte[]> statements) {
+    effortFor(link).onAnswered(station.nowUs(), statements.size(), known.count());
+    new Revoked(Revoked.Why.ALL_YOU_LACK, statements).sendTo(link);
+  }
+
   public void onRevoked(Link link, Revoked revoked) {
-    require(learn(revoked.statements(), link), "a forged revocation");
+    if (!learn(revoked.statements(), link)) {
+      // No honest node passes one on, and thousands more may be waiting to be checked (R5).
+      link.abandon();
+      throw new MalformedException("a forged revocation");
+    }
     Wait wait = waits.get(link);
     if (wait != null && revoked.why() == Revoked.Why.ALL_YOU_LACK) {
       release(link, wait);
     } else if (wait != null && revoked.why() == Revoked.Why.SKETCH_TOO_SMALL) {
       require(known.count() > wait.cells / 2, "the whole list was due");
       wait.cells *= GROWTH;
-      ask(link, wait.cells);
+      wait.asked = false;
+      ask(link, wait);
     } else if (revoked.why() == Revoked.Why.DIGEST_SETTLED) {
       link.onHoldEnded();
     }
@@ -232,8 +282,14 @@ public final class RevocationExchange {
     waits.remove(link);
   }
 
+  public long heldBytes(Link link) {
+    return (waits.get(link) instanceof Wait wait ? (long) wait.heldBytes : 0)
+        + (questions.get(link) instanceof Compare compare ? compare.sketch().length : 0);
+  }
+
   public void onReset(Link link) {
     asked.remove(link);
+    questions.remove(link);
     Wait wait = waits.remove(link);
     if (wait != null) {
       wait.held.clear();

@@ -6,6 +6,7 @@ import harrow.crypto.Revocation;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +29,10 @@ public final class Revocations {
   private final Authority authority;
   private final Map<String, Revocation> byName = new TreeMap<>();
   private final Map<Long, Revocation> byFingerprint = new TreeMap<>();
+
+  /** The fingerprints of true statements that later ones cover. The authority bounds them. */
+  private final Set<Long> outdated = new HashSet<>();
+
   private byte @Nullable [] digest = new byte[0];
   private boolean saved = true;
 
@@ -38,7 +43,7 @@ public final class Revocations {
   public Verdict offer(byte[] statement) {
     // News comes from every side, so spare the signature check where we can.
     long fingerprint = fingerprintOf(statement);
-    if (byFingerprint.containsKey(fingerprint)) {
+    if (byFingerprint.containsKey(fingerprint) || outdated.contains(fingerprint)) {
       return Verdict.KNOWN;
     }
     Optional<Revocation> checked = authority.checkRevocation(statement);
@@ -47,6 +52,7 @@ public final class Revocations {
     }
     Revocation revocation = checked.get();
     if (covers(revocation.name(), revocation.generation())) {
+      outdated.add(fingerprint);
       return Verdict.KNOWN;
     }
     Revocation superseded = byName.put(revocation.name(), revocation);

@@ -1,0 +1,33 @@
+package harrow.protocol.revocation;
+
+import harrow.protocol.session.TokenBucket;
+import harrow.protocol.station.Agenda;
+
+/** What one peer has made this node do in comparing revocations (R5). It outlasts a reset. */
+final class Effort {
+  static final int SKETCHES_A_SECOND = 4;
+
+  /** About a tenth of the thinnest uplink. */
+  private static final long REPEATED_STATEMENT_US = 100 * Agenda.MS;
+
+  private final TokenBucket sketches = new TokenBucket(32, SKETCHES_A_SECOND);
+  private long statementsSent;
+  private long restUntilUs = Agenda.LONG_AGO;
+
+  /** Each takes a pass over all that the node knows, whether it asks or answers. */
+  boolean takeSketch(long nowUs) {
+    return sketches.take(nowUs);
+  }
+
+  /** Whether a bystander may be answered again. */
+  boolean hasRested(long nowUs) {
+    return nowUs >= restUntilUs;
+  }
+
+  /** So many have been sent, of a list that long. One whole list is free. */
+  void onAnswered(long nowUs, int statements, int known) {
+    statementsSent += statements;
+    long repeated = Math.clamp(statementsSent - known, 0, statements);
+    restUntilUs = nowUs + repeated * REPEATED_STATEMENT_US;
+  }
+}
