@@ -22,6 +22,7 @@ import harrow.protocol.congestion.UplinkController;
 import harrow.protocol.directory.Directory;
 import harrow.protocol.directory.Knocker;
 import harrow.protocol.directory.OutageGossip;
+import harrow.protocol.directory.OwnAddress;
 import harrow.protocol.directory.SiteFinder;
 import harrow.protocol.directory.UplinkGossip;
 import harrow.protocol.frame.Codec;
@@ -84,6 +85,7 @@ public final class Engine implements Protocol {
   private final Station station;
   private final Links links;
   private final RevocationExchange revocations;
+  private final OwnAddress ownAddress;
   private final SiteFinder siteFinder;
   private final UplinkGossip uplinkGossip;
   private final OutageGossip outageGossip;
@@ -121,6 +123,7 @@ public final class Engine implements Protocol {
     Dispatch dispatch = new Dispatch();
     links = new Links(station, dispatch);
     revocations = new RevocationExchange(station, links, this::enforceRevocations, dispatch::act);
+    ownAddress = new OwnAddress(station);
     siteFinder = new SiteFinder(station, links);
     uplinkGossip = new UplinkGossip(station, links);
     outageGossip = new OutageGossip(station, links);
@@ -342,6 +345,7 @@ public final class Engine implements Protocol {
 
   private void onGroupsChanged() {
     links.setGroups(groups.stream().map(Group::name).toList());
+    ownAddress.review();
   }
 
   private @Nullable Group find(String name) {
@@ -399,6 +403,7 @@ public final class Engine implements Protocol {
     remember();
     links.expelRevoked();
     directory.onRevocation();
+    ownAddress.review();
     groups.forEach(Group::onRevocation);
     station.agenda.urgent();
   }
@@ -460,7 +465,7 @@ public final class Engine implements Protocol {
     private void onNodeFrame(Link link, NodeFrame frame) {
       switch (frame) {
         case NodeFrame.Preamble preamble -> {
-          station.seenAt(preamble.seenAt());
+          ownAddress.onSeenAt(link, preamble.seenAt());
           revocations.onPreamble(link, preamble);
         }
         case NodeFrame.Compare compare -> revocations.onCompare(link, compare);

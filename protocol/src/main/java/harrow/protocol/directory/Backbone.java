@@ -26,12 +26,18 @@ final class Backbone {
   private static final long GOSSIP_US = 3 * SECOND;
   private static final int DEAD_ROOTS_REMEMBERED = 32;
 
+  /** Far longer than a dead root's pulses go on being passed around. */
+  private static final long MOURNING_US = 60 * SECOND;
+
+  /** The last pulse that was heard of a root that then fell silent. It may have been a lie. */
+  private record Grave(long pulse, long dugUs) {}
+
   private final Station station;
   private final Neighbours neighbours;
   private final Reserves reserves;
   private final long me;
   private final Set<Link> children = new LinkedHashSet<>();
-  private final LinkedHashMap<Long, Long> lastPulseOfDead = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, Grave> graves = new LinkedHashMap<>();
 
   /** V15: a false root may pulse as fast as it likes. Children then hear only the latest. */
   private final TokenBucket relays = new TokenBucket(16, 2);
@@ -67,14 +73,18 @@ final class Backbone {
     boolean newer = beacon.root() == root && beacon.pulse() > pulse && root != me;
     if (newer && from == parent) {
       takePulse(beacon.pulse());
-    } else if (beacon.root() < root
-        ? beacon.pulse() > lastPulseOfDead.getOrDefault(beacon.root(), -1L)
-        : newer && isStale()) {
+    } else if (beacon.root() < root ? !isBuried(beacon) : newer && isStale()) {
       adopt(from, beacon);
     } else if (beacon.root() > root
         || (beacon.root() == root && beacon.pulse() < pulse && !beacon.toParent())) {
       tell(from);
     }
+  }
+
+  private boolean isBuried(Beacon beacon) {
+    return graves.get(beacon.root()) instanceof Grave grave
+        && (beacon.pulse() == grave.pulse
+            || (beacon.pulse() < grave.pulse && station.nowUs() - grave.dugUs < MOURNING_US));
   }
 
   private void adopt(Link from, Beacon beacon) {
@@ -165,9 +175,9 @@ final class Backbone {
   }
 
   private void buryRoot() {
-    lastPulseOfDead.put(root, pulse);
-    if (lastPulseOfDead.size() > DEAD_ROOTS_REMEMBERED) {
-      lastPulseOfDead.pollFirstEntry();
+    graves.putLast(root, new Grave(pulse, station.nowUs()));
+    if (graves.size() > DEAD_ROOTS_REMEMBERED) {
+      graves.pollFirstEntry();
     }
     if (parent != null) {
       // It may be the parent that is lost, and nothing else would ask it.

@@ -57,11 +57,9 @@ public final class Station {
     contact = new Contact(contact.name(), site, contact.address());
   }
 
-  /** A node that listens on every interface takes its address from the first peer to name it. */
+  /** A node that listens on every interface has found its address. */
   public void seenAt(Address address) {
-    if (contact.address().isWildcard()) {
-      contact = new Contact(contact.name(), contact.site(), address);
-    }
+    contact = new Contact(contact.name(), contact.site(), address);
   }
 
   /** A number that no other join of this run has had. */

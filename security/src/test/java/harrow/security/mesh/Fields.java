@@ -28,6 +28,14 @@ public final class Fields {
     }
   }
 
+  public static void set(Object owner, String name, Object value) {
+    try {
+      find(owner, field -> field.getName().equals(name)).set(owner, value);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError(name, e);
+    }
+  }
+
   public static Object component(Record record, String name) {
     return named(record, name);
   }

@@ -1,0 +1,42 @@
+package harrow.protocol.directory;
+
+import harrow.protocol.api.Address;
+import harrow.protocol.link.Link;
+import harrow.protocol.station.Station;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Finds the address of a node that listens on every interface, from where its peers see it (D8).
+ * The first to speak is believed, until it is revoked. A bystander is believed only for want of any
+ * other.
+ */
+public final class OwnAddress {
+  private final Station station;
+
+  /** What each peer first said, in the order in which they spoke. */
+  private final Map<Link, Address> said = new LinkedHashMap<>();
+
+  private boolean asks;
+
+  public OwnAddress(Station station) {
+    this.station = station;
+  }
+
+  public void onSeenAt(Link link, Address address) {
+    asks |= station.contact().address().isWildcard();
+    if (asks && !address.isWildcard() && said.putIfAbsent(link, address) == null) {
+      review();
+    }
+  }
+
+  /** The node's groups or its revocations have changed. */
+  public void review() {
+    said.keySet().removeIf(Link::isRevoked);
+    said.entrySet().stream()
+        .filter(word -> !word.getKey().isBystander())
+        .findFirst()
+        .or(() -> said.entrySet().stream().findFirst())
+        .ifPresent(word -> station.seenAt(word.getValue()));
+  }
+}
