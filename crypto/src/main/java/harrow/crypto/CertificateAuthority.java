@@ -11,10 +11,16 @@ public final class CertificateAuthority {
   /**
    * Where a name stands.
    *
-   * @param generation that of the last credential issued to it
+   * @param generation the last that was issued to it, or voided
    * @param revoked whether that generation has been revoked since
    */
   public record Entry(int generation, boolean revoked) {}
+
+  /**
+   * A revocation voids a whole block of generations, so that an old copy of the ledger also reaches
+   * those that were issued after it was made.
+   */
+  private static final int BLOCK = 100;
 
   private final Secret seed;
   private final SigningKey key;
@@ -44,8 +50,8 @@ public final class CertificateAuthority {
 
   /** Enrols a key that was made on its device. */
   public Credential sign(KeyRequest request, List<String> grants) {
-    Entry last = ledger.getOrDefault(request.name(), new Entry(0, false));
-    int generation = last.generation() + (last.revoked() ? 1 : 0);
+    // A view lists a name and a generation, so no two credentials may share both (R3).
+    int generation = ledger.get(request.name()) instanceof Entry last ? last.generation() + 1 : 0;
     Credential credential = Credential.sign(key, request, generation, grants);
     ledger.put(request.name(), new Entry(generation, false));
     return credential;
@@ -58,8 +64,9 @@ public final class CertificateAuthority {
       // A mistyped name would otherwise look like success, and leave the stolen device in.
       throw new IllegalArgumentException("this authority has issued nothing to '" + name + "'");
     }
-    ledger.put(name, new Entry(last.generation(), true));
-    return Revocation.sign(key, name, last.generation());
+    int generation = (last.generation() / BLOCK + 1) * BLOCK - 1;
+    ledger.put(name, new Entry(generation, true));
+    return Revocation.sign(key, name, generation);
   }
 
   /** Like {@link #revoke(String)}, but works even if the ledger has lost the credential. */

@@ -64,7 +64,7 @@ public final class Credential {
     return name;
   }
 
-  /** How many times this name had been revoked when this was issued. */
+  /** Higher than that of any credential issued to this name before. */
   public int generation() {
     return generation;
   }

@@ -73,6 +73,15 @@ class EnrolmentTest {
   }
 
   @Test
+  void itRevokesByNameWhatWasIssuedAgainWithoutARevocation() {
+    CertificateAuthority backup = new CertificateAuthority(ca.seed(), ca.ledger());
+    Credential renewed = ca.issue("ann", List.of("more"), entropy).credential();
+
+    assertThat(renewed.generation()).isGreaterThan(ann.credential().generation());
+    assertThat(backup.revoke("ann").covers(renewed)).isTrue();
+  }
+
+  @Test
   void mistakesAreRefusedWithAReason() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> ca.revoke("anne"))

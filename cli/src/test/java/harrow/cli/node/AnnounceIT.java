@@ -44,14 +44,14 @@ class AnnounceIT {
 
       Ended missed = revoke("ben");
       assertThat(missed.status()).isOne();
-      assertThat(missed.output()).contains("ben --generation 1");
+      assertThat(missed.output()).contains("ben --generation 100");
       assertThat(harrow("ca", "announce", directory + "/ben.revocation").output())
-          .contains("warning", "ben --generation 1");
+          .contains("warning", "ben --generation 100");
       assertThat(harrow("status").output())
-          .contains("ben (generation 1)")
+          .contains("ben (generation 100)")
           .doesNotContain("Revoked: ben");
 
-      assertThat(revoke("ben", "--generation=1").status()).isZero();
+      assertThat(revoke("ben", "--generation=100").status()).isZero();
       atAna.awaitMembers(1);
       assertThat(harrow("status").output()).contains("Revoked: ben");
     }

@@ -61,8 +61,8 @@ final class Peer {
 
   /**
    * Whether a namesake may take the link even though this peer might still be running (L1). It may
-   * if it is granted every group that it could disturb, if its generation shows that this peer has
-   * been revoked, or if it has answered at this peer's own address.
+   * if it is granted every group that it could disturb, if its generation shows that it replaces
+   * this peer, or if it has answered at this peer's own address.
    */
   boolean yieldsTo(Credential rival, Address address) {
     return credential == null

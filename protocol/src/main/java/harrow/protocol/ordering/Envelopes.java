@@ -22,6 +22,7 @@ final class Envelopes {
   private static final String LABEL = "harrow message";
 
   private final Identity identity;
+  private final String group;
   private final ViewKey key;
   private final Roster roster;
   private final int me;
@@ -30,8 +31,9 @@ final class Envelopes {
   private final Map<Integer, Credential> credentials = new HashMap<>();
   private boolean sentCredential;
 
-  Envelopes(Identity identity, ViewKey key, Roster roster, int me) {
+  Envelopes(Identity identity, String group, ViewKey key, Roster roster, int me) {
     this.identity = identity;
+    this.group = group;
     this.key = key;
     this.roster = roster;
     this.me = me;
@@ -91,6 +93,7 @@ final class Envelopes {
           .authority()
           .check(in.blob())
           .filter(roster.get(entry.sender())::holds)
+          .filter(credential -> credential.grants(group))
           .ifPresent(credential -> credentials.put(entry.sender(), credential));
     }
     byte[] signature = signed ? in.blob() : null;

@@ -77,7 +77,7 @@ public final class View {
     this.key = key;
     id = new Reader(key.commitment()).id();
     label = HexFormat.of().formatHex(key.commitment(), 0, 2 * Long.BYTES);
-    envelopes = new Envelopes(station.identity, key, roster, me);
+    envelopes = new Envelopes(station.identity, context.group(), key, roster, me);
     followers = new Followers(station.agenda, me, roster);
     spreader = new Spreader(station.agenda, context.links, id, log, followers);
     courier = new Courier(station.agenda, context.links, id, roster, me);
