@@ -1,6 +1,8 @@
 package harrow.protocol.station;
 
+import harrow.crypto.Names;
 import harrow.protocol.api.Address;
+import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 
@@ -11,6 +13,10 @@ public record Contact(String name, String site, Address address) {
   }
 
   public static Contact read(Reader in) {
-    return new Contact(in.text(), in.text(), in.address());
+    try {
+      return new Contact(Names.checkNode(in.text()), in.text(), in.address());
+    } catch (IllegalArgumentException _) {
+      throw new MalformedException("not a node's name");
+    }
   }
 }

@@ -91,12 +91,15 @@ public final class Reader {
     return raw(upTo(remaining()));
   }
 
+  /** Printable ASCII alone, since names and labels end up on terminals and in logs. */
   public String text() {
     int length = upTo(MAX_TEXT_BYTES);
     require(length <= remaining(), "cut short");
     position += length;
-    String text = new String(bytes, position - length, length, StandardCharsets.UTF_8);
-    require(text.indexOf(0xfffd) < 0, "not UTF-8");
+    String text = new String(bytes, position - length, length, StandardCharsets.ISO_8859_1);
+    for (int i = 0; i < length; i++) {
+      require(text.charAt(i) >= ' ' && text.charAt(i) <= '~', "not printable");
+    }
     return text;
   }
 

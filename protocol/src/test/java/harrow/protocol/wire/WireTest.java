@@ -79,13 +79,16 @@ class WireTest {
   @Test
   void whatIsNotOfItsKindIsMalformed() {
     assertMalformed(out.clear().blob(new byte[] {(byte) 0xc3, 0x28}), Reader::text);
+    for (String unprintable : List.of("médecins", "\033[2J", "\n", "\177")) {
+      assertMalformed(out.clear().text(unprintable), Reader::text);
+    }
     assertMalformed(out.clear().blob(new byte[5]).fixed(7400, 2), Reader::address);
     assertMalformed(out.clear().number(2), in -> in.oneOf(new String[] {"a", "b"}));
     assertMalformed(out.clear().number(3).raw(new byte[3]), in -> in.list(2, Reader::u8));
   }
 
   private void writeFields() {
-    out.u8(200).flag(true).id(-2).number(300).blob(new byte[] {1, 2}).text("médecins");
+    out.u8(200).flag(true).id(-2).number(300).blob(new byte[] {1, 2}).text("~ medics!");
     out.address(Address.v4(0x0a000307, 7400)).address(V6);
     out.list(List.of("a", ""), (text, w) -> w.text(text));
   }
@@ -94,7 +97,7 @@ class WireTest {
     assertThat(Arrays.<Object>asList(in.u8(), in.flag(), in.id(), in.number()))
         .containsExactly(200, true, -2L, 300L);
     assertThat(in.blob()).containsExactly(1, 2);
-    assertThat(in.text()).isEqualTo("médecins");
+    assertThat(in.text()).isEqualTo("~ medics!");
     assertThat(in.address()).hasToString("10.0.3.7:7400");
     assertThat(in.address()).isEqualTo(V6);
     assertThat(in.list(2, Reader::text)).containsExactly("a", "");
