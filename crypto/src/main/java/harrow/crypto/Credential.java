@@ -23,6 +23,7 @@ public final class Credential {
   private final byte[] dhKey;
   private final byte[] verifyingKey;
   private final List<String> grants;
+  private boolean keyIsSound;
 
   private Credential(byte[] encoded, ByteBuffer fields) {
     this.encoded = encoded;
@@ -96,7 +97,9 @@ public final class Credential {
 
   /** Whether the holder made this signature with {@link Identity#sign}. */
   public boolean verify(String label, byte[] message, byte[] signature) {
-    return SigningKey.verify(verifyingKey, label, message, signature);
+    // A device chooses its own key, and the suites differ on one that has a part of small order.
+    keyIsSound = keyIsSound || JavaSuite.isOfPrimeOrder(verifyingKey);
+    return keyIsSound && SigningKey.verify(verifyingKey, label, message, signature);
   }
 
   public byte[] encode() {

@@ -65,7 +65,14 @@ final class JavaSuite implements Suite {
 
   @Override
   public boolean ed25519Verify(byte[] publicKey, byte[] message, byte[] signature) {
-    return Ed25519.verify(signature, 0, publicKey, 0, message, 0, message.length);
+    // Bouncy Castle clears the cofactor and libsodium does not, which shows unless R has none.
+    return Ed25519.verify(signature, 0, publicKey, 0, message, 0, message.length)
+        && isOfPrimeOrder(signature);
+  }
+
+  /** Whether the bytes begin with an Ed25519 point that has no part of small order. */
+  static boolean isOfPrimeOrder(byte[] point) {
+    return Ed25519.validatePublicKeyFull(point, 0);
   }
 
   @Override
