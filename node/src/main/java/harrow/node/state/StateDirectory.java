@@ -37,7 +37,9 @@ import org.jspecify.annotations.Nullable;
  * until it takes it: a revocation that is lost lets its device back in.
  */
 public final class StateDirectory implements Closeable {
-  private static final int MAX_BYTES = 4 << 20;
+  /** Room for as many revocations as a link can queue for a node that has none. */
+  private static final int MAX_BYTES = 18 << 20;
+
   private static final int RETRY_S = 1;
 
   private final Path directory;

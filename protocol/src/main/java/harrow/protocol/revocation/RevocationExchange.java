@@ -44,6 +44,9 @@ public final class RevocationExchange {
   /** A statement is about as long as this many cells, and each sketch is as many times the last. */
   private static final int GROWTH = 8;
 
+  /** The statements in one frame of an answer. Checking them takes less than a fade. */
+  private static final int PAGE = 1024;
+
   /** More news than fills a packet is announced by a digest, since the peer may well have it. */
   private static final int MAX_NEWS = 12;
 
@@ -204,8 +207,11 @@ public final class RevocationExchange {
     Optional<Set<Long>> difference = sketch.drain();
     if (difference.isPresent()) {
       answer(link, known.statements(difference.get()));
-    } else if (known.count() <= sketch.cells() || compare.count() <= known.count() / 2) {
-      // The whole list is no longer than the next sketch would be, or half of it is needed anyway.
+    } else if (known.count() <= sketch.cells()
+        || compare.count() <= known.count() / 2
+        || GROWTH * compare.sketch().length > Link.MAX_FRAME_BYTES) {
+      // The whole list is no longer than the next sketch would be, or half of it is needed anyway,
+      // or that sketch would fit no frame.
       answer(link, known.statements());
     } else {
       new Revoked(Revoked.Why.SKETCH_TOO_SMALL, List.of()).sendTo(link);
@@ -214,7 +220,11 @@ public final class RevocationExchange {
 
   private void answer(Link link, List<byte[]> statements) {
     effortFor(link).onAnswered(station.nowUs(), statements.size(), known.count());
-    new Revoked(Revoked.Why.ALL_YOU_LACK, statements).sendTo(link);
+    int sent = 0;
+    for (; statements.size() - sent > PAGE; sent += PAGE) {
+      new Revoked(Revoked.Why.NEWS, statements.subList(sent, sent + PAGE)).sendTo(link);
+    }
+    new Revoked(Revoked.Why.ALL_YOU_LACK, statements.subList(sent, statements.size())).sendTo(link);
   }
 
   public void onRevoked(Link link, Revoked revoked) {
