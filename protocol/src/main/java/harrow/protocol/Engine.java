@@ -274,6 +274,7 @@ public final class Engine implements Protocol {
       }
       station.backlogs.endPoll(groups.size());
       station.tails.endPoll(groups.size());
+      station.rosters.endPoll(groups.size());
       pollProbes();
       if (nowUs - rememberedUs >= REMEMBER_GAP_US) {
         remember();

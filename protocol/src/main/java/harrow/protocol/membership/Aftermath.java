@@ -21,8 +21,10 @@ import org.jspecify.annotations.Nullable;
  * that is said in it shows who has, and only proofs do (V17).
  */
 final class Aftermath {
-  private final Roster roster;
   private final int me;
+
+  /** Empty once every send has its outcome, so that it can go too (O9). */
+  private Roster roster;
 
   /** Null once every send has its outcome, so that the view's log can go. */
   private @Nullable Pending pending;
@@ -102,6 +104,7 @@ final class Aftermath {
   private void end(BitSet witnesses) {
     settle(Long.MAX_VALUE, witnesses);
     pending = null;
+    roster = Roster.EMPTY;
   }
 
   boolean isOver() {

@@ -100,6 +100,15 @@ final class Farewells {
         || (view == views.current() && views.departed().get(place));
   }
 
+  List<Roster> pastRosters() {
+    return recent.values().stream().map(Past::roster).toList();
+  }
+
+  /** O9. A leave of one of these views is then not confirmed. Those with leavers are kept (V14). */
+  void forgetPast() {
+    recent.values().removeIf(past -> past.leavers.isEmpty());
+  }
+
   /** The leavers that still wait for our word. */
   Set<Link> unanswered() {
     return leavers.keySet();

@@ -70,6 +70,7 @@ final class Rekey {
   private @Nullable Flush flush;
 
   private boolean sated;
+  private long comingWeight;
 
   /** V15: a call beyond these waits a moment, in which the next of a flood takes its place. */
   private final TokenBucket calls = new TokenBucket(32, CALLS_A_SECOND);
@@ -308,6 +309,7 @@ final class Rekey {
       parent.view = view.id();
       parent.held = 0;
     }
+    comingWeight = current.newWeight();
     flush = new Flush(station.agenda, group, current, terms.origins(), views.current());
     return new Flushing(view, origin, decision.proofs(), current.cause());
   }
@@ -318,6 +320,12 @@ final class Rekey {
     if (coming() instanceof View view && station.backlogs.isOverdrawnBy(view.weight())) {
       abandon();
     }
+  }
+
+  /** O9: of the members that are listed in an attempt, and in no installed view. */
+  long newWeight() {
+    return (rollCall() instanceof RollCall current ? current.newWeight() : 0)
+        + (coming() == null ? 0 : comingWeight);
   }
 
   /** Throws the attempt away, secrets and all. The old view stays ended. */

@@ -74,6 +74,8 @@ final class RollCall {
   private final long passOnUs;
   private boolean answered;
   private boolean heldOpen;
+  private long listedWeight;
+  private long newWeight;
 
   /** The caller is null at the root. The call is not passed on before the time given. */
   RollCall(
@@ -142,6 +144,7 @@ final class RollCall {
     int count = 0;
     for (Party party : answer.parties()) {
       members.add(party.members().applyTo(bases));
+      makeRoom(party.members(), members.getLast());
       holdings.add(party.holding());
       require(!members.getLast().isEmpty(), "a party of nobody");
       for (Member member : members.getLast()) {
@@ -211,9 +214,10 @@ final class RollCall {
 
   /** Checks an install, and recomputes its key from our own leaf. Throws if either fails. */
   Decision accept(Install install, Member me) {
-    Terms terms =
-        new Terms(
-            Roster.of(install.members().applyTo(bases)), install.sequencer(), install.origins());
+    List<Member> members = install.members().applyTo(bases);
+    listedWeight = 0;
+    makeRoom(install.members(), members);
+    Terms terms = new Terms(Roster.of(members), install.sequencer(), install.origins());
     check(terms, me);
     require(!install.steps().isEmpty(), "no steps");
     ViewKey key =
@@ -232,6 +236,19 @@ final class RollCall {
     List<Proof> all = views.proofsOfAnswer();
     branches.forEach(branch -> all.addAll(branch.proofs));
     return all;
+  }
+
+  /** O9: those that a list spells out take memory, and nothing shows that they exist. */
+  private void makeRoom(Delta list, List<Member> members) {
+    long more = Member.weightOf(list.added());
+    listedWeight += Member.weightOf(members);
+    require(station.rosters.grants(more, listedWeight), "no room for so many new members");
+    newWeight += more;
+  }
+
+  /** Of the members that were spelled out in this attempt. */
+  long newWeight() {
+    return newWeight;
   }
 
   /** V6: everyone with whom we made an exchange must be listed, and nobody revoked may be. */

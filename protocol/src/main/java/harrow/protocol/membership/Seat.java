@@ -21,9 +21,11 @@ import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Rank;
+import harrow.protocol.roster.Roster;
 import harrow.protocol.roster.Shape;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -58,6 +60,11 @@ final class Seat implements Rekey.Host {
 
   private @Nullable Member me;
   private boolean leaving;
+
+  /** Of the rosters that are kept, and whether any has come since the last were given up (O9). */
+  private long rostersWeight;
+
+  private boolean hasHistory;
 
   Seat(
       Station station,
@@ -322,6 +329,8 @@ final class Seat implements Rekey.Host {
       }
     }
     unlisted.onInstalled(view.roster());
+    hasHistory = true;
+    weighRosters();
     BitSet doomed = new BitSet();
     for (Link link : lostOnceFolded) {
       holdSendsFor(link);
@@ -336,7 +345,22 @@ final class Seat implements Rekey.Host {
   }
 
   boolean ration() {
+    if (station.rosters.isOverdrawnBy(rostersWeight + rekey.newWeight())
+        && hasHistory
+        && views.previous() == null) {
+      hasHistory = false;
+      views.forgetWidest();
+      farewells.forgetPast();
+      scout.forgetMissing();
+      weighRosters();
+    }
     return traffic.ration();
+  }
+
+  private void weighRosters() {
+    List<Roster> kept = new ArrayList<>(views.bases());
+    kept.addAll(farewells.pastRosters());
+    rostersWeight = Roster.weightOf(kept, scout.missing());
   }
 
   /** The first half of a poll: mends the tree and changes the view. */

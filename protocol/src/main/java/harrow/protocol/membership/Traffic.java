@@ -17,6 +17,9 @@ final class Traffic {
   /** Overflow is dropped, and the parent sends it again when it sees no progress (O10). */
   private static final int MAX_EARLY_WEIGHT = 256 << 10;
 
+  /** What a run takes in memory, even one without entries. */
+  private static final int RUN_OVERHEAD_BYTES = 128;
+
   private record Early(Link from, StreamFrame.Ordered run) {}
 
   private final Station station;
@@ -26,6 +29,7 @@ final class Traffic {
   private final Farewells farewells;
   private final List<Early> early = new ArrayList<>(0);
   private int earlyWeight;
+  private boolean earlyOverdrawn;
   private long satedView;
 
   Traffic(Station station, Tree tree, Views views, Rekey rekey, Farewells farewells) {
@@ -61,9 +65,9 @@ final class Traffic {
 
   /** Keeps a courier's copy that has overtaken our install. It is of no view that we know yet. */
   void keepEarly(Link from, StreamFrame.Ordered run) {
-    if (rekey.awaitsInstall() && earlyWeight < MAX_EARLY_WEIGHT) {
+    if (rekey.awaitsInstall() && earlyWeight < MAX_EARLY_WEIGHT && !earlyOverdrawn) {
       early.add(new Early(from, run));
-      earlyWeight += Entry.weightOf(run.entries()) + 1;
+      earlyWeight += Entry.weightOf(run.entries()) + RUN_OVERHEAD_BYTES;
     }
   }
 
@@ -156,6 +160,7 @@ final class Traffic {
     if (ends) {
       views.end();
     }
+    earlyOverdrawn = station.tails.isOverdrawnBy(earlyWeight);
     rekey.ration();
     return ends;
   }

@@ -290,6 +290,11 @@ final class Views {
     }
   }
 
+  /** O9: it only saves bytes in a merge. */
+  void forgetWidest() {
+    widest = current == null ? Roster.EMPTY : current.roster();
+  }
+
   /** The rosters against which member lists can be sent to this member. */
   List<Roster> bases() {
     List<Roster> bases = new ArrayList<>();

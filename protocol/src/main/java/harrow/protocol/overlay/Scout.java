@@ -12,6 +12,7 @@ import harrow.protocol.roster.Shape;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -193,6 +194,18 @@ public final class Scout {
 
   boolean seeks(Link link) {
     return missing.containsKey(link.name());
+  }
+
+  public Collection<Member> missing() {
+    return Collections.unmodifiableCollection(missing.values());
+  }
+
+  /** O9. The directory can still find them. */
+  public void forgetMissing() {
+    missing.clear();
+    absent.clear();
+    asked.clear();
+    targets = List.of();
   }
 
   /** How many members may yet come back. */

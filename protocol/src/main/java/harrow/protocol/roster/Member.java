@@ -5,10 +5,13 @@ import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HexFormat;
 
 /** One incarnation of a node in one group. Members sort by rank. */
 public final class Member implements Comparable<Member> {
+  private static final int OVERHEAD_BYTES = 288;
+
   private final Contact contact;
   private final Incarnation origin;
   private final int generation;
@@ -73,6 +76,15 @@ public final class Member implements Comparable<Member> {
   /** R4: a copy of a device's key shares its credential too, and only the run tells which. */
   public boolean isProvedBy(Credential credential, long run) {
     return holds(credential) && origin.run() == run;
+  }
+
+  /** About the memory that they take (O9): each one's text three times over, and nine objects. */
+  public static long weightOf(Collection<Member> members) {
+    long sum = 0;
+    for (Member member : members) {
+      sum += 3L * member.encoded.length + OVERHEAD_BYTES;
+    }
+    return sum;
   }
 
   public long rank() {

@@ -10,14 +10,19 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Members in order of rank, no name twice. A member's place in it is its index on the wire. */
 public final class Roster {
   public static final int MAX_MEMBERS = 4096;
   public static final Roster EMPTY = new Roster(List.of());
+
+  /** What a list and its index take for each member. */
+  private static final int PLACE_BYTES = 56;
 
   private final List<Member> members;
   private final Map<String, Integer> byName;
@@ -37,6 +42,18 @@ public final class Roster {
     List<Member> sorted = new ArrayList<>(members);
     Collections.sort(sorted);
     return new Roster(sorted);
+  }
+
+  /** About the memory that they take together (O9). Most members are the same objects in each. */
+  public static long weightOf(Collection<Roster> rosters, Collection<Member> others) {
+    Set<Member> distinct = Collections.newSetFromMap(new IdentityHashMap<>());
+    distinct.addAll(others);
+    long places = others.size();
+    for (Roster roster : Set.copyOf(rosters)) {
+      distinct.addAll(roster.members);
+      places += roster.size();
+    }
+    return Member.weightOf(distinct) + places * PLACE_BYTES;
   }
 
   public int size() {

@@ -8,6 +8,8 @@ package harrow.protocol.station;
 public final class Ration {
   private final long bytes;
   private long counted;
+  private long spent;
+  private int groups = 1;
   private long share = Long.MAX_VALUE;
 
   Ration(long bytes) {
@@ -20,9 +22,22 @@ public final class Ration {
     return used > share;
   }
 
+  /**
+   * For what comes in pieces too large to wait for the next count. Up to half as much again as the
+   * ration is granted, so that groups have first been told to give up what they can. Beyond that,
+   * only something that is small as a whole may grow.
+   */
+  public boolean grants(long more, long whole) {
+    boolean granted = more == 0 || spent + more <= bytes * 3 / 2 || whole <= bytes / groups / 4;
+    spent += granted ? more : 0;
+    return granted;
+  }
+
   /** Once all is spent, only groups below an equal share may go on: at worst that doubles it. */
   public void endPoll(int groups) {
-    share = counted > bytes ? bytes / Math.max(1, groups) : Long.MAX_VALUE;
+    this.groups = Math.max(1, groups);
+    share = counted > bytes ? bytes / this.groups : Long.MAX_VALUE;
+    spent = counted;
     counted = 0;
   }
 }

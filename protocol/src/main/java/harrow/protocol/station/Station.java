@@ -22,6 +22,9 @@ public final class Station {
 
   public final Ration tails = new Ration(12 << 20);
 
+  /** For lists of members, past and present: some 45,000 with names of ordinary length. */
+  public final Ration rosters = new Ration(20 << 20);
+
   /** For checking the signatures of messages: about half a tick of one core. */
   public final Quota checks = new Quota(128);
 
