@@ -6,7 +6,7 @@
 
 **Fix.** `Greeter` greets every peer that has a stream with this node, is granted the group and is not listed (T10). A given peer on the node's own subnet that does not answer is tried once a second, so that the link comes up in time.
 
-A granted peer that is not in the group costs one `Hello` and one `Absent` for each membership, over an uplink only when that has room. The faster dials stay on the local network.
+A granted peer that is not in the group costs one `Hello` and one `Absent` for each membership. Asking all far peers so added 7 kbit/s to `quiet-radio`'s 48, so a member asks those only when it has seen a stranger claim the group. The faster dials stay on the local network.
 A given peer beyond the subnet still waits for its turn, lest a site's dials to a dead seed fill its uplink. That is every 0.75 s at a node that is alone or is its backbone's root, and every 6 s at any other.
 So two whole teams whose only way to each other is such a dial can take 6 s for each peer that the dialler knows, and 6 s more.
 

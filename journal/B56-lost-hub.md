@@ -7,7 +7,9 @@
 **Fix.** D7: `Introductions` tells each neighbour of up to four others, and `Reserves` probes them, and their introducer, while that is silent. A node that remembers fewer than four peers remembers these too.
 
 It adds a frame, `Introduction`, of about 100 bytes. One goes to a neighbour when it first calls and when those beside it change, and over an uplink only when that has room.
-An idle network in good health sends nothing more. While a neighbour is silent, a node sends one more probe or dial in 6 s, or in 0.75 s if it is the backbone's root or has just lost that, and only when its uplink has room.
+An idle network in good health sends nothing more. While a neighbour is silent, a node sends one more probe or dial in 6 s, or in 0.75 s if it is the backbone's root or has just lost that, and only when its uplink has room. Those beyond its site are 3 s apart.
+
+At first everyone who had sent a beacon was introduced, which took `quiet-radio` from 48 to 53 kbit/s on an uplink. Now only given peers and the backbone's edges are.
 
 **Test.** `LostHubTest`, with up to 24 nodes in three sites. On real processes the two pairs met in 0.9 s and 0.4 s.
 

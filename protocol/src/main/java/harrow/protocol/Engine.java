@@ -358,7 +358,14 @@ public final class Engine implements Protocol {
     return null;
   }
 
+  private void noteClaim(String name, Contact claimant) {
+    if (find(name) instanceof Group group) {
+      group.onClaim(claimant.name());
+    }
+  }
+
   private void introduce(String name, Contact rival) {
+    noteClaim(name, rival);
     Group group = find(name);
     if (group != null && !group.lists(rival.name()) && links.hasRoomFor(rival)) {
       group.greet(links.to(rival));
@@ -476,7 +483,10 @@ public final class Engine implements Protocol {
         case NodeFrame.SiteName name -> siteFinder.onName(link, name);
         case NodeFrame.UplinkNews news -> uplinkGossip.onNews(link, news);
         case NodeFrame.OutageNews news -> outageGossip.onNews(link, news);
-        case NodeFrame.Claim claim -> directory.onClaim(link, claim);
+        case NodeFrame.Claim claim -> {
+          directory.onClaim(link, claim);
+          noteClaim(claim.group(), claim.claimant());
+        }
         case NodeFrame.Referral referral -> directory.onReferral(referral);
       }
     }

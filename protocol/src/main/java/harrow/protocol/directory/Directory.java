@@ -156,13 +156,18 @@ public final class Directory {
   }
 
   public void onBeacon(Link from, Beacon beacon) {
-    introductions.heardFrom(from);
-    reserves.heardFrom(from);
     backbone.onBeacon(from, beacon);
+    if (beacon.toParent() || from == backbone.parent()) {
+      introductions.include(from);
+    }
   }
 
   public void onIntroduction(Link from, Introduction introduction) {
-    reserves.onIntroduction(from, introduction);
+    if (introduction.others().isEmpty()) {
+      introductions.include(from);
+    } else {
+      reserves.onIntroduction(from, introduction);
+    }
   }
 
   public void onKnock(Address from, byte[] datagram) {
@@ -190,6 +195,9 @@ public final class Directory {
 
   public void onAnswer(Link link) {
     backbone.onAnswer(link);
+    if (neighbours.isGiven(link)) {
+      introductions.ask(link);
+    }
   }
 
   public void poll() {

@@ -11,9 +11,11 @@ import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Tells each of this node's neighbours of a few others, so that none depends on this node (D7).
@@ -32,8 +34,10 @@ final class Introductions {
   private final Station station;
   private final Links links;
 
-  /** Whoever has sent a beacon in its present stream, and what it was last told. */
+  /** Those who may depend on this node, until their streams end, and what each was last told. */
   private final Map<Link, List<Contact>> told = new LinkedHashMap<>();
+
+  private final Set<Link> asked = new HashSet<>();
 
   private boolean changed;
   private long reviewedUs = LONG_AGO;
@@ -43,11 +47,20 @@ final class Introductions {
     this.links = links;
   }
 
-  void heardFrom(Link link) {
+  /** Says to a given peer that this node may depend on it. */
+  void ask(Link link) {
+    include(link);
+    if (asked.add(link)) {
+      new Introduction(List.of()).sendTo(link);
+    }
+  }
+
+  void include(Link link) {
     changed |= told.putIfAbsent(link, List.of()) == null;
   }
 
   void onReset(Link link) {
+    asked.remove(link);
     changed |= told.remove(link) != null;
   }
 

@@ -124,7 +124,7 @@ final class Neighbours {
     return callers.contains(link) || isGiven(link) || knockers.contains(link.contact().address());
   }
 
-  private boolean isGiven(Link link) {
+  boolean isGiven(Link link) {
     return addresses.stream().anyMatch(address -> links.at(address) == link);
   }
 

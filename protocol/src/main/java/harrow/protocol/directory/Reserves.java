@@ -1,6 +1,7 @@
 package harrow.protocol.directory;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.frame.NodeFrame.Introduction;
@@ -25,6 +26,9 @@ final class Reserves {
   /** Overflow forgets the neighbour heard from longest ago. */
   private static final int MAX_INTRODUCERS = 32;
 
+  /** A split silences many neighbours at once, just when the uplinks have most to do. */
+  private static final long FAR_GAP_US = 3 * SECOND;
+
   /** The first that it named are kept too, so that a stolen device cannot take them back. */
   private record Named(List<Contact> first, List<Contact> latest) {
     static final Named NOBODY = new Named(List.of(), List.of());
@@ -46,21 +50,19 @@ final class Reserves {
   /** Of those that are wanted now. */
   private final Map<Contact, Long> triedUs = new HashMap<>();
 
+  private long farUs = LONG_AGO;
+
   Reserves(Station station, Links links) {
     this.station = station;
     this.links = links;
   }
 
-  void heardFrom(Link link) {
-    byIntroducer.putLast(link, byIntroducer.getOrDefault(link, Named.NOBODY));
+  void onIntroduction(Link from, Introduction introduction) {
+    Named named = byIntroducer.getOrDefault(from, Named.NOBODY);
+    byIntroducer.putLast(from, named.then(introduction.others()));
     if (byIntroducer.size() > MAX_INTRODUCERS) {
       byIntroducer.pollFirstEntry();
     }
-  }
-
-  void onIntroduction(Link from, Introduction introduction) {
-    heardFrom(from);
-    byIntroducer.computeIfPresent(from, (_, named) -> named.then(introduction.others()));
   }
 
   /** Probes one of the silent neighbours or their reserves, the one that has waited longest. */
@@ -80,9 +82,11 @@ final class Reserves {
     triedUs.keySet().retainAll(wanted);
     wanted.stream()
         .filter(contact -> mayTry(contact) && !isLively(contact))
+        .filter(contact -> isLocal(contact) || station.nowUs() - farUs >= FAR_GAP_US)
         .min(Comparator.comparingLong(contact -> triedUs.getOrDefault(contact, LONG_AGO)))
         .ifPresent(contact -> {
           triedUs.put(contact, station.nowUs());
+          farUs = isLocal(contact) ? farUs : station.nowUs();
           links.to(contact).probe();
         });
   }
@@ -115,6 +119,12 @@ final class Reserves {
     return !contact.name().equals(station.contact().name())
         && links.hasRoomFor(contact)
         && !(links.find(contact.name()) instanceof Link link && link.isRevoked());
+  }
+
+  private boolean isLocal(Contact contact) {
+    return (!contact.site().isEmpty() && contact.site().equals(station.label()))
+        || station.effects.localNetworks().stream()
+            .anyMatch(net -> net.contains(contact.address()));
   }
 
   private boolean isLively(Contact contact) {

@@ -81,7 +81,10 @@ public sealed interface NodeFrame extends Frame {
     }
   }
 
-  /** A few of my other neighbours, whom you can turn to if I am lost (D7). */
+  /**
+   * A few of my other neighbours, whom you can turn to if I am lost (D7). With none, it asks for
+   * some.
+   */
   record Introduction(List<Contact> others) implements NodeFrame {
     public static final int MAX_OTHERS = 4;
 

@@ -131,6 +131,13 @@ public final class Group {
     }
   }
 
+  /** That node has claimed to head a tree of this group. */
+  public void onClaim(String node) {
+    if (views.open() != null && !lists(node)) {
+      seat.onRival(node);
+    }
+  }
+
   public void onRevocation() {
     steerUs = LONG_AGO;
     if (departure == null) {

@@ -280,6 +280,10 @@ final class Seat implements Rekey.Host {
     scout.onAnswer(link);
   }
 
+  void onRival(String name) {
+    greeter.onRival(name);
+  }
+
   void greet(Link link) {
     offers.greet(link);
   }

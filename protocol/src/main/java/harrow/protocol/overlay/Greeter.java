@@ -7,6 +7,7 @@ import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Greets the peers that may be in the group and that its view does not list (T10). Sides that never
@@ -28,6 +29,10 @@ public final class Greeter {
   /** Those that the last round found, and did not greet. */
   private Set<Link> noticed = Set.of();
 
+  /** A node that has lately claimed to head the group, and is neither listed nor among the lost. */
+  private @Nullable String rival;
+
+  private long rivalUs;
   private long roundUs;
 
   public Greeter(Agenda agenda, Links links, Tree tree, Offers offers, Scout scout) {
@@ -43,17 +48,28 @@ public final class Greeter {
     absent.add(link);
   }
 
+  /** The directory has heard that node, which the view does not list, claim the group (D3). */
+  public void onRival(String name) {
+    if (!scout.seeks(name)) {
+      rival = name;
+      rivalUs = agenda.nowUs();
+    }
+  }
+
   /** While a view with that roster is open. The group is polled often enough without an alarm. */
   public void poll(Roster roster) {
     if (agenda.nowUs() - roundUs < ROUND_US) {
       return;
     }
     roundUs = agenda.nowUs();
+    if (rival != null && (roster.indexOf(rival) >= 0 || roundUs - rivalUs > Promised.HEAL_US)) {
+      rival = null;
+    }
     Set<Link> earlier = noticed;
     noticed = new HashSet<>();
     for (Link link : links.all()) {
       if (isStranger(link, roster)) {
-        if (earlier.contains(link) && (!link.isFar() || links.budget().hasSpare())) {
+        if (earlier.contains(link) && (!link.isFar() || mayUseUplink())) {
           offers.greet(link);
         } else {
           noticed.add(link);
@@ -62,12 +78,17 @@ public final class Greeter {
     }
   }
 
+  /** Most far peers are simply not in the group, and asking them all would load a thin uplink. */
+  private boolean mayUseUplink() {
+    return rival != null && links.budget().hasSpare();
+  }
+
   private boolean isStranger(Link link, Roster roster) {
     return link.isInUse()
         && !link.isSilent()
         && link.mayJoin(tree.group())
         && roster.indexOf(link.name()) < 0
-        && !scout.seeks(link)
+        && !scout.seeks(link.name())
         && !absent.contains(link)
         && tree.edge(link) == null
         && tree.child(link) == null;

@@ -192,8 +192,8 @@ public final class Scout {
     return links.to(member.contact());
   }
 
-  boolean seeks(Link link) {
-    return missing.containsKey(link.name());
+  boolean seeks(String name) {
+    return missing.containsKey(name);
   }
 
   public Collection<Member> missing() {

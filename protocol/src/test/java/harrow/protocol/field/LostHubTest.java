@@ -75,6 +75,21 @@ class LostHubTest {
     assertThatTheyMeet();
   }
 
+  @Test
+  void orWhenBothOfTheirHubsDie() {
+    Machine second = field.add("second", "site-0").start(hub);
+    for (int i = 0; i < 8; i++) {
+      rest.add(
+          field.add("n" + i, "site-0").start(i % 2 == 0 ? hub : second, i % 2 == 0 ? second : hub));
+    }
+    field.run(20 * SECOND);
+    hub.kill();
+    second.kill();
+    field.run(SPLIT_US);
+
+    assertThatTheyMeet();
+  }
+
   private void gather(int sites, int each) {
     for (int i = 0; i < sites * each; i++) {
       rest.add(field.add("n" + i, "site-" + i / each).start(hub));

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** T10: sides that never shared a view miss nobody, and their roots may not reach each other. */
 class StrangersTest {
@@ -41,6 +42,21 @@ class StrangersTest {
         away.contains(one) && home.contains(other) && (one != caller || other != called));
 
     field.awaitView(HEAL_US, all);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void soDoesALaptopAtAnotherSite(int place) {
+    List<Machine> home = field.group(3, 1);
+    Machine called = home.get(place);
+    Machine laptop = field.add("laptop", "site-3");
+    field.cut((one, _) -> one == laptop);
+    laptop.start(called).join(GROUP);
+    field.run(MINUTE);
+
+    field.cut((one, other) -> one == laptop && other != called);
+
+    field.awaitView(HEAL_US, field.machines);
   }
 
   @Test
