@@ -21,6 +21,7 @@ import harrow.protocol.roster.Rank;
 import harrow.protocol.station.Contact;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +72,10 @@ final class Camp {
   final class Node implements Network.Host, Effects, Observer {
     final Contact contact;
 
-    /** Who last had a report from it. */
+    /** Those who have had a report from it and no detach since. A backup gets reports too. */
+    private final LinkedHashSet<Node> reportedTo = new LinkedHashSet<>();
+
+    /** The one of those that last had a report. */
     @Nullable Node parent;
 
     /** Whom it has asked to be its parent, in order. */
@@ -117,9 +121,11 @@ final class Camp {
       if (frame instanceof TreeFrame.Attach) {
         child.asked.add(this);
       } else if (frame instanceof TreeFrame.Report) {
+        child.reportedTo.addLast(this);
         child.parent = this;
-      } else if (frame instanceof TreeFrame.Detach && equals(child.parent)) {
-        child.parent = null;
+      } else if (frame instanceof TreeFrame.Detach) {
+        child.reportedTo.remove(this);
+        child.parent = child.reportedTo.isEmpty() ? null : child.reportedTo.getLast();
       }
     }
 
