@@ -32,8 +32,10 @@ final class Follower {
   /** The last message that someone in its subtree sent, and so waits to hear is stable. */
   long awaited;
 
+  /** What it was last told is stable, and the weight that had left our own log by then. */
   long toldStable = -1;
-  long toldUs = LONG_AGO;
+
+  long toldFreed;
 
   /** As a courier: its errands that are not yet stable, and when it should be done with them. */
   final ArrayDeque<Errand> errands = new ArrayDeque<>(0);

@@ -39,6 +39,11 @@ public final class Log {
     return carried;
   }
 
+  /** The weight of all that has been dropped as stable. */
+  long freed() {
+    return carried - weight;
+  }
+
   Entry get(long position) {
     return entries.get((int) (position - dropped - 1));
   }

@@ -76,7 +76,7 @@ final class Sequencer {
 
   /** Numbers what there is room and appetite for, and returns whether more is waiting. */
   boolean poll(long nowUs, long roundTripUs, long appetite) {
-    stableRate.reach(nowUs, log.carried() - log.weight());
+    stableRate.reach(nowUs, log.freed());
     double room =
         Math.clamp(
             stableRate.perSecond() * (BACKLOG_US + BACKLOG_ROUND_TRIPS * roundTripUs) / SECOND,

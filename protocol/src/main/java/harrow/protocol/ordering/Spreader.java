@@ -38,8 +38,11 @@ final class Spreader {
   /** On a full uplink it may only be late. But other groups can keep the uplink full for ever. */
   private static final long BUSY_STALLED_US = 3 * Promised.HEAL_US;
 
-  /** A child that waits for no message of its own is told what is stable only to trim its log. */
-  private static final long TRIM_US = 2 * SECOND;
+  /**
+   * A child that waits for no message of its own is told what is stable once that frees this much
+   * of its log. So much for each of a node's groups is less than its ration (O9).
+   */
+  private static final long TRIM_WEIGHT = 16 << 10;
 
   private final Agenda agenda;
   private final Links links;
@@ -225,18 +228,20 @@ final class Spreader {
   private void send(Follower follower, List<Entry> batch, byte[] frame) {
     follower.link.send(frame, Urgency.MESSAGES);
     follower.advance(batch);
-    follower.toldStable = stable;
-    follower.toldUs = agenda.nowUs();
+    noteTold(follower);
   }
 
-  /** News of stability goes alone only where someone awaits it. */
+  /** News of stability goes alone only where someone awaits it, or it frees memory. */
   private void tell(Follower follower) {
-    boolean untrimmed =
-        follower.entrusted > follower.toldStable && agenda.nowUs() - follower.toldUs > TRIM_US;
+    boolean untrimmed = log.freed() - follower.toldFreed > TRIM_WEIGHT;
     if (follower.toldStable < (untrimmed ? stable : Math.min(stable, follower.awaited))) {
       new Ordered(view, 0, stable, List.of()).postTo(follower.link);
-      follower.toldStable = stable;
-      follower.toldUs = agenda.nowUs();
+      noteTold(follower);
     }
+  }
+
+  private void noteTold(Follower follower) {
+    follower.toldStable = stable;
+    follower.toldFreed = log.freed();
   }
 }

@@ -1,0 +1,11 @@
+# B86: idle groups kept their last burst, until the ration ended calm views
+
+**How it showed.** One file of 1.4 MB to each of 60 groups, one after another, with no fault, gave 36 needless views and four `partial` sends.
+
+**Cause.** A child that awaits no message of its own learned what is stable only from later messages. So it kept whatever was in flight when the group fell silent, and that counted against its ration.
+
+**Fix.** A child is told what is stable once that frees 16 KiB of its log. This replaces the 2 s timer for couriers' children. *Cost:* at most one small note for each child and 16 KiB.
+
+**Test.** `IdleLogTest`. On real processes all 1,440 sends were `stable`, with no needless view.
+
+**Found by** a tester.
