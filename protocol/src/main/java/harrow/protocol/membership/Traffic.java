@@ -153,8 +153,12 @@ final class Traffic {
   boolean ration() {
     View view = views.current();
     satedView = 0;
-    if (view != null && station.backlogs.isOverdrawnBy(view.weight())) {
-      satedView = view.id();
+    if (view != null) {
+      view.shed(station.backlogs.isOverdrawnBy(view.weight()));
+      // A sequencer's log grows only by what it has taken in already.
+      if (!view.isSequencer() && station.backlogs.exceedsShare(view.orderedWeight())) {
+        satedView = view.id();
+      }
     }
     boolean ends = satedView != 0 || (views.open() instanceof View open && open.hasDropped());
     if (ends) {

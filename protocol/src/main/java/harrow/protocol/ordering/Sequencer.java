@@ -8,6 +8,7 @@ import harrow.protocol.station.Promised;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 
 /**
@@ -98,6 +99,17 @@ final class Sequencer {
       }
     }
     return false;
+  }
+
+  /** Drops those that wait for an earlier one, which could otherwise keep it out for ever. */
+  void dropEarly() {
+    for (Iterator<Waiting> each = waiting.values().iterator(); each.hasNext(); ) {
+      Entry entry = each.next().entry;
+      if (entry.counter() > lastInLine[entry.sender()]) {
+        each.remove();
+        waitingWeight -= entry.weight();
+      }
+    }
   }
 
   int waitingWeight() {

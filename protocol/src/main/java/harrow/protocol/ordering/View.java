@@ -58,6 +58,7 @@ public final class View {
   private boolean throttled;
   private boolean ending;
   private boolean dropped;
+  private boolean shedding;
   private long spreadUpTo = Long.MAX_VALUE;
   private int fetchedWeight;
   private long delivered;
@@ -98,6 +99,7 @@ public final class View {
       }
       case StreamFrame.Unreachable news -> spreader.onUnreachable(from, news);
       case StreamFrame.Ack ack -> followers.acknowledge(from, ack);
+      case StreamFrame.Submit _ when shedding -> {}
       case StreamFrame.Submit submit ->
           submit.entries().forEach(entry -> submit(submit.priority(), entry));
     }
@@ -111,6 +113,14 @@ public final class View {
     }
     if (fromParent) {
       stable = Math.max(stable, Math.min(run.stable(), acknowledgedByMe));
+    }
+  }
+
+  /** O9: while memory is short, it takes no more for numbering. Their senders repeat them (O2). */
+  public void shed(boolean on) {
+    shedding = on;
+    if (on && numbering != null) {
+      numbering.dropEarly();
     }
   }
 
@@ -359,10 +369,12 @@ public final class View {
 
   /** Of all the messages that it holds. */
   public long weight() {
-    return log.weight()
-        + gaps.weight()
-        + upward.weight()
-        + (numbering == null ? 0 : numbering.waitingWeight());
+    return orderedWeight() + upward.weight() + (numbering == null ? 0 : numbering.waitingWeight());
+  }
+
+  /** Of those that have been numbered, which cannot be shed. */
+  public long orderedWeight() {
+    return log.weight() + gaps.weight();
   }
 
   public long ageUs() {

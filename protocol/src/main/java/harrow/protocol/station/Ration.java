@@ -19,6 +19,10 @@ public final class Ration {
   /** Counts one group's use, and returns whether it must take no more. */
   public boolean isOverdrawnBy(long used) {
     counted += used;
+    return exceedsShare(used);
+  }
+
+  public boolean exceedsShare(long used) {
     return used > share;
   }
 
