@@ -209,7 +209,8 @@ public final class Offers {
           .removeIf(offer ->
               offer.atUs() < (offer.invites() && offer.place().sure() ? unsureUs : staleUs)
                   || tree.edge(offer.link()) != null
-                  || offer.link().isRevoked());
+                  || offer.link().isRevoked()
+                  || (offer.link().credential() != null && !offer.link().mayJoin(tree.group())));
       Tree.Edge parent = tree.parent();
       answerInviters(parent == null || inRollCall ? Agenda.NEVER : parent.ledUs);
       reviewGuests();

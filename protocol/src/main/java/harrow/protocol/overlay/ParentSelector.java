@@ -131,7 +131,7 @@ public final class ParentSelector {
     search.poll(candidates(taken));
     List<Offer> all = new ArrayList<>(offers.usable());
     for (Sweep.Target target : search.targets()) {
-      if (target.hasAnswered() && !offers.has(target.link)) {
+      if (target.hasAnswered() && target.link.mayJoin(tree.group()) && !offers.has(target.link)) {
         all.add(Offer.ofRank(target.link, target.member.rank(), target.sinceUs));
       }
     }
@@ -254,7 +254,7 @@ public final class ParentSelector {
 
   private void approach(Member member) {
     Link link = links.to(member.contact());
-    if (approaching && link.hasAnswered(triedIdealUs)) {
+    if (approaching && link.hasAnswered(triedIdealUs) && link.mayJoin(tree.group())) {
       approaching = false;
       tree.attach(Offer.ofRank(link, member.rank(), agenda.nowUs()));
     } else if (agenda.due(triedIdealUs + retryUs)) {
