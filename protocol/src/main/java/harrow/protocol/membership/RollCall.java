@@ -276,8 +276,10 @@ final class RollCall {
     return credential != null && member.isProvedBy(credential, run);
   }
 
+  /** A node that is revoked itself goes on alone, as it would if it had not heard. */
   static boolean listsRevoked(Station station, Roster roster) {
-    return !station.revocations.isEmpty()
+    return roster.size() > 1
+        && !station.revocations.isEmpty()
         && roster.members().stream()
             .anyMatch(member -> station.revocations.covers(member.name(), member.generation()));
   }
