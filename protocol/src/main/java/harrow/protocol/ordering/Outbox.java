@@ -12,7 +12,7 @@ import harrow.protocol.station.Station;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends that have not left this node: held for a view, for members or for room (O5). */
 public final class Outbox {
-  /** For each priority. Overflow is refused. */
+  /** For each client and priority. Overflow is refused. The node bounds all clients together. */
   private static final int MAX_HELD_WEIGHT = 1 << 20;
 
   private static final int OVERHEAD_BYTES = 128;
@@ -52,12 +52,10 @@ public final class Outbox {
   private static final class Line {
     final ArrayDeque<Held> held = new ArrayDeque<>(2);
 
-    /** Clients with a held send, which their later ones must not pass. */
-    final Set<Long> clients = new HashSet<>();
+    /** The weight of each client's held sends, which its later ones must not pass. */
+    final Map<Long, Integer> clients = new HashMap<>();
 
     final Set<Obstacle> obstacles = EnumSet.noneOf(Obstacle.class);
-    int weight;
-
     long firstExpiryUs = NEVER;
     long view;
   }
@@ -76,7 +74,7 @@ public final class Outbox {
     Line line = lines.computeIfAbsent(send.priority(), _ -> new Line());
     if (send.payload().bytes().length > Payload.MAX_BYTES) {
       refuse(send, "the payload is larger than 64 KiB");
-    } else if (line.weight > MAX_HELD_WEIGHT) {
+    } else if (line.clients.getOrDefault(send.client(), 0) > MAX_HELD_WEIGHT) {
       refuse(send, "too many sends are held already; wait for their outcomes");
     } else {
       long untilUs = station.nowUs() + Math.min(send.holdMs(), MAX_HOLD_MS) * MS;
@@ -91,7 +89,7 @@ public final class Outbox {
           && (mayGo(line, priority, open) || station.agenda.due(line.firstExpiryUs))) {
         line.clients.clear();
         line.obstacles.clear();
-        line.weight = 0;
+
         line.firstExpiryUs = NEVER;
         line.view = open == null ? 0 : open.id();
         for (int count = line.held.size(); count > 0; count--) {
@@ -134,9 +132,9 @@ public final class Outbox {
       refuse(send, obstacle.words + ", and this could not have gone out within hold_ms");
     } else {
       line.held.add(entry);
-      line.clients.add(send.client());
+      line.clients.merge(send.client(), entry.weight(), Integer::sum);
       line.obstacles.add(obstacle);
-      line.weight += entry.weight();
+
       line.firstExpiryUs = Math.min(line.firstExpiryUs, entry.untilUs);
     }
   }
@@ -151,7 +149,9 @@ public final class Outbox {
     } else if (!open.pending().hasRoom(send.priority())) {
       return Obstacle.WINDOW;
     }
-    return !line.clients.isEmpty() && line.clients.contains(send.client()) ? Obstacle.ORDER : null;
+    return !line.clients.isEmpty() && line.clients.containsKey(send.client())
+        ? Obstacle.ORDER
+        : null;
   }
 
   /** Each priority sees its own delay, but none is let in while a higher one is kept out. */
@@ -170,10 +170,10 @@ public final class Outbox {
 
   public void withdraw(long client) {
     for (Line line : lines.values()) {
-      if (line.clients.remove(client)) {
+      if (line.clients.remove(client) != null) {
         List<Held> own = line.held.stream().filter(entry -> entry.send.client() == client).toList();
         line.held.removeIf(entry -> entry.send.client() == client);
-        line.weight -= own.stream().mapToInt(Held::weight).sum();
+
         // The next poll works out afresh what holds the others.
         line.firstExpiryUs = station.nowUs();
         own.forEach(entry -> refuse(entry.send, "this client left the group first"));
