@@ -169,8 +169,9 @@ final class Coordinator {
   }
 
   private boolean isLost(View view, BitSet unheard, Report summary) {
-    if (muster.isPending() || summary.found().intersects(unheard)) {
-      return agenda.due(unheardSinceUs + Promised.SPLIT_US / 2);
+    if ((muster.isPending() || summary.found().intersects(unheard))
+        && !agenda.due(unheardSinceUs + Promised.SPLIT_US / 2)) {
+      return false;
     }
     // A root that lacks the sequencer has looked for it in vain, whoever had the verdict.
     if (alarms.nameAnyOf(unheard) || unheard.get(view.sequencer())) {
