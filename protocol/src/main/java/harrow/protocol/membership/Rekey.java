@@ -52,6 +52,9 @@ final class Rekey {
     /** Whether to put off the answer, as for someone who is about to attach. */
     boolean awaitsArrivals();
 
+    /** Whether the way to the root may be gone. */
+    boolean doubtsItsWay();
+
     void onInstalled(Views.Succession succession);
   }
 
@@ -74,6 +77,7 @@ final class Rekey {
 
   /** V15: a call beyond these waits a moment, in which the next of a flood takes its place. */
   private final TokenBucket calls = new TokenBucket(32, CALLS_A_SECOND);
+  private boolean calledAgain;
 
   /** Calls can come again by a slower branch, and a second answer would put a second leaf in. */
   private final ArrayDeque<Long> taken = new ArrayDeque<>();
@@ -114,7 +118,7 @@ final class Rekey {
   private void onCall(Link from, Call call) {
     boolean fresh = !taken.contains(call.attempt()) && call.depth() < Place.MAX_DEPTH;
     // A backup that calls has had its verdict, so we need not wait for ours.
-    if (fresh && tree.isBackup(from) && !tree.isSure()) {
+    if (fresh && tree.isBackup(from) && host.doubtsItsWay()) {
       tree.promote();
     }
     if (fresh && tree.isParent(from)) {
@@ -129,7 +133,7 @@ final class Rekey {
 
   /** It answers by another branch, so what it last reported here will soon be out of date. */
   private void onDecline(RollCall current, Link from) {
-    current.excuse(from);
+    current.onDecline(from);
     if (tree.child(from) instanceof Tree.Child child) {
       child.report = null;
     }
@@ -151,6 +155,7 @@ final class Rekey {
       view.resume();
     }
     calledAs = station.contact();
+    calledAgain = false;
     taken.add(call.attempt());
     if (taken.size() > ATTEMPTS_REMEMBERED) {
       taken.remove();
@@ -217,6 +222,11 @@ final class Rekey {
       abandonRollCall();
     } else if (phase instanceof Collecting(Attempt attempt)
         && current.isReadyToAnswer(host.awaitsArrivals())) {
+      if (caller == null && !calledAgain && leavesOutAChild(current)) {
+        call(current.cause());
+        calledAgain = true;
+        return;
+      }
       Member me = host.me(calledAs);
       drain();
       if (caller == null) {
@@ -227,6 +237,17 @@ final class Rekey {
         phase = new Answered(attempt, me);
       }
     }
+  }
+
+  /**
+   * V5. A member declines if it is moving, or took the call from a parent that then left. It is
+   * alive, so a view without it would cost it messages, and need another at once.
+   */
+  private boolean leavesOutAChild(RollCall current) {
+    return views.current() instanceof View view
+        && current
+            .declinedInVain()
+            .anyMatch(link -> view.lists(link) && !link.isSuspect() && !link.isDown());
   }
 
   /** V7: a further call waits for this, or calls in quick succession could starve every fetch. */
@@ -326,6 +347,18 @@ final class Rekey {
   long newWeight() {
     return (rollCall() instanceof RollCall current ? current.newWeight() : 0)
         + (coming() == null ? 0 : comingWeight);
+  }
+
+  /**
+   * Throws a leaver's attempt away. It does not decline, or its caller would go on before it heard
+   * of the leave, and so without looking for those who hung from the leaver.
+   */
+  void quit() {
+    if (rollCall() instanceof RollCall current) {
+      current.erase();
+    }
+    abandonFlush();
+    phase = new Idle();
   }
 
   /** Throws the attempt away, secrets and all. The old view stays ended. */

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One member's part in one attempt at a view: call down, answer up, install down (V1 to V6). */
@@ -68,6 +69,7 @@ final class RollCall {
   private final Tally tally = new Tally();
   private final Set<Link> awaited = new LinkedHashSet<>();
   private final Set<Link> uncalled = new LinkedHashSet<>();
+  private final Set<Link> declined = new HashSet<>();
   private final Set<Link> left = new HashSet<>();
   private final List<Branch> branches = new ArrayList<>();
   private final long startUs;
@@ -124,6 +126,16 @@ final class RollCall {
   /** Stops waiting for a child. One that has answered stays in: it can compute the key (V4). */
   void excuse(Link child) {
     awaited.remove(child);
+  }
+
+  void onDecline(Link child) {
+    excuse(child);
+    declined.add(child);
+  }
+
+  /** The children that have declined, and have not answered by another branch either. */
+  Stream<Link> declinedInVain() {
+    return declined.stream().filter(child -> !tally.includes(child.name()));
   }
 
   /** V14: a child that has left stays in the key, but is not given the steps that lead to it. */

@@ -196,11 +196,11 @@ final class Seat implements Rekey.Host {
     noteIfFoldedIn(link);
     if (view != null && view.lists(link) && (tree.isParent(link) || tree.child(link) != null)) {
       BitSet lost = view.followers().coveredBy(link);
-      lost.set(view.roster().indexOf(link.name()));
       boolean parent = tree.isParent(link);
       if (!parent && view == views.current()) {
         muster.miss(link, lost);
       }
+      lost.set(view.roster().indexOf(link.name()));
       cut(link);
       raise(new Alarm(group, view.id(), lost));
       if (parent) {
@@ -305,6 +305,11 @@ final class Seat implements Rekey.Host {
     return leaving
         || offers.awaitsGuests()
         || (tree.isRoot() ? muster.isPending() : muster.awaitsNeighbours());
+  }
+
+  @Override
+  public boolean doubtsItsWay() {
+    return !tree.isSure() || (tree.parentLink() instanceof Link parent && offers.isInDoubt(parent));
   }
 
   @Override
@@ -462,7 +467,7 @@ final class Seat implements Rekey.Host {
 
   /** Gives up the seat, and returns those who must be told. */
   List<Link> vacate() {
-    rekey.abandon();
+    rekey.quit();
     unlisted.close();
     Set<Link> told = new LinkedHashSet<>(tree.neighbours());
     told.addAll(farewells.unanswered());

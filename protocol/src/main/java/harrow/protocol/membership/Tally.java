@@ -34,6 +34,12 @@ final class Tally {
     size += members.size();
   }
 
+  boolean includes(String name) {
+    return byView.values().stream()
+        .flatMap(count -> count.members.stream())
+        .anyMatch(member -> member.name().equals(name));
+  }
+
   int size() {
     return size;
   }

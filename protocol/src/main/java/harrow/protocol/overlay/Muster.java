@@ -65,11 +65,19 @@ public final class Muster {
     standDown();
   }
 
-  /** The child that spoke for the members at these places is suspect, or gone. */
+  /**
+   * The child that spoke for the members at these places is suspect, or gone. A far one that has
+   * yet to speak for anybody in this view stands for its site.
+   */
   public void miss(Link child, BitSet places) {
     lost.or(places);
     troubleUs = agenda.nowUs();
     int place = roster.indexOf(child.name());
+    if (place >= 0 && child.isFar() && places.isEmpty()) {
+      lost.or(placesInSite(roster.get(place)));
+    } else if (place >= 0) {
+      lost.set(place);
+    }
     if (place >= 0 && child.isFar() && !passedOn.get(place) && !absent.get(place)) {
       passedOn.set(place);
       askChildren(place, child);
@@ -138,7 +146,7 @@ public final class Muster {
       wanted.or(lost);
       wanted.or(asked);
       if (gathersSite) {
-        wanted.or(placesInSite(shape));
+        wanted.or(placesInSite(shape.me()));
       }
     }
     wanted.andNot(accounted);
@@ -150,10 +158,10 @@ public final class Muster {
     }
   }
 
-  private BitSet placesInSite(Shape current) {
+  private BitSet placesInSite(Member member) {
     BitSet places = new BitSet();
     for (int place = 0; place < roster.size(); place++) {
-      places.set(place, Rank.sameSite(roster.get(place).rank(), current.me().rank()));
+      places.set(place, Rank.sameSite(roster.get(place).rank(), member.rank()));
     }
     return places;
   }
@@ -216,6 +224,6 @@ public final class Muster {
 
   /** Below the root: whether a member of this site is on its way here. */
   public boolean awaitsNeighbours() {
-    return shape != null && !found.isEmpty() && found.intersects(placesInSite(shape));
+    return shape != null && !found.isEmpty() && found.intersects(placesInSite(shape.me()));
   }
 }

@@ -41,6 +41,10 @@ public final class Offers {
   /** Those that we have invited to hang from us, and until when each is waited for. */
   private final Map<Link, Long> guests = new LinkedHashMap<>();
 
+  /** The doubt outlasts the invitation, which is gone once it has been taken up. */
+  private @Nullable Link doubted;
+
+  private long doubtedUs;
   private long checkedUs = LONG_AGO;
 
   private long passedUpUs = LONG_AGO;
@@ -218,16 +222,20 @@ public final class Offers {
   }
 
   /** Whether the parent is suspect, or has let one probe go by since another member missed it. */
-  boolean isInDoubt(Link parent) {
+  public boolean isInDoubt(Link parent) {
     for (Offer offer : byLink.values()) {
       if (offer.invites()
           && offer.root() >= tree.place().root()
           && !parent.hasAnswered(offer.atUs())
           && agenda.due(parent.answerDueUs(offer.atUs(), tree.roundTripUs()))) {
-        return true;
+        doubted = parent;
+        doubtedUs = offer.atUs();
       }
     }
-    return parent.isSuspect();
+    if (doubted != tree.parentLink() || (doubted != null && doubted.hasAnswered(doubtedUs))) {
+      doubted = null;
+    }
+    return parent == doubted || parent.isSuspect();
   }
 
   /** Those that could replace a parent just now. */

@@ -1,0 +1,105 @@
+package harrow.security.mesh;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Event;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.TreeFrame.Attach;
+import harrow.protocol.frame.TreeFrame.Detach;
+import harrow.protocol.frame.TreeFrame.Hello;
+import harrow.protocol.frame.TreeFrame.Place;
+import harrow.protocol.frame.TreeFrame.Report;
+import harrow.testing.OpenBug;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** B62: a member that can be reached throughout is in every view of its side. */
+class NobodyLeftOutTest {
+  private static final int EACH = 4;
+
+  /** The root has gone, and another head says so before this one has noticed. */
+  @Test
+  void anInvitedMemberStaysWithItsInviter() {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    List<Host> hosts = mesh.sites(3, 1, 20 * SECOND);
+    Host inviter = hosts.get(1);
+    Host invited = hosts.get(2);
+    List<Frame> heard = new ArrayList<>();
+    new Implant(inviter).record(heard, _ -> true);
+
+    hosts.getFirst().freeze(true);
+    new Implant(invited)
+        .hear(inviter, new Hello(GROUP, new Place(List.of(inviter.rank()), false), true));
+    mesh.awaitView(5 * SECOND, List.of(inviter, invited));
+
+    assertThat(heard).contains(new Attach(GROUP)).doesNotContain(new Detach(GROUP));
+  }
+
+  /** One leave begins a roll call, and a head's own comes that much later. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 20, 30, 40, 50, 60, 70})
+  void aHeadLeavesDuringARollCall(int laterMs) {
+    Mesh mesh = new Mesh(1, 10 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(3, EACH, 10 * SECOND));
+    Host head = hosts.remove(EACH);
+    hosts.forEach(Host::forgetEvents);
+
+    hosts.remove(1).leave(GROUP);
+    mesh.runFor(laterMs * MS);
+    head.leave(GROUP);
+
+    assertInEveryView(mesh, hosts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 50, 100, 150, 200, 280})
+  void aHeadCrashesBeforeItsFirstReport(int delayMs) {
+    Mesh mesh = new Mesh(1, delayMs * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(3, EACH, 20 * SECOND));
+    Host head = hosts.get(EACH);
+    new Implant(hosts.getFirst())
+        .tamper((from, frame) ->
+            from.equals(head.name()) && frame instanceof Report ? List.of() : List.of(frame));
+    hosts.remove(1).leave(GROUP);
+    mesh.awaitView(5 * SECOND, hosts);
+    mesh.runFor(SECOND);
+    hosts.forEach(Host::forgetEvents);
+
+    head.freeze(true);
+    hosts.remove(head);
+    hosts.getFirst().send(GROUP, "so that the root notices first");
+
+    assertInEveryView(mesh, hosts);
+  }
+
+  /** Its site still hears it, and takes no invitation that would add a far link to the tree. */
+  @Test
+  @OpenBug(id = "B62", failsWith = "could not find the following element")
+  void aHeadIsCutOffFromAllButItsSite() {
+    Mesh mesh = new Mesh(1, 10 * MS);
+    List<Host> hosts = mesh.sites(3, EACH, 10 * SECOND);
+    List<Host> site = hosts.subList(EACH, 2 * EACH);
+    hosts.forEach(Host::forgetEvents);
+
+    hosts.stream()
+        .filter(host -> !site.contains(host))
+        .forEach(host -> mesh.sever(host, site.getFirst()));
+
+    assertInEveryView(mesh, hosts);
+  }
+
+  private static void assertInEveryView(Mesh mesh, List<Host> stayers) {
+    mesh.runFor(5 * SECOND);
+    mesh.awaitView(0, stayers);
+    for (Event.View view : stayers.getFirst().all(Event.View.class)) {
+      assertThat(view.members().stream().map(label -> label.split("/")[0]))
+          .containsAll(stayers.stream().map(Host::name).toList());
+    }
+  }
+}
