@@ -133,7 +133,7 @@ public final class Codec {
       case 19 -> Install.read(in.text(), in);
       case 20 -> new Fetch(in.text(), in.id(), in.id(), in.number());
       case 21 -> Tail.read(in.text(), in);
-      case 22 -> new Gone(in.text(), in.id(), in.id());
+      case 22 -> new Gone(in.text(), in.id(), in.id(), in.bits(Roster.MAX_MEMBERS));
       case 23 -> new Released(in.text(), in.id(), in.bits(Roster.MAX_MEMBERS));
       case 24 -> new Check(in.text());
       case 25 -> Shared.read(in);

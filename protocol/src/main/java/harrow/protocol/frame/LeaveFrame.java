@@ -11,11 +11,20 @@ public sealed interface LeaveFrame extends Frame.ForGroup {
     return Urgency.URGENT;
   }
 
-  /** This incarnation of the sender has left, and that was its last view. */
-  record Gone(String group, long incarnation, long view) implements LeaveFrame {
+  /**
+   * This incarnation of the sender has left, and that was its last view.
+   *
+   * @param others members of that view who have left too, and whose nodes may since have stopped
+   */
+  record Gone(String group, long incarnation, long view, BitSet others) implements LeaveFrame {
+    /** Of one that knows of no other. */
+    public Gone(String group, long incarnation, long view) {
+      this(group, incarnation, view, new BitSet());
+    }
+
     @Override
     public void write(Writer out) {
-      out.id(incarnation).id(view);
+      out.id(incarnation).id(view).bits(others);
     }
   }
 

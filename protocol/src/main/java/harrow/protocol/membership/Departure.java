@@ -27,6 +27,7 @@ final class Departure {
   private final Gone gone;
   private final BitSet unconfirmed;
   private final BitSet unasked;
+  private final BitSet departed;
 
   /** Those who have been told, and are expected to answer once they have a view without us. */
   private final Set<Link> carriers = new LinkedHashSet<>();
@@ -45,6 +46,7 @@ final class Departure {
     unconfirmed = roster.everyone();
     unconfirmed.clear(last.me());
     unasked = (BitSet) unconfirmed.clone();
+    this.departed = (BitSet) departed.clone();
     unconfirmed.andNot(departed);
     for (Link link : neighbours) {
       ask(link);
@@ -63,6 +65,11 @@ final class Departure {
         && frame instanceof Gone other
         && other.incarnation() == roster.get(index).incarnation()) {
       onStopped(from, index);
+      departed.set(index);
+      if (other.view() == gone.view()) {
+        departed.or(other.others().get(0, roster.size()));
+        unconfirmed.andNot(departed);
+      }
       if (unasked.get(index)) {
         ask(from);
       }
@@ -78,6 +85,15 @@ final class Departure {
       askUs = agenda.nowUs();
     }
     carriers.remove(member);
+  }
+
+  /** Our word may have been lost with it, as when that member's node has restarted. */
+  void onReset(Link link) {
+    int index = roster.indexOf(link.name());
+    if (index >= 0 && !link.isDown()) {
+      unasked.set(index);
+      carriers.remove(link);
+    }
   }
 
   /** Returns whether the leave is confirmed. */
@@ -104,7 +120,7 @@ final class Departure {
     if (index >= 0) {
       unasked.clear(index);
     }
-    gone.sendTo(link);
+    new Gone(gone.group(), gone.incarnation(), gone.view(), departed).sendTo(link);
     if (index >= 0 && unconfirmed.get(index)) {
       carriers.add(link);
     }

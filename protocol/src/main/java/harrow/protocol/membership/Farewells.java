@@ -52,6 +52,13 @@ final class Farewells {
       leavers.or(more.get(0, roster.size()));
     }
 
+    boolean lists(Link peer) {
+      int place = roster.indexOf(peer.name());
+      return place >= 0
+          && peer.credential() instanceof Credential proved
+          && roster.get(place).isProvedBy(proved, peer.run());
+    }
+
     List<Member> departed() {
       return roster.select(leavers);
     }
@@ -71,22 +78,27 @@ final class Farewells {
       }
     }
     leavers.put(from, gone);
+    onWordOfLeavers(from, gone.view(), gone.others());
     review();
   }
 
-  /** A child says who has left, perhaps of a view that has ended here or is yet to be installed. */
   void onReport(Link from, Report report) {
+    onWordOfLeavers(from, report.view(), report.departed());
+  }
+
+  /** It may be about a view that has ended here, or is yet to be installed. */
+  private void onWordOfLeavers(Link from, long about, BitSet departed) {
     View view = views.current();
-    if (view == null || report.departed().isEmpty() || !view.lists(from)) {
+    if (view == null || departed.isEmpty()) {
       return;
     }
-    Past past = recent.get(report.view());
-    if (report.view() == view.id()) {
-      views.noteDeparted(report.departed());
-    } else if (past != null) {
-      past.note(report.departed());
-      if (past.roster.indexOf(view.roster().get(view.placeOf(from))) >= 0) {
-        past.stopped.or(report.departed());
+    Past past = recent.get(about);
+    if (about == view.id() && view.lists(from)) {
+      views.noteDeparted(departed);
+    } else if (past != null && (view.lists(from) || past.lists(from))) {
+      past.note(departed);
+      if (past.lists(from)) {
+        past.stopped.or(departed);
       }
       endIfListed(past, view);
     }

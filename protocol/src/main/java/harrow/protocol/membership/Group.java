@@ -115,6 +115,8 @@ public final class Group {
     if (departure == null) {
       observe(view -> observer.onReset(view, link));
       seat.onReset(link);
+    } else {
+      departure.onReset(link);
     }
   }
 

@@ -128,7 +128,7 @@ public final class ParentSelector {
     boolean backed = backup != null && !backup.link.isSuspect();
     Tree.Edge held = backed || parent == null || offers.isInDoubt(parent.link) ? backup : parent;
     Offer taken = held == null || held.link.isSuspect() ? null : held.asOffer();
-    search.poll(candidates(taken));
+    search.poll(candidates(taken), this::askIfPresent);
     List<Offer> all = new ArrayList<>(offers.usable());
     for (Sweep.Target target : search.targets()) {
       if (target.hasAnswered() && target.link.mayJoin(tree.group()) && !offers.has(target.link)) {
@@ -151,6 +151,16 @@ public final class ParentSelector {
       moveToBackup(parent);
     } else if (parent == null && !search.isPending(tree.roundTripUs())) {
       tree.endSearch();
+    }
+  }
+
+  /**
+   * Where one has left, others may have, and their nodes still answer probes. Greeted, they all say
+   * that they are absent in the same round trip.
+   */
+  private void askIfPresent(Link link) {
+    if (!ruledOut.isEmpty() && link.isFar()) {
+      offers.greet(link);
     }
   }
 

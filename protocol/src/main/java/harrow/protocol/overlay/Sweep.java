@@ -7,12 +7,14 @@ import static harrow.protocol.station.Agenda.TICK_US;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Rank;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Probes a list of members from the front, in waves that double, and tells who has answered. It is
@@ -40,6 +42,9 @@ final class Sweep {
     final long sinceUs;
     private int tries;
 
+    /** It is waited for as long as this one is. */
+    private Target timedBy = this;
+
     /** When the sweep's owner acted on its answer. */
     long foundUs = NEVER;
 
@@ -56,7 +61,7 @@ final class Sweep {
 
   private final Agenda agenda;
   private final Links links;
-  private final Map<Member, Target> tried = new HashMap<>();
+  private final Map<Member, Target> tried = new LinkedHashMap<>();
   private final List<Target> targets = new ArrayList<>();
   private int reach;
   private long wavedUs = LONG_AGO;
@@ -79,6 +84,11 @@ final class Sweep {
 
   /** The list may change from one poll to the next. */
   void poll(List<Member> wanted) {
+    poll(wanted, _ -> {});
+  }
+
+  /** The same, with something more to do when a member is first tried. */
+  void poll(List<Member> wanted, Consumer<Link> onFirstTry) {
     if (reach < wanted.size() && agenda.due(wavedUs + WAVE_US)) {
       wavedUs = agenda.nowUs();
       reach = Math.max(FIRST_WAVE, 2 * reach);
@@ -87,9 +97,11 @@ final class Sweep {
     complete = reach >= wanted.size();
     targets.clear();
     for (Member member : wanted.subList(0, Math.min(reach, wanted.size()))) {
-      Target target =
-          tried.computeIfAbsent(
-              member, _ -> new Target(member, links.to(member.contact()), agenda.nowUs()));
+      Target target = tried.get(member);
+      if (target == null) {
+        target = begin(member);
+        onFirstTry.accept(target.link);
+      }
       targets.add(target);
       if (!target.hasAnswered()
           && target.tries < TRIES
@@ -99,6 +111,23 @@ final class Sweep {
         agenda.soon();
       }
     }
+  }
+
+  /** A silent site is not waited for again for each of its members in turn. */
+  private Target begin(Member member) {
+    Target target = new Target(member, links.to(member.contact()), agenda.nowUs());
+    if (!links.isSiteBroken() && target.link.isFar()) {
+      List<Target> mates =
+          tried.values().stream()
+              .filter(other -> Rank.sameSite(other.member.rank(), member.rank()))
+              .toList();
+      if (mates.stream().noneMatch(mate -> mate.link.hasAnswered(mate.sinceUs))) {
+        // The first may only have crashed, so it is the second that stands for the site.
+        target.timedBy = mates.size() < 2 ? target : mates.get(1);
+      }
+    }
+    tried.put(member, target);
+    return target;
   }
 
   /** Those of the last poll that have been reached so far. */
@@ -113,9 +142,10 @@ final class Sweep {
    */
   boolean isPending(long roundTripUs) {
     for (Target target : targets) {
-      if (!target.hasAnswered() && !target.link.isDown()) {
-        long dueUs = target.link.answerDueUs(target.sinceUs, roundTripUs);
-        if (!agenda.due(Math.min(dueUs, target.sinceUs + Promised.DEEPEST_QUEUE_US))) {
+      Target timed = target.timedBy.hasAnswered() ? target : target.timedBy;
+      if (!target.hasAnswered() && !timed.link.isDown()) {
+        long dueUs = timed.link.answerDueUs(timed.sinceUs, roundTripUs);
+        if (!agenda.due(Math.min(dueUs, timed.sinceUs + Promised.DEEPEST_QUEUE_US))) {
           agenda.wakeAt(agenda.nowUs() + WAVE_US);
           return true;
         }

@@ -1,0 +1,60 @@
+package harrow.protocol.overlay;
+
+import static harrow.protocol.station.Agenda.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.Entropy;
+import harrow.protocol.api.Address;
+import harrow.protocol.link.Link;
+import harrow.protocol.network.Endpoint;
+import harrow.protocol.network.Network;
+import harrow.protocol.roster.Incarnation;
+import harrow.protocol.roster.Member;
+import harrow.protocol.station.Contact;
+import harrow.protocol.wire.Reader;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** B64: as links to a silent site are given up, its next members move up the list. */
+class SweepTest {
+  private static final long ROUND_TRIP_US = 600 * MS;
+
+  private final Entropy entropy = Entropy.seeded(1);
+  private final Network network = new Network(1, new Network.Weather(MS, 0, 0, 0));
+  private final Endpoint end =
+      new Endpoint(
+          network,
+          CertificateAuthority.create(entropy).issue("n0", List.of("*"), entropy),
+          contact(0, "base"),
+          contact(9, "base"),
+          1) {
+        @Override
+        public void onFrame(Link from, Reader bytes) {}
+
+        @Override
+        public byte[] preamble(Link to) {
+          return new byte[1];
+        }
+      };
+  private final Sweep sweep = new Sweep(end.station.agenda, end.links);
+
+  @Test
+  void theSiteIsWaitedForTwiceAtMost() {
+    assertThat(isAwaited(1, "valley")).isTrue();
+    assertThat(isAwaited(2, "valley")).isTrue();
+    assertThat(isAwaited(3, "valley")).isFalse();
+    assertThat(isAwaited(4, "ridge")).isTrue();
+  }
+
+  private boolean isAwaited(int number, String site) {
+    network.run(2 * ROUND_TRIP_US);
+    end.station.agenda.moveTo(network.nowUs());
+    sweep.poll(List.of(new Member("ops", contact(number, site), new Incarnation(1, 0), 0, false)));
+    return sweep.isPending(ROUND_TRIP_US);
+  }
+
+  private static Contact contact(int number, String site) {
+    return new Contact("n" + number, site, Address.v4(number + 1, 7400));
+  }
+}

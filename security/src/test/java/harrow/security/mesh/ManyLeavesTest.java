@@ -1,0 +1,71 @@
+package harrow.security.mesh;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Event;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** B64: members leave together, on a network without a fault. */
+class ManyLeavesTest {
+  /** Each would cost a round trip, since its node still answers probes. */
+  @Test
+  void orphansDoNotTryTheLeaversInTurn() {
+    Mesh mesh = new Mesh(1, 280 * MS);
+    List<Host> hosts = mesh.sites(3, 9, 30 * SECOND);
+    List<Host> stayers = hosts.subList(8, hosts.size());
+
+    hosts.subList(0, 8).forEach(host -> host.leave(GROUP));
+
+    mesh.awaitView(5 * SECOND, stayers);
+  }
+
+  @Test
+  void aLeaverAsksAgainWhenTheOtherHasRestarted() {
+    Mesh mesh = new Mesh(1);
+    List<Host> hosts = mesh.group("ana", "bo");
+    Host leaver = hosts.getLast();
+    mesh.runFor(SECOND);
+
+    hosts.getFirst().restart(hosts.getFirst().disk());
+    leaver.leave(GROUP);
+    mesh.await(6 * SECOND, "the leave ends", () -> !leaver.isIn(GROUP));
+
+    assertThat(leaver.all(Event.Left.class)).map(Event.Left::confirmed).containsExactly(true);
+  }
+
+  /** Twenty of forty leave, 20 ms apart, and each node stops once its leave has ended. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void allAreConfirmedThoughTheirNodesStop(int seed) {
+    Mesh mesh = new Mesh(8, 40 * MS);
+    List<Host> hosts = mesh.sites(8, 5, 8 * SECOND);
+    List<Host> leavers =
+        new ArrayList<>(IntStream.range(0, 20).mapToObj(i -> hosts.get(2 * i)).toList());
+    Collections.shuffle(leavers, new Random(seed));
+
+    for (int ms = 0; ms < 6000; ms++) {
+      if (ms % 20 == 0 && ms / 20 < leavers.size()) {
+        leavers.get(ms / 20).leave(GROUP);
+      }
+      mesh.runFor(MS);
+      leavers.forEach(host -> host.freeze(!host.isIn(GROUP)));
+    }
+
+    assertThat(
+            leavers.stream()
+                .filter(host -> !host.all(Event.Left.class).getFirst().confirmed())
+                .count())
+        .as("leaves that ended unconfirmed")
+        .isZero();
+  }
+}
