@@ -1,6 +1,7 @@
 package harrow.protocol.link;
 
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The sending half of one lane: cuts frames into chunks, and repairs their loss (L3). */
@@ -19,6 +20,7 @@ final class Outbound {
     final Urgency urgency;
     long sentUs;
     boolean inLargePacket;
+    boolean repeated;
     private boolean held;
     private boolean lost;
 
@@ -158,6 +160,10 @@ final class Outbound {
     while (!inFlight.isEmpty() && inFlight.element().held) {
       inFlight.remove();
     }
+  }
+
+  void forEachOpen(Consumer<Sent> visit) {
+    inFlight.stream().filter(Sent::isOpen).forEach(visit);
   }
 
   /** The oldest chunk of which the peer has yet to say whether it arrived. */

@@ -24,6 +24,7 @@ final class Sender {
   enum Need {
     EXPRESS,
     CONTROL,
+    REPEATS,
     PROBE,
     MESSAGES,
     COPIES,
@@ -91,6 +92,9 @@ final class Sender {
     if (stream.hasNotes() && agenda.due(notesUs + path.gapUs())) {
       releaseNotes(stream);
     }
+    if (!control && stream.repeats.due(agenda) != null) {
+      return Need.REPEATS;
+    }
     if (!control && !stream.messagesOut.isReady(window)) {
       return hasCopies(stream) && agenda.due(packetUs + TICK_US) ? Need.COPIES : Need.NOTHING;
     }
@@ -156,6 +160,10 @@ final class Sender {
     begin(stream, overdue, false);
     fill(stream, stream.expressOut, limit);
     fill(stream, stream.controlOut, limit);
+    while (stream.repeats.due(agenda) instanceof Outbound.Sent repeat
+        && repeat.chunk.length() <= room(limit)) {
+      pack(stream, repeat);
+    }
     fill(stream, stream.messagesOut, limit);
     while (hasCopies(stream)
         && stream.copies.element().sentUs < agenda.nowUs()
@@ -185,7 +193,10 @@ final class Sender {
       }
       station.counters.add(Counter.RETRANSMISSIONS, repair ? 1 : 0);
       pack(stream, sent);
-      if (deservesCopy(sent)) {
+      if (deservesRepeats(stream, sent)) {
+        // The lane is in order, so whatever is lost ahead of it holds it up too.
+        lane.forEachOpen(open -> stream.repeats.add(open, agenda.nowUs()));
+      } else if (deservesCopy(sent)) {
         if (sent.urgency == Urgency.MESSAGES) {
           stream.copies.addLast(sent);
         } else {
@@ -193,6 +204,13 @@ final class Sender {
         }
       }
     }
+  }
+
+  private boolean deservesRepeats(Stream stream, Outbound.Sent sent) {
+    return sent.urgency == Urgency.URGENT
+        && path.estimator().minRttUs() > Repeats.LONG_RTT_US
+        && uplink.isLossy(agenda.nowUs())
+        && stream.controlOut.inFlightBytes() + stream.controlOut.queuedBytes() <= Repeats.MAX_BYTES;
   }
 
   /** L4: a second copy costs less than the round trip that it saves, if the budget has room. */

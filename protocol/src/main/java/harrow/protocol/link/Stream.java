@@ -25,6 +25,8 @@ final class Stream {
   /** Chunks that would be worth sending a second time, before any loss is known. */
   final ArrayDeque<Outbound.Sent> copies = new ArrayDeque<>(0);
 
+  final Repeats repeats = new Repeats();
+
   private final Inbound expressIn = new Inbound(true);
   private final Inbound controlIn = new Inbound(true);
   private final Inbound messagesIn = new Inbound(false);
