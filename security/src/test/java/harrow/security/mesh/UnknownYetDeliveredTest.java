@@ -1,0 +1,64 @@
+package harrow.security.mesh;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Result;
+import harrow.protocol.frame.RollCallFrame.Install;
+import harrow.protocol.frame.StreamFrame.Ordered;
+import harrow.testing.OpenBug;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A member answers a roll call with the sender, never has its install, and goes to another side.
+ */
+class UnknownYetDeliveredTest {
+  private final Mesh mesh = new Mesh(1);
+  private final List<Host> hosts = mesh.group("ana", "bo", "cy");
+  private final Host sequencer = hosts.get(0);
+  private final Host sender = hosts.get(1);
+  private final Host named = hosts.get(2);
+
+  @Test
+  void itNeverInstallsTheViewWhoseTransitionalSetNamesIt() {
+    Event.View sendersView = play();
+
+    assertThat(named.all(Event.View.class))
+        .map(Event.View::view)
+        .doesNotContain(sendersView.view());
+  }
+
+  @Test
+  @OpenBug(id = "B19", failsWith = "named in moved_with")
+  void itDoesNotDeliverTheMessage() {
+    play();
+
+    assertThat(named.heard()).as("delivered by one that is named in moved_with").isEmpty();
+  }
+
+  private Event.View play() {
+    mesh.runFor(SECOND);
+    Implant inNamed = new Implant(named);
+    inNamed.tamper((_, frame) ->
+        frame instanceof Ordered || frame instanceof Install ? List.of() : List.of(frame));
+    new Implant(sender).tamper((_, frame) -> frame instanceof Ordered ? List.of() : List.of(frame));
+    sender.send(GROUP, "evacuate");
+    mesh.runFor(50 * MS);
+    sequencer.freeze(true);
+    mesh.await(5 * SECOND, "an outcome", () -> !sender.results().isEmpty());
+    Event.View sendersView = sender.all(Event.View.class).getLast();
+    assertThat(sender.results()).singleElement().isInstanceOf(Result.Unknown.class);
+    assertThat(sendersView.movedWith()).anyMatch(label -> label.startsWith(named + "/"));
+
+    mesh.runFor(50 * MS);
+    mesh.split(List.of(sender));
+    inNamed.tamper((_, frame) -> List.of(frame));
+    sequencer.freeze(false);
+    mesh.awaitView(10 * SECOND, List.of(sequencer, named));
+    return sendersView;
+  }
+}
