@@ -52,6 +52,11 @@ final class Farewells {
       leavers.or(more.get(0, roster.size()));
     }
 
+    /** Whoever may still send in a later view may send to a leaver that had answered for it. */
+    void doubt(List<Member> members) {
+      stopped.andNot(roster.placesOf(members));
+    }
+
     boolean lists(Link peer) {
       int place = roster.indexOf(peer.name());
       return place >= 0
@@ -132,6 +137,10 @@ final class Farewells {
     if (old != null) {
       Past past = new Past(old.roster(), succession.stopped(), new BitSet());
       past.note(succession.departed());
+      BitSet leftBehind = old.roster().everyone();
+      leftBehind.andNot(past.stopped);
+      List<Member> doubtful = old.roster().select(leftBehind);
+      recent.values().forEach(earlier -> earlier.doubt(doubtful));
       recent.put(old.id(), past);
       if (recent.size() > VIEWS_REMEMBERED) {
         recent.pollFirstEntry();

@@ -77,6 +77,7 @@ final class Rekey {
 
   /** V15: a call beyond these waits a moment, in which the next of a flood takes its place. */
   private final TokenBucket calls = new TokenBucket(32, CALLS_A_SECOND);
+
   private boolean calledAgain;
 
   /** Calls can come again by a slower branch, and a second answer would put a second leaf in. */

@@ -9,6 +9,7 @@ import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame.Call;
+import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.TreeFrame.Absent;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +73,31 @@ class ConfirmedLeaveTest {
     assertTrueEnding(mesh, leaver, sender, lastView);
   }
 
+  /** The leaver answered for a later view, which the sender has installed and is cut off in. */
+  @Test
+  void norDoesHavingLeftItForAnotherThatListsTheLeaver() {
+    Mesh mesh = new Mesh(1);
+    List<Host> hosts = mesh.group("ana", "bo", "cy", "di");
+    Host leaver = hosts.get(1);
+    Host sender = hosts.get(2);
+    mesh.runFor(SECOND);
+    new Implant(leaver).tamper((_, frame) -> frame instanceof Install ? List.of() : List.of(frame));
+    hosts.getLast().leave(GROUP);
+    mesh.await(
+        SECOND,
+        "a view of three",
+        () -> sender.view(GROUP) instanceof Event.View view && view.members().size() == 3);
+    String laterView = sender.view(GROUP).view();
+
+    sender.freeze(true);
+    leaver.leave(GROUP);
+    mesh.await(6 * SECOND, "the leave ends", () -> !leaver.isIn(GROUP));
+    mesh.split(List.of(sender));
+    sender.freeze(false);
+
+    assertTrueEnding(mesh, leaver, sender, laterView);
+  }
+
   private static void assertTrueEnding(Mesh mesh, Host leaver, Host sender, String lastView) {
     mesh.await(6 * SECOND, "the leave ends", () -> !leaver.isIn(GROUP));
     boolean confirmed = leaver.all(Event.Left.class).getFirst().confirmed();
@@ -79,7 +105,8 @@ class ConfirmedLeaveTest {
     sender.send(GROUP, "not for the leaver");
 
     assertThat(confirmed && stillThere && sender.count(Counter.MESSAGES_SENT) > 0)
-        .as("the leave was confirmed, and then a message was sealed in the leaver's last view")
+        .as(
+            "the leave was confirmed, and then a message was sealed in a view that lists the leaver")
         .isFalse();
   }
 }
