@@ -1,12 +1,8 @@
 package harrow.protocol.frame;
 
-import static harrow.protocol.wire.MalformedException.require;
-
 import harrow.protocol.roster.Roster;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,29 +12,28 @@ import java.util.Set;
  * stays true for ever, so a replay gains nothing.
  *
  * @param subject which view it is about, and on what occasion
- * @param places members that will never send in that view again
- * @param delivered how many of its messages all of those have delivered
- * @param departed members that have left it
+ * @param body the tag and the statement, which only those who can check the one take apart
  */
-public record Proof(long subject, BitSet places, long delivered, BitSet departed, byte[] tag) {
+public record Proof(long subject, byte[] body) {
   /**
-   * For those of one frame together, which must still fit (V15). Overflow is dropped, and whoever
+   * For those of one frame together, which is room for some 200. Overflow is dropped, and whoever
    * is then not proved counts as missing.
    */
-  public static final int MAX_BYTES = 64 << 10;
+  public static final int MAX_WEIGHT = 16 << 10;
+
+  /** Roughly what one costs in memory beyond its body. */
+  private static final int OVERHEAD_BYTES = 48;
 
   /** As many of them as one frame may carry. */
   public static List<Proof> bounded(List<Proof> proofs) {
-    List<Proof> kept = new ArrayList<>();
-    Writer out = new Writer(64);
-    for (Proof proof : proofs) {
-      proof.write(out);
-      if (out.size() > MAX_BYTES) {
+    int count = 0;
+    for (int weight = 0; count < proofs.size(); count++) {
+      weight += proofs.get(count).body.length + OVERHEAD_BYTES;
+      if (weight > MAX_WEIGHT) {
         break;
       }
-      kept.add(proof);
     }
-    return kept;
+    return List.copyOf(proofs.subList(0, count));
   }
 
   public static boolean anyIsAbout(List<Proof> proofs, long subject) {
@@ -64,20 +59,10 @@ public record Proof(long subject, BitSet places, long delivered, BitSet departed
   }
 
   void write(Writer out) {
-    out.id(subject).bits(places).number(delivered).bits(departed).blob(tag);
+    out.id(subject).blob(body);
   }
 
   static List<Proof> readAll(Reader in) {
-    int before = in.remaining();
-    int most = Roster.MAX_MEMBERS;
-    List<Proof> proofs =
-        in.list(
-            most,
-            each -> {
-              require(before - each.remaining() <= MAX_BYTES, "too many proofs");
-              return new Proof(
-                  each.id(), each.bits(most), each.number(), each.bits(most), each.blob());
-            });
-    return bounded(proofs);
+    return bounded(in.list(Roster.MAX_MEMBERS, each -> new Proof(each.id(), each.blob())));
   }
 }

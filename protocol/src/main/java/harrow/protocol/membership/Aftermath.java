@@ -96,8 +96,9 @@ final class Aftermath {
     } else {
       List<Proof> all = new ArrayList<>(proved);
       all.addAll(proofs);
-      proved = List.of(installs.sum(all));
-      end(proved.getFirst().places());
+      Testimony.Statement sum = installs.sum(all);
+      proved = List.of(installs.prove(sum));
+      end(sum.places());
     }
   }
 

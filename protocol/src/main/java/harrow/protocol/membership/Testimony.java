@@ -3,14 +3,27 @@ package harrow.protocol.membership;
 import harrow.protocol.frame.Proof;
 import harrow.protocol.keytree.Witness;
 import harrow.protocol.ordering.View;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.wire.MalformedException;
+import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Makes, checks and sums the proofs on one subject, at a member of the view in question (V17). */
 record Testimony(long subject, Witness witness) {
   private static final String KIND = "proof";
+
+  /**
+   * What a proof says.
+   *
+   * @param places members that will never send in the view again
+   * @param delivered how many of its messages all of those have delivered
+   * @param departed members that have left it
+   */
+  record Statement(BitSet places, long delivered, BitSet departed) {}
 
   /** That members have answered a roll call from that view. */
   static Testimony ofAnswers(View view) {
@@ -26,22 +39,22 @@ record Testimony(long subject, Witness witness) {
   Proof by(int place, long delivered, BitSet departed) {
     BitSet one = new BitSet();
     one.set(place);
-    return prove(one, delivered, departed);
+    return prove(new Statement(one, delivered, departed));
   }
 
-  /** One proof for all the true ones on this subject. If there is none, it speaks for nobody. */
-  Proof sum(List<Proof> proofs) {
+  /** What the true ones on this subject add up to. If there is none, it speaks for nobody. */
+  Statement sum(List<Proof> proofs) {
     BitSet places = new BitSet();
     BitSet departed = new BitSet();
     long delivered = 0;
     for (Proof proof : proofs) {
-      if (proof.subject() == subject && !proof.places().isEmpty() && isTrue(proof)) {
-        delivered = places.isEmpty() ? proof.delivered() : Math.min(delivered, proof.delivered());
-        places.or(proof.places());
-        departed.or(proof.departed());
+      if (open(proof) instanceof Statement said && !said.places.isEmpty()) {
+        delivered = places.isEmpty() ? said.delivered : Math.min(delivered, said.delivered);
+        places.or(said.places);
+        departed.or(said.departed);
       }
     }
-    return prove(places, delivered, departed);
+    return new Statement(places, delivered, departed);
   }
 
   /** Puts their sum in the place of those on this subject. It goes first, so is never overflow. */
@@ -49,22 +62,36 @@ record Testimony(long subject, Witness witness) {
     if (!Proof.anyIsAbout(proofs, subject)) {
       return proofs;
     }
-    List<Proof> fewer = new ArrayList<>(List.of(sum(proofs)));
+    List<Proof> fewer = new ArrayList<>(List.of(prove(sum(proofs))));
     proofs.stream().filter(proof -> proof.subject() != subject).forEach(fewer::add);
     return fewer;
   }
 
-  private Proof prove(BitSet places, long delivered, BitSet departed) {
-    byte[] tag = witness.tag(KIND, statement(places, delivered, departed));
-    return new Proof(subject, places, delivered, departed, tag);
+  Proof prove(Statement said) {
+    byte[] bytes =
+        new Writer(16).bits(said.places).number(said.delivered).bits(said.departed).toBytes();
+    byte[] tag = witness.tag(KIND, subjectBytes(), bytes);
+    return new Proof(subject, new Writer(32).raw(tag).raw(bytes).toBytes());
   }
 
-  private boolean isTrue(Proof proof) {
-    return witness.isTrue(
-        proof.tag(), KIND, statement(proof.places(), proof.delivered(), proof.departed()));
+  private @Nullable Statement open(Proof proof) {
+    if (proof.subject() != subject) {
+      return null;
+    }
+    try {
+      Reader body = new Reader(proof.body());
+      byte[] tag = body.raw(Witness.TAG_BYTES);
+      byte[] bytes = body.raw(body.remaining());
+      Reader in = new Reader(bytes);
+      return witness.isTrue(tag, KIND, subjectBytes(), bytes)
+          ? new Statement(in.bits(Roster.MAX_MEMBERS), in.number(), in.bits(Roster.MAX_MEMBERS))
+          : null;
+    } catch (MalformedException _) {
+      return null;
+    }
   }
 
-  private byte[] statement(BitSet places, long delivered, BitSet departed) {
-    return new Writer(32).id(subject).bits(places).number(delivered).bits(departed).toBytes();
+  private byte[] subjectBytes() {
+    return new Writer(Long.BYTES).id(subject).toBytes();
   }
 }

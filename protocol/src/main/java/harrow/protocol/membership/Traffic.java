@@ -108,12 +108,13 @@ final class Traffic {
     if (child == null) {
       return;
     }
-    child.report = report;
+    View view = viewFor(from, report.view());
+    // Only members' proofs are kept, or those of one that may be in the view that we await.
+    child.report = view != null || rekey.awaitsInstall() ? report : report.with(List.of());
     child.answered = 0;
     if (views.previous() instanceof View previous && report.view() == views.id()) {
       previous.followers().release(from);
     }
-    View view = viewFor(from, report.view());
     if (view == null || farewells.hasLeft(from, view)) {
       unfollow(from);
     } else {

@@ -221,7 +221,7 @@ final class Views {
     BitSet stopped = (BitSet) claimed.departed().clone();
     boolean outsiders = hasOutsiders(next.roster(), old);
     if (outsiders) {
-      Proof proved = Testimony.ofAnswers(old).sum(proofs);
+      Testimony.Statement proved = Testimony.ofAnswers(old).sum(proofs);
       movers = proved.places();
       floor = proved.delivered();
       stopped = proved.departed();

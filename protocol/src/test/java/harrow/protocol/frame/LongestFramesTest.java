@@ -40,8 +40,7 @@ class LongestFramesTest {
       new Holding(1, LONG_NUMBER, LONG_NUMBER, farApart(RollCallFrame.MAX_DEPARTED / MOST));
 
   private final List<Proof> proofs =
-      Proof.bounded(
-          Collections.nCopies(MOST, new Proof(1, farApart(1), 1, farApart(1), new byte[16])));
+      Proof.bounded(Collections.nCopies(MOST, new Proof(1, new byte[200])));
 
   @Test
   void theLongestAnswerFits() {

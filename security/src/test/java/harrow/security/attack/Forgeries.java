@@ -112,7 +112,7 @@ final class Forgeries {
             new Call(GROUP, attempt + 2, Cause.LOSS, 1, List.of()),
             new Attach(GROUP),
             new Report(GROUP, view, 1, 0, 1, all, all, new BitSet(), 1, Need.FROZEN),
-            new Proved(GROUP, view, List.of(new Proof(view, all, 1, all, new byte[16]))),
+            new Proved(GROUP, view, List.of(new Proof(view, new byte[24]))),
             new Alarm(GROUP, view, all),
             new Submit(view, Priority.NORMAL, forged),
             run,
