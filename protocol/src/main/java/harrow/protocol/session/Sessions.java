@@ -141,7 +141,7 @@ public final class Sessions {
     if (session == null || !session.address().equals(from)) {
       endpoint.counters.count(Counter.PACKETS_STRAY);
       if (notices.take(nowUs)) {
-        endpoint.host.transmit(from, new byte[] {Packets.NO_SESSION}, 1);
+        endpoint.host.reply(from, new byte[] {Packets.NO_SESSION});
       }
       return;
     }
