@@ -517,6 +517,13 @@ public final class Engine implements Protocol {
     }
 
     @Override
+    public void onMoved(Link link) {
+      // In the lane of the first, which may still be queued with the old address.
+      link.send(preamble(link), Urgency.ROUTINE);
+      directory.onMoved(link);
+    }
+
+    @Override
     public byte[] preamble(Link link) {
       return Codec.encode(revocations.preambleFor(link));
     }

@@ -1,5 +1,6 @@
 package harrow.protocol.directory;
 
+import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 
@@ -12,6 +13,7 @@ import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.station.Contact;
+import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -59,6 +61,8 @@ public final class Directory {
   private final BiConsumer<String, Contact> introduce;
   private final LinkedHashMap<String, List<Heard>> claims = new LinkedHashMap<>();
   private final Map<String, Schedule> mine = new HashMap<>();
+  private Address claimedAt;
+  private long movedUs = LONG_AGO;
 
   /** The last argument is told of a node that may head another tree of one of our groups. */
   public Directory(
@@ -66,6 +70,7 @@ public final class Directory {
     this.station = station;
     this.links = links;
     this.introduce = introduce;
+    claimedAt = station.contact().address();
     neighbours = new Neighbours(station, links, peers);
     introductions = new Introductions(station, links);
     reserves = new Reserves(station, links);
@@ -193,6 +198,11 @@ public final class Directory {
     backbone.onReset(link);
   }
 
+  /** That peer has a new address, which those who were introduced to it should have. */
+  public void onMoved(Link link) {
+    introductions.onMoved(link);
+  }
+
   public void onAnswer(Link link) {
     backbone.onAnswer(link);
     if (neighbours.isGiven(link)) {
@@ -203,13 +213,24 @@ public final class Directory {
   public void poll() {
     neighbours.poll();
     introductions.poll();
-    if (backbone.poll()) {
+    if (backbone.poll() || hasMoved()) {
       for (Schedule schedule : mine.values()) {
         schedule.nextUs = Math.min(schedule.nextUs, station.nowUs());
         schedule.gapUs = Math.min(schedule.gapUs, 2 * FIRST_CLAIM_GAP_US);
       }
     }
     knocker.poll();
+  }
+
+  /** At most once in a fade, since peers could make it seem to move as often as they like. */
+  private boolean hasMoved() {
+    Address address = station.contact().address();
+    if (address.equals(claimedAt) || station.nowUs() - movedUs < Promised.FADE_US) {
+      return false;
+    }
+    claimedAt = address;
+    movedUs = station.nowUs();
+    return true;
   }
 
   private boolean isExpired(Heard heard) {

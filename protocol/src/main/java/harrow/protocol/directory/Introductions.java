@@ -59,6 +59,10 @@ final class Introductions {
     changed |= told.putIfAbsent(link, List.of()) == null;
   }
 
+  void onMoved(Link link) {
+    changed |= told.containsKey(link);
+  }
+
   void onReset(Link link) {
     asked.remove(link);
     changed |= told.remove(link) != null;

@@ -4,18 +4,17 @@ import harrow.protocol.api.Address;
 import harrow.protocol.link.Link;
 import harrow.protocol.station.Station;
 import java.util.LinkedHashMap;
-import java.util.Map;
 
 /**
  * Finds the address of a node that listens on every interface, from where its peers see it (D8).
- * The first to speak is believed, until it is revoked. A bystander is believed only for want of any
- * other.
+ * The first to speak is believed, until it is revoked or another sees the node move. A bystander is
+ * believed only for want of any other.
  */
 public final class OwnAddress {
   private final Station station;
 
-  /** What each peer first said, in the order in which they spoke. */
-  private final Map<Link, Address> said = new LinkedHashMap<>();
+  /** What each peer last said, in the order in which they are believed. */
+  private final LinkedHashMap<Link, Address> said = new LinkedHashMap<>();
 
   private boolean asks;
 
@@ -25,7 +24,14 @@ public final class OwnAddress {
 
   public void onSeenAt(Link link, Address address) {
     asks |= station.contact().address().isWildcard();
-    if (asks && !address.isWildcard() && said.putIfAbsent(link, address) == null) {
+    if (!asks || address.isWildcard()) {
+      return;
+    }
+    Address former = said.putIfAbsent(link, address);
+    if (!address.equals(former)) {
+      if (former != null) {
+        said.putFirst(link, address);
+      }
       review();
     }
   }

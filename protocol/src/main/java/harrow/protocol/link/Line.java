@@ -56,6 +56,11 @@ final class Line {
     dialsUnheard = 0;
   }
 
+  /** Dials have backed off for the addresses that were known, and not for this one. */
+  void onNewAddress() {
+    dialsUnheard = 0;
+  }
+
   /** The peer has been asked for an answer. */
   void onAsked(long nowUs) {
     ignoredSinceUs = Math.min(ignoredSinceUs, nowUs);

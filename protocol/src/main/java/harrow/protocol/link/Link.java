@@ -344,8 +344,8 @@ public final class Link {
   }
 
   void hint(Contact hinted) {
-    if (!isLively()) {
-      peer.hinted(hinted);
+    if (!isLively() && peer.hinted(hinted)) {
+      line.onNewAddress();
     }
   }
 
@@ -388,6 +388,7 @@ public final class Link {
       highestEpoch = Math.max(highestEpoch, stream.epoch);
       reset(returns ? highestEpoch + 1 : 0);
     }
+    boolean moved = !proved.address().equals(contact().address());
     peer.proved(proved, session.credential(), session.run());
     path.bystander = links.isBystander(session.credential());
     String label = links.station.label();
@@ -406,6 +407,9 @@ public final class Link {
     }
     links.activate(this);
     agenda.output();
+    if (moved && isInUse()) {
+      links.listener.onMoved(this);
+    }
     answered(nowUs - (roundTripUs > 0 ? roundTripUs : longRttUs()));
   }
 

@@ -42,6 +42,9 @@ public final class Links {
     /** A link has turned out to stay within the site, or has ceased to. It is no bystander's. */
     void onDistance(Link link);
 
+    /** The peer has proved another address than the one for which its stream was begun. */
+    default void onMoved(Link link) {}
+
     /** The frame that goes before all others in a stream. */
     byte[] preamble(Link link);
 

@@ -27,18 +27,22 @@ final class Peer {
 
   /**
    * Only a handshake changes what one has proved (L1). A hint may be older than the proof or newer,
-   * and nothing says which, so its address is tried as well.
+   * and nothing says which, so its address is tried as well. Returns whether that is a new one.
    */
-  void hinted(Contact hint) {
+  boolean hinted(Contact hint) {
+    Address other = hint.address();
+    boolean isNew = !other.equals(contact.address()) && !hints.remove(other);
     if (credential == null) {
+      other = contact.address();
       contact = hint;
-    } else if (!hint.address().equals(contact.address())) {
-      hints.remove(hint.address());
-      hints.add(hint.address());
+    }
+    if (!other.equals(contact.address())) {
+      hints.add(other);
       if (hints.size() > MAX_HINTS) {
         hints.remove();
       }
     }
+    return isNew;
   }
 
   /** Visits every address that is worth a dial, the proved one first. */
