@@ -257,6 +257,7 @@ public final class Engine implements Protocol {
       }
       links.judge();
       revocations.poll();
+      ownAddress.poll();
       directory.poll();
       uplinkGossip.poll();
       outageGossip.poll();

@@ -76,8 +76,7 @@ public final class Knocker {
     station.counters.count(Counter.PACKETS_RECEIVED);
     ByteBuffer knock = ByteBuffer.wrap(datagram, 1, BYTES - 1);
     long root = knock.getLong();
-    boolean local = station.effects.localNetworks().stream().anyMatch(net -> net.contains(from));
-    if (local
+    if (station.isOnLocalNetwork(from)
         && root != backbone.root()
         && knock.getLong() == tag(root, from)
         && dials.take(station.nowUs())) {

@@ -5,7 +5,6 @@ import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Address;
-import harrow.protocol.api.LocalNetwork;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.station.Station;
@@ -69,12 +68,8 @@ final class Neighbours {
 
   /** A peer on this machine's own network costs the uplink nothing, so it is tried more often. */
   private void tryNextLocal() {
-    List<LocalNetwork> networks = station.effects.localNetworks();
     List<Address> unreached =
-        addresses.stream()
-            .filter(address -> networks.stream().anyMatch(network -> network.contains(address)))
-            .filter(this::isUnreached)
-            .toList();
+        addresses.stream().filter(station::isOnLocalNetwork).filter(this::isUnreached).toList();
     if (!unreached.isEmpty()) {
       localTurn = (localTurn + 1) % unreached.size();
       links.probe(unreached.get(localTurn));

@@ -1,5 +1,8 @@
 package harrow.protocol.directory;
 
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.SECOND;
+
 import harrow.protocol.api.Address;
 import harrow.protocol.link.Link;
 import harrow.protocol.station.Station;
@@ -17,6 +20,7 @@ public final class OwnAddress {
   private final LinkedHashMap<Link, Address> said = new LinkedHashMap<>();
 
   private boolean asks;
+  private long polledUs = LONG_AGO;
 
   public OwnAddress(Station station) {
     this.station = station;
@@ -33,6 +37,14 @@ public final class OwnAddress {
         said.putFirst(link, address);
       }
       review();
+    }
+  }
+
+  /** The machine's own address may change while the one that peers see stays the same (D10). */
+  public void poll() {
+    if (!said.isEmpty() && station.nowUs() - polledUs >= SECOND) {
+      polledUs = station.nowUs();
+      station.seenAt(station.contact().address());
     }
   }
 

@@ -123,8 +123,7 @@ final class Reserves {
 
   private boolean isLocal(Contact contact) {
     return (!contact.site().isEmpty() && contact.site().equals(station.label()))
-        || station.effects.localNetworks().stream()
-            .anyMatch(net -> net.contains(contact.address()));
+        || station.isOnLocalNetwork(contact.address());
   }
 
   private boolean isLively(Contact contact) {

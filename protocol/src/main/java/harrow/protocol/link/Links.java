@@ -121,7 +121,17 @@ public final class Links {
     } else {
       link.hint(contact);
     }
+    if (contact.local() instanceof Address local && mayShareNetwork(contact.address(), local)) {
+      link.hint(new Contact(contact.name(), contact.site(), local));
+    }
     return link;
+  }
+
+  /** D10: a private address is worth a dial only from behind the same NAT, or from its subnet. */
+  private boolean mayShareNetwork(Address outside, Address local) {
+    Address mine = station.contact().address();
+    return (outside.high() == mine.high() && outside.low() == mine.low())
+        || station.isOnLocalNetwork(local);
   }
 
   /** The node is now in these groups, which decides who is a bystander. */

@@ -5,16 +5,35 @@ import harrow.protocol.api.Address;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
-/** Where a node is said to be. Only a handshake proves it. */
-public record Contact(String name, String site, Address address) {
+/**
+ * Where a node is said to be. Only a handshake proves it.
+ *
+ * @param local its address on its own network if peers see it at another, as behind a NAT (D10)
+ */
+public record Contact(String name, String site, Address address, @Nullable Address local) {
+  /** No address begins with it, so a contact without a local address is none the longer. */
+  private static final int LOCAL_FOLLOWS = 0;
+
+  public Contact(String name, String site, Address address) {
+    this(name, site, address, null);
+  }
+
   public void write(Writer out) {
-    out.text(name).text(site).address(address);
+    out.text(name).text(site);
+    if (local != null) {
+      out.u8(LOCAL_FOLLOWS).address(local);
+    }
+    out.address(address);
   }
 
   public static Contact read(Reader in) {
     try {
-      return new Contact(Names.checkNode(in.text()), in.text(), in.address());
+      String name = Names.checkNode(in.text());
+      String site = in.text();
+      Address local = in.skips(LOCAL_FOLLOWS) ? in.address() : null;
+      return new Contact(name, site, in.address(), local);
     } catch (IllegalArgumentException _) {
       throw new MalformedException("not a node's name");
     }

@@ -6,6 +6,8 @@ import harrow.crypto.RunKey;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counters;
 import harrow.protocol.api.Effects;
+import harrow.protocol.api.LocalNetwork;
+import java.util.List;
 
 /** What all parts of one node share: who it is, what time it is, and its ways to the world. */
 public final class Station {
@@ -57,12 +59,21 @@ public final class Station {
 
   /** A node without a label has found that it belongs to that site. */
   public void foundIn(String site) {
-    contact = new Contact(contact.name(), site, contact.address());
+    contact = new Contact(contact.name(), site, contact.address(), contact.local());
   }
 
   /** A node that listens on every interface has found its address. */
   public void seenAt(Address address) {
-    contact = new Contact(contact.name(), contact.site(), address);
+    List<LocalNetwork> networks = effects.localNetworks();
+    // While the machine has no network at all, what it last had is the best guess.
+    Address local = networks.isEmpty() ? contact.local() : networks.getFirst().address();
+    boolean direct = networks.stream().anyMatch(network -> network.address().equals(address));
+    contact = new Contact(contact.name(), contact.site(), address, direct ? null : local);
+  }
+
+  /** Whether that address is on one of this machine's own subnets. */
+  public boolean isOnLocalNetwork(Address address) {
+    return effects.localNetworks().stream().anyMatch(network -> network.contains(address));
   }
 
   /** A number that no other join of this run has had. */

@@ -40,6 +40,13 @@ public final class Reader {
     return u8() != 0;
   }
 
+  /** Takes the next byte only if it is that one. */
+  public boolean skips(int value) {
+    boolean found = position < end && (bytes[position] & 0xff) == value;
+    position += found ? 1 : 0;
+    return found;
+  }
+
   public long fixed(int width) {
     long value = 0;
     for (int i = 0; i < width; i++) {

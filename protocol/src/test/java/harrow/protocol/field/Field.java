@@ -81,8 +81,8 @@ final class Field {
   void carry(Machine from, Address to, byte[] datagram) {
     for (Machine machine : machines) {
       boolean broadcast = machine.site.equals(from.site) && to.equals(from.network().broadcast());
-      if (((broadcast && broadcasts) || machine.isAt(to)) && !cut.test(from, machine)) {
-        Address source = from.address();
+      if (((broadcast && broadcasts) || machine.isAt(to, from)) && !cut.test(from, machine)) {
+        Address source = from.addressSeenFrom(machine);
         long delayUs = machine.site.equals(from.site) ? NEAR_US : FAR_US;
         at(nowUs + delayUs, () -> machine.receive(source, datagram));
       }

@@ -34,6 +34,10 @@ final class Machine implements Effects {
   final String name;
   final String site;
   Memory disk = Memory.EMPTY;
+
+  /** Where other sites see it, if it is behind a NAT. They reach it nowhere else. */
+  @Nullable Address outside;
+
   BiConsumer<Address, byte[]> tap = (_, _) -> {};
   int viewsInstalled;
   int sendsNotStable;
@@ -132,8 +136,14 @@ final class Machine implements Effects {
     return new LocalNetwork(address(), Integer.SIZE - HOST_BITS);
   }
 
-  boolean isAt(Address address) {
-    return addresses.contains(address);
+  boolean isAt(Address address, Machine seenFrom) {
+    return outside != null && !site.equals(seenFrom.site)
+        ? address.equals(outside)
+        : addresses.contains(address);
+  }
+
+  Address addressSeenFrom(Machine other) {
+    return outside != null && !site.equals(other.site) ? outside : address();
   }
 
   /** The engine, which is polled once the caller is done with it. */

@@ -32,7 +32,8 @@ class LongestFramesTest {
   private static final long LONG_NUMBER = (1L << 56) - 1;
   private static final int MOST = Roster.MAX_MEMBERS;
 
-  private final Contact contact = new Contact(LONG_NAME, LONG_NAME, Address.of(new byte[16], 1));
+  private final Contact contact =
+      new Contact(LONG_NAME, LONG_NAME, Address.of(new byte[16], 1), Address.of(new byte[16], 2));
   private final Member member =
       new Member(
           LONG_NAME, contact, new Incarnation(1, Integer.MAX_VALUE), Integer.MAX_VALUE, true);
