@@ -412,6 +412,7 @@ public final class Engine implements Protocol {
     remember();
     links.expelRevoked();
     directory.onRevocation();
+    uplinkGossip.onRevocation();
     ownAddress.review();
     groups.forEach(Group::onRevocation);
     station.agenda.urgent();

@@ -62,6 +62,7 @@ public final class UplinkController {
   private int queuedReports;
   private long congestedUs = LONG_AGO;
   private double congestedCapacity;
+  private boolean doubted;
   private long queuedUs = LONG_AGO;
   private long decreasedUs = LONG_AGO;
   private long saturatedUs = LONG_AGO;
@@ -102,6 +103,8 @@ public final class UplinkController {
 
   /** What was sent before a decrease says nothing of it, so there is one in a round trip. */
   private void decrease(long nowUs, double factor, boolean queueing) {
+    capacity = doubted ? Math.min(capacity, Promised.LEAST_UPLINK_RATE) : capacity;
+    doubted = false;
     double peak = delivery.peak(nowUs, capacity);
     // A node that sends little is not the cause, and what it delivers is no measure of the uplink.
     boolean heavy = nowUs - saturatedUs < SECOND || peak > capacity / 2;
@@ -113,6 +116,11 @@ public final class UplinkController {
     trust = 1;
     queuedReports = 0;
     loss = 0;
+  }
+
+  /** The capacity may rest on a lie. It is measured afresh at the next congestion, if any comes. */
+  public void doubt() {
+    doubted = true;
   }
 
   /** Another node of the site has found this of the uplink, which was congested at that time. */

@@ -57,6 +57,12 @@ public final class UplinkGossip {
     }
   }
 
+  /** The device may have written the register, and nothing shows who did. So all start again. */
+  public void onRevocation() {
+    version = 0;
+    controller.doubt();
+  }
+
   public void onDistance(Link link) {
     if (version > 0 && !link.isFar()) {
       register().sendTo(link);
