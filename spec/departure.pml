@@ -16,8 +16,9 @@ byte lastSeen; /* for the check alone: what the accused had delivered at the ver
 /* V10: at any step, and so also between its answer and the install. It never comes back. */
 inline leave() {
   d_step {
-    leaver == NOBODY && accuser == NOBODY && !crashed ->
+    leaver == NOBODY && accuser == NOBODY && !crashed && (!FAREWELLS || me == MEMBERS - 1) ->
     leaver = ONLY(me);
+    beginFarewell();
     stop()
   }
 }
@@ -44,7 +45,7 @@ inline endIfLeaverIsListed() {
 /* O13. The marker goes out now, so it cannot be numbered before the sequencer's next position. */
 inline giveUp(m) {
   d_step {
-    leaver == NOBODY && accuser == NOBODY && my.view == FIRST ->
+    !FAREWELLS && leaver == NOBODY && accuser == NOBODY && my.view == FIRST ->
     accuser = ONLY(me);
     accused = m;
     lastSeen = node[m].delivered;
@@ -67,6 +68,7 @@ inline seal() {
     my.view != NO_VIEW && my.phase == OPEN && !my.ended && !HOLDS ->
     reach(SEALING_AFTER_A_WRONG_VERDICT, HAS(accuser, me) && my.view == FIRST);
     reach(SEALING_AFTER_A_LEAVE, my.told);
+    checkFarewell();
     check(heldOrRefused, !my.told || (current.listed & leaver) == NOBODY);
     check(heldOrRefused,
           !HAS(accuser, me) || my.view != FIRST || node[accused].delivered > lastSeen)

@@ -9,6 +9,7 @@
 #include "state.pml"
 #include "promises.pml"
 #include "order.pml"
+#include "farewell.pml"
 #include "departure.pml"
 #include "rollcall.pml"
 
@@ -36,6 +37,9 @@ end:
   :: giveUp(LEFT)   :: giveUp(RIGHT)
   :: endHold()
   :: seal()
+#endif
+#if FAREWELLS
+  :: release()
 #endif
 
   :: split()

@@ -2,7 +2,7 @@
 
 /* Spin reports an assertion by its text, so each goes through a variable that names it. */
 hidden byte freshKey, onlyMembers, oneOrder, movedTogether, stableIsSaved, partialIsSaved;
-hidden byte oneLeafEach, stoppedSending, heldOrRefused, notReached;
+hidden byte oneLeafEach, stoppedSending, heldOrRefused, confirmedLeave, notReached;
 hidden byte j, k, position, witnesses;
 
 #define check(promise, holds)  promise = (holds); assert(promise)

@@ -26,10 +26,16 @@ inline callRoll() {
   }
 }
 
+/*
+ * A root never goes back to a call of its own. With FAREWELLS it may, and then stands for a fourth
+ * member's slow roll call, which stays open while these three make a view.
+ */
+#define MAY_TAKE(a) (root[a] != me || FAREWELLS)
+
 /* Attempts have no order: a late call displaces a newer one, unless it was answered before (V2). */
 inline takeCall(a, deferring) {
   d_step {
-    a <= attempts && a != my.attempt && root[a] != me && cutOff != ONLY(me) && !HAS_LEFT &&
+    a <= attempts && a != my.attempt && MAY_TAKE(a) && cutOff != ONLY(me) && !HAS_LEFT &&
     (!part(a, me).answered || WEAKEN == ANSWERED_TWICE) && (!deferring || HAS_INSTALL) ->
     begin(a, deferring)
   }

@@ -16,8 +16,11 @@
 #ifndef SIGNED
 #define SIGNED false
 #endif
+#ifndef FAREWELLS
+#define FAREWELLS 0
+#endif
 #ifndef DEPARTURES
-#define DEPARTURES 0
+#define DEPARTURES FAREWELLS
 #endif
 
 #define MEMBERS   3
@@ -142,5 +145,5 @@ inline stop() {
 
 /* It may stay down, or answer a call as a new member. What it had sent may still arrive. */
 inline crash() {
-  d_step { !crashed -> stop() }
+  d_step { !crashed && !FAREWELLS -> stop() }
 }

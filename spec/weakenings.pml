@@ -20,6 +20,7 @@
 #define LEAVE_FORGOTTEN_AT_INSTALL  17
 #define NO_HOLD_AFTER_VERDICT       18
 #define HOLD_ENDED_BY_OLD_ACK       19
+#define LISTED_IN_A_LATER_VIEW      20
 #ifndef WEAKEN
 #define WEAKEN                  0
 #endif
@@ -39,6 +40,8 @@
 #define VIEW_WITH_A_LEAVER            12
 #define SEALING_AFTER_A_LEAVE         13
 #define SEALING_AFTER_A_WRONG_VERDICT 14
+#define CONFIRMED_BY_ONE_FOR_BOTH     15
+#define MEMBER_LEFT_TO_ASK            16
 #ifndef SEEK
 #define SEEK                    0
 #endif

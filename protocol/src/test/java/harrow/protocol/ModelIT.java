@@ -17,7 +17,8 @@ class ModelIT {
     ONE_ATTEMPT("-DMESSAGES=3", "-DATTEMPTS=1"),
     TWO_ATTEMPTS("-DMESSAGES=1", "-DATTEMPTS=2", "-DREPORTS=0", "-DSPLITS=0"),
     SIGNED("-DMESSAGES=2", "-DATTEMPTS=1", "-DSPLITS=0", "-DSIGNED=1"),
-    DEPARTURES("-DMESSAGES=1", "-DATTEMPTS=1", "-DSPLITS=0", "-DDEPARTURES=1");
+    DEPARTURES("-DMESSAGES=1", "-DATTEMPTS=1", "-DSPLITS=0", "-DDEPARTURES=1"),
+    FAREWELLS("-DMESSAGES=0", "-DATTEMPTS=2", "-DREPORTS=0", "-DSPLITS=0", "-DFAREWELLS=1");
 
     private final List<String> options;
 
@@ -55,7 +56,8 @@ class ModelIT {
     "DEPARTURES,   LEAVER_IN_THE_TERMS_IGNORED, heldOrRefused",
     "DEPARTURES,   LEAVE_FORGOTTEN_AT_INSTALL,  heldOrRefused",
     "DEPARTURES,   NO_HOLD_AFTER_VERDICT,       heldOrRefused",
-    "DEPARTURES,   HOLD_ENDED_BY_OLD_ACK,       heldOrRefused"
+    "DEPARTURES,   HOLD_ENDED_BY_OLD_ACK,       heldOrRefused",
+    "FAREWELLS,    LISTED_IN_A_LATER_VIEW,      confirmedLeave"
   })
   void aWeakenedRuleBreaksAPromise(Scope scope, String form, String promise) throws Exception {
     assertThat(check(scope, "-DWEAKEN=" + form).output).contains("assertion violated " + promise);
@@ -76,7 +78,9 @@ class ModelIT {
     "ONE_ATTEMPT,  EARLY_REPORT",
     "DEPARTURES,   VIEW_WITH_A_LEAVER",
     "DEPARTURES,   SEALING_AFTER_A_LEAVE",
-    "DEPARTURES,   SEALING_AFTER_A_WRONG_VERDICT"
+    "DEPARTURES,   SEALING_AFTER_A_WRONG_VERDICT",
+    "FAREWELLS,    CONFIRMED_BY_ONE_FOR_BOTH",
+    "FAREWELLS,    MEMBER_LEFT_TO_ASK"
   })
   void theModelReaches(Scope scope, String situation) throws Exception {
     assertThat(check(scope, "-DSEEK=" + situation).output)
