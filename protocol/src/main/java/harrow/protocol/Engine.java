@@ -1,7 +1,5 @@
 package harrow.protocol;
 
-import static harrow.protocol.station.Agenda.LONG_AGO;
-import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
@@ -31,6 +29,7 @@ import harrow.protocol.frame.NodeFrame;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.link.Probes;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.membership.Group;
 import harrow.protocol.membership.Observer;
@@ -43,7 +42,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -76,9 +74,6 @@ public final class Engine implements Protocol {
 
   private static final int PEERS_GREETED = 6;
   private static final long REMEMBER_GAP_US = 10 * SECOND;
-  private static final int MOST_PROBES = 256;
-  private static final long PROBE_US = 4 * SECOND;
-  private static final long PROBE_GAP_US = 250 * MS;
 
   private final Settings settings;
   private final Observer observer;
@@ -95,12 +90,11 @@ public final class Engine implements Protocol {
   /** The view that each group last took messages for. It only saves a search. */
   private final Map<Long, Group> byView = new HashMap<>();
 
-  private final Map<Address, Long> probeUntilUs = new LinkedHashMap<>();
+  private final Probes probes;
   private final boolean knowsPeers;
   private boolean hurried;
   private Memory memory;
   private long rememberedUs;
-  private long probedUs = LONG_AGO;
 
   public Engine(Settings settings, Memory memory, Entropy entropy, Effects effects, long nowUs) {
     this(settings, memory, entropy, effects, Observer.NONE, nowUs);
@@ -122,6 +116,7 @@ public final class Engine implements Protocol {
     station.revocations.saved();
     Dispatch dispatch = new Dispatch();
     links = new Links(station, dispatch);
+    probes = new Probes(links);
     revocations = new RevocationExchange(station, links, this::enforceRevocations, dispatch::act);
     ownAddress = new OwnAddress(station);
     siteFinder = new SiteFinder(station, links);
@@ -230,14 +225,7 @@ public final class Engine implements Protocol {
   @Override
   public void probe(long nowUs, Address address) {
     moveTo(nowUs);
-    if (probeUntilUs.size() >= MOST_PROBES && !probeUntilUs.containsKey(address)) {
-      throw new IllegalArgumentException(
-          "this node is already probing " + MOST_PROBES + " addresses; try again in a few seconds");
-    }
-    if (probeUntilUs.put(address, nowUs + PROBE_US) == null) {
-      links.forgetPacketSize(address);
-    }
-    station.agenda.soon();
+    probes.request(address);
   }
 
   @Override
@@ -276,7 +264,7 @@ public final class Engine implements Protocol {
       station.backlogs.endPoll(groups.size());
       station.tails.endPoll(groups.size());
       station.rosters.endPoll(groups.size());
-      pollProbes();
+      probes.poll();
       if (nowUs - rememberedUs >= REMEMBER_GAP_US) {
         remember();
       }
@@ -370,16 +358,6 @@ public final class Engine implements Protocol {
     Group group = find(name);
     if (group != null && !group.lists(rival.name()) && links.hasRoomFor(rival)) {
       group.greet(links.to(rival));
-    }
-  }
-
-  private void pollProbes() {
-    if (!probeUntilUs.isEmpty() && station.agenda.due(probedUs + PROBE_GAP_US)) {
-      probedUs = station.nowUs();
-      probeUntilUs.values().removeIf(untilUs -> untilUs < probedUs);
-      probeUntilUs.keySet().forEach(links::probe);
-      probeUntilUs.keySet().forEach(links::measure);
-      station.agenda.wakeAt(probedUs + PROBE_GAP_US);
     }
   }
 

@@ -1,6 +1,7 @@
 package harrow.cli.inspect;
 
 import harrow.client.Status;
+import harrow.protocol.api.Protocol;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -70,10 +71,13 @@ record Diagnosis(
     return about(
         peer,
         "ok",
-        "round trip %s; packets of %d bytes get through; it may join %s"
+        "round trip %s; packets of %d bytes get through%s; it may join %s"
             .formatted(
                 StatusPage.millis(peer.rttMs()),
                 peer.packetBytes(),
+                peer.packetBytes() < Protocol.MAX_DATAGRAM_BYTES
+                    ? " (larger ones were lost, or not tried)"
+                    : "",
                 String.join(" ", peer.grants())));
   }
 

@@ -617,12 +617,13 @@ public final class Link {
     return detecting || wasSuspect || probeWanted || sender.acknowledgeAtUs() < Agenda.NEVER;
   }
 
-  /** Finds out how large a packet the path carries, though no traffic needs to know. */
-  void measure() {
-    if (line.current() instanceof Session session) {
-      path.mtu.onWaste(Protocol.MAX_DATAGRAM_BYTES);
-      sender.probeSize(session, stream);
+  /** Tries a larger packet if one is due, though no traffic needs it. Returns its size, or 0. */
+  int measure() {
+    if (!(line.current() instanceof Session session)) {
+      return 0;
     }
+    path.mtu.onWaste(Protocol.MAX_DATAGRAM_BYTES);
+    return sender.probeSize(session, stream);
   }
 
   void forgetPacketSize() {

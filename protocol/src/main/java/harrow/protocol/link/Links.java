@@ -173,21 +173,6 @@ public final class Links {
     }
   }
 
-  /** Also finds the largest packet that the path to that address carries. */
-  public void measure(Address address) {
-    if (at(address) instanceof Link link) {
-      link.measure();
-    }
-  }
-
-  /** The path may have changed since a large packet last tried it. */
-  public void forgetPacketSize(Address address) {
-    Link link = at(address);
-    if (link != null) {
-      link.forgetPacketSize();
-    }
-  }
-
   public Collection<Link> all() {
     return byName.values();
   }

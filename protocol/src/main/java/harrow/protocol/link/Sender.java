@@ -247,8 +247,8 @@ final class Sender {
     finish(session);
   }
 
-  /** Tries a larger packet, if one is due. */
-  void probeSize(Session session, Stream stream) {
+  /** Tries a larger packet, if one is due. Returns its size, or 0. */
+  int probeSize(Session session, Stream stream) {
     int bytes = path.mtu.probeBytes(agenda.nowUs(), path.estimator().longRttUs() + 2 * TICK_US);
     if (bytes > 0) {
       path.mtu.onProbeSent(agenda.nowUs());
@@ -256,6 +256,7 @@ final class Sender {
       out.raw(PADDING, 0, bytes - Session.OVERHEAD_BYTES - out.size());
       finish(session);
     }
+    return bytes;
   }
 
   private void begin(Stream stream, boolean probe, boolean padded) {

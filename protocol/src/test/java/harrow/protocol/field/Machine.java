@@ -31,6 +31,8 @@ final class Machine implements Effects {
   /** What a poll costs, so that time passes. */
   private static final long POLL_US = 50;
 
+  private static final int IP_AND_UDP_BYTES = 28;
+
   final String name;
   final String site;
   Memory disk = Memory.EMPTY;
@@ -41,6 +43,11 @@ final class Machine implements Effects {
   BiConsumer<Address, byte[]> tap = (_, _) -> {};
   int viewsInstalled;
   int sendsNotStable;
+
+  /** The bytes a second that it can send, or 0 for any number. The rest queue. */
+  int uplinkRate;
+
+  long longestQueueUs;
 
   private final Field field;
   private final Identity identity;
@@ -54,6 +61,7 @@ final class Machine implements Effects {
   private long asleepSinceUs = NEVER;
   private long alarmUs = NEVER;
   private long tokens;
+  private long uplinkFreeUs;
 
   Machine(Field field, String name, String site) {
     this.field = field;
@@ -190,7 +198,14 @@ final class Machine implements Effects {
   public void transmit(Address to, byte[] datagram, int length) {
     byte[] bytes = Arrays.copyOf(datagram, length);
     tap.accept(to, bytes);
-    field.carry(this, to, bytes);
+    if (uplinkRate == 0) {
+      field.carry(this, to, bytes);
+    } else {
+      long takesUs = (length + IP_AND_UDP_BYTES) * SECOND / uplinkRate;
+      uplinkFreeUs = Math.max(uplinkFreeUs, field.nowUs()) + takesUs;
+      longestQueueUs = Math.max(longestQueueUs, uplinkFreeUs - field.nowUs());
+      field.at(uplinkFreeUs, () -> field.carry(this, to, bytes));
+    }
   }
 
   @Override

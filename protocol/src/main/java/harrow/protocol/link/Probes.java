@@ -1,0 +1,129 @@
+package harrow.protocol.link;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static java.util.Comparator.comparingLong;
+
+import harrow.protocol.api.Address;
+import harrow.protocol.congestion.Budget;
+import harrow.protocol.congestion.UplinkController;
+import harrow.protocol.station.Agenda;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Probes the addresses that netcheck asks about, and finds the largest packet that each path
+ * carries (L13). Far ones take turns, by deficit round robin: the uplink's budget sets no limit
+ * until there is a queue, and a sudden queue passes for an outage.
+ */
+public final class Probes {
+  /** Far more than netcheck asks for. Overflow is refused. */
+  private static final int MOST_TARGETS = 256;
+
+  private static final long DURATION_US = 4 * SECOND;
+  private static final long ROUND_US = 250 * MS;
+
+  /** Those that have not answered go first, but not so far that the others' answers grow old. */
+  private static final long HEAD_START_US = 2 * SECOND;
+
+  /** Small probes and padded ones may each take this much, which leaves the groups a quarter. */
+  private static final double SHARE = 3 / 8.0;
+
+  private static final class Target {
+    final Address address;
+    long untilUs;
+    long askedUs = LONG_AGO;
+    long measuredUs = LONG_AGO;
+
+    Target(Address address) {
+      this.address = address;
+    }
+  }
+
+  private final Links links;
+  private final Agenda agenda;
+  private final Map<Address, Target> targets = new LinkedHashMap<>();
+  private long roundUs = LONG_AGO;
+  private long askingBytes;
+  private long measuringBytes;
+
+  public Probes(Links links) {
+    this.links = links;
+    agenda = links.station.agenda;
+  }
+
+  /** Probes that address for the next few seconds. */
+  public void request(Address address) {
+    if (!targets.containsKey(address)) {
+      if (targets.size() >= MOST_TARGETS) {
+        throw new IllegalArgumentException(
+            "this node is already probing %d addresses; try again in a few seconds"
+                .formatted(MOST_TARGETS));
+      }
+      // The path may have changed since a large packet last tried it.
+      if (links.at(address) instanceof Link link) {
+        link.forgetPacketSize();
+      }
+    }
+    targets.computeIfAbsent(address, Target::new).untilUs = agenda.nowUs() + DURATION_US;
+    agenda.soon();
+  }
+
+  public void poll() {
+    if (targets.isEmpty() || !agenda.due(roundUs + ROUND_US)) {
+      return;
+    }
+    roundUs = agenda.nowUs();
+    agenda.wakeAt(roundUs + ROUND_US);
+    targets.values().removeIf(target -> target.untilUs < roundUs);
+    UplinkController uplink = links.budget().controller;
+    long quantum = (long) (SHARE * Math.min(uplink.rate(), uplink.capacity()) * ROUND_US / SECOND);
+    askingBytes = Math.min(askingBytes, 0) + quantum;
+    measuringBytes = Math.min(measuringBytes, 0) + quantum;
+
+    List<Target> inTurn = new ArrayList<>(targets.values());
+    inTurn.sort(comparingLong(this::turnUs));
+    inTurn.forEach(this::ask);
+    inTurn.sort(comparingLong(target -> target.measuredUs));
+    inTurn.forEach(this::measure);
+  }
+
+  private long turnUs(Target target) {
+    boolean answers = links.at(target.address) instanceof Link link && !link.isSilent();
+    return target.askedUs + (answers ? HEAD_START_US : 0);
+  }
+
+  private void ask(Target target) {
+    Link link = links.at(target.address);
+    int bytes = link == null ? Uplink.DIAL_BYTES : costOfAsking(link);
+    if (target.askedUs == LONG_AGO) {
+      // The first probe never waits, or old news would pass for its answer. The padded ones pay.
+      measuringBytes -= bytes;
+    } else if (bytes == 0 || askingBytes > 0) {
+      askingBytes -= bytes;
+    } else {
+      return;
+    }
+    target.askedUs = roundUs;
+    links.probe(target.address);
+  }
+
+  /** An answer draws a frame from the directory, and receipts. A link paces its own dials. */
+  private static int costOfAsking(Link link) {
+    return link.isFar() ? (link.isSilent() ? 1 : 4) * Budget.HEADER_BYTES : 0;
+  }
+
+  private void measure(Target target) {
+    if (links.at(target.address) instanceof Link link
+        && (!link.isFar() || (measuringBytes > 0 && link.isLively()))) {
+      int bytes = link.measure();
+      if (bytes > 0 && link.isFar()) {
+        measuringBytes -= bytes;
+        target.measuredUs = roundUs;
+      }
+    }
+  }
+}

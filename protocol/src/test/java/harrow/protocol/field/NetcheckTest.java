@@ -1,0 +1,74 @@
+package harrow.protocol.field;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Protocol;
+import harrow.protocol.api.Status;
+import harrow.protocol.api.Status.Reach;
+import harrow.protocol.station.Promised;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What a node sends and says while netcheck asks it to probe. */
+class NetcheckTest {
+  private final Field field = new Field(1);
+
+  @Test
+  void aCheckOfManyFarPeersDoesNotFillAThinUplink() {
+    Machine[] far =
+        Stream.iterate(0, i -> i + 1)
+            .limit(24)
+            .map(i -> field.add("hq" + i, "hq").start())
+            .toArray(Machine[]::new);
+    Machine ana = behindAThinUplink(far);
+
+    check(ana, Stream.of(far).map(Machine::address).toList());
+    assertThat(ana.status().peers()).hasSize(24).allMatch(peer -> peer.reach() == Reach.UP);
+
+    field.run(4 * SECOND);
+    assertThat(ana.longestQueueUs).isLessThan(SECOND);
+  }
+
+  @Test
+  void deadAddressesNeitherFillTheUplinkNorKeepOthersFromBeingMeasured() {
+    Machine ben = field.add("ben", "hq").start();
+    Machine cho = field.add("cho", "hq").start();
+    Machine ana = behindAThinUplink(ben, cho);
+    List<Address> addresses = new ArrayList<>(List.of(ben.address(), cho.address()));
+    Stream.generate(() -> field.newAddress("hq")).limit(8).forEach(addresses::add);
+
+    check(ana, addresses);
+    assertThat(ana.longestQueueUs).isLessThan(SECOND);
+    assertThat(ana.status().peers())
+        .filteredOn(peer -> peer.reach() == Reach.UP)
+        .extracting(Status.Peer::packetBytes)
+        .containsExactly(Protocol.MAX_DATAGRAM_BYTES, Protocol.MAX_DATAGRAM_BYTES);
+  }
+
+  private Machine behindAThinUplink(Machine... peers) {
+    Machine ana = field.add("ana", "valley");
+    ana.uplinkRate = Promised.LEAST_UPLINK_RATE;
+    ana.start(peers);
+    field.run(5 * Field.MINUTE);
+    ana.longestQueueUs = 0;
+    return ana;
+  }
+
+  /** As the command does: probes for six seconds, and returns what was said in the last four. */
+  private List<Reach> check(Machine checker, List<Address> addresses) {
+    List<Reach> said = new ArrayList<>();
+    for (int poll = 1; poll <= 30; poll++) {
+      addresses.forEach(address -> checker.engine().probe(field.nowUs(), address));
+      field.run(200 * MS);
+      if (poll > 10) {
+        checker.status().peers().forEach(peer -> said.add(peer.reach()));
+      }
+    }
+    return said;
+  }
+}
