@@ -53,6 +53,7 @@ public final class Link {
   private long answeredUs = LONG_AGO;
   private long probedUs = LONG_AGO;
   private long firstUnansweredUs = LONG_AGO;
+  private long unheardUs = LONG_AGO;
   private boolean probeWanted;
   private boolean answerAwaited;
   private boolean detecting;
@@ -375,6 +376,11 @@ public final class Link {
     }
   }
 
+  /** S5: its dials arrive, and it takes no notice of our answers. Only status reads this. */
+  void onUnheard() {
+    unheardUs = agenda.nowUs();
+  }
+
   void established(Session session, Contact proved, long roundTripUs) {
     long nowUs = agenda.nowUs();
     if (peer.isReplacedBy(session.credential(), session.run())) {
@@ -664,7 +670,8 @@ public final class Link {
     long nowUs = agenda.nowUs();
     boolean ignored = answerAwaited && nowUs - firstUnansweredUs > SECOND + longRttUs();
     if (down || ignored) {
-      boolean deaf = nowUs - line.heardUs() < LIVELY_US && line.heardUs() > confirmedUs + SECOND;
+      long heardUs = Math.max(line.heardUs(), unheardUs);
+      boolean deaf = nowUs - heardUs < LIVELY_US && heardUs > confirmedUs + SECOND;
       return deaf ? Status.Reach.ONE_WAY : Status.Reach.NO_ANSWER;
     }
     return isLively() ? Status.Reach.UP : answerAwaited ? Status.Reach.PROBING : Status.Reach.IDLE;

@@ -421,6 +421,15 @@ public final class Links {
     }
 
     @Override
+    public void unheard(Address address) {
+      if (at(address) instanceof Link link) {
+        link.onUnheard();
+      } else {
+        strangers.refused(station.nowUs(), address, Status.Reach.ONE_WAY);
+      }
+    }
+
+    @Override
     public boolean revoked(Credential credential) {
       return isRevoked(credential);
     }

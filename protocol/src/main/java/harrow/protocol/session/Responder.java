@@ -25,14 +25,21 @@ final class Responder {
   /** Beyond this, the answer that was asked for least recently is forgotten (S5). */
   static final int MAX_ANSWERS = 2048;
 
+  /**
+   * Longer than any round trip, queues and all. A dialler that asks after it has not heard (S5).
+   */
+  private static final long UNHEARD_US = 3_000_000;
+
   /** A response that was sent, and the session that it offered. */
   static final class Answer {
     private final Session session;
     private final byte[] packet;
+    private final long firstUs;
     private long sentUs;
     private long copies;
 
-    private Answer(Session session, byte[] packet) {
+    private Answer(Session session, byte[] packet, long firstUs) {
+      this.firstUs = firstUs;
       this.session = session;
       this.packet = packet;
     }
@@ -73,6 +80,8 @@ final class Responder {
     } else if (answer.session.unproven == null) {
       endpoint.counters.count(Counter.PACKETS_REPLAYED);
       return;
+    } else if (nowUs - answer.firstUs > UNHEARD_US) {
+      endpoint.host.unheard(from);
     }
     if (answer != null) {
       answers.putLast(key, answer);
@@ -235,7 +244,7 @@ final class Responder {
     }
     byte[] reply = reply(Packets.RESPONSE, packet, RESPONSE_NOISE, response.get().message());
     Session session = new Session(endpoint, index, false, keys.get(), remote);
-    Answer answer = new Answer(session, reply);
+    Answer answer = new Answer(session, reply, nowUs);
     session.unproven = answer;
     endpoint.table.put(index, session);
     return Optional.of(answer);

@@ -53,6 +53,9 @@ public final class Sessions {
      */
     default void doubted(Address address) {}
 
+    /** That address still dials, long after it was answered. This too is only a hint for people. */
+    default void unheard(Address address) {}
+
     boolean revoked(Credential credential);
   }
 

@@ -49,6 +49,9 @@ final class Machine implements Effects {
 
   long longestQueueUs;
 
+  /** Its firewall drops all that comes in. */
+  boolean deaf;
+
   private final Field field;
   private final Identity identity;
 
@@ -164,7 +167,7 @@ final class Machine implements Effects {
   }
 
   void receive(Address from, byte[] datagram) {
-    if (isRunning()) {
+    if (isRunning() && !deaf) {
       engine().receive(clockUs(), from, datagram, datagram.length);
     }
   }

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node sends and says while netcheck asks it to probe. */
 class NetcheckTest {
@@ -48,6 +50,29 @@ class NetcheckTest {
         .filteredOn(peer -> peer.reach() == Reach.UP)
         .extracting(Status.Peer::packetBytes)
         .containsExactly(Protocol.MAX_DATAGRAM_BYTES, Protocol.MAX_DATAGRAM_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPeerThatIsDeafFromItsStartIsOneWayUntilItHearsOrStops(boolean metBefore) {
+    Machine ana = field.add("ana", "here").start();
+    Machine eve = field.add("eve", "here");
+    if (metBefore) {
+      eve.start(ana);
+      field.run(SECOND);
+    }
+    eve.deaf = true;
+    eve.start(ana);
+    field.run(Field.MINUTE);
+    assertThat(check(ana, List.of(eve.address()))).contains(Reach.ONE_WAY).doesNotContain(Reach.UP);
+
+    eve.kill();
+    field.run(5 * SECOND);
+    assertThat(check(ana, List.of(eve.address()))).containsOnly(Reach.NO_ANSWER);
+
+    eve.deaf = false;
+    eve.start(ana);
+    assertThat(check(ana, List.of(eve.address()))).containsOnly(Reach.UP);
   }
 
   private Machine behindAThinUplink(Machine... peers) {
