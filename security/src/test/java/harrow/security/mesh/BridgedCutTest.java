@@ -5,28 +5,45 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 /** On long ways, a cut through every site leaves two halves that meet in one member (T6, T9). */
 class BridgedCutTest {
-  /** Each of these took about 6 s while only a child of the root could offer the way round. */
-  @ParameterizedTest
-  @ValueSource(ints = {2, 16, 19, 22, 25})
-  void theGroupIsOneInHalfTheDeadline(int seed) {
-    Mesh mesh = new Mesh(seed, 140 * MS);
-    List<Host> hosts = new ArrayList<>(mesh.sites(4, 4, 20 * SECOND));
-    Collections.shuffle(hosts, new Random(seed));
+  /**
+   * Seeds 2, 16, 19, 22 and 25 took about 6 s while only a child of the root offered a way round.
+   */
+  private static final int SEEDS = 30;
 
-    for (Host one : hosts.subList(1, 8)) {
-      hosts.subList(8, 16).forEach(other -> mesh.sever(one, other));
+  /** About one in five is late. Which ones they are moves with any change to the protocol. */
+  @Test
+  @OpenBug(id = "B93", failsWith = "seeds that took over 5 s")
+  void theGroupIsOneInHalfTheDeadline() {
+    List<Integer> late = new ArrayList<>();
+    for (int seed = 1; seed <= SEEDS; seed++) {
+      Mesh mesh = new Mesh(seed, 140 * MS);
+      List<Host> hosts = new ArrayList<>(mesh.sites(4, 4, 20 * SECOND));
+      Collections.shuffle(hosts, new Random(seed));
+
+      for (Host one : hosts.subList(1, 8)) {
+        hosts.subList(8, 16).forEach(other -> mesh.sever(one, other));
+      }
+      mesh.runFor(5 * SECOND);
+      if (!Mesh.shareView(GROUP, hosts)) {
+        late.add(seed);
+      }
+
+      // A group that never noticed the cut has one view too, but it carries nothing.
+      mesh.runFor(55 * SECOND);
+      mesh.awaitView(0, hosts);
+      mesh.awaitAllHeard(30 * SECOND, hosts);
     }
-    mesh.runFor(5 * SECOND);
 
-    assertThat(Mesh.shareView(GROUP, hosts)).isTrue();
+    assertThat(late).as("most are in time").hasSizeLessThan(SEEDS / 2);
+    assertThat(late).as("seeds that took over 5 s").isEmpty();
   }
 }

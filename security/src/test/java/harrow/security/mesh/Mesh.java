@@ -161,6 +161,16 @@ public final class Mesh {
     await(withinUs, "one view of " + side, () -> shareView(GROUP, side));
   }
 
+  /** Each sends one message to {@link #GROUP}, and all must deliver all. */
+  public void awaitAllHeard(long withinUs, List<Host> side) {
+    side.forEach(Host::forgetEvents);
+    side.forEach(host -> host.send(GROUP, "here"));
+    await(
+        withinUs,
+        "all hear all",
+        () -> side.stream().allMatch(host -> host.all(Event.Message.class).size() == side.size()));
+  }
+
   public static boolean shareView(String group, List<Host> side) {
     Event.View first = side.getFirst().view(group);
     return first != null

@@ -26,5 +26,7 @@ class SingleBridgeTest {
     mesh.runFor(10 * SECOND);
 
     assertThat(Mesh.shareView(GROUP, hosts)).isTrue();
+    // A group that never noticed the cut has one view too, but it carries nothing.
+    mesh.awaitAllHeard(10 * SECOND, hosts);
   }
 }
