@@ -1,12 +1,21 @@
 package harrow.lab.sim;
 
+import static harrow.lab.draws.Bar.Figure.CALM_WAIT_P50;
+import static harrow.lab.draws.Bar.Figure.CALM_WAIT_P99;
+import static harrow.lab.draws.Bar.Figure.DH_MAX;
+import static harrow.lab.draws.Bar.Figure.DROPPED_PERCENT;
+import static harrow.lab.draws.Bar.Figure.HEAL_MAX;
+import static harrow.lab.draws.Bar.Figure.HEAL_P99;
+import static harrow.lab.draws.Bar.Figure.SIGNATURE_CHECKS_MAX;
+import static harrow.lab.draws.Bar.Figure.SPLIT_MAX;
+import static harrow.lab.draws.Bar.Figure.SPLIT_P99;
+import static harrow.lab.draws.Bar.Figure.UPLINK_KBIT_S;
+import static harrow.lab.draws.Bar.Figure.WAIT_P99;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.lab.plan.Plan;
+import harrow.lab.draws.Bar;
+import harrow.lab.draws.OpenBugs;
 import harrow.lab.report.Report;
-import harrow.lab.scenario.ScenarioParser;
-import java.io.IOException;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,41 +25,39 @@ class BarsTest {
   private static final int THREADS = 8;
 
   @Test
-  void relief() throws IOException {
-    Report report = run("relief-300", 0.1);
-
-    assertThat(report.waitMs().p99()).isLessThanOrEqualTo(1800);
-    assertThat(report.calmWaitMs().p50()).isLessThanOrEqualTo(350);
-    assertThat(report.calmWaitMs().p99()).isLessThanOrEqualTo(800);
-    assertThat(report.splitMs().p99()).isLessThanOrEqualTo(2500);
-    assertThat(report.healMs().p99()).isLessThanOrEqualTo(3000);
+  void relief() throws Throwable {
+    run(
+        "relief-300",
+        0.1,
+        WAIT_P99.atMost(1800),
+        CALM_WAIT_P50.atMost(350),
+        CALM_WAIT_P99.atMost(800),
+        SPLIT_P99.atMost(2500),
+        HEAL_P99.atMost(3000));
   }
 
   @Test
-  void cascade() throws IOException {
-    assertThat(run("cascade", 0.25).waitMs().p99()).isLessThanOrEqualTo(5000);
+  void cascade() throws Throwable {
+    run("cascade", 0.25, WAIT_P99.atMost(5000));
   }
 
   @Test
-  void mergeStorm() throws IOException {
-    Report report = run("merge-storm", 1);
-
-    assertThat(report.splitMs().max()).isLessThanOrEqualTo(4000);
-    assertThat(report.healMs().max()).isLessThanOrEqualTo(5000);
-    assertThat(report.uplink().droppedPercent()).isLessThanOrEqualTo(2);
+  void mergeStorm() throws Throwable {
+    run("merge-storm", 1, SPLIT_MAX.atMost(4000), HEAL_MAX.atMost(5000), DROPPED_PERCENT.atMost(2));
   }
 
   @Test
-  void aRekeyOf300() throws IOException {
-    Report report = run("rekey-300", 0.2);
-
-    assertThat(report.splitMs().max()).isLessThanOrEqualTo(500);
-    assertThat(report.rekey().dhMax()).isLessThanOrEqualTo(32);
-    assertThat(report.rekey().signatureChecksMax()).isLessThanOrEqualTo(16);
+  void aRekeyOf300() throws Throwable {
+    run(
+        "rekey-300",
+        0.2,
+        SPLIT_MAX.atMost(500),
+        DH_MAX.atMost(32),
+        SIGNATURE_CHECKS_MAX.atMost(16));
   }
 
   @Test
-  void sixteenTimesTheMembersAtMostDoubleTheCostOfARekey() throws IOException {
+  void sixteenTimesTheMembersAtMostDoubleTheCostOfARekey() throws Throwable {
     Report.Rekey few = run("rekey-75", 0.2).rekey();
     Report.Rekey many = run("rekey-1200", 0.2).rekey();
 
@@ -60,25 +67,26 @@ class BarsTest {
   }
 
   @Test
-  void quietRadio() throws IOException {
-    assertThat(run("quiet-radio", 1).uplink().kbitSMean()).isLessThanOrEqualTo(50);
+  void quietRadio() throws Throwable {
+    run("quiet-radio", 1, UPLINK_KBIT_S.atMost(50));
   }
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"first-split", "satellite", "rough-links", "starved-relief", "thin-uplinks"})
-  void keepsEveryPromise(String scenario) throws IOException {
+      strings = {
+        "first-split",
+        "satellite",
+        "rough-links",
+        "starved-relief",
+        "thin-uplinks",
+        "narrow-radio"
+      })
+  void keepsEveryPromise(String scenario) throws Throwable {
     run(scenario, 1);
   }
 
   /** Also demands what every scenario must show. */
-  private static Report run(String scenario, double load) throws IOException {
-    Plan plan = Plan.of(ScenarioParser.read(Path.of("../scenarios", scenario + ".toml")), load);
-    Report report = Simulation.run(plan, Rig.ENGINE, THREADS, (_, _) -> {}).judge().report();
-    assertThat(report.detail().violations()).isEmpty();
-    assertThat(report.messages().missed()).isZero();
-    assertThat(report.needlessViews()).isZero();
-    assertThat(report.notApplied()).isEmpty();
-    return report;
+  private static Report run(String scenario, double load, Bar... bars) throws Throwable {
+    return OpenBugs.check(scenario, load, THREADS, bars);
   }
 }

@@ -1,0 +1,11 @@
+# B70: Harrow congests its own uplinks
+
+**How it showed.** On the simulator at 823493d, sends waited up to 36 s on a local network of over 8 ms without labels, and up to 66 s behind queues of 50 ms. All were confirmed in the end.
+
+**Cause.** In the first case no site is found, so a site of ten takes ten copies. In the second a queue holds one packet, and the uplinks drop 20%; why the rate does not come down was not traced.
+
+**Fix.** None yet. `--site` avoids the first. Sites could be found from the gap between round trips, and not from a fixed 8 ms.
+
+**Test.** `scenarios/known-failures/hunt-848920.toml` and `rough-dishes.toml`, expected to fail.
+
+**Found by** review.
