@@ -1,0 +1,194 @@
+package harrow.security.attack;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Result;
+import harrow.protocol.frame.LeaveFrame.Gone;
+import harrow.protocol.frame.LeaveFrame.Released;
+import harrow.protocol.frame.RollCallFrame.Answer;
+import harrow.protocol.frame.RollCallFrame.Cause;
+import harrow.protocol.frame.RollCallFrame.Party;
+import harrow.protocol.frame.StreamFrame.Ordered;
+import harrow.protocol.frame.StreamFrame.Submit;
+import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Roster;
+import harrow.security.mesh.Fields;
+import harrow.security.mesh.Host;
+import harrow.security.mesh.Implant;
+import harrow.security.mesh.Mesh;
+import harrow.testing.OpenBug;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a device with the group's grant can still do. Each test asserts that it cannot. */
+class OpenHolesTest {
+  /** Within one site all notice the crash themselves, so the sender is at another. */
+  @Test
+  @OpenBug(id = "B48", failsWith = "sealed under the key of a member that crashed")
+  void aFalseRootDoesNotKeepADeadMembersKeyInUse() {
+    Mesh mesh = new Mesh(1, 40 * MS);
+    List<Host> all = mesh.sites(3, 4, 15 * SECOND);
+    Host device = mesh.start(mesh.enrol("trudy", GROUP), "elsewhere");
+    mesh.runFor(3 * SECOND);
+    Sabotage sabotage = new Sabotage(Sabotage.Way.FALSE_ROOT, mesh, device, all.getFirst());
+    strike(sabotage, 2);
+    Host sender = all.getLast();
+    sender.forgetEvents();
+    all.get(7).freeze(true);
+    strike(sabotage, 60);
+
+    sender.send(GROUP, "a minute after the crash");
+    sabotage.strike();
+
+    assertThat(sender.all(Event.View.class).isEmpty() && sender.count(Counter.MESSAGES_SENT) > 0)
+        .as("sealed under the key of a member that crashed a minute ago")
+        .isFalse();
+  }
+
+  @Test
+  @OpenBug(id = "B49", failsWith = "views ended by a device that none listed")
+  void aDeviceThatNeverFinishesJoiningEndsNoView() {
+    Mesh mesh = new Mesh(7);
+    List<Host> members = mesh.group("ana", "bo", "cy");
+    Host device = mesh.start(mesh.enrol("trudy", GROUP), "");
+    mesh.runFor(5 * SECOND);
+    members.forEach(Host::forgetEvents);
+
+    strike(new Sabotage(Sabotage.Way.NEED_AND_NO_ANSWER, mesh, device, members.getLast()), 20);
+
+    assertThat(members.getFirst().all(Event.Rekeying.class))
+        .as("views ended by a device that none listed")
+        .isEmpty();
+  }
+
+  /** The harness changes frames as they arrive, so the thief's answers are spoilt at its parent. */
+  @Test
+  @OpenBug(id = "B50", failsWith = "views in the minute after an honest join")
+  void aMemberThatSpoilsItsAnswersDoesNotStopTheGroup() {
+    Mesh mesh = new Mesh(3);
+    List<Host> all = mesh.group("ana", "bo", "cy", "di", "eve");
+    Host thief = all.getLast();
+    List<Host> honest = all.subList(0, 4);
+    Member twice = Usurper.entryOf(all.getFirst());
+    for (Host host : honest) {
+      new Implant(host)
+          .tamper((from, frame) ->
+              List.of(
+                  from.equals(thief.name()) && frame instanceof Answer answer
+                      ? alsoListing(answer, twice)
+                      : frame));
+    }
+    mesh.runFor(5 * SECOND);
+    all.forEach(Host::forgetEvents);
+
+    mesh.start(mesh.enrol("joiner", GROUP), "").join(GROUP);
+    mesh.runFor(60 * SECOND);
+
+    assertThat(honest)
+        .flatMap(host -> host.all(Event.View.class))
+        .as("views in the minute after an honest join")
+        .isNotEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B51", failsWith = "stable, and a listed member never heard it")
+  void aFalseRootThatListsEverybodyCannotMakeStableFalse() {
+    Usurper usurper = new Usurper();
+    Siege siege = usurper.siege;
+    Host victim = usurper.victim;
+    siege.members.subList(0, 3).forEach(other -> siege.mesh.sever(other, victim));
+    usurper.seize(Cause.MERGE);
+    siege.mesh.await(SECOND, "an answer", () -> !usurper.answers().isEmpty());
+    Member[] old = siege.view.roster().members().toArray(Member[]::new);
+    Roster roster = usurper.rosterWith(old[0], old[1], old[2]);
+    usurper.say(
+        usurper.install(
+            roster, roster.indexOf(usurper.ownEntry), usurper.origin(roster, 0, 0, old)));
+    siege.hand.tamper((_, frame) -> {
+      if (frame instanceof Submit submit) {
+        siege.hand.say(victim, new Ordered(submit.view(), 1, 1, submit.entries()));
+      }
+      return List.of();
+    });
+
+    victim.send(GROUP, "evacuate");
+    siege.mesh.runFor(300 * MS);
+    boolean stable = victim.results().stream().anyMatch(Result.Stable.class::isInstance);
+    siege.mesh.runFor(10 * SECOND);
+
+    assertThat(stable && siege.root().heard().isEmpty())
+        .as("stable, and a listed member never heard it")
+        .isFalse();
+  }
+
+  @Test
+  @OpenBug(id = "B52", failsWith = "confirmed, and then the original sealed")
+  void aCopiedKeyCannotConfirmALeaveForTheOriginal() {
+    Mesh mesh = new Mesh(7);
+    List<Host> members = mesh.group("ana", "bo");
+    Host original = members.getFirst();
+    Host leaver = members.getLast();
+    mesh.runFor(5 * SECOND);
+    long lastView = new Implant(original).view(GROUP).id();
+    Implant copy = new Implant(mesh.start(original.identity(), ""));
+    copy.tamper((_, frame) -> {
+      if (frame instanceof Gone gone) {
+        copy.say(leaver, new Released(GROUP, gone.view(), new BitSet()));
+      }
+      return List.of();
+    });
+
+    original.freeze(true);
+    leaver.leave(GROUP);
+    copy.say(leaver, new Released(GROUP, lastView, new BitSet()));
+    mesh.await(6 * SECOND, "the leave ends", () -> !leaver.isIn(GROUP));
+    mesh.split(List.of(original));
+    original.freeze(false);
+    original.send(GROUP, "not for the leaver");
+
+    assertThat(
+            leaver.all(Event.Left.class).getFirst().confirmed()
+                && original.count(Counter.MESSAGES_SENT) > 0)
+        .as("confirmed, and then the original sealed under the leaver's key")
+        .isFalse();
+  }
+
+  /** Nobody is hostile: a folder of credentials was copied, and both machines are on. */
+  @Test
+  @OpenBug(id = "B91", failsWith = "seconds in which a bystander had no view")
+  void twoDevicesOfOneNameDoNotStopTheBystanders() {
+    Mesh mesh = new Mesh(7, 20 * MS);
+    List<Host> members = mesh.sites(3, 2, 5 * SECOND);
+    Host bystander = members.getFirst();
+    mesh.start(members.getLast().identity(), bystander.contact().site()).join(GROUP);
+    mesh.runFor(15 * SECOND);
+
+    int troubled = 0;
+    for (int second = 0; second < 20; second++) {
+      bystander.forgetEvents();
+      mesh.runFor(SECOND);
+      troubled += bystander.view(GROUP) != null && bystander.all(Event.class).isEmpty() ? 0 : 1;
+    }
+
+    assertThat(troubled).as("seconds in which a bystander had no view, or lost one").isZero();
+  }
+
+  private static Answer alsoListing(Answer answer, Member member) {
+    List<Party> parties = new ArrayList<>(answer.parties());
+    parties.addAll(Stowaway.answer(0, answer.blinded(), member).parties());
+    return Fields.with(answer, "parties", parties);
+  }
+
+  private static void strike(Sabotage sabotage, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      sabotage.strike();
+    }
+  }
+}

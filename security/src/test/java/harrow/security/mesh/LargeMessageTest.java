@@ -1,0 +1,80 @@
+package harrow.security.mesh;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Event;
+import harrow.testing.OpenBug;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Three sites of two, 150 ms apart, whose uplinks carry 128 kbit/s outwards and queue for 2 s. */
+class LargeMessageTest {
+  private static final long BYTES_PER_S = 16_000;
+  private static final long QUEUE_US = 2 * SECOND;
+  private static final long WAY_US = 75 * MS;
+
+  private record Queued(long dueUs, Mesh.Datagram datagram) {}
+
+  @Test
+  @OpenBug(id = "B94", failsWith = "seeds whose view ended")
+  void aLargeMessageFromEachSiteEndsNoView() {
+    assertThat(IntStream.rangeClosed(1, 3).filter(seed -> endsTheView(seed, 64 << 10)))
+        .as("seeds whose view ended")
+        .isEmpty();
+  }
+
+  @Test
+  void norDoesASmallOne() {
+    assertThat(endsTheView(1, 100)).isFalse();
+  }
+
+  private static boolean endsTheView(int seed, int bytes) {
+    Mesh mesh = new Mesh(seed, MS);
+    Map<Address, String> sites = new HashMap<>();
+    List<Host> hosts =
+        IntStream.range(0, 6)
+            .mapToObj(i -> mesh.start(mesh.enrol("n" + i, GROUP), "site-" + i / 2).join(GROUP))
+            .toList();
+    hosts.forEach(host -> sites.put(host.address(), host.contact().site()));
+    for (int i = 2; i < hosts.size(); i++) {
+      Host one = hosts.get(i);
+      hosts.subList(0, i / 2 * 2).forEach(other -> mesh.sever(one, other));
+    }
+    Queue<Queued> queued = new PriorityQueue<>(Comparator.comparingLong(Queued::dueUs));
+    Map<String, Long> freeUs = new HashMap<>();
+    mesh.eavesdrop(sent -> {
+      String site = sites.get(sent.from());
+      long startUs = Math.max(freeUs.getOrDefault(site, 0L), mesh.nowUs());
+      if (!site.equals(sites.get(sent.to())) && startUs < mesh.nowUs() + QUEUE_US) {
+        freeUs.put(site, startUs + (sent.bytes().length + 28) * SECOND / BYTES_PER_S);
+        queued.add(new Queued(freeUs.get(site) + WAY_US, sent));
+      }
+    });
+
+    run(mesh, queued, 50 * SECOND);
+    mesh.awaitView(0, hosts);
+    hosts.forEach(Host::forgetEvents);
+    List.of(0, 2, 4).forEach(i -> hosts.get(i).send(GROUP, "x".repeat(bytes)));
+    run(mesh, queued, 20 * SECOND);
+
+    return hosts.stream().anyMatch(host -> !host.all(Event.Rekeying.class).isEmpty());
+  }
+
+  private static void run(Mesh mesh, Queue<Queued> queued, long durationUs) {
+    for (long endUs = mesh.nowUs() + durationUs; mesh.nowUs() < endUs; mesh.runFor(2 * MS)) {
+      while (!queued.isEmpty() && queued.element().dueUs <= mesh.nowUs()) {
+        mesh.inject(queued.remove().datagram);
+      }
+    }
+  }
+}
