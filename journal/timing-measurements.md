@@ -57,7 +57,7 @@ The head start is gone, and a verdict on a far link now waits out a fade that en
   Putting those on a share of the rate helped in three seeds of four. One sender for each uplink might cure it, but [the trunk as built](trunk-or-direct-links.md) did not.
 - That fewer constants would mean less code. Literal times went from 170 to 64, and all literal constants from 275 to 185, but the layer grew from 7,700 to 8,300 lines of code. It now also holds priorities, site finding and the search for a packet size.
 - That a green suite means slack. At 600 ms the slowest split of a regression is often between 4.5 and 5 s, and an unrelated change moves it across the deadline.
-  Each time I mended what the trace showed, but under other seeds about 3 in 100 runs of the regressions still fail. `quiet-radio` is within 3% of its test's limit.
+  Each time I mended what the trace showed, but under other seeds about 3 in 100 runs of the regressions still fail. `quiet-radio` is within 3% of its test's limit: at 823493d it had 49.2 kbit/s and not the table's 47, and 46.2 to 51.8 under other draws.
 
 ## What to try next
 

@@ -1,0 +1,178 @@
+# The journal
+
+One page for each bug: how it showed, its cause, its fix and what that cost, its test, and who found it.
+After them come the notes on how Harrow was designed and measured, which speak of the code of their own day.
+
+## Bugs that are open, in whole or in part
+
+The README's [known issues](../README.md#known-issues) say what to do meanwhile.
+
+- [B5](B5-stop-drops-queued.md): SIGTERM threw away stable messages that a client was still reading
+- [B19](B19-unknown-yet-delivered.md): an `unknown` message was delivered by a member that `moved_with` names
+- [B27](B27-large-messages.md): a few large messages on a thin uplink stop a group for minutes
+- [B28](B28-thin-root.md): a large group whose root is on a thin uplink does not recover from ten restarts
+- [B48](B48-false-root-keeps-key.md): a false root keeps a dead member's key in use
+- [B49](B49-unfinished-joins.md): a device that never finishes joining ends views
+- [B50](B50-spoilt-answers.md): a member stalls every change of view, and the logs name honest nodes
+- [B51](B51-false-stable.md): a listed member makes `stable` false
+- [B52](B52-copied-key.md): a copied key confirms a leave, and one group delays others on a link
+- [B61](B61-heal-through-one-pair.md): a heal through one pair of members is found by chance
+- [B62](B62-left-out.md): reachable members were left out of a view
+- [B64](B64-waiting-for-leavers.md): searches and roll calls waited for members that had left or could not come
+- [B66](B66-stale-routes.md): verdicts come late after bad times, and members chase routes to a dead root
+- [B67](B67-urgent-under-flood.md): urgent sends are refused under a flood of normal ones
+- [B68](B68-perishable-flood.md): a flood of perishable sends holds everything else up for a minute
+- [B70](B70-own-congestion.md): Harrow congests its own uplinks
+- [B71](B71-thin-uplinks.md): on thin uplinks the search fills the link that the roll call needs
+- [B72](B72-starved-and-frozen.md): a starved processor makes splits late, and frozen machines end views
+- [B73](B73-ended-view-counts.md): the lab takes a view that has ended for a key
+- [B74](B74-lenient-judge.md): the lab passes splits that take over 5 s
+- [B75](B75-green-by-luck.md): the regressions were green by the luck of their random numbers
+- [B76](B76-tests-that-cannot-fail.md): two tests passed with the failure detector off, and none ran the known failures
+- [B78](B78-untrue-documents.md): statements in the documents were untrue, and promises had been weakened
+- [B91](B91-two-of-one-name.md): two running devices of one name stop its groups
+- [B93](B93-bridged-cut.md): one bridged cut in five is not mended within 5 s
+- [B94](B94-large-message-splits.md): one large message on a thin uplink with a deep queue splits a calm group
+
+## Fixed bugs
+
+- [B1](B1-false-leave.md): a leave was confirmed, and a member then sealed under the leaver's key
+- [B2](B2-forgotten-leave.md): a member forgot a leave, and sealed in a view that listed the leaver
+- [B3](B3-revoked-hub.md): revoking the device that others had as their only peer never reached them
+- [B4](B4-revocation-after-full-disk.md): a revocation that met a full disk was never saved
+- [B6](B6-retained-rolls-back.md): after a pause, an old retained value replaced a newer one at every bridge
+- [B7](B7-retained-forgotten.md): a running bridge erased its retained values when its node restarted
+- [B8](B8-old-connection-overtakes.md): a client's old connection and its will overwrote what it had published since
+- [B9](B9-not-authorized-while-away.md): while its node was away the bridge said "not authorized", and subscribers stayed deaf
+- [B10](B10-no-local.md): No Local hid messages from a client of the same id at another bridge
+- [B11](B11-poison-topic.md): one retained topic with a control character shut out every Mosquitto subscriber
+- [B12](B12-pub-exits-0.md): `pub` exited 0 without sending, or after destroying the text
+- [B13](B13-sub-full-disk.md): `sub` to a full disk exited 0 in silence
+- [B14](B14-library-wrong-answers.md): the library gave wrong answers, and stranded futures
+- [B15](B15-no-rejoin-after-restart.md): after a polite restart of the node, no client rejoined its groups
+- [B16](B16-ca-destroys-files.md): `ca init` emptied a ledger, and two commands at once overwrote keys
+- [B17](B17-expired-hold.md): a held send went out long after its `hold_ms`
+- [B17](B17-held-send-outlives-client.md): a held send went out after its sender had gone
+- [B18](B18-sated-flush.md): when the memory ration ended a view, connected members missed messages
+- [B19](B19-left-out-of-order.md): messages followed a `left`
+- [B20](B20-socket-replaces-fifo.md): `--socket` at a FIFO deleted it
+- [B21](B21-wedged-by-load.md): load alone stopped a group for good
+- [B22](B22-muted-sender.md): after a burst, a dropped send was never repeated
+- [B23](B23-last-message.md): the last message before a silence got no outcome
+- [B24](B24-repairs-after-loss.md): a busy link crawled for a minute after a short spell of loss
+- [B25](B25-left-alone.md): a node that was cut off from a large network ran out of memory
+- [B26](B26-long-sleep.md): after a sleep of 18 to 36 minutes a laptop ended its group's view again and again
+- [B29](B29-log-not-read.md): a node or bridge whose log was not being read stopped dead
+- [B30](B30-out-of-descriptors.md): running out of descriptors ended the node, and left the bridge dead but running
+- [B31](B31-names-and-probes.md): a client's field names filled the node's heap, and its probes had no bound
+- [B32](B32-announce-stops-the-node.md): `ca announce` stopped the node for as long as its disk took
+- [B33](B33-fetched-tail.md): a fetched tail was delivered all at once
+- [B34](B34-long-list-of-revocations.md): over 8,192 revocations locked a new node out
+- [B35](B35-stranger-spends-the-budget.md): a stranger held a revocation back, and prevented heals
+- [B36](B36-only-members-speak.md): a joiner could falsify the view that it was never in
+- [B37](B37-burst-fills-a-link.md): one burst stopped a group, and held a revocation back for a minute
+- [B38](B38-granted-device-fills-the-heap.md): one granted device ran a node out of memory
+- [B39](B39-false-delay.md): a device without the grant stopped a group with ten packets a second
+- [B40](B40-costly-frames-and-hoards.md): a device without the grant ended a view, and a dozen ended a node
+- [B41](B41-lies-that-outlast-the-liar.md): a device broke the directory, or a node's address, beyond its own revocation
+- [B42](B42-earlier-credential.md): an earlier credential kept the real device out, and signed in a group that it was not granted
+- [B43](B43-revoked-parent.md): revoking a group's root stopped the group for 8 s or more
+- [B44](B44-local-impostor.md): another user of the machine could pose as the node, or get onto its socket
+- [B45](B45-commands-escape.md): the commands passed others' escape sequences to the terminal
+- [B45](B45-labels-on-the-wire.md): a peer's label wrote on the operator's terminal
+- [B46](B46-any-password.md): a bridge that listened beyond loopback took any password
+- [B47](B47-suites-disagree.md): the two suites judged a signature differently
+- [B53](B53-strangers.md): a laptop that started out of range never merged, unless it could reach the root
+- [B54](B54-second-address.md): a laptop that gained a second address dropped out of its group
+- [B55](B55-answer-from-elsewhere.md): a peer that answered from another of its addresses was never reached
+- [B56](B56-lost-hub.md): nodes that met through a peer that had died did not find each other
+- [B57](B57-own-address.md): a node gave out its first address for as long as it ran
+- [B58](B58-useless-sessions.md): a heal waited up to 32 s for a dial
+- [B59](B59-behind-one-nat.md): two laptops on one Wi-Fi behind a NAT were each alone when the uplink died
+- [B60](B60-all-new-addresses.md): nodes that all got new addresses never met again, and a name was looked up only once
+- [B63](B63-mere-suspicion.md): a mere suspicion ended a view
+- [B65](B65-lost-frame.md): one lost frame of a roll call missed the deadline on a satellite link
+- [B69](B69-sleep-is-no-queue.md): after a sleep an idle link was taken for congested
+- [B77](B77-stray-packets.md): a plain restart was counted as an attack
+- [B79](B79-reversed-by-a-join.md): publications that waited for the bridge's join went out in reverse, so the oldest retained value won
+- [B80](B80-view-read-late.md): a bridge that was stopped across a heal took its newer retained value for the older
+- [B81](B81-wills-thrown-away.md): wills were thrown away while the node was away, and when the bridge was stopped
+- [B82](B82-announce-at-a-revoked-node.md): revocations that followed a node's own went nowhere, and the command exited 0
+- [B83](B83-old-authority-misses-generation.md): a revocation from a restored authority looked like success, and left the thief in
+- [B84](B84-netcheck-wrong-answers.md): `netcheck` and `status` gave wrong answers about dead, refused and revoked peers
+- [B85](B85-chat-drops-tabs.md): `chat` dropped the tabs from what was typed
+- [B86](B86-idle-logs.md): idle groups kept their last burst, until the ration ended calm views
+- [B87](B87-burst-in-many-groups.md): one burst in many groups ended their views, and threw the sends away
+- [B88](B88-lost-grant.md): members hung for good from a node whose new credential lacked the group
+- [B89](B89-own-revocation.md): a node that was given its own revocation never ended its open sends
+- [B90](B90-held-for-others.md): one client's held sends got every other client's sends refused
+- [B92](B92-full-node-called-stopped.md): a node with 256 clients was said not to be running
+- [B95](B95-backup-and-restore.md): restoring from a backup lost revocations, or could not revoke
+- [B96](B96-value-that-waited.md): a retained value that waited at a paused node replaced one that was published 8 s later
+- [B97](B97-speaker-stops.md): if the bridge that spoke for a digest stopped, the others never agreed
+- [B98](B98-one-group-holds-up-all.md): one congested group held up the bridge's publications to every other
+- [B99](B99-netcheck-fills-the-uplink.md): netcheck threw its own node out of the group
+- [B100](B100-deaf-from-the-start.md): a firewall that was there from the start was never called "one way"
+- [B101](B101-false-capacity.md): false news of an uplink outlasted its sender's revocation
+- [B102](B102-later-view-lists-the-leaver.md): a leave was confirmed while a later view that listed the leaver was in use
+- [B103](B103-junk-proofs.md): proofs in reports exhausted a node's heap
+
+## Design and measurements
+
+- [A drill at the start](warm-start.md)
+- [A jam that passed for a long way](collapse.md)
+- [A late copy must not cost a newer message](late-copies.md)
+- [A move as a fade ends](fade-and-move.md)
+- [A starved processor looks like a full link](starvation.md)
+- [A stricter judge](stricter-judge.md)
+- [A trunk, or direct links](trunk-or-direct-links.md)
+- [An attacker that does not know the key schedule](attacker.md)
+- [Attacking the engine from inside its links](attacks.md)
+- [Between sites: a star, shared forwarding, or both](between-sites.md)
+- [Calling the roll before the verdict](head-start.md)
+- [Checking every delivery without keeping it](condensed-checking.md)
+- [Cold JVMs in the simulator](cold-jvms.md)
+- [Couriers: share the copies, and leave the tree alone](couriers.md)
+- [Cuts through sites, at 600 ms](cuts-through-sites.md)
+- [Far more than the machine can carry](overload.md)
+- [Finding margin at 600 ms](long-ways.md)
+- [From 300 machines to 1,000](many-machines.md)
+- [Getting round the fixes](getting-round-the-fixes.md)
+- [Giving JGroups its best shot](jgroups.md)
+- [Halves that meet in one member, again](bridges.md)
+- [Holding sends after a verdict](holding-after-a-verdict.md)
+- [How a node's JVM is set up](jvm.md)
+- [How long a tick is](tick.md)
+- [How MQTT maps onto groups](mqtt-bridge.md)
+- [Keys in memory, and who holds a seat](keys-in-memory.md)
+- [Making the model small enough to check in the tests](model.md)
+- [Naming the devices that trouble a group without being listed](unlisted-devices.md)
+- [Native cryptography](native-crypto.md)
+- [netcheck watches for six seconds](netcheck.md)
+- [One silent link speaks for a site, and what a storm is made of](lookout.md)
+- [One tree, mended before the verdict](one-tree.md)
+- [Real processes: cuts, delay and many machines](real-process-lab.md)
+- [Riding out freezes](riding-out-freezes.md)
+- [Routes that look like queues, and jams that feed themselves](routes-and-jams.md)
+- [Running the tests side by side](test-time.md)
+- [Seeing faults in the key from outside](key-audit.md)
+- [Spare copies on far links](spare-copies.md)
+- [Streams begin with a digest of the revocations](revocation-digests.md)
+- [The baseline](baseline.md)
+- [The client library takes a listener](client-library.md)
+- [The first burst on a thin uplink](first-burst.md)
+- [The key tree: folded into the roll call, or built after it](key-tree.md)
+- [The lab's heap, touched too late](lab-heap.md)
+- [The link handshake](link-handshake.md)
+- [The outside check](outside.md)
+- [The second timing layer on real machines](real-machines.md)
+- [The second timing layer: the design](timing-layer.md)
+- [Thin uplinks that never caught up](thin-failovers.md)
+- [What gave way under load](sender-window.md)
+- [What idling and searching cost](idle-links.md)
+- [What the measurements changed in the second timing layer](timing-measurements.md)
+- [What the second hunt found](hunt.md)
+- [When a client stops reading](slow-clients.md)
+- [Where a node's processor time goes](processor-time.md)
+- [Who sent it](who-sent-it.md)
+- [Why real splits were slower than simulated ones](span.md)
