@@ -14,3 +14,6 @@ At first everyone who had sent a beacon was introduced, which took `quiet-radio`
 **Test.** `LostHubTest`, with up to 24 nodes in three sites. On real processes the two pairs met in 0.9 s and 0.4 s.
 
 **Found by** review, and the promise check.
+
+**A second try.** A tester found that the first fix slowed the way round a bridged cut, from 10 s to 15 s on average. Each link that failed changed the ring, the news went into the cut,
+and more silent links shared the probes. Far neighbours are now told of changes only after 30 s without a failed link, and the mean is 10.6 s. `QuietIntroductionsTest` holds it.

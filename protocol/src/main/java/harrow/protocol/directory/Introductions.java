@@ -31,6 +31,9 @@ final class Introductions {
 
   private static final int[] STEPS = {1, -1, 2, -2};
 
+  /** For this long after a link has failed, others may be cut too, and not be known to be. */
+  private static final long UNREST_US = 3 * Promised.HEAL_US;
+
   private final Station station;
   private final Links links;
 
@@ -40,6 +43,7 @@ final class Introductions {
   private final Set<Link> asked = new HashSet<>();
 
   private boolean changed;
+  private long resetUs = LONG_AGO;
   private long reviewedUs = LONG_AGO;
 
   Introductions(Station station, Links links) {
@@ -64,6 +68,7 @@ final class Introductions {
   }
 
   void onReset(Link link) {
+    resetUs = link.isDown() ? station.nowUs() : resetUs;
     asked.remove(link);
     changed |= told.remove(link) != null;
   }
@@ -82,13 +87,23 @@ final class Introductions {
       if (told.getOrDefault(link, List.of()).containsAll(others)) {
         continue;
       }
-      if (link.isFar() && !links.budget().hasSpare()) {
+      if (link.isFar() && !isGoodTimeFor(link)) {
         changed = true;
       } else {
         told.put(link, others);
         new Introduction(others).sendTo(link);
       }
     }
+  }
+
+  /**
+   * One that is sent into a cut makes one more far link silent, and all of them share the probes.
+   */
+  private boolean isGoodTimeFor(Link far) {
+    boolean calm = station.nowUs() - resetUs >= UNREST_US;
+    return links.budget().hasSpare()
+        && far.isLively()
+        && (calm || told.getOrDefault(far, List.of()).isEmpty());
   }
 
   private static List<Contact> beside(List<Link> ring, int place) {
