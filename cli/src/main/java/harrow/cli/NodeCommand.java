@@ -115,6 +115,7 @@ final class NodeCommand implements Callable<Integer> {
     Options flags =
         new Options(credentials, listen, site, peers, state, socket, groups, signedGroups, metrics);
     Settings settings = Settings.check(config == null ? flags : flags.or(ConfigFile.read(config)));
+    settings.checkPeerFamilies(log::warn);
     if (check) {
       settings.checkPeerNames(log::warn);
       System.out.printf(

@@ -1,5 +1,6 @@
 package harrow.node.settings;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import harrow.crypto.CredentialFiles;
@@ -9,6 +10,7 @@ import harrow.node.udp.Addresses;
 import harrow.protocol.api.Address;
 import java.io.IOException;
 import java.net.UnknownHostException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +39,9 @@ public record Settings(
     Optional<Address> metrics) {
   private static final int METRICS_PORT = 9740;
 
+  /** The longest path that the JDK binds on Linux. */
+  private static final int MAX_SOCKET_BYTES = 106;
+
   /** Every exception's message is one line that says what to mend. */
   public static Settings check(Options options) throws IOException {
     if (options.credentials() == null) {
@@ -60,11 +65,25 @@ public record Settings(
             .map(Addresses::parse)
             .toList(),
         options.peers().stream().filter(Addresses::isName).toList(),
-        options.state() != null ? options.state() : DefaultPaths.state(identity.name()),
-        options.socket() != null ? options.socket() : DefaultPaths.socket(),
+        state(options.state() != null ? options.state() : DefaultPaths.state(identity.name())),
+        socket(options.socket() != null ? options.socket() : DefaultPaths.socket()),
         List.copyOf(options.groups()),
         List.copyOf(options.signedGroups()),
         metrics(options.metrics()));
+  }
+
+  /** A port that is bound to IPv4 can send nothing to IPv6, which would pass for a cut. */
+  public void checkPeerFamilies(Consumer<String> warn) {
+    for (Address peer : peers) {
+      if (listen.isV4() && !peer.isV4()) {
+        warn.accept(
+            "the peer "
+                + peer
+                + " cannot be reached from "
+                + listen
+                + "; listen on [::] for IPv6 too");
+      }
+    }
   }
 
   /** Looks each of the peers' names up, however long that takes. */
@@ -76,6 +95,20 @@ public record Settings(
         warn.accept("the peer " + name + " does not resolve");
       }
     }
+  }
+
+  private static Path state(Path path) throws IOException {
+    if (Files.isRegularFile(path)) {
+      throw new IOException("cannot make the state directory " + path + ": a file is there");
+    }
+    return path;
+  }
+
+  private static Path socket(Path path) throws IOException {
+    if (path.toString().getBytes(UTF_8).length > MAX_SOCKET_BYTES) {
+      throw new IOException("cannot use the socket " + path + ": Unix domain path too long");
+    }
+    return path;
   }
 
   private static String site(String site) throws IOException {

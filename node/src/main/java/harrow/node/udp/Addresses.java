@@ -61,6 +61,10 @@ public final class Addresses {
       if (!text.equals(uri.getRawAuthority()) || uri.getUserInfo() != null || uri.getPort() == 0) {
         throw new URISyntaxException(text, "not a host and a port");
       }
+      if (text.matches("[1-9][0-9]*")) {
+        // The JDK would read 7400 as the address 0.0.28.232.
+        throw new URISyntaxException(text, "a port alone");
+      }
       int port = uri.getPort() < 0 ? DEFAULT_PORT : uri.getPort();
       return InetSocketAddress.createUnresolved(uri.getHost(), port);
     } catch (URISyntaxException | IllegalArgumentException e) {

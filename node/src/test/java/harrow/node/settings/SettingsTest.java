@@ -1,0 +1,71 @@
+package harrow.node.settings;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.CredentialFiles;
+import harrow.crypto.Entropy;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What {@code node --check} must not call ok. */
+class SettingsTest {
+  private Path dir;
+
+  @BeforeEach
+  void enrol(@TempDir Path temporary) throws IOException {
+    dir = temporary;
+    Entropy entropy = Entropy.seeded(1);
+    var ana = CertificateAuthority.create(entropy).issue("ana", List.of("*"), entropy);
+    CredentialFiles.saveIdentity(dir.resolve("ana"), ana);
+  }
+
+  @Test
+  void aPortAloneIsNoAddress() {
+    assertThatThrownBy(() -> check("7400", "a.sock")).hasMessageContaining("not an address");
+    assertThatThrownBy(() -> check("0.0.0.0", "a.sock", "7400"))
+        .hasMessageContaining("not an address");
+  }
+
+  @Test
+  void aFileIsNoStateDirectory() throws IOException {
+    Files.createFile(dir.resolve("state"));
+    assertThatThrownBy(() -> check("0.0.0.0", "a.sock")).hasMessageContaining("a file is there");
+  }
+
+  @Test
+  void aSocketsPathHasALimit() throws IOException {
+    check("0.0.0.0", "s".repeat(106));
+    assertThatThrownBy(() -> check("0.0.0.0", "s".repeat(107))).hasMessageContaining("too long");
+  }
+
+  @Test
+  void anIpv6PeerOfANodeOnIpv4DrawsAWarning() throws IOException {
+    List<String> warnings = new ArrayList<>();
+    check("[::]", "a.sock", "10.0.3.7", "[fd00::7]").checkPeerFamilies(warnings::add);
+    assertThat(warnings).isEmpty();
+    check("0.0.0.0", "a.sock", "10.0.3.7", "[fd00::7]").checkPeerFamilies(warnings::add);
+    assertThat(warnings).singleElement().asString().contains("fd00", "[::]");
+  }
+
+  private Settings check(String listen, String socket, String... peers) throws IOException {
+    return Settings.check(
+        new Options(
+            dir.resolve("ana"),
+            listen,
+            null,
+            List.of(peers),
+            dir.resolve("state"),
+            Path.of(socket),
+            List.of(),
+            List.of(),
+            null));
+  }
+}
