@@ -6,6 +6,6 @@
 
 **Fix.** None yet. The review's trials, which were not kept, spaced probes closer on a watched link (5.9 s became 3.9 s) and had only three far children invite orphans (14 late seeds of 15 became none). The whole cure for routes is a sequence number from the root, as in Babel.
 
-**Test.** `scenarios/known-failures/hunt-1021119.toml` and `hunt-804126.toml`, expected to fail.
+**Test.** `scenarios/known-failures/hunt-804126.toml`, expected to fail. The late verdict (`regressions/hunt-1021119.toml`) showed under 3 draws of 40, and none of the tests' ten.
 
 **Found by** review.

@@ -6,7 +6,7 @@
 
 **Fix.** None yet for the misses, which were not traced one by one. The tests now say so: a scenario in `lab/open-bugs.txt` runs unchanged under ten draws, may lose only time, and is red once all ten pass. `lab/scripts/draws` compares two builds.
 
-The list has the regressions that fail their own draw, or two of the ten. A few others fail about one draw in ten, and run under their own alone.
+The list has the regressions that fail their own draw, or two of the ten. Others, among them `hunt-3520`, `-14313` and `-18128`, fail about one draw in ten, and run under their own alone.
 
 **Test.** `OpenBugsTest` for the mechanism; `RegressionTest`.
 

@@ -33,6 +33,7 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B91](B91-two-of-one-name.md): two running devices of one name stop its groups
 - [B93](B93-bridged-cut.md): one bridged cut in five is not mended within 5 s
 - [B94](B94-large-message-splits.md): one large message on a thin uplink with a deep queue splits a calm group
+- [B118](B118-another-groups-device.md): a device of another group can stop a group that it was not granted
 
 ## Fixed bugs
 
@@ -116,6 +117,7 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B101](B101-false-capacity.md): false news of an uplink outlasted its sender's revocation
 - [B102](B102-later-view-lists-the-leaver.md): a leave was confirmed while a later view that listed the leaver was in use
 - [B103](B103-junk-proofs.md): proofs in reports exhausted a node's heap
+- [B105](B105-check-said-ok.md): `node --check` said "ok" of settings with which the node could not start
 
 ## Design and measurements
 

@@ -10,6 +10,7 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
 import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
+import harrow.protocol.frame.NodeFrame.UplinkNews;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Party;
@@ -27,7 +28,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What a device with the group's grant can still do. Each test asserts that it cannot. */
+/** What a granted device can still do. Each test asserts that it cannot. */
 class OpenHolesTest {
   /** Within one site all notice the crash themselves, so the sender is at another. */
   @Test
@@ -178,6 +179,24 @@ class OpenHolesTest {
     }
 
     assertThat(troubled).as("seconds in which a bystander had no view, or lost one").isZero();
+  }
+
+  @Test
+  @OpenBug(id = "B118", failsWith = "throttled by a device of another group")
+  void aDeviceOfAnotherGroupCannotThrottleTheSite() {
+    Mesh mesh = new Mesh(7, MS);
+    Host victim = mesh.start(mesh.enrol("ana", GROUP, "medics"), "here").join(GROUP).join("medics");
+    Host far = mesh.start(mesh.enrol("bo", GROUP), "there").join(GROUP);
+    Host liar = mesh.start(mesh.enrol("mallory", "medics"), "here");
+    mesh.awaitView(10 * SECOND, List.of(victim, far));
+    mesh.runFor(10 * SECOND);
+
+    new Implant(liar).say(victim, new UplinkNews(1000, 0, 0));
+    mesh.runFor(100 * MS);
+
+    assertThat(victim.status().site().congested())
+        .as("throttled by a device of another group")
+        .isFalse();
   }
 
   private static Answer alsoListing(Answer answer, Member member) {
