@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends that have not left this node: held for a view, for members or for room (O5). */
 public final class Outbox {
-  /** For each client and priority. Overflow is refused. The node bounds all clients together. */
-  private static final int MAX_HELD_WEIGHT = 1 << 20;
+  /**
+   * For a client's sends of one priority and all higher ones. Overflow is refused. The node bounds
+   * all clients together.
+   */
+  private static final int MAX_HELD_WEIGHT = 2 << 20;
 
   private static final int OVERHEAD_BYTES = 128;
   private static final long MAX_HOLD_MS = Integer.MAX_VALUE;
@@ -74,12 +77,22 @@ public final class Outbox {
     Line line = lines.computeIfAbsent(send.priority(), _ -> new Line());
     if (send.payload().bytes().length > Payload.MAX_BYTES) {
       refuse(send, "the payload is larger than 64 KiB");
-    } else if (line.clients.getOrDefault(send.client(), 0) > MAX_HELD_WEIGHT) {
+    } else if (heldAhead(send) > MAX_HELD_WEIGHT) {
       refuse(send, "too many sends are held already; wait for their outcomes");
     } else {
       long untilUs = station.nowUs() + Math.min(send.holdMs(), MAX_HOLD_MS) * MS;
       place(line, new Held(send, untilUs), open, true);
     }
+  }
+
+  private int heldAhead(Send send) {
+    int weight = 0;
+    for (Map.Entry<Priority, Line> line : lines.entrySet()) {
+      if (line.getKey().compareTo(send.priority()) <= 0) {
+        weight += line.getValue().clients.getOrDefault(send.client(), 0);
+      }
+    }
+    return weight;
   }
 
   /** The highest priority has the first call on whatever room there is. */
