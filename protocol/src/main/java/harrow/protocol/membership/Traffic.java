@@ -56,7 +56,7 @@ final class Traffic {
         edge.hasSent(run);
       }
     } else if (view != null) {
-      view.noteDropped();
+      view.drop(from, frame, tree.edge(from) != null);
     } else if (frame instanceof StreamFrame.Ack ack) {
       keepEarly(tree.child(from), ack);
     }

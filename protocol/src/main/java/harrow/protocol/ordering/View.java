@@ -124,9 +124,12 @@ public final class View {
     }
   }
 
-  /** O9: a frame for this view has been dropped, which its sender takes for delivered. */
-  public void noteDropped() {
+  /** O9: keeps nothing of a frame that its sender takes for delivered. An errand keeps nothing. */
+  public void drop(Link from, StreamFrame frame, boolean fromParent) {
     dropped = true;
+    if (frame instanceof StreamFrame.Shared shared && fromParent) {
+      courier.passOn(from, shared);
+    }
   }
 
   public boolean hasDropped() {

@@ -7,9 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.StreamFrame.Shared;
 import harrow.protocol.station.Ration;
 import harrow.protocol.station.Station;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,5 +47,37 @@ class SatedFlushTest {
     assertThat(sated.all(Event.Rekeying.class)).isNotEmpty();
     assertThat(root.results()).hasSize(62).allMatch(Result.Stable.class::isInstance);
     hosts.forEach(host -> assertThat(host.heard()).isEqualTo(root.heard()));
+  }
+
+  /** What it was to pass on is lost too, and those that it was for cannot know. */
+  @Test
+  void aCourierStillDoesItsErrands() {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    List<Host> hosts = mesh.sites(4, 1, 10 * SECOND);
+    Host root = hosts.getFirst();
+    new Implant(root).thinUplink(mesh.nowUs(), 4000);
+    List<Frame> heard = new ArrayList<>();
+    for (Host child : hosts.subList(1, 4)) {
+      Implant inside = new Implant(child);
+      inside.tamper((_, frame) -> {
+        if (frame instanceof Shared) {
+          // Its ration has just run out.
+          Fields.set(
+              Fields.named(
+                  Fields.named(Fields.<List<?>>named(child.engine(), "groups").getFirst(), "seat"),
+                  "traffic"),
+              long.class,
+              inside.view(GROUP).id());
+        }
+        heard.add(frame);
+        return List.of(frame);
+      });
+    }
+
+    root.send(GROUP, "x".repeat(2000));
+    mesh.runFor(2 * SECOND);
+
+    assertThat(heard).hasAtLeastOneElementOfType(Shared.class);
+    hosts.forEach(host -> assertThat(host.heard()).hasSize(1));
   }
 }
