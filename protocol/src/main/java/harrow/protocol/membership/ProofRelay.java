@@ -40,7 +40,6 @@ final class ProofRelay {
 
   void poll() {
     if (views.current() instanceof View view
-        && tree.isRoot()
         && view.followers().covered().cardinality() == view.roster().size()) {
       take(unanswered());
     }

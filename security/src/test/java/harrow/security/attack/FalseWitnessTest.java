@@ -10,6 +10,7 @@ import harrow.crypto.Secret;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
+import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
@@ -18,12 +19,15 @@ import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.frame.RollCallFrame.Party;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.TreeFrame.Attach;
+import harrow.protocol.frame.TreeFrame.Hello;
+import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.roster.Delta;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -172,5 +176,36 @@ class FalseWitnessTest {
     assertThat(hosts.stream().flatMap(host -> host.results().stream()))
         .hasSize(sends)
         .noneMatch(Result.Partial.class::isInstance);
+  }
+
+  /** The member that finds the view settled need not be the root of the tree any more. */
+  @Test
+  void theProofsComeDownThoughTheSequencerHangsFromANewcomer() {
+    Mesh mesh = new Mesh(7);
+    List<Host> hosts = mesh.sites(3, 1, 5 * SECOND);
+    Host root = hosts.get(0);
+    Host sender = hosts.get(1);
+    Stowaway newcomer = new Stowaway(mesh, "newcomer");
+    mesh.split(List.of(hosts.get(2)));
+    mesh.awaitView(5 * SECOND, hosts.subList(0, 2));
+
+    // The sender has its own message back only after it has answered, so that is beyond the floor.
+    List<Frame> late = new ArrayList<>();
+    Implant inSender = new Implant(sender);
+    inSender.tamper(
+        (_, frame) -> frame instanceof Ordered && late.add(frame) ? List.of() : List.of(frame));
+    sender.send(GROUP, "evacuate");
+    mesh.heal();
+    mesh.await(
+        10 * SECOND,
+        "a merge",
+        () -> root.view(GROUP) instanceof Event.View view && view.members().size() == 3);
+    newcomer.hand.say(root, new Hello(GROUP, new Place(List.of(0L), true), true));
+    mesh.runFor(50 * MS);
+    inSender.tamper((_, frame) -> List.of(frame));
+    late.forEach(frame -> inSender.hear(root, frame));
+    mesh.runFor(SECOND);
+
+    assertThat(sender.results()).singleElement().isInstanceOf(Result.Stable.class);
   }
 }
