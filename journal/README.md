@@ -7,6 +7,7 @@ After them come the notes on how Harrow was designed and measured, which speak o
 
 The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 
+- [B3](B3-revoked-hub.md): revoking the device that others had as their only peer never reached them
 - [B5](B5-stop-drops-queued.md): SIGTERM threw away stable messages that a client was still reading
 - [B19](B19-unknown-yet-delivered.md): an `unknown` message was delivered by a member that `moved_with` names
 - [B27](B27-large-messages.md): a few large messages on a thin uplink stop a group for minutes
@@ -16,11 +17,12 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B50](B50-spoilt-answers.md): a member stalls every change of view, and the logs name honest nodes
 - [B51](B51-false-stable.md): a listed member makes `stable` false
 - [B52](B52-copied-key.md): a copied key confirms a leave, and one group delays others on a link
+- [B53](B53-strangers.md): a laptop that started out of range never merged, unless it could reach the root
 - [B61](B61-heal-through-one-pair.md): a heal through one pair of members is found by chance
 - [B62](B62-left-out.md): reachable members were left out of a view
 - [B64](B64-waiting-for-leavers.md): searches and roll calls waited for members that had left or could not come
 - [B66](B66-stale-routes.md): verdicts come late after bad times, and members chase routes to a dead root
-- [B67](B67-urgent-under-flood.md): urgent sends are refused under a flood of normal ones
+- [B67](B67-urgent-under-flood.md): under a flood of normal sends, most urgent ones were refused
 - [B68](B68-perishable-flood.md): a flood of perishable sends holds everything else up for a minute
 - [B70](B70-own-congestion.md): Harrow congests its own uplinks
 - [B71](B71-thin-uplinks.md): on thin uplinks the search fills the link that the roll call needs
@@ -33,13 +35,13 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B91](B91-two-of-one-name.md): two running devices of one name stop its groups
 - [B93](B93-bridged-cut.md): one bridged cut in five is not mended within 5 s
 - [B94](B94-large-message-splits.md): one large message on a thin uplink with a deep queue splits a calm group
+- [B104](B104-long-chain.md): the tail of a long chain of links never gets a key
 - [B118](B118-another-groups-device.md): a device of another group can stop a group that it was not granted
 
 ## Fixed bugs
 
 - [B1](B1-false-leave.md): a leave was confirmed, and a member then sealed under the leaver's key
 - [B2](B2-forgotten-leave.md): a member forgot a leave, and sealed in a view that listed the leaver
-- [B3](B3-revoked-hub.md): revoking the device that others had as their only peer never reached them
 - [B4](B4-revocation-after-full-disk.md): a revocation that met a full disk was never saved
 - [B6](B6-retained-rolls-back.md): after a pause, an old retained value replaced a newer one at every bridge
 - [B7](B7-retained-forgotten.md): a running bridge erased its retained values when its node restarted
@@ -83,7 +85,6 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B45](B45-labels-on-the-wire.md): a peer's label wrote on the operator's terminal
 - [B46](B46-any-password.md): a bridge that listened beyond loopback took any password
 - [B47](B47-suites-disagree.md): the two suites judged a signature differently
-- [B53](B53-strangers.md): a laptop that started out of range never merged, unless it could reach the root
 - [B54](B54-second-address.md): a laptop that gained a second address dropped out of its group
 - [B55](B55-answer-from-elsewhere.md): a peer that answered from another of its addresses was never reached
 - [B56](B56-lost-hub.md): nodes that met through a peer that had died did not find each other
