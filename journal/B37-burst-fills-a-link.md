@@ -14,7 +14,7 @@ lane's queue was tried, and was not enough: they then waited 15 s behind its los
 - Pulses and calls are passed on at a bounded rate, the latest winning.
 
 **The wire has changed:** a header's epoch gives a bit to the new lane's receipt, which adds a byte or two to the packets of a stream
-that has used it. A node that passes on the claims of very many groups may drop some, which are repeated. A device that is granted
+that has used it. A node that passes on the claims of very many groups delays some ([B112](B112-dropped-claims.md)). A device that is granted
 one group can still delay the others on a link between two of its members, though no revocation.
 
 **Test.** `ThinLinkTest` and `ExpressTest`. Of the first, the probes and the half-sent messages passed before too. On real

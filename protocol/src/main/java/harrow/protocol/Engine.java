@@ -467,7 +467,7 @@ public final class Engine implements Protocol {
           directory.onClaim(link, claim);
           noteClaim(claim.group(), claim.claimant());
         }
-        case NodeFrame.Referral referral -> directory.onReferral(referral);
+        case NodeFrame.Referral referral -> directory.onReferral(link, referral);
       }
     }
 

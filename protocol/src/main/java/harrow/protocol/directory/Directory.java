@@ -121,14 +121,14 @@ public final class Directory {
       if (from == null) {
         claim.sendTo(parent);
       } else {
-        claim.passOnTo(parent);
+        claim.passOnTo(parent, from, claim.group(), name);
       }
     } else if (!rivals.isEmpty()) {
-      onReferral(new Referral(claim.group(), name, rivals));
+      onReferral(null, new Referral(claim.group(), name, rivals));
     }
   }
 
-  public void onReferral(Referral referral) {
+  public void onReferral(@Nullable Link from, Referral referral) {
     if (referral.claimant().equals(station.contact().name())) {
       follow(referral);
       return;
@@ -137,7 +137,7 @@ public final class Directory {
     for (int i = 0; i < heard.size(); i++) {
       Heard claim = heard.get(i);
       if (claim.from != null && claim.claimant.name().equals(referral.claimant())) {
-        referral.passOnTo(claim.from);
+        referral.passOnTo(claim.from, from, referral.group(), referral.claimant());
         // One referral for each claim, so that none can circle while the backbone changes.
         heard.set(i, new Heard(claim.claimant, claim.rank, null, claim.atUs));
       }

@@ -6,6 +6,7 @@ import harrow.protocol.link.Urgency;
 import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Writer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Frames between any two enrolled nodes, whatever their groups (D1 to D7, R1). */
 public sealed interface NodeFrame extends Frame {
@@ -14,9 +15,9 @@ public sealed interface NodeFrame extends Frame {
     link.post(Codec.typeOf(this), Codec.encode(this));
   }
 
-  /** Sends a hint on another node's behalf, if there is room for such (V15). */
-  default void passOnTo(Link link) {
-    link.passOn(Codec.encode(this));
+  /** Sends a hint on another node's behalf, in place of any like it that still waits (V15). */
+  default void passOnTo(Link link, @Nullable Link source, String group, String claimant) {
+    link.passOn(source, Codec.typeOf(this) + " " + group + " " + claimant, Codec.encode(this));
   }
 
   @Override

@@ -103,11 +103,11 @@ public final class Link {
     }
   }
 
-  /** V15: queues a hint that another node has caused, unless such have had their share. */
-  public void passOn(byte[] hint) {
-    Share share = links.uplink.hearsay;
-    if (!isFlooded() && (!isFar() || share.openAtUs() <= agenda.nowUs())) {
-      share.spend(agenda.nowUs(), isFar() ? hint.length + Chunk.MAX_OVERHEAD_BYTES : 0);
+  /** V15: passes on a hint that came by another link. If this one is far, it waits for its turn. */
+  public void passOn(@Nullable Link source, String subject, byte[] hint) {
+    if (isFar()) {
+      links.hearsay.add(source, this, subject, hint);
+    } else if (!isFlooded()) {
       send(hint, Urgency.ROUTINE);
     }
   }

@@ -70,6 +70,7 @@ public final class Links {
   final Sessions sessions;
   final Listener listener;
   final Uplink uplink;
+  final Hearsay hearsay;
   final NetworkHealth nearHealth = new NetworkHealth();
   private final Scheduler scheduler;
   final Writer scratch = new Writer(Protocol.MAX_DATAGRAM_BYTES);
@@ -99,6 +100,7 @@ public final class Links {
     this.station = station;
     this.listener = listener;
     uplink = new Uplink(station.nowUs());
+    hearsay = new Hearsay(station.agenda, uplink.hearsay);
     scheduler = new Scheduler(station, uplink);
     byte[] greeting = new Writer(32).text(station.label()).toBytes();
     sessions =
@@ -182,13 +184,14 @@ public final class Links {
     sessions.receive(station.nowUs(), from, datagram, length);
   }
 
-  /** Gives up the links whose time has come. */
+  /** Gives up the links whose time has come, and passes on the hints whose turn has. */
   public void judge() {
     uplink.budget.refill(station.nowUs());
     // The listener may wake further links, so the list can grow under us.
     for (int i = 0; i < active.size(); i++) {
       active.get(i).judge();
     }
+    hearsay.poll();
     if (station.agenda.due(sweptUs + SWEEP_US)) {
       sweep();
     }

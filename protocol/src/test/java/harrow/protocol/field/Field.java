@@ -47,7 +47,11 @@ final class Field {
 
   /** A machine whose node listens on every interface, and has not been started. */
   Machine add(String name, String site) {
-    machines.add(new Machine(this, name, site));
+    return add(name, site, "*");
+  }
+
+  Machine add(String name, String site, String grant) {
+    machines.add(new Machine(this, name, site, grant));
     return machines.getLast();
   }
 

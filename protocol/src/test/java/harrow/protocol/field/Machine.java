@@ -15,6 +15,8 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.api.Status;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.link.Links;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.station.Contact;
 import java.util.ArrayList;
@@ -66,11 +68,11 @@ final class Machine implements Effects {
   private long tokens;
   private long uplinkFreeUs;
 
-  Machine(Field field, String name, String site) {
+  Machine(Field field, String name, String site, String grant) {
     this.field = field;
     this.name = name;
     this.site = site;
-    identity = field.authority.issue(name, List.of("*"), field.entropy);
+    identity = field.authority.issue(name, List.of(grant), field.entropy);
     addresses.add(field.newAddress(site));
   }
 
@@ -124,6 +126,17 @@ final class Machine implements Effects {
 
   void revoke(Machine device) {
     engine().revoke(clockUs(), field.authority.revoke(device.name).encode());
+  }
+
+  /** Sends a frame of the test's making, as a device that was tampered with could. */
+  void say(Machine to, Frame frame) {
+    try {
+      var links = Engine.class.getDeclaredField("links");
+      links.setAccessible(true);
+      frame.sendTo(((Links) links.get(engine())).to(new Contact(to.name, to.site, to.address())));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("an engine has no links", e);
+    }
   }
 
   Status status() {
