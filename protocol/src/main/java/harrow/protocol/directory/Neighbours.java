@@ -155,6 +155,7 @@ final class Neighbours {
       }
       return;
     }
+    links.checkAlias(addresses.get(turn));
     Link link = links.at(addresses.get(turn));
     if (link != null && link.isLively()) {
       visit.accept(link);

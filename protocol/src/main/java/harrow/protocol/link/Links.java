@@ -175,6 +175,13 @@ public final class Links {
     }
   }
 
+  /** S16: nothing proves that a peer is at an address that it answered for. Another may be. */
+  public void checkAlias(Address address) {
+    if (at(address) instanceof Link link && !link.contact().address().equals(address)) {
+      sessions.dialAlias(station.nowUs(), address, link.contact().address());
+    }
+  }
+
   public Collection<Link> all() {
     return byName.values();
   }

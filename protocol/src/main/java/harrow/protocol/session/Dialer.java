@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /** The initiator's side of handshakes: at most one in progress for each address (S4). */
 final class Dialer {
@@ -56,6 +57,9 @@ final class Dialer {
     /** The address that the host asked for, which is another if this dial follows an answer. */
     Address asked;
 
+    /** Where the answer is known to come from, so that there is no need to follow it. */
+    @Nullable Address known;
+
     Dial(Address to, int index, Noise.Initiator handshake, long nowUs) {
       this.to = to;
       asked = to;
@@ -86,7 +90,7 @@ final class Dialer {
     this.endpoint = endpoint;
   }
 
-  void dial(long nowUs, Address to) {
+  void dial(long nowUs, Address to, @Nullable Address known) {
     Dial dial = dials.get(to);
     if (dial == null) {
       if (dials.size() == MAX_DIALS) {
@@ -108,6 +112,7 @@ final class Dialer {
     dial.answersLeft = ANSWERS_FOR_EACH_REPEAT;
     dial.cookieSent = false;
     dial.followed = false;
+    dial.known = known;
     send(nowUs, to, dial);
   }
 
@@ -147,12 +152,15 @@ final class Dialer {
    * saw the initiation could forge it, so the other address gets a handshake of its own.
    */
   private void follow(long nowUs, Dial answered, Address from) {
+    if (from.equals(answered.known)) {
+      return;
+    }
     if (answered.followed || !answered.asked.equals(answered.to)) {
       endpoint.counters.count(Counter.HANDSHAKES_SHED);
       return;
     }
     answered.followed = true;
-    dial(nowUs, from);
+    dial(nowUs, from, null);
     if (dials.get(from) instanceof Dial following) {
       following.asked = answered.to;
     }

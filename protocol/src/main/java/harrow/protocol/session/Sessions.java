@@ -89,7 +89,12 @@ public final class Sessions {
    * work; after that, it begins a further session. Our own address never answers.
    */
   public void dial(long nowUs, Address address) {
-    dialer.dial(nowUs, address);
+    dialer.dial(nowUs, address, null);
+  }
+
+  /** The same, but an answer from the known address leads to nothing (S16). */
+  public void dialAlias(long nowUs, Address alias, Address known) {
+    dialer.dial(nowUs, alias, known);
   }
 
   /** Takes any datagram at all, and leaves the array as it was. */

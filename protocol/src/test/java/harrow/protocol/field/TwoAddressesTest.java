@@ -6,6 +6,7 @@ import static harrow.protocol.station.Promised.HEAL_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Status;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,5 +39,27 @@ class TwoAddressesTest {
     field.run(MINUTE);
     assertThat(ben.status().counters()).containsEntry("handshakes", 1L);
     assertThat(ben.status().peers()).extracting(Status.Peer::name).containsExactly("ana");
+  }
+
+  /** A stranger overhears one dial, and sends a cookie with its echo under another's address. */
+  @Test
+  void aForgedAnswerDoesNotEndTheDialsToAPeer() {
+    Machine cho = field.add("cho", "site-0").start().join(GROUP);
+    Machine ben = field.add("ben", "site-1");
+    Machine ana = field.add("ana", "site-2");
+    ana.tap =
+        (to, dial) -> {
+          if (to.equals(ben.address())) {
+            ana.tap = (_, _) -> {};
+            byte[] cookie = ByteBuffer.allocate(25).put((byte) 3).put(dial, 21, 8).array();
+            field.carry(cho, ana.address(), cookie);
+          }
+        };
+    ana.start(cho, ben).join(GROUP);
+    field.run(MINUTE);
+
+    ben.start().join(GROUP);
+
+    field.awaitView(2 * HEAL_US, List.of(ana, ben, cho));
   }
 }
