@@ -2,6 +2,8 @@ package harrow.protocol.revocation;
 
 import harrow.protocol.session.TokenBucket;
 import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Revocations;
+import java.util.Arrays;
 
 /** What one peer has made this node do in comparing revocations (R5). It outlasts a reset. */
 final class Effort {
@@ -13,21 +15,25 @@ final class Effort {
   private final TokenBucket sketches = new TokenBucket(32, SKETCHES_A_SECOND);
   private long statementsSent;
   private long restUntilUs = Agenda.LONG_AGO;
+  private byte[] answeredFrom = new byte[0];
 
   /** Each takes a pass over all that the node knows, whether it asks or answers. */
   boolean takeSketch(long nowUs) {
     return sketches.take(nowUs);
   }
 
-  /** Whether a bystander may be answered again. */
-  boolean hasRested(long nowUs) {
-    return nowUs >= restUntilUs;
+  /**
+   * Whether a bystander may be answered again. News never waits, and only the authority makes any.
+   */
+  boolean hasRested(long nowUs, Revocations known) {
+    return nowUs >= restUntilUs || !Arrays.equals(answeredFrom, known.digest());
   }
 
-  /** So many have been sent, of a list that long. One whole list is free. */
-  void onAnswered(long nowUs, int statements, int known) {
+  /** So many have been sent, of that list. One whole list is free. */
+  void onAnswered(long nowUs, int statements, Revocations known) {
+    answeredFrom = known.digest();
     statementsSent += statements;
-    long repeated = Math.clamp(statementsSent - known, 0, statements);
+    long repeated = Math.clamp(statementsSent - known.count(), 0, statements);
     restUntilUs = nowUs + repeated * REPEATED_STATEMENT_US;
   }
 }

@@ -173,7 +173,7 @@ public final class RevocationExchange {
   private boolean maySketch(Link link, boolean answers) {
     Effort effort = effortFor(link);
     long nowUs = station.nowUs();
-    boolean resting = answers && link.isBystander() && !effort.hasRested(nowUs);
+    boolean resting = answers && link.isBystander() && !effort.hasRested(nowUs, known);
     if (resting || !effort.takeSketch(nowUs)) {
       station.agenda.wakeAt(nowUs + SECOND / Effort.SKETCHES_A_SECOND);
       return false;
@@ -219,7 +219,7 @@ public final class RevocationExchange {
   }
 
   private void answer(Link link, List<byte[]> statements) {
-    effortFor(link).onAnswered(station.nowUs(), statements.size(), known.count());
+    effortFor(link).onAnswered(station.nowUs(), statements.size(), known);
     int sent = 0;
     for (; statements.size() - sent > PAGE; sent += PAGE) {
       new Revoked(Revoked.Why.NEWS, statements.subList(sent, sent + PAGE)).sendTo(link);

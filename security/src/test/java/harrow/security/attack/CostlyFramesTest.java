@@ -102,4 +102,23 @@ class CostlyFramesTest {
     asker.restart(Memory.EMPTY);
     mesh.await(120 * SECOND, "an answer", () -> asker.status().revoked().size() == 1000);
   }
+
+  /** It has had the list twice, having lost its disk. Thirteen are announced by a digest. */
+  @Test
+  void butNewsNeverWaitsForThat() {
+    List<byte[]> statements =
+        IntStream.range(0, 513)
+            .mapToObj(i -> mesh.ca.revoke(mesh.enrol("lost-" + i, GROUP).name()).encode())
+            .toList();
+    victim.restart(new Memory(List.of(), statements.subList(0, 500))).join(GROUP);
+    Host asker = mesh.start(mesh.enrol("bo", "medics"), "here");
+    mesh.runFor(2 * SECOND);
+    asker.restart(Memory.EMPTY);
+    mesh.await(5 * SECOND, "the list again", () -> asker.status().revoked().size() == 500);
+
+    new Rogue(mesh, mesh.enrol("hq", GROUP), "here", victim)
+        .say(new Revoked(Revoked.Why.NEWS, statements.subList(500, 513)));
+
+    mesh.await(SECOND, "the news", () -> asker.status().revoked().size() == 513);
+  }
 }
