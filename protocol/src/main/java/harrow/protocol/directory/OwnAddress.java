@@ -11,13 +11,16 @@ import java.util.LinkedHashMap;
 /**
  * Finds the address of a node that listens on every interface, from where its peers see it (D8).
  * The first to speak is believed, until it is revoked or another sees the node move. A bystander is
- * believed only for want of any other.
+ * believed only for want of any other, whose word counts until the machine gives that address up.
  */
 public final class OwnAddress {
+  /** An address, and whether it was the machine's own when it was named, rather than a NAT's. */
+  private record Word(Address address, boolean direct) {}
+
   private final Station station;
 
   /** What each peer last said, in the order in which they are believed. */
-  private final LinkedHashMap<Link, Address> said = new LinkedHashMap<>();
+  private final LinkedHashMap<Link, Word> said = new LinkedHashMap<>();
 
   private boolean asks;
   private long polledUs = LONG_AGO;
@@ -31,10 +34,11 @@ public final class OwnAddress {
     if (!asks || address.isWildcard()) {
       return;
     }
-    Address former = said.putIfAbsent(link, address);
-    if (!address.equals(former)) {
+    Word word = new Word(address, isOwn(address));
+    Word former = said.putIfAbsent(link, word);
+    if (former == null || !address.equals(former.address)) {
       if (former != null) {
-        said.putFirst(link, address);
+        said.putFirst(link, word);
       }
       review();
     }
@@ -44,7 +48,7 @@ public final class OwnAddress {
   public void poll() {
     if (!said.isEmpty() && station.nowUs() - polledUs >= SECOND) {
       polledUs = station.nowUs();
-      station.seenAt(station.contact().address());
+      review();
     }
   }
 
@@ -52,9 +56,18 @@ public final class OwnAddress {
   public void review() {
     said.keySet().removeIf(Link::isRevoked);
     said.entrySet().stream()
-        .filter(word -> !word.getKey().isBystander())
+        .filter(word -> !word.getKey().isBystander() && !isOutdated(word.getValue()))
         .findFirst()
         .or(() -> said.entrySet().stream().findFirst())
-        .ifPresent(word -> station.seenAt(word.getValue()));
+        .ifPresent(word -> station.seenAt(word.getValue().address));
+  }
+
+  /** While the machine has no network at all, what it last had is the best guess. */
+  private boolean isOutdated(Word word) {
+    return word.direct && !isOwn(word.address) && !station.effects.localNetworks().isEmpty();
+  }
+
+  private boolean isOwn(Address address) {
+    return station.effects.localNetworks().stream().anyMatch(net -> net.address().equals(address));
   }
 }

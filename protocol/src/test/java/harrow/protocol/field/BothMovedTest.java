@@ -14,8 +14,18 @@ class BothMovedTest {
   @ParameterizedTest
   @CsvSource({"site-0, 0", "site-1, 0", "site-0, 70", "site-1, 70"})
   void theyFindEachOtherThroughIt(String bensSite, int awaySeconds) {
+    moveBoth("*", bensSite, awaySeconds);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"site-0, 0", "site-1, 0", "site-0, 70", "site-1, 70"})
+  void thoughItIsNotGrantedTheGroup(String bensSite, int awaySeconds) {
+    moveBoth("relay", bensSite, awaySeconds);
+  }
+
+  private static void moveBoth(String hubsGrant, String bensSite, int awaySeconds) {
     Field field = new Field(1);
-    Machine hub = field.add("hub", "site-0").start();
+    Machine hub = field.add("hub", "site-0", hubsGrant).start();
     List<Machine> pair = List.of(field.add("ana", "site-0"), field.add("ben", bensSite));
     pair.forEach(node -> node.start(hub).join(GROUP));
     field.run(MINUTE);
