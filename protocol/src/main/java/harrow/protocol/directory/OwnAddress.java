@@ -2,25 +2,45 @@ package harrow.protocol.directory;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.SECOND;
+import static java.util.Comparator.comparing;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.link.Link;
 import harrow.protocol.station.Station;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Finds the address of a node that listens on every interface, from where its peers see it (D8).
- * The first to speak is believed, until it is revoked or another sees the node move. A bystander is
- * believed only for want of any other, whose word counts until the machine gives that address up.
+ * The first to speak is believed, and a bystander only for want of any other. Another's word that
+ * the node has moved counts only while the first cannot be upheld, since any peer can say so.
  */
 public final class OwnAddress {
-  /** An address, and whether it was the machine's own when it was named, rather than a NAT's. */
-  private record Word(Address address, boolean direct) {}
+  /** What one peer last said. */
+  private static final class Word {
+    final Link link;
+    final Address address;
+    final long atUs;
+
+    /** Whether it differs from that peer's word before, and has not been contradicted since. */
+    boolean tellsOfMove;
+
+    /** Whether the address has been the machine's own, rather than a NAT's. */
+    boolean direct;
+
+    Word(Link link, Address address, long atUs, boolean tellsOfMove) {
+      this.link = link;
+      this.address = address;
+      this.atUs = atUs;
+      this.tellsOfMove = tellsOfMove;
+    }
+  }
 
   private final Station station;
 
-  /** What each peer last said, in the order in which they are believed. */
-  private final LinkedHashMap<Link, Word> said = new LinkedHashMap<>();
+  /** In the order in which the peers first spoke. */
+  private final Map<Link, Word> said = new LinkedHashMap<>();
 
   private boolean asks;
   private long polledUs = LONG_AGO;
@@ -34,17 +54,14 @@ public final class OwnAddress {
     if (!asks || address.isWildcard()) {
       return;
     }
-    Word word = new Word(address, isOwn(address));
-    Word former = said.putIfAbsent(link, word);
+    Word former = said.get(link);
     if (former == null || !address.equals(former.address)) {
-      if (former != null) {
-        said.putFirst(link, word);
-      }
+      said.put(link, new Word(link, address, station.nowUs(), former != null));
       review();
     }
   }
 
-  /** The machine's own address may change while the one that peers see stays the same (D10). */
+  /** The machine's own address may change, whether or not the one that peers see does (D10). */
   public void poll() {
     if (!said.isEmpty() && station.nowUs() - polledUs >= SECOND) {
       polledUs = station.nowUs();
@@ -55,19 +72,46 @@ public final class OwnAddress {
   /** The node's groups or its revocations have changed. */
   public void review() {
     said.keySet().removeIf(Link::isRevoked);
-    said.entrySet().stream()
-        .filter(word -> !word.getKey().isBystander() && !isOutdated(word.getValue()))
-        .findFirst()
-        .or(() -> said.entrySet().stream().findFirst())
-        .ifPresent(word -> station.seenAt(word.getValue().address));
+    List<Word> words =
+        said.values().stream().sorted(comparing(word -> word.link.isBystander())).toList();
+    if (words.isEmpty()) {
+      return;
+    }
+    Word held = words.getFirst();
+    for (Word word : words) {
+      word.direct = word.direct || isOwn(word);
+      if (word != held && word.tellsOfMove && displaces(word, held, held == words.getFirst())) {
+        held = word;
+      }
+    }
+    station.seenAt(held.address);
+  }
+
+  private boolean displaces(Word word, Word held, boolean heldSpokeFirst) {
+    if (isOutdated(word) || isOutdated(held)) {
+      return !isOutdated(word);
+    } else if (isOwn(held) != isOwn(word) && (isOwn(held) || !heldSpokeFirst)) {
+      return isOwn(word);
+    } else if (word.link.isBystander() && !held.link.isBystander()) {
+      return false;
+    } else if (held.link.hasAnswered(word.atUs + SECOND)) {
+      // A peer that still answers would have seen the move too, and said so.
+      word.tellsOfMove = false;
+      return false;
+    } else if (held.link.isSilent()) {
+      return true;
+    }
+    held.link.probe();
+    return false;
   }
 
   /** While the machine has no network at all, what it last had is the best guess. */
   private boolean isOutdated(Word word) {
-    return word.direct && !isOwn(word.address) && !station.effects.localNetworks().isEmpty();
+    return word.direct && !isOwn(word) && !station.effects.localNetworks().isEmpty();
   }
 
-  private boolean isOwn(Address address) {
-    return station.effects.localNetworks().stream().anyMatch(net -> net.address().equals(address));
+  private boolean isOwn(Word word) {
+    return station.effects.localNetworks().stream()
+        .anyMatch(network -> network.address().equals(word.address));
   }
 }
