@@ -119,6 +119,7 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B102](B102-later-view-lists-the-leaver.md): a leave was confirmed while a later view that listed the leaver was in use
 - [B103](B103-junk-proofs.md): proofs in reports exhausted a node's heap
 - [B105](B105-check-said-ok.md): `node --check` said "ok" of settings with which the node could not start
+- [B119](B119-kept-will-poisons.md): a kept will carried its Will Delay Interval, and subscribers hung up
 
 ## Design and measurements
 

@@ -93,7 +93,7 @@ final class Broker {
   private void keepWill(String clientId, Publication will, Stamp stamp) {
     if (will.retain()) {
       // It competes by its age, since its client may publish at another bridge meanwhile.
-      route(will, stamp, stamp.count() / 1000, "");
+      route(Envelope.asCarried(will), stamp, stamp.count() / 1000, "");
       Optional.ofNullable(reconciliations.get(will.group())).ifPresent(Reconciliation::ask);
     } else if (!sessions.containsKey(clientId)) {
       unsentWills.put(clientId, will);

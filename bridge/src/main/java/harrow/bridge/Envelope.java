@@ -75,6 +75,14 @@ final class Envelope {
     return new Payload.Text(describe(publication).toString());
   }
 
+  /** Returns it as a group would deliver it, without the properties that are not passed on. */
+  static Publication asCarried(Publication sent) {
+    ObjectNode json = JSON.createObjectNode();
+    writeProperties(sent.properties(), json);
+    return new Publication(
+        sent.topic(), sent.body(), sent.qos(), sent.retain(), readProperties(json), sent.origin());
+  }
+
   static Payload wrap(Stamped stamped) {
     ObjectNode json = describe(stamped.publication());
     return new Payload.Text(json.put("stamp", stamped.stamp().toString()).toString());

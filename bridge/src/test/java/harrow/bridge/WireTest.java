@@ -272,6 +272,18 @@ class WireTest {
     assertThat(broker.retained("g")).map(kept -> new String(kept.body())).containsExactly("w");
   }
 
+  /** MQTT allows a Will Delay Interval in a CONNECT alone. */
+  @Test
+  void aKeptWillBearsOnlyWhatAPublicationMay() {
+    say("101e 00044d515454 05 26 0000 00 000161 09 1800000005 03000174 000167 000177");
+    joins.put("g", CompletableFuture.completedFuture(Optional.of("the node is not running")));
+    channel.close();
+    joins.clear();
+    channel = dial();
+    say(CONNECT_5);
+    assertThat(say("8207 0001 00 000167 00")).endsWith("3109" + "000167" + "0403000174" + "77");
+  }
+
   private void dieWhileTheNodeIsAway(String flags) {
     say("1013 00044d515454 04" + flags + "0000 000161 000167 000177");
     joins.put("g", CompletableFuture.completedFuture(Optional.of("the node is not running")));
