@@ -26,6 +26,9 @@ final class Broker {
   /** Overflow drops the oldest. */
   private static final int MOST_UNSENT_WILLS = 1024;
 
+  /** In place of a round, marks a retained value that could not go out. */
+  private static final String KEPT = "kept";
+
   private final Consumer<String> log;
   private final Groups groups;
   private final Clocks clocks;
@@ -64,13 +67,34 @@ final class Broker {
 
   Outbox outbox(String clientId) {
     return outboxes.computeIfAbsent(
-        clientId, _ -> new Outbox(groups, clocks, () -> dropIdleOutbox(clientId)));
+        clientId, _ -> new Outbox(groups, () -> dropIdleOutbox(clientId)));
   }
 
   private void dropIdleOutbox(String clientId) {
     if (!sessions.containsKey(clientId)) {
       outboxes.computeIfPresent(clientId, (_, outbox) -> outbox.isEmpty() ? null : outbox);
     }
+  }
+
+  /** A kept will must not outlast its successor, so that is kept too if it cannot go out. */
+  void publish(String clientId, Publication publication, Consumer<Outbox.Verdict> whenDone) {
+    // Stamped on arrival, so that no later value is undone by one that was kept waiting.
+    Stamp stamp = clocks.stamp();
+    outbox(clientId)
+        .add(
+            publication,
+            stamp,
+            verdict -> {
+              if (verdict.code() == PubAck.UNSPECIFIED_ERROR
+                  && publication.retain()
+                  && retained
+                      .on(publication.topic())
+                      .filter(v -> v.round().equals(KEPT))
+                      .isPresent()) {
+                keepRetained(publication, stamp);
+              }
+              whenDone.accept(verdict);
+            });
   }
 
   /** A will has no client left to send it again, so the bridge keeps one that could not go out. */
@@ -92,15 +116,19 @@ final class Broker {
 
   private void keepWill(String clientId, Publication will, Stamp stamp) {
     if (will.retain()) {
-      // It competes by its age, since its client may publish at another bridge meanwhile.
-      route(Envelope.asCarried(will), stamp, stamp.count() / 1000, "");
-      Optional.ofNullable(reconciliations.get(will.group())).ifPresent(Reconciliation::ask);
+      keepRetained(will, stamp);
     } else if (!sessions.containsKey(clientId)) {
       unsentWills.put(clientId, will);
       if (unsentWills.size() > MOST_UNSENT_WILLS) {
         unsentWills.pollFirstEntry();
       }
     }
+  }
+
+  /** It competes by its age, since its client may publish at another bridge meanwhile. */
+  private void keepRetained(Publication publication, Stamp stamp) {
+    route(Envelope.asCarried(publication), stamp, stamp.count() / 1000, KEPT);
+    Optional.ofNullable(reconciliations.get(publication.group())).ifPresent(Reconciliation::ask);
   }
 
   private void sendUnsentWills() {

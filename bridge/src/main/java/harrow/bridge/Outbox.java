@@ -48,15 +48,13 @@ final class Outbox {
   }
 
   private final Groups groups;
-  private final Clocks clocks;
   private final Runnable whenEmpty;
   private final Queue<Entry> waiting = new ArrayDeque<>();
   private final Queue<Entry> inFlight = new ArrayDeque<>();
   private final Set<String> busyTopics = new HashSet<>();
   private Consumer<Boolean> hasRoom = _ -> {};
 
-  Outbox(Groups groups, Clocks clocks, Runnable whenEmpty) {
-    this.clocks = clocks;
+  Outbox(Groups groups, Runnable whenEmpty) {
     this.groups = groups;
     this.whenEmpty = whenEmpty;
   }
@@ -72,11 +70,6 @@ final class Outbox {
   }
 
   /** Verdicts are given in the order of the calls, as PUBACKs must be (MQTT-4.6.0-2). */
-  void add(Publication publication, Consumer<Verdict> whenDone) {
-    // Stamped on arrival, so that no later value is undone by one that was kept waiting.
-    add(publication, clocks.stamp(), whenDone);
-  }
-
   void add(Publication publication, Stamp stamp, Consumer<Verdict> whenDone) {
     String group = publication.group();
     CompletableFuture<Optional<String>> joined =

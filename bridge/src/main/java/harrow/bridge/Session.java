@@ -28,7 +28,6 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   private final String clientId;
   private final boolean v5;
   private final Broker broker;
-  private final Outbox outbox;
   private final Subscriber subscriber;
   private @Nullable Publication will;
   private boolean ended;
@@ -39,8 +38,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     this.clientId = clientId;
     this.v5 = connect.variableHeader().version() == 5;
     this.broker = broker;
-    this.outbox = broker.outbox(clientId);
-    outbox.serve(channel.config()::setAutoRead);
+    broker.outbox(clientId).serve(channel.config()::setAutoRead);
     this.subscriber = new Subscriber(channel, clientId, connect, broker, groups, this::end);
     this.will = willOf(connect);
   }
@@ -112,7 +110,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
               header.properties(),
               subscriber.shunsOwn(header.topicName()) ? broker.origin(clientId) : "");
       int packetId = header.packetId();
-      outbox.add(publication, verdict -> answer(publication, packetId, verdict));
+      broker.publish(clientId, publication, verdict -> answer(publication, packetId, verdict));
     }
   }
 

@@ -284,6 +284,15 @@ class WireTest {
     assertThat(say("8207 0001 00 000167 00")).endsWith("3109" + "000167" + "0403000174" + "77");
   }
 
+  @Test
+  void aKeptWillGivesWayToWhatItsClientPublishesBeforeTheNodeIsBack() {
+    dieWhileTheNodeIsAway("2e");
+    joins.put("g", CompletableFuture.completedFuture(Optional.of("the node is not running")));
+    channel = dial();
+    say(CONNECT_3 + "3104 000167 31" + "3104 000167 32" + "3106 0003672f78 33");
+    assertThat(broker.retained("g/#")).map(kept -> new String(kept.body())).containsExactly("2");
+  }
+
   private void dieWhileTheNodeIsAway(String flags) {
     say("1013 00044d515454 04" + flags + "0000 000161 000167 000177");
     joins.put("g", CompletableFuture.completedFuture(Optional.of("the node is not running")));
