@@ -121,6 +121,7 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B105](B105-check-said-ok.md): `node --check` said "ok" of settings with which the node could not start
 - [B119](B119-kept-will-poisons.md): a kept will carried its Will Delay Interval, and subscribers hung up
 - [B120](B120-kept-will-outlasts-its-client.md): a live gauge that reconnected while the node was away read `offline` for good
+- [B121](B121-retained-repeats.md): two publishers on one retained topic made QoS 0 messages repeat
 
 ## Design and measurements
 

@@ -38,6 +38,7 @@ final class Broker {
   private final SequencedMap<String, Publication> unsentWills = new LinkedHashMap<>();
   private final Set<String> used = new HashSet<>();
   private final Retained retained = new Retained();
+  private final Turns turns = new Turns();
   private final Repeats repeats = new Repeats();
 
   /** The clock counts milliseconds from any start, and neither stops nor runs backwards. */
@@ -67,7 +68,7 @@ final class Broker {
 
   Outbox outbox(String clientId) {
     return outboxes.computeIfAbsent(
-        clientId, _ -> new Outbox(groups, () -> dropIdleOutbox(clientId)));
+        clientId, _ -> new Outbox(groups, turns, () -> dropIdleOutbox(clientId)));
   }
 
   private void dropIdleOutbox(String clientId) {

@@ -48,14 +48,16 @@ final class Outbox {
   }
 
   private final Groups groups;
+  private final Turns turns;
   private final Runnable whenEmpty;
   private final Queue<Entry> waiting = new ArrayDeque<>();
   private final Queue<Entry> inFlight = new ArrayDeque<>();
   private final Set<String> busyTopics = new HashSet<>();
   private Consumer<Boolean> hasRoom = _ -> {};
 
-  Outbox(Groups groups, Runnable whenEmpty) {
+  Outbox(Groups groups, Turns turns, Runnable whenEmpty) {
     this.groups = groups;
+    this.turns = turns;
     this.whenEmpty = whenEmpty;
   }
 
@@ -77,6 +79,9 @@ final class Outbox {
             ? CompletableFuture.completedFuture(Optional.of("topics under $ are read-only"))
             : groups.join(group);
     waiting.add(new Entry(publication, stamp, joined, whenDone));
+    if (publication.retain()) {
+      turns.await(publication.topic(), stamp, this::advance);
+    }
     var _ = joined.thenRun(this::advance);
     hasRoom.accept(waiting.size() < MOST_QUEUED);
   }
@@ -91,6 +96,9 @@ final class Outbox {
       } else if (next != null && mayStart(next)) {
         inFlight.add(waiting.remove());
         start(next);
+        if (next.publication.retain()) {
+          turns.pass(next.publication.topic());
+        }
       } else {
         hasRoom.accept(waiting.size() < MOST_QUEUED);
         if (isEmpty()) {
@@ -104,7 +112,8 @@ final class Outbox {
   private boolean mayStart(Entry entry) {
     return entry.joined.isDone()
         && inFlight.size() < MOST_IN_FLIGHT
-        && !busyTopics.contains(entry.publication.topic());
+        && !busyTopics.contains(entry.publication.topic())
+        && (!entry.publication.retain() || turns.isNext(entry.publication.topic(), entry.stamp));
   }
 
   private void start(Entry entry) {

@@ -173,6 +173,22 @@ class WireTest {
   }
 
   @Test
+  void twoPublishersOfOneRetainedTopicMakeNothingRepeat() {
+    say(CONNECT_3 + "8206 0001 000167 00");
+    EmbeddedChannel subscriber = channel;
+    for (String body : List.of("31", "32")) {
+      channel = dial();
+      say("100c 00044d515454 04 02 0000 0000" + ("3104 000167" + body).repeat(50));
+    }
+    for (int i = 0; i < sent.size(); i++) {
+      deliver(((Payload.Text) sent.get(i).send().payload()).text());
+      sent.get(i).outcome().complete(STABLE);
+    }
+    channel = subscriber;
+    assertThat(heard()).isEqualTo("300400016731".repeat(50) + "300400016732".repeat(50));
+  }
+
+  @Test
   void aRefusalIsNeverAPubackInVersion3() {
     say(CONNECT_3 + "3205 000167 0001");
     sent.get(0).outcome().complete(new Outcome.Refused("held too long"));

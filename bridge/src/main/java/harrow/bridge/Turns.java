@@ -1,0 +1,51 @@
+package harrow.bridge;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+
+/**
+ * Lets each topic's retained publications leave their clients' outboxes in the order of their
+ * stamps. One that was overtaken would be taken for a resend, and its successor heard twice.
+ */
+final class Turns {
+  private record Turn(Stamp stamp, Runnable wake) {}
+
+  private final Map<String, Queue<Turn>> byTopic = new HashMap<>();
+  private final Queue<Runnable> waking = new ArrayDeque<>();
+
+  void await(String topic, Stamp stamp, Runnable wake) {
+    byTopic.computeIfAbsent(topic, _ -> new ArrayDeque<>()).add(new Turn(stamp, wake));
+  }
+
+  boolean isNext(String topic, Stamp stamp) {
+    Queue<Turn> queue = byTopic.get(topic);
+    return queue != null && queue.element().stamp().equals(stamp);
+  }
+
+  /** The next one has left. */
+  void pass(String topic) {
+    Queue<Turn> rest =
+        byTopic.computeIfPresent(
+            topic,
+            (_, queue) -> {
+              queue.remove();
+              return queue.isEmpty() ? null : queue;
+            });
+    if (rest == null) {
+      return;
+    }
+    waking.add(rest.element().wake());
+    // Only the outermost call wakes, or a long queue would overflow the stack.
+    if (waking.size() == 1) {
+      while (!waking.isEmpty()) {
+        try {
+          waking.element().run();
+        } finally {
+          waking.remove();
+        }
+      }
+    }
+  }
+}
