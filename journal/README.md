@@ -122,6 +122,7 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B119](B119-kept-will-poisons.md): a kept will carried its Will Delay Interval, and subscribers hung up
 - [B120](B120-kept-will-outlasts-its-client.md): a live gauge that reconnected while the node was away read `offline` for good
 - [B121](B121-retained-repeats.md): two publishers on one retained topic made QoS 0 messages repeat
+- [B122](B122-will-after-failover.md): a will at SIGTERM replaced what its client had since published at another bridge
 
 ## Design and measurements
 

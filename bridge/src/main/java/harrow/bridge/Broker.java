@@ -40,6 +40,7 @@ final class Broker {
   private final Retained retained = new Retained();
   private final Turns turns = new Turns();
   private final Repeats repeats = new Repeats();
+  private boolean stopping;
 
   /** The clock counts milliseconds from any start, and neither stops nor runs backwards. */
   Broker(Consumer<String> log, Groups groups, LongSupplier clock) {
@@ -140,9 +141,11 @@ final class Broker {
 
   /** Drops every client, which publishes its will, and returns whether all has gone out. */
   boolean stop() {
+    stopping = true;
     List.copyOf(sessions.values())
         .forEach(session -> session.end(Disconnect.SERVER_SHUTTING_DOWN, "the bridge is stopping"));
-    return outboxes.isEmpty();
+    return outboxes.isEmpty()
+        && reconciliations.values().stream().noneMatch(Reconciliation::isUndoing);
   }
 
   List<Publication> retained(String filter) {
@@ -255,7 +258,11 @@ final class Broker {
       retained.keep(held.map(value::replacing).orElse(value));
       Reconciliation current = reconciliations.get(publication.group());
       if (current != null && held.isPresent()) {
-        current.onReplaced(value, held.get());
+        if (stopping) {
+          current.giveWay(value, held.get());
+        } else {
+          current.onReplaced(value, held.get());
+        }
       }
     }
   }

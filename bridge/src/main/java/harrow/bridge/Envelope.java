@@ -174,12 +174,14 @@ final class Envelope {
       }
       if (json.has("again")) {
         List<Stamp> replaced = json.path("replaced").valueStream().map(Envelope::stamp).toList();
+        // What an undoing restores may have been published after the round began.
+        long leastAgeMs = json.has("undoes") ? -MOST_AGE_MS : 0;
         Again again =
             new Again(
                 round,
                 publication,
                 new Lineage(stamp(json.get("again")), replaced),
-                Math.clamp(json.path("age_ms").asLong(), 0, MOST_AGE_MS));
+                Math.clamp(json.path("age_ms").asLong(), leastAgeMs, MOST_AGE_MS));
         return json.has("undoes") ? new Undo(stamp(json.get("undoes")), again) : again;
       }
       return json.has("stamp") ? new Stamped(publication, stamp(json.get("stamp"))) : publication;

@@ -57,6 +57,7 @@ final class Reconciliation {
   private final List<Runnable> retries = new ArrayList<>();
 
   private long progressMs;
+  private int undoing;
   private boolean asked;
   private boolean announced;
   private Optional<String> speaker = Optional.empty();
@@ -206,11 +207,34 @@ final class Reconciliation {
     if (before.covers(fresh.lineage().stamp())
         && !heard.isCopyOf(fresh)
         && !fresh.hasReplaced(heard)) {
-      Payload payload = Envelope.wrap(new Envelope.Undo(before, againOf(heard)));
-      if (payload.bytes().length <= Payload.MAX_BYTES) {
-        send(payload, () -> {});
-      }
+      undo(before, heard);
     }
+  }
+
+  /**
+   * The same, at a bridge that is stopping. Its clients move to other bridges at once, and what
+   * they publish there must outlast the wills and the backlog that they left here.
+   */
+  void giveWay(Value fresh, Value old) {
+    Stamp before = new Stamp(clocks.self(), old.sinceMs() * 1000 - 1);
+    if (!old.round().equals(round())) {
+      onReplaced(fresh, old);
+    } else if (before.covers(fresh.lineage().stamp())
+        && !old.lineage().stamp().author().equals(clocks.self())) {
+      undo(before, old);
+    }
+  }
+
+  private void undo(Stamp upTo, Value by) {
+    Payload payload = Envelope.wrap(new Envelope.Undo(upTo, againOf(by)));
+    if (round != MISSED && payload.bytes().length <= Payload.MAX_BYTES) {
+      undoing++;
+      send(payload, () -> undoing--);
+    }
+  }
+
+  boolean isUndoing() {
+    return undoing > 0;
   }
 
   /** Returns the publication that has been restored, if one has. */
@@ -227,7 +251,7 @@ final class Reconciliation {
     Lineage lineage =
         by.lineage().replacing(new Lineage(undo.upTo(), held.get().lineage().replaced()));
     retained.keep(new Value(by.publication(), lineage, by.sinceMs(), by.round()));
-    return by.servedAt(beganMs);
+    return by.servedAt(Math.max(beganMs, by.sinceMs()));
   }
 
   private Envelope.Again againOf(Value value) {
@@ -236,7 +260,8 @@ final class Reconciliation {
   }
 
   private Value valueOf(Envelope.Again again) {
-    return new Value(again.publication(), again.lineage(), beganMs - again.ageMs(), datedHere());
+    long sinceMs = Math.min(clocks.nowMs(), beganMs - again.ageMs());
+    return new Value(again.publication(), again.lineage(), sinceMs, datedHere());
   }
 
   /** Marks a value whose age was told in this round. */

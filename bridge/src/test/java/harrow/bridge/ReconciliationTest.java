@@ -314,6 +314,31 @@ class ReconciliationTest {
     assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("shut"));
   }
 
+  /** The will waits behind a backlog, while its client is already back at Ben's bridge. */
+  @Test
+  void aWillDoesNotReplaceWhatWasPublishedElsewhereAfterItFellDue() {
+    heal();
+    nowMs += 60_000;
+    Payload will = ana.isStoppedWithAWill("gone");
+    nowMs -= 900; // Publishing takes a second, so it comes 100 ms after the will.
+    deliver(ben.publishes("here"), ana, ben);
+    deliver(will, ana, ben);
+    assertThat(ana.broker.stop()).as("whether all has gone out").isFalse();
+    deliverAll(ana, ben);
+    assertThat(ana.broker.stop()).isTrue();
+    assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("here"));
+  }
+
+  @Test
+  void butItReplacesWhatWasPublishedBefore() {
+    heal();
+    deliver(ben.publishes("here"), ana, ben);
+    nowMs += 1;
+    deliver(ana.isStoppedWithAWill("gone"), ana, ben);
+    assertThat(deliverAll(ana, ben)).isZero();
+    assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("gone"));
+  }
+
   /** Rounds are cut short, and bridges come late into views. */
   @Test
   void afterAnyHistoryOfSplitsTheLastValueWinsEverywhere() {
@@ -433,6 +458,22 @@ class ReconciliationTest {
       channel.writeInbound(Unpooled.wrappedBuffer(HexFormat.of().parseHex(connect + publish)));
       channel.finishAndReleaseAll();
       return sent.remove().send().payload();
+    }
+
+    /** Returns what it sends for a client whose will is four letters, retained. */
+    Payload isStoppedWithAWill(String text) {
+      HexFormat hex = HexFormat.of();
+      String topic = "0007" + hex.formatHex("g/level".getBytes(UTF_8));
+      String connect =
+          "101b00044d515454042600000000" + topic + "0004" + hex.formatHex(text.getBytes(UTF_8));
+      EmbeddedChannel channel = new EmbeddedChannel();
+      Bridge.serve(channel.pipeline(), broker, this);
+      channel.writeInbound(Unpooled.wrappedBuffer(hex.parseHex(connect)));
+      var _ = broker.stop();
+      channel.finishAndReleaseAll();
+      Sent will = sent.remove();
+      will.outcome().complete(new Outcome.Stable(view, seq, List.of()));
+      return will.send().payload();
     }
 
     boolean serves(String... values) {
