@@ -130,6 +130,7 @@ final class Broker {
   /** It competes by its age, since its client may publish at another bridge meanwhile. */
   private void keepRetained(Publication publication, Stamp stamp) {
     route(Envelope.asCarried(publication), stamp, stamp.count() / 1000, KEPT);
+    used.add(publication.group());
     Optional.ofNullable(reconciliations.get(publication.group())).ifPresent(Reconciliation::ask);
   }
 

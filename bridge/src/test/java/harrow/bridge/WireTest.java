@@ -309,6 +309,14 @@ class WireTest {
     assertThat(broker.retained("g/#")).map(kept -> new String(kept.body())).containsExactly("2");
   }
 
+  @Test
+  void theBridgeJoinsTheGroupOfAKeptWillThoughItHasNeverBeenInIt() {
+    dieWhileTheNodeIsAway("2e");
+    joined.clear();
+    broker.on(new Event.Connected("a"));
+    assertThat(joined).containsExactly("g");
+  }
+
   private void dieWhileTheNodeIsAway(String flags) {
     say("1013 00044d515454 04" + flags + "0000 000161 000167 000177");
     joins.put("g", CompletableFuture.completedFuture(Optional.of("the node is not running")));
