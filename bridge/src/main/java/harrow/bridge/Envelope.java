@@ -31,6 +31,7 @@ import java.util.Map;
 final class Envelope {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final String OPENING = "{\"mqtt\":";
+  private static final String MARK = "[once ";
   private static final Map<String, Integer> STRINGS =
       Map.of("content_type", CONTENT_TYPE, "response_topic", RESPONSE_TOPIC);
   private static final Map<String, Integer> NUMBERS =
@@ -69,7 +70,8 @@ final class Envelope {
         && !publication.retain()
         && publication.properties().isEmpty()
         && publication.origin().isEmpty()
-        && !isEnvelope(body)) {
+        && !isEnvelope(body)
+        && !looksMarked(publication.body())) {
       return body;
     }
     return new Payload.Text(describe(publication).toString());
@@ -196,6 +198,11 @@ final class Envelope {
 
   private static boolean isEnvelope(Payload payload) {
     return payload instanceof Payload.Text(String text) && text.startsWith(OPENING);
+  }
+
+  /** Receivers would take it for a resend's mark, and strip it or drop the message. */
+  private static boolean looksMarked(byte[] body) {
+    return new String(body, 0, Math.min(body.length, MARK.length()), UTF_8).equals(MARK);
   }
 
   private static void writeProperties(MqttProperties properties, ObjectNode json) {

@@ -348,6 +348,18 @@ class WireTest {
     assertThat(heard()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"31", "ff"})
+  void aPayloadThatBeginsLikeAResendsMarkArrivesWholeEachTime(String last) {
+    byte[] mark = "[once 123e4567-e89b-12d3-a456-426614174000] ".getBytes();
+    String publish = "3030" + "000167" + HexFormat.of().formatHex(mark) + last;
+    say(CONNECT_3 + "8206 0001 000167 00" + publish + publish);
+    for (Sent each : sent) {
+      broker.on(new Event.Message("g", "v", 1, Member.parse("b/1"), each.send().payload()));
+    }
+    assertThat(heard()).isEqualTo(publish + publish);
+  }
+
   @Test
   void aMemberCannotPublishOutsideItsGroup() {
     say(CONNECT_3 + "820e 0001 0009" + HexFormat.of().formatHex("$harrow/#".getBytes()) + "00");
