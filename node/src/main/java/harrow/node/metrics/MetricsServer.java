@@ -3,11 +3,16 @@ package harrow.node.metrics;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import harrow.node.udp.Addresses;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Status;
-import io.prometheus.metrics.exporter.httpserver.HTTPServer;
+import io.prometheus.metrics.exporter.common.PrometheusScrapeHandler;
+import io.prometheus.metrics.exporter.httpserver.DefaultHandler;
+import io.prometheus.metrics.exporter.httpserver.HealthyHandler;
+import io.prometheus.metrics.exporter.httpserver.HttpExchangeAdapter;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -22,6 +27,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 
@@ -33,6 +41,9 @@ public final class MetricsServer {
   private static final String MOST_CONNECTIONS = "32";
   private static final String PATIENCE_S = "30";
 
+  /** As many as Prometheus's own server has. */
+  private static final int THREADS = 10;
+
   private MetricsServer() {}
 
   public static Closeable start(Address address, Supplier<Reading> node) throws IOException {
@@ -43,14 +54,40 @@ public final class MetricsServer {
     System.setProperty("sun.net.httpserver.maxRspTime", PATIENCE_S);
     PrometheusRegistry registry = new PrometheusRegistry();
     registry.register((MultiCollector) () -> new MetricSnapshots(metrics(node.get())));
+    HttpServer server;
     try {
-      return HTTPServer.builder()
-          .inetAddress(Addresses.toSocket(address).getAddress())
-          .port(address.port())
-          .registry(registry)
-          .buildAndStart();
+      server = HttpServer.create(Addresses.toSocket(address), 0);
     } catch (IOException e) {
       throw new IOException("cannot serve metrics on " + address + ": " + e.getMessage(), e);
+    }
+    PrometheusScrapeHandler scrapes = new PrometheusScrapeHandler(registry);
+    server.createContext("/", new DefaultHandler("/metrics"));
+    server.createContext("/-/healthy", new HealthyHandler());
+    server.createContext("/metrics", exchange -> scrapes.handleRequest(new Scrape(exchange)));
+    ExecutorService threads =
+        Executors.newFixedThreadPool(
+            THREADS, Thread.ofPlatform().name("metrics").daemon().factory());
+    server.setExecutor(threads);
+    // The server's own thread is a daemon only if it is started by one.
+    CompletableFuture.runAsync(server::start, threads).join();
+    return () -> {
+      server.stop(0);
+      threads.shutdown();
+    };
+  }
+
+  /**
+   * The JDK's server frees a broken connection's place only if the failure reaches it. Prometheus's
+   * adapter would print it instead, to a standard error that may be blocked.
+   */
+  private static final class Scrape extends HttpExchangeAdapter {
+    Scrape(HttpExchange exchange) {
+      super(exchange);
+    }
+
+    @Override
+    public void handleException(IOException broken) throws IOException {
+      throw broken;
     }
   }
 

@@ -1,0 +1,86 @@
+package harrow.node.metrics;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.Entropy;
+import harrow.protocol.Engine;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Effects;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Memory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class MetricsServerTest implements Effects {
+  private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
+
+  private final Semaphore asked = new Semaphore(0);
+  private final Semaphore mayAnswer = new Semaphore(0);
+
+  /** More of them than the port takes connections, and each is gone before its answer is ready. */
+  @Test
+  void scrapesThatHangUpGiveTheirPlacesBack() throws Exception {
+    MetricsServer.Reading reading = new MetricsServer.Reading(engine().status(0), 0, 0);
+    int port = freePort();
+    try (Closeable _ =
+        MetricsServer.start(
+            Address.v4(0x7f000001, port),
+            () -> {
+              asked.release();
+              mayAnswer.acquireUninterruptibly();
+              return reading;
+            })) {
+      for (int i = 0; i < 50; i++) {
+        try (Socket hasty = scrape(port)) {
+          assertThat(asked.tryAcquire(20, TimeUnit.SECONDS)).as("scrape %d is taken", i).isTrue();
+          hasty.setSoLinger(true, 0);
+        }
+        mayAnswer.release();
+      }
+      mayAnswer.release();
+      try (Socket patient = scrape(port)) {
+        assertThat(new String(patient.getInputStream().readAllBytes(), UTF_8))
+            .contains("harrow_clients 0");
+      }
+    }
+  }
+
+  private static Socket scrape(int port) throws IOException {
+    Socket socket = new Socket(LOOPBACK, port);
+    socket.setSoTimeout(20_000);
+    String request = "GET /metrics HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n";
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    return socket;
+  }
+
+  private static int freePort() throws IOException {
+    try (ServerSocket free = new ServerSocket(0, 1, LOOPBACK)) {
+      return free.getLocalPort();
+    }
+  }
+
+  private Engine engine() {
+    Entropy entropy = Entropy.seeded(1);
+    var identity = CertificateAuthority.create(entropy).issue("ana", List.of("ops"), entropy);
+    var settings = new Engine.Settings(identity, Address.v4(1, 1), "", List.of(), List.of());
+    return new Engine(settings, Memory.EMPTY, entropy, this, 0);
+  }
+
+  @Override
+  public void transmit(Address to, byte[] datagram, int length) {}
+
+  @Override
+  public void emit(Event event) {}
+
+  @Override
+  public void remember(Memory memory) {}
+}
