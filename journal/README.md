@@ -126,6 +126,7 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B123](B123-will-in-an-unused-group.md): a kept will never went out in a group that the bridge had not used
 - [B124](B124-payload-like-a-mark.md): the bridge altered or dropped a payload that began with `[once UUID] `
 - [B125](B125-aborted-scrapes.md): scrapes that hung up early put the metrics port out of service
+- [B126](B126-stop-during-a-revoke.md): SIGTERM left a `revoke` that waited for the disk unanswered
 
 ## Design and measurements
 

@@ -45,6 +45,7 @@ final class Connection implements Outlet, Lines.Sink {
   private long closeByUs = Long.MAX_VALUE;
   private boolean finishing;
   private boolean readOn;
+  private boolean pausedForDisk;
 
   /** What is left of the backlog with which it began to finish. Later answers prolong nothing. */
   private long owedBytes = Long.MAX_VALUE;
@@ -119,6 +120,7 @@ final class Connection implements Outlet, Lines.Sink {
       }
       refusals = 0;
       lines.serve(() -> hasRoom() && !session.awaitsDisk());
+      pausedForDisk = session.awaitsDisk();
       respite.refused(nowUs, refusals, switchboard.protocol().pressure());
     } catch (IOException _) {
       broken = true;
@@ -190,11 +192,16 @@ final class Connection implements Outlet, Lines.Sink {
     }
     return broken
         || nowUs >= closeByUs
-        || (finishing && (outbox.bytes() == 0 || nowUs >= stalledAtUs))
+        || (finishing && ((outbox.bytes() == 0 && !isBehindDisk()) || nowUs >= stalledAtUs))
         || (inputEnded
             && outbox.bytes() == 0
             && !session.awaitsOutcomes()
             && !session.awaitsDisk());
+  }
+
+  /** Whether a revocation, or the requests that came behind it, have yet to be answered. */
+  private boolean isBehindDisk() {
+    return pausedForDisk && (session.awaitsDisk() || lines.isWaiting());
   }
 
   void close(long nowUs) throws IOException {

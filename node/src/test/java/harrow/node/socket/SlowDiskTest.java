@@ -59,6 +59,29 @@ class SlowDiskTest implements Effects {
     }
   }
 
+  @Test
+  void aNodeThatIsStoppedMeanwhileStillAnswers(@TempDir Path directory) throws IOException {
+    Path path = directory.resolve("s");
+    Self self = new Self("ana", HERE, "", List.of());
+    ca.issue("thief", List.of("ops"), entropy);
+    String statement = Base64.getEncoder().encodeToString(ca.revoke("thief").encode());
+    try (Selector selector = Selector.open();
+        ClientSocket clients = new ClientSocket(path, selector, switchboard, self, _ -> {});
+        SocketChannel operator = SocketChannel.open(UnixDomainSocketAddress.of(path))) {
+      say(operator, "{'op':'revoke','data':'" + statement + "'}\n{'op':'status'}");
+      run(selector, clients);
+      clients.stop(nowUs);
+      run(selector, clients);
+
+      saving.getFirst().accept(true);
+      clients.flush();
+      clients.reap(nowUs);
+      run(selector, clients);
+      assertThat(heard(operator)).containsSubsequence("{\"event\":\"revoked\"}", "status");
+      assertThat(clients.hasStopped()).isTrue();
+    }
+  }
+
   private void run(Selector selector, ClientSocket clients) throws IOException {
     for (int cycle = 0; cycle < 10; cycle++, nowUs += 1000) {
       List<SelectionKey> ready = new ArrayList<>();
