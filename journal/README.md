@@ -37,6 +37,7 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B94](B94-large-message-splits.md): one large message on a thin uplink with a deep queue splits a calm group
 - [B104](B104-long-chain.md): the tail of a long chain of links never gets a key
 - [B118](B118-another-groups-device.md): a device of another group can stop a group that it was not granted
+- [B127](B127-round-cut-short.md): a value that waited at its node wins if the round is cut short
 
 ## Fixed bugs
 

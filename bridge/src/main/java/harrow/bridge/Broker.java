@@ -38,6 +38,7 @@ final class Broker {
   private final SequencedMap<String, Publication> unsentWills = new LinkedHashMap<>();
   private final Set<String> used = new HashSet<>();
   private final Retained retained = new Retained();
+  private final Displaced displaced;
   private final Turns turns = new Turns();
   private final Repeats repeats = new Repeats();
   private boolean stopping;
@@ -47,6 +48,7 @@ final class Broker {
     this.log = log;
     this.groups = new OrderedJoins(groups);
     this.clocks = new Clocks(clock);
+    this.displaced = new Displaced(clocks, retained);
   }
 
   void attach(String clientId, Session session) {
@@ -230,7 +232,11 @@ final class Broker {
       case Envelope.Ask ask ->
           current.ifPresent(
               last -> reconciliations.put(message.group(), last.onAsk(ask, message.seq())));
-      case Envelope.Digest digest -> current.ifPresent(each -> each.onDigest(digest));
+      case Envelope.Digest digest ->
+          current.ifPresent(each -> {
+            each.onDigest(digest);
+            displaced.onReading(message.group(), digest.stamp(), each);
+          });
       case Envelope.Undo undo -> current.flatMap(each -> each.onUndo(undo)).ifPresent(this::offer);
       case Envelope.Again again ->
           current.flatMap(each -> each.onAgain(again)).ifPresent(this::offer);
@@ -259,6 +265,7 @@ final class Broker {
       retained.keep(held.map(value::replacing).orElse(value));
       Reconciliation current = reconciliations.get(publication.group());
       if (current != null && held.isPresent()) {
+        displaced.onReplaced(value, held.get(), current);
         if (stopping) {
           current.giveWay(value, held.get());
         } else {

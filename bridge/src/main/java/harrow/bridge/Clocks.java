@@ -74,23 +74,29 @@ final class Clocks {
   /** Returns when a stamp that has just been delivered was made, on this bridge's clock. */
   long dateMs(Stamp stamp) {
     long theirsMs = stamp.count() / 1000;
-    long oursMs = nowMs();
-    Reading last = readings.remove(stamp.author());
+    long oursMs = latestMs(stamp);
+    readings.remove(stamp.author());
     if (stamp.author().equals(self)) {
       if (wokeMs.isPresent() && theirsMs >= wokeMs.getAsLong()) {
         wokeMs = OptionalLong.empty();
       }
       return Math.min(oursMs, theirsMs);
     }
-    if (last != null) {
-      long elapsedMs = theirsMs - last.theirsMs();
-      oursMs = Math.min(oursMs, last.oursMs() + elapsedMs + Math.abs(elapsedMs) / DRIFT);
-    }
     readings.put(stamp.author(), new Reading(theirsMs, oursMs));
     if (readings.size() > MOST_BRIDGES) {
       readings.pollFirstEntry();
     }
     return oursMs;
+  }
+
+  /** Returns the latest that another bridge's stamp can have been made, by what is known now. */
+  long latestMs(Stamp stamp) {
+    Reading last = readings.get(stamp.author());
+    if (last == null) {
+      return nowMs();
+    }
+    long elapsedMs = stamp.count() / 1000 - last.theirsMs();
+    return Math.min(nowMs(), last.oursMs() + elapsedMs + Math.abs(elapsedMs) / DRIFT);
   }
 
   /** A frozen virtual machine's clock stands still. Such a freeze is followed by a view. */

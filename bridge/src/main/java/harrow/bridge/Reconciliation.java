@@ -27,7 +27,8 @@ import java.util.stream.Collectors;
  * On each topic a value beats those that it replaced, and of the rest the youngest wins. All see
  * the same ages in the same order, so they agree whatever their clocks say. What is published in
  * the round itself is taken for younger than any. Only its own bridge can know better, if it was
- * kept waiting since before the round, and that bridge then undoes it.
+ * kept waiting since before the round, and that bridge then undoes it. So does the bridge whose
+ * value it has {@link Displaced}, once it can tell.
  */
 final class Reconciliation {
   private static final long FIRST = 0;
@@ -225,7 +226,7 @@ final class Reconciliation {
     }
   }
 
-  private void undo(Stamp upTo, Value by) {
+  void undo(Stamp upTo, Value by) {
     Payload payload = Envelope.wrap(new Envelope.Undo(upTo, againOf(by)));
     if (round != MISSED && payload.bytes().length <= Payload.MAX_BYTES) {
       undoing++;

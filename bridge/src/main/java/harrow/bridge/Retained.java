@@ -63,7 +63,7 @@ final class Retained {
     }
   }
 
-  private void remove(String topic) {
+  void remove(String topic) {
     Value old = byTopic.remove(topic);
     bytes -= old == null ? 0 : old.bytes();
   }

@@ -269,6 +269,37 @@ class ReconciliationTest {
     assertThat(all).allMatch(peer -> peer.serves("shut"));
   }
 
+  /** Another view ends the round at any step, and whatever was still to be sent in it is lost. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void norIfTheRoundIsCutShort(int steps) {
+    Payload held = ana.publishes("open");
+    nowMs += 8000;
+    deliver(cho.publishes("shut"), cho, ben);
+    view(ben, ana, cho);
+    deliver(held, ben, ana, cho);
+    for (int i = 0; i < steps; i++) {
+      deliverNext(ben, ana, cho);
+    }
+    sent.clear();
+    heal();
+    assertThat(all).allMatch(peer -> peer.serves("shut"));
+    heal();
+    assertThat(all).allMatch(peer -> peer.serves("shut"));
+  }
+
+  @Test
+  void norIfItsBridgeOnceStoodStillAndAsksForAnotherRound() {
+    Payload held = ana.publishes("open");
+    nowMs += 8000;
+    deliver(cho.publishes("shut"), cho);
+    ana.broker.tick();
+    view(ana, cho);
+    deliver(held, ana, cho);
+    deliverAll(ana, cho);
+    assertThat(List.of(ana, cho)).allMatch(peer -> peer.serves("shut"));
+  }
+
   @Test
   void butItBeatsAnEarlierOne() {
     deliver(cho.publishes("open"), cho);
