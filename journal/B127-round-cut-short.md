@@ -14,5 +14,6 @@ stays. A third bridge has only an upper bound for each date, and so could undo t
 
 **Test.** `ReconciliationTest.norIfTheRoundIsCutShort`, at each step, and the test after it. In both first cases both bridges now retain
 `shut`.
+The test marked B127 in that class shows what is still open.
 
 **Found by.** A tester, who was trying to break B96's fix.

@@ -38,6 +38,9 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B104](B104-long-chain.md): the tail of a long chain of links never gets a key
 - [B118](B118-another-groups-device.md): a device of another group can stop a group that it was not granted
 - [B127](B127-round-cut-short.md): a value that waited at its node wins if the round is cut short
+- [B131](B131-first-stamp-read-late.md): a value that is read late is misdated if it bears its bridge's first stamp in the view
+- [B132](B132-retained-overflow.md): over 8 MiB of retained values, a heal brings a replaced one back
+- [B133](B133-started-in-mid-view.md): a bridge that starts in the middle of a view has no retained values
 
 ## Fixed bugs
 

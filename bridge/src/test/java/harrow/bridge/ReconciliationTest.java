@@ -8,6 +8,7 @@ import harrow.client.Member;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Send;
+import harrow.testing.OpenBug;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayDeque;
@@ -402,6 +403,60 @@ class ReconciliationTest {
         assertThat(all).as("step %d", step).allMatch(peer -> peer.serves(expected));
       }
     }
+  }
+
+  @Test
+  @OpenBug(id = "B127", failsWith = "the later value is served")
+  void aValueThatWaitedLosesThoughTheLaterOnesBridgeIsGoneAndTheRoundIsCutShort() {
+    Payload held = ana.publishes("open");
+    nowMs += 8000;
+    deliver(cho.publishes("shut"), cho, ben);
+    view(ana, ben);
+    deliver(held, ana, ben);
+    sent.clear();
+    view(ana, ben);
+    deliverAll(ana, ben);
+    assertThat(ben.serves("shut")).as("the later value is served").isTrue();
+  }
+
+  @Test
+  @OpenBug(id = "B131", failsWith = "the later value is served")
+  void aValueThatWasReadLateLosesThoughItBoreItsBridgesFirstStampInTheView() {
+    view(ana, ben);
+    sent.clear();
+    Event.Message open = deliver(ana.publishes("open"), ana);
+    nowMs += 8000;
+    deliver(cho.publishes("shut"), cho);
+    nowMs += 5000;
+    ben.broker.on(open);
+    view(ben, cho);
+    deliverAll(ben, cho);
+    assertThat(cho.serves("shut")).as("the later value is served").isTrue();
+  }
+
+  @Test
+  @OpenBug(id = "B132", failsWith = "the replaced value is served")
+  void aValueThatWasDroppedForRoomDoesNotLetTheOneBeforeItBack() {
+    publish("9.9", ana);
+    String large = "{\"mqtt\":\"g/%d\",\"text\":\"%s\",\"retain\":true}";
+    for (int i = 0; i < 150; i++) {
+      deliver(new Payload.Text(large.formatted(i, "x".repeat(60_000))), ana);
+    }
+    view(cho, ana);
+    deliverAll(cho, ana);
+    boolean isBack =
+        ana.broker.retained("g/level").stream()
+            .anyMatch(kept -> new String(kept.body(), UTF_8).equals("4.2"));
+    assertThat(isBack).as("the replaced value is served").isFalse();
+  }
+
+  @Test
+  @OpenBug(id = "B133", failsWith = "the value is served")
+  void aBridgeThatStartsInTheMiddleOfAViewLearnsTheValues() {
+    Peer dev = new Peer("dev", 0);
+    comeLate(dev, ana);
+    deliverAll(ana, ben, dev);
+    assertThat(dev.serves("4.2")).as("the value is served").isTrue();
   }
 
   private void readTheHealLate(Peer late, Peer other) {

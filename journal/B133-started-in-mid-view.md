@@ -1,0 +1,12 @@
+# B133: a bridge that starts in the middle of a view has no retained values
+
+**How it showed.** In a simulated group, a new bridge came into a view that had begun without it. It served nothing until the next round.
+
+**Cause.** Only a bridge that has been in the group before asks for a round. A new one cannot tell whether anything is retained there, and
+an ask shows in every `harrow sub` and `chat`.
+
+**Fix.** None, and none was tried.
+
+**Test.** `ReconciliationTest.aBridgeThatStartsInTheMiddleOfAViewLearnsTheValues`, expected to fail.
+
+**Found by.** Review.
