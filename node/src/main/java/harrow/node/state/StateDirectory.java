@@ -30,6 +30,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ public final class StateDirectory implements Closeable {
   private static final int MAX_BYTES = 18 << 20;
 
   private static final int RETRY_S = 1;
+  private static final String UNREAD = "memory.unread.";
 
   private final Path directory;
   private final Path file;
@@ -83,8 +85,10 @@ public final class StateDirectory implements Closeable {
     Set<Address> peers = new LinkedHashSet<>();
     Map<ByteBuffer, byte[]> revocations = new LinkedHashMap<>();
     List<Path> sources = new ArrayList<>(List.of(file));
-    for (int number = 1; Files.exists(aside(number), NOFOLLOW_LINKS); number++) {
-      sources.add(aside(number));
+    // Any of them may have been deleted, so their numbers can have gaps.
+    String[] unread = directory.toFile().list((_, name) -> name.startsWith(UNREAD));
+    if (unread != null) {
+      Stream.of(unread).sorted().map(directory::resolve).forEach(sources::add);
     }
     for (Path source : sources.stream().filter(Files::isRegularFile).toList()) {
       try (InputStream in = Files.newInputStream(source)) {
@@ -94,7 +98,7 @@ public final class StateDirectory implements Closeable {
             .revocations()
             .forEach(statement -> revocations.put(ByteBuffer.wrap(statement), statement));
       } catch (IOException e) {
-        Path vacant = aside(sources.size());
+        Path vacant = vacantAside();
         Path kept =
             source.equals(file) && file.toFile().renameTo(vacant.toFile()) ? vacant : source;
         warn.accept(
@@ -112,8 +116,12 @@ public final class StateDirectory implements Closeable {
     return merged;
   }
 
-  private Path aside(int number) {
-    return directory.resolve("memory.unread." + number);
+  private Path vacantAside() {
+    int number = 1;
+    while (Files.exists(directory.resolve(UNREAD + number), NOFOLLOW_LINKS)) {
+      number++;
+    }
+    return directory.resolve(UNREAD + number);
   }
 
   /** Returns at once. */

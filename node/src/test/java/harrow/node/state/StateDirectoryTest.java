@@ -92,6 +92,14 @@ class StateDirectoryTest {
     }
   }
 
+  @Test
+  void aMemoryThatWasSetAsideCountsThoughAnEarlierOneWasDeleted() throws IOException {
+    Files.write(directory.resolve("memory.unread.2"), MemoryFormat.encode(MEMORY));
+    try (var state = StateDirectory.open(directory, warnings::add)) {
+      assertThat(state.load()).usingRecursiveComparison().isEqualTo(MEMORY);
+    }
+  }
+
   /** Has the disk refuse one save, and then mends it. */
   private void failToSave(StateDirectory state) throws IOException {
     Path obstacle = Files.createDirectories(directory.resolve("memory").resolve("obstacle"));
