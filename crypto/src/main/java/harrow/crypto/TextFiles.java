@@ -101,7 +101,15 @@ final class TextFiles {
       } finally {
         Files.deleteIfExists(draft);
       }
-      sync(directory);
+      try {
+        DirectorySync.force(directory);
+      } catch (IOException e) {
+        if (placed && !replace) {
+          // Nothing has used this key, and it would stop the next try.
+          Files.delete(file);
+        }
+        throw e;
+      }
     } catch (IOException e) {
       throw new CredentialException("cannot write " + file + ": " + reason(e));
     }
@@ -130,14 +138,7 @@ final class TextFiles {
     if (parent != null && !Files.isDirectory(directory)) {
       createDirectories(parent);
       Files.createDirectories(directory);
-      sync(parent);
-    }
-  }
-
-  /** A new name is safe from a power cut only once its directory is on the disk too. */
-  private static void sync(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
-      channel.force(true);
+      DirectorySync.force(parent);
     }
   }
 

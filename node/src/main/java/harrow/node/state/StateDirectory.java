@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import harrow.crypto.DirectorySync;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Memory;
 import java.io.Closeable;
@@ -195,8 +196,6 @@ public final class StateDirectory implements Closeable {
       out.force(false);
     }
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    try (FileChannel entries = FileChannel.open(directory)) {
-      entries.force(true);
-    }
+    DirectorySync.force(directory);
   }
 }
