@@ -6,6 +6,8 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Pipe;
 import java.util.Optional;
 
 /** Remembers why a write failed, which {@link PrintStream} does not say. */
@@ -24,7 +26,21 @@ final class StandardOutput extends OutputStream {
   /** Why output was lost. A pipe whose reader has seen enough has lost nothing. */
   Optional<String> failure() {
     System.out.flush();
-    return failure.filter(reason -> !reason.equals("Broken pipe"));
+    return failure.filter(reason -> !meansBrokenPipe(reason));
+  }
+
+  /** Java gives EPIPE only as translated text, so it is compared with one that is certain. */
+  private static boolean meansBrokenPipe(String reason) {
+    try {
+      Pipe pipe = Pipe.open();
+      pipe.source().close();
+      try (Pipe.SinkChannel sink = pipe.sink()) {
+        sink.write(ByteBuffer.allocate(1));
+      }
+      return false;
+    } catch (IOException broken) {
+      return reason.equals(broken.getMessage());
+    }
   }
 
   @Override

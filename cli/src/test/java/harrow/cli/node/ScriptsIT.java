@@ -66,6 +66,12 @@ class ScriptsIT {
   }
 
   @Test
+  void aReaderThatHasSeenEnoughIsNoErrorInAnyLanguage() throws Exception {
+    Ended ended = shell("exec > >(true); wait $!; LC_ALL=C.UTF-8 LANGUAGE=de harrow status");
+    assertThat(ended.status()).as(ended.output()).isZero();
+  }
+
+  @Test
   void aSocketInTmpIsUsedOnlyIfItsDirectoryIsTheUsersAlone() throws Exception {
     Path place = Files.createTempDirectory(Path.of("/tmp"), "harrow-");
     Path socket = Files.createSymbolicLink(place.resolve("harrow.sock"), ana.socket);
