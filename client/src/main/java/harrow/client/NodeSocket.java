@@ -75,7 +75,7 @@ public final class NodeSocket {
     }
     String owner = found.owner().getName();
     if (!(owner.equals(System.getProperty("user.name")) || owner.equals(System.getenv("USER")))
-        || !found.permissions().equals(PosixFilePermissions.fromString("rwx------"))) {
+        || !PosixFilePermissions.fromString("rwxr-xr-x").containsAll(found.permissions())) {
       throw new IOException(
           directory
               + " is not private to you, so what listens there may not be your node: remove it, or give --socket");

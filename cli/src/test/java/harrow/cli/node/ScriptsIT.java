@@ -92,6 +92,27 @@ class ScriptsIT {
   }
 
   @Test
+  void aDirectoryInTmpThatTheNodeMadeForItsSocketIsTrusted() throws Exception {
+    Path place = Files.createTempDirectory(Path.of("/tmp"), "harrow-");
+    Files.delete(place);
+    Path socket = place.resolve("harrow.sock");
+    String user = place.getFileName().toString().substring("harrow-".length());
+    String node = String.join("' '", machine.device("ben").with("socket", socket).command());
+    Path log = directory.resolve("log");
+    try {
+      machine.start(log, bash("umask 002; exec '" + node + "'"));
+      while (!Files.readString(log).contains(" ready ")) {
+        Thread.sleep(20);
+      }
+      Ended ended = shell("USER=%s harrow status --socket %s".formatted(user, socket));
+      assertThat(ended.status()).as(ended.output()).isZero();
+    } finally {
+      Files.deleteIfExists(socket);
+      Files.deleteIfExists(place);
+    }
+  }
+
+  @Test
   void aTabThatIsTypedInChatIsSent() throws Exception {
     Path output = directory.resolve("screen");
     Process chat =

@@ -29,7 +29,10 @@ final class SocketFile {
     try {
       Path directory = path.toAbsolutePath().getParent();
       if (directory != null) {
-        Files.createDirectories(directory);
+        // Whoever may write there can pose as the node, so clients would refuse it.
+        Files.createDirectories(
+            directory,
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwxr-xr-x")));
       }
       if (Files.exists(path, NOFOLLOW_LINKS)) {
         removeIfStale(path);
