@@ -56,7 +56,7 @@ final class AnnounceCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     AtomicReference<String> objection = new AtomicReference<>();
     try (Client client =
-        Client.connect(
+        NodeOption.connect(
             socket,
             event -> {
               if (event instanceof Event.Problem(String reason)) {

@@ -24,12 +24,17 @@ public final class NodeOption {
     return socket == null ? NodeSocket.find() : socket;
   }
 
-  /** A node that has no room greets, objects and hangs up, so this waits for a first answer. */
   public Client connect(Consumer<Event> listener) throws IOException, InterruptedException {
+    return connect(socket(), listener);
+  }
+
+  /** A node that has no room greets, objects and hangs up, so this waits for a first answer. */
+  public static Client connect(Path socket, Consumer<Event> listener)
+      throws IOException, InterruptedException {
     CompletableFuture<String> objection = new CompletableFuture<>();
     Client client =
         Client.connect(
-            socket(),
+            socket,
             event -> {
               if (event instanceof Event.Problem(String reason)) {
                 objection.complete(reason);

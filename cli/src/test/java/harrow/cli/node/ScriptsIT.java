@@ -154,7 +154,7 @@ class ScriptsIT {
       while (crowd.size() < 255) {
         crowd.add(ana.connect());
       }
-      for (String verb : List.of("status", "pub ops hi")) {
+      for (String verb : List.of("status", "pub ops hi", "ca announce ben.revocation")) {
         Ended ended = shell("harrow " + verb);
         assertThat(ended.status()).isOne();
         assertThat(ended.output()).hasLineCount(1).contains("already has 256 clients");
