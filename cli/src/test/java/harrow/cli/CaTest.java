@@ -81,6 +81,12 @@ class CaTest {
   }
 
   @Test
+  void revokingAnUnknownNameByGenerationWarnsThatItMayBeMistyped() {
+    succeed("revoke ~/ca ben --generation 10000 --out ~");
+    assertThat(run("revoke ~/ca bne --generation 10000 --out ~").err()).contains("check the name");
+  }
+
+  @Test
   void aRequestCannotOverwriteAnotherDevicesCredential() throws IOException {
     succeed("request --out ~/impostor ana");
     assertThat(run("sign ~/ca --groups * --out ~/keys ~/impostor/ana/request").err())

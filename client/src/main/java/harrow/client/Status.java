@@ -11,6 +11,7 @@ import java.util.Map;
  * @param authority the fingerprint of the authority that enrolled it
  * @param grants patterns of the groups that it may join
  * @param revoked names that it knows to be revoked
+ * @param revokedUpTo for each of them, the last generation that is void
  * @param reissued those of them that it has seen with a later credential, which is valid, and that
  *     credential's generation
  * @param informed peers that have confirmed that they hold every revocation handed to it
@@ -25,6 +26,7 @@ public record Status(
     List<Group> groups,
     List<Peer> peers,
     List<String> revoked,
+    Map<String, Integer> revokedUpTo,
     Map<String, Integer> reissued,
     List<String> informed,
     Map<String, Long> counters) {

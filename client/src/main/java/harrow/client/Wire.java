@@ -88,8 +88,6 @@ final class Wire {
     json.path("counters")
         .properties()
         .forEach(c -> counters.put(c.getKey(), c.getValue().asLong()));
-    Map<String, Integer> reissued = new TreeMap<>();
-    json.path("reissued").properties().forEach(r -> reissued.put(r.getKey(), r.getValue().asInt()));
     return new Status(
         text(json, "node"),
         text(json, "site"),
@@ -102,9 +100,16 @@ final class Wire {
         list(json, "groups", Wire::group),
         list(json, "peers", Wire::peer),
         texts(json, "revoked"),
-        Collections.unmodifiableMap(reissued),
+        generations(json, "revoked_up_to"),
+        generations(json, "reissued"),
         texts(json, "informed"),
         Collections.unmodifiableMap(counters));
+  }
+
+  private static Map<String, Integer> generations(JsonNode json, String field) {
+    Map<String, Integer> byName = new TreeMap<>();
+    json.path(field).properties().forEach(r -> byName.put(r.getKey(), r.getValue().asInt()));
+    return Collections.unmodifiableMap(byName);
   }
 
   private static Status.Group group(JsonNode json) {

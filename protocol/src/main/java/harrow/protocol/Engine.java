@@ -307,6 +307,7 @@ public final class Engine implements Protocol {
         groups.stream().map(Group::status).toList(),
         links.status(),
         station.revocations.names(),
+        station.revocations.generations(),
         reissued(),
         revocations.informed(),
         station.counters.snapshot());

@@ -43,16 +43,24 @@ final class AnnounceCommand implements Callable<Integer> {
 
   @Mixin private final NodeOption node = new NodeOption();
 
+  /**
+   * What the node knew.
+   *
+   * @param voidBefore for each name, the last generation that it had as revoked already
+   * @param uncovered a sentence for each name that it still sees with a valid credential
+   */
+  record Answer(Map<String, Integer> voidBefore, List<String> uncovered) {}
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    for (String uncovered : announce(node.socket(), files, spec.commandLine().getOut())) {
+    for (String uncovered :
+        announce(node.socket(), files, spec.commandLine().getOut()).uncovered()) {
       spec.commandLine().getErr().println("warning: unless it is the replacement, " + uncovered);
     }
     return 0;
   }
 
-  /** Returns a sentence for each name that the node still sees with a valid credential. */
-  static List<String> announce(Path socket, List<Path> files, PrintWriter say)
+  static Answer announce(Path socket, List<Path> files, PrintWriter say)
       throws IOException, InterruptedException {
     AtomicReference<String> objection = new AtomicReference<>();
     try (Client client =
@@ -65,7 +73,8 @@ final class AnnounceCommand implements Callable<Integer> {
                 objection.set("the node stopped");
               }
             })) {
-      if (NodeOption.await(client.status()).selfRevoked()) {
+      Status before = NodeOption.await(client.status());
+      if (before.selfRevoked()) {
         throw new IOException(
             client.node() + " is itself revoked, and can tell nobody: announce at another node");
       }
@@ -89,16 +98,22 @@ final class AnnounceCommand implements Callable<Integer> {
                 : spread(client));
       }
       List<String> uncovered = new ArrayList<>();
-      Map<String, Integer> reissued = NodeOption.await(client.status()).reissued();
+      Status after = NodeOption.await(client.status());
+      Map<String, Integer> reissued = after.reissued();
       for (Path file : files) {
         String name = nameIn(file);
         if (reissued.containsKey(name)) {
           uncovered.add(
               "%s of generation %d is NOT shut out: run `harrow ca revoke CA_DIR %1$s --generation %2$d`"
                   .formatted(name, reissued.get(name)));
+        } else if (before.revokedUpTo().get(name) instanceof Integer last
+            && last.equals(after.revokedUpTo().get(name))) {
+          say.println(
+              "%s knew already that %s is revoked up to generation %d: a replacement that was issued since stays valid"
+                  .formatted(client.node(), name, last));
         }
       }
-      return uncovered;
+      return new Answer(before.revokedUpTo(), uncovered);
     }
   }
 

@@ -1,6 +1,7 @@
 package harrow.cli.ca;
 
 import harrow.crypto.CertificateAuthority;
+import harrow.crypto.CertificateAuthority.Entry;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.Revocation;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -73,7 +75,8 @@ final class RevokeCommand implements Callable<Integer> {
     }
     PrintWriter say = spec.commandLine().getOut();
     List<Path> files = new ArrayList<>();
-    for (Revocation revocation : revoke()) {
+    Revoked revoked = revoke();
+    for (Revocation revocation : revoked.statements()) {
       Path file = out.resolve(revocation.name() + ".revocation");
       CredentialFiles.saveRevocation(file, revocation);
       files.add(file);
@@ -83,7 +86,9 @@ final class RevokeCommand implements Callable<Integer> {
       say.println("no node knows yet: give it to any one with `harrow ca announce`");
     } else {
       // These statements are as late as the ledger knows, so whatever outlives them is news to it.
-      List<String> uncovered = AnnounceCommand.announce(socket, files, say);
+      AnnounceCommand.Answer answer = AnnounceCommand.announce(socket, files, say);
+      List<String> uncovered = new ArrayList<>(answer.uncovered());
+      uncovered.addAll(revoked.outrunBy(answer.voidBefore()));
       if (!uncovered.isEmpty()) {
         throw new IOException(directory + " is an old copy: " + String.join("; ", uncovered));
       }
@@ -91,18 +96,43 @@ final class RevokeCommand implements Callable<Integer> {
     return 0;
   }
 
-  private List<Revocation> revoke() throws IOException {
+  private record Revoked(Map<String, Entry> ledgerBefore, List<Revocation> statements) {
+    /** A node that had a revocation which the ledger lacked shows what else the ledger may lack. */
+    List<String> outrunBy(Map<String, Integer> voidAtNode) {
+      List<String> advice = new ArrayList<>();
+      for (Revocation statement : statements) {
+        String name = statement.name();
+        int last = voidAtNode.getOrDefault(name, -1);
+        if (last >= statement.generation()
+            && !new Entry(last, true).equals(ledgerBefore.get(name))) {
+          advice.add(
+              "%s was revoked after it was made, and a replacement is NOT shut out: run `harrow ca revoke CA_DIR %1$s --generation %2$d`"
+                  .formatted(name, last + 1));
+        }
+      }
+      return advice;
+    }
+  }
+
+  private Revoked revoke() throws IOException {
     try (OpenAuthority open = new OpenAuthority(directory)) {
       CertificateAuthority ca = open.ca();
       List<Revocation> revocations = new ArrayList<>();
+      Map<String, Entry> before = Map.copyOf(ca.ledger());
       for (String name : names) {
+        if (generation != null && !before.containsKey(name)) {
+          spec.commandLine()
+              .getErr()
+              .println(
+                  "warning: this authority has issued nothing to '" + name + "': check the name");
+        }
         revocations.add(generation == null ? ca.revoke(name) : ca.revoke(name, generation));
       }
       for (Path file : credentials) {
         revocations.add(ca.revoke(CredentialFiles.loadCredential(file, ca.authority())));
       }
       open.saveLedger();
-      return revocations;
+      return new Revoked(before, revocations);
     }
   }
 }

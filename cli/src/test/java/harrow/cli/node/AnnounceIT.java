@@ -6,6 +6,7 @@ import harrow.cli.node.Machine.Device;
 import harrow.cli.node.Machine.Ended;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.Entropy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,26 @@ class AnnounceIT {
       atAna.awaitMembers(1);
       assertThat(harrow("status").output()).contains("Revoked: ben");
     }
+  }
+
+  @Test
+  void aNodeThatNeverMetTheReplacementStillShowsThatTheAuthorityIsAnOldCopy() throws Exception {
+    ana.start();
+    Path ledger = directory.resolve("ca/ledger");
+    String backup = Files.readString(ledger);
+    assertThat(revoke("ben").status()).isZero();
+    Ended repeated = revoke("ben");
+    assertThat(repeated.status()).isZero();
+
+    Files.writeString(ledger, backup);
+    Ended missed = revoke("ben");
+    assertThat(missed.status()).isOne();
+    assertThat(missed.output()).contains("old copy", "ben --generation 100");
+    assertThat(repeated.output()).contains("knew already");
+
+    Ended mended = revoke("ben", "--generation=100");
+    assertThat(mended.status()).isZero();
+    assertThat(mended.output()).doesNotContain("knew already");
   }
 
   @Test

@@ -58,6 +58,7 @@ final class Beacon implements Protocol {
         List.of(),
         List.of(),
         Map.of(),
+        Map.of(),
         List.of(),
         Map.of());
   }

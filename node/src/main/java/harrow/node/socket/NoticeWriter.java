@@ -11,6 +11,7 @@ import java.io.OutputStream;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** Writes events as JSON lines. The same notice always gives the same bytes. */
 public final class NoticeWriter {
@@ -148,15 +149,20 @@ public final class NoticeWriter {
     }
     json.writeEndArray();
     strings("revoked", status.revoked());
-    json.writeObjectFieldStart("reissued");
-    for (var name : status.reissued().entrySet()) {
-      json.writeNumberField(name.getKey(), name.getValue());
-    }
-    json.writeEndObject();
+    generations("revoked_up_to", status.revokedUpTo());
+    generations("reissued", status.reissued());
     strings("informed", status.informed());
     json.writeObjectFieldStart("counters");
     for (var counter : status.counters().entrySet()) {
       json.writeNumberField(counter.getKey(), counter.getValue());
+    }
+    json.writeEndObject();
+  }
+
+  private void generations(String field, Map<String, Integer> byName) throws IOException {
+    json.writeObjectFieldStart(field);
+    for (var name : byName.entrySet()) {
+      json.writeNumberField(name.getKey(), name.getValue());
     }
     json.writeEndObject();
   }

@@ -6,6 +6,7 @@ import java.util.Map;
 /**
  * A snapshot for people and monitors.
  *
+ * @param revokedUpTo for revoked names, the last generation that is void
  * @param reissued for revoked names, the latest generation seen here that no revocation covers
  * @param informed peers that have confirmed that they hold every revocation handed to this node
  * @param counters running totals, by the lower-case name of their {@link Counter}
@@ -15,6 +16,7 @@ public record Status(
     List<Group> groups,
     List<Peer> peers,
     List<String> revoked,
+    Map<String, Integer> revokedUpTo,
     Map<String, Integer> reissued,
     List<String> informed,
     Map<String, Long> counters) {

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +35,7 @@ public final class Revocations {
   private final Set<Long> outdated = new HashSet<>();
 
   private byte @Nullable [] digest = new byte[0];
+  private @Nullable Map<String, Integer> generations;
   private boolean saved = true;
 
   Revocations(Authority authority) {
@@ -61,6 +63,7 @@ public final class Revocations {
     }
     byFingerprint.put(fingerprint, revocation);
     digest = null;
+    generations = null;
     saved = false;
     return Verdict.NEW;
   }
@@ -108,6 +111,16 @@ public final class Revocations {
 
   public List<String> names() {
     return List.copyOf(byName.keySet());
+  }
+
+  /** Every status shares it until it changes, since the list can be long. */
+  public Map<String, Integer> generations() {
+    if (generations == null) {
+      Map<String, Integer> last = new LinkedHashMap<>();
+      byName.forEach((name, revocation) -> last.put(name, revocation.generation()));
+      generations = Collections.unmodifiableMap(last);
+    }
+    return generations;
   }
 
   /** Whether nothing has been learned since {@link #saved}. */
