@@ -42,16 +42,20 @@ final class Loop {
     selector.wakeup();
   }
 
-  /**
-   * Runs until the node has stopped, and tells of each cycle that it spends on its last clients.
-   */
-  void run(Runnable finishing) throws IOException {
+  /** Runs until the node has left its groups. */
+  void run() throws IOException {
+    long nextUs = 0;
+    while (!switchboard.hasStopped()) {
+      nextUs = cycle(nextUs);
+    }
+  }
+
+  /** Then serves its last clients, and tells of each cycle that it spends on them. */
+  void finish(Runnable alive) throws IOException {
     long nextUs = 0;
     while (!clients.hasStopped()) {
+      alive.run();
       nextUs = cycle(nextUs);
-      if (switchboard.hasStopped()) {
-        finishing.run();
-      }
     }
   }
 

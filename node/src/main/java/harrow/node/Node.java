@@ -26,6 +26,7 @@ import java.nio.channels.Selector;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 
 /** Puts a node together, runs it until the process is told to end, and takes it apart. */
@@ -72,7 +73,7 @@ public final class Node {
           new ClientSocket(settings.socket(), selector, switchboard, self(settings), log::warn)) {
         Loop loop = new Loop(selector, udp, clients, switchboard, clock);
         running.complete(loop);
-        try (Closeable _ = metrics(settings, loop, switchboard.protocol(), clients, udp)) {
+        try (Closeable metrics = metrics(settings, loop, switchboard.protocol(), clients, udp)) {
           termination.onSignal(() -> loop.submit(clients::stop));
           log.info(
               ("ready node=" + settings.identity().name())
@@ -80,7 +81,16 @@ public final class Node {
                   + (" socket=" + settings.socket()));
           names.follow(peer -> seek(loop, switchboard.protocol(), peer));
           warmUp();
-          serve(loop, termination);
+          try {
+            loop.run();
+            if (!clients.hasStopped()) {
+              log.info("stopping once clients have read the rest: clients=" + clients.clients());
+              makeWay(udp, state, metrics);
+            }
+            loop.finish(termination::prolong);
+          } catch (RuntimeException e) {
+            throw new IllegalStateException("an invariant broke, so this node stops", e);
+          }
           if (clients.cutShort() > 0) {
             log.warn(
                 "clients that had stopped reading lose what was queued for them: "
@@ -137,12 +147,19 @@ public final class Node {
     }
   }
 
-  private static void serve(Loop loop, Termination termination) throws IOException {
-    try {
-      loop.run(termination::prolong);
-    } catch (RuntimeException e) {
-      throw new IllegalStateException("an invariant broke, so this node stops", e);
-    }
+  /** One slow client must not keep the next node from starting. */
+  private static void makeWay(UdpPort udp, StateDirectory state, Closeable metrics)
+      throws IOException {
+    udp.close();
+    state.release();
+    // That can wait for a scrape, which waits for the loop.
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            new FutureTask<>(() -> {
+              metrics.close();
+              return true;
+            }));
   }
 
   private static Closeable metrics(

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import harrow.cli.node.Machine.Device;
 import harrow.cli.node.Machine.Ended;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
 import java.util.Random;
@@ -120,6 +122,28 @@ class LifecycleIT {
     }
     assertThat(reader.await("left").get("reason").asText()).isEqualTo("shutdown");
     assertThat(ana.process.waitFor()).isZero();
+  }
+
+  @Test
+  void aNodeThatWaitsForAClientMakesWayForTheNext() throws Exception {
+    Device ana = machine.device("ana").with("metrics", Machine.freeTcpAddress()).start();
+    Line reader = ana.connect().join();
+    reader.awaitMembers(1);
+    Line sender = ana.connect().join();
+    for (int i = 0; i < 80; i++) {
+      sender.send("x".repeat(10_000)).await("outcome");
+    }
+    Process old = ana.process;
+    old.destroy();
+    // The lock is given up last, since that waits for the disk.
+    try (FileChannel lock = FileChannel.open(ana.state.resolve("lock"), StandardOpenOption.WRITE)) {
+      lock.lock().release();
+    }
+
+    ana.start().connect().join().awaitMembers(1);
+    assertThat(reader.await("left").get("reason").asText()).isEqualTo("shutdown");
+    assertThat(old.waitFor()).isZero();
+    assertThat(ana.socket).exists();
   }
 
   @Test

@@ -159,6 +159,11 @@ public final class Switchboard {
   }
 
   private void revoke(long nowUs, Session session, byte[] statement) {
+    if (hasStopped()) {
+      // It could be neither saved nor passed on.
+      session.tell(new Notice.Rejected(STOPPING, null, null));
+      return;
+    }
     try {
       protocol.revoke(nowUs, statement);
       String unsaved = "it is in force and spreading, but this node's disk could not save it";

@@ -30,6 +30,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 
@@ -70,9 +71,12 @@ public final class MetricsServer {
     server.setExecutor(threads);
     // The server's own thread is a daemon only if it is started by one.
     CompletableFuture.runAsync(server::start, threads).join();
+    AtomicBoolean open = new AtomicBoolean(true);
     return () -> {
-      server.stop(0);
-      threads.shutdown();
+      if (open.getAndSet(false)) {
+        server.stop(0);
+        threads.shutdown();
+      }
     };
   }
 

@@ -55,6 +55,7 @@ public final class StateDirectory implements Closeable {
 
   private @Nullable FileChannel lock;
   private @Nullable Future<?> retries;
+  private boolean released;
 
   private StateDirectory(Path directory, Consumer<String> warn) {
     this.directory = directory;
@@ -139,6 +140,9 @@ public final class StateDirectory implements Closeable {
 
   /** Waits for the disk, and returns whether all that was given to {@link #save} is on it. */
   public synchronized boolean flush() {
+    if (released) {
+      return false;
+    }
     Memory memory = unsaved.getAndSet(null);
     if (memory != null) {
       try {
@@ -157,6 +161,22 @@ public final class StateDirectory implements Closeable {
       }
     }
     return retries == null;
+  }
+
+  /** Returns at once. If all can be saved, the directory is then left to another node for good. */
+  public void release() {
+    writer.execute(this::unlockIfSaved);
+  }
+
+  private synchronized void unlockIfSaved() {
+    released = flush();
+    try {
+      if (released && lock != null) {
+        lock.close();
+      }
+    } catch (IOException e) {
+      warn.accept("cannot unlock the state directory: " + e);
+    }
   }
 
   @Override

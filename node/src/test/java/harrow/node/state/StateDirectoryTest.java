@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,6 +98,22 @@ class StateDirectoryTest {
     Files.write(directory.resolve("memory.unread.2"), MemoryFormat.encode(MEMORY));
     try (var state = StateDirectory.open(directory, warnings::add)) {
       assertThat(state.load()).usingRecursiveComparison().isEqualTo(MEMORY);
+    }
+  }
+
+  @Test
+  void aDirectoryThatWasReleasedIsNotWrittenAgain() throws IOException {
+    try (var state = StateDirectory.open(directory, warnings::add)) {
+      state.save(MEMORY);
+      state.release();
+      CompletableFuture<Boolean> done = new CompletableFuture<>();
+      state.whenSaved(done::complete);
+      done.join();
+      state.save(Memory.EMPTY);
+      assertThat(state.flush()).isFalse();
+      try (var next = StateDirectory.open(directory, warnings::add)) {
+        assertThat(next.load()).usingRecursiveComparison().isEqualTo(MEMORY);
+      }
     }
   }
 
