@@ -36,8 +36,10 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B93](B93-bridged-cut.md): one bridged cut in five is not mended within 5 s
 - [B94](B94-large-message-splits.md): one large message on a thin uplink with a deep queue splits a calm group
 - [B104](B104-long-chain.md): the tail of a long chain of links never gets a key
+- [B111](B111-slow-stop.md): a stop takes over 5 s while a client is behind
 - [B118](B118-another-groups-device.md): a device of another group can stop a group that it was not granted
 - [B127](B127-round-cut-short.md): a value that waited at its node wins if the round is cut short
+- [B129](B129-old-address-fails-netcheck.md): a bare `netcheck` fails for the old address of a peer that has moved
 - [B131](B131-first-stamp-read-late.md): a value that is read late is misdated if it bears its bridge's first stamp in the view
 - [B132](B132-retained-overflow.md): over 8 MiB of retained values, a heal brings a replaced one back
 - [B133](B133-started-in-mid-view.md): a bridge that starts in the middle of a view has no retained values
@@ -123,6 +125,11 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B102](B102-later-view-lists-the-leaver.md): a leave was confirmed while a later view that listed the leaver was in use
 - [B103](B103-junk-proofs.md): proofs in reports exhausted a node's heap
 - [B105](B105-check-said-ok.md): `node --check` said "ok" of settings with which the node could not start
+- [B106](B106-directory-sync.md): `ca` failed where a directory cannot be synced
+- [B107](B107-broken-pipe-translated.md): a broken pipe was an error in other languages
+- [B108](B108-own-directory-refused.md): clients refused the directory that their own node had made
+- [B109](B109-gap-in-unread.md): a memory that was set aside was never read once an earlier one was deleted
+- [B110](B110-old-authority-unseen-device.md): a revocation from a restored authority looked like success at a node that did not see the device
 - [B119](B119-kept-will-poisons.md): a kept will carried its Will Delay Interval, and subscribers hung up
 - [B120](B120-kept-will-outlasts-its-client.md): a live gauge that reconnected while the node was away read `offline` for good
 - [B121](B121-retained-repeats.md): two publishers on one retained topic made QoS 0 messages repeat
@@ -131,6 +138,7 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B124](B124-payload-like-a-mark.md): the bridge altered or dropped a payload that began with `[once UUID] `
 - [B125](B125-aborted-scrapes.md): scrapes that hung up early put the metrics port out of service
 - [B126](B126-stop-during-a-revoke.md): SIGTERM left a `revoke` that waited for the disk unanswered
+- [B128](B128-stopping-node-keeps-its-port.md): a node that waited for a client kept the next from starting
 
 ## Design and measurements
 

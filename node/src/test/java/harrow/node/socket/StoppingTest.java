@@ -11,6 +11,7 @@ import harrow.protocol.api.Address;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
@@ -108,6 +109,30 @@ class StoppingTest {
   }
 
   @Test
+  @OpenBug(id = "B5", failsWith = "messages that the reader got")
+  void oneThatReadsHalfAKilobyteASecondGetsEverythingToo() throws IOException {
+    readASocketful();
+    stop();
+    while (read(50)) {
+      cycle();
+    }
+    assertThat(heard.toString().lines().filter(line -> line.contains("\"message\"")).count())
+        .as("messages that the reader got")
+        .isEqualTo(MESSAGES);
+  }
+
+  @Test
+  @OpenBug(id = "B111", failsWith = "stopped 5 s after the signal")
+  void oneThatHasJustStoppedDoesNotKeepTheNodeBeyondFiveSeconds() throws IOException {
+    readASocketful();
+    stop();
+    while (nowUs - stopUs < 5_000_000) {
+      cycle();
+    }
+    assertThat(clients.hasStopped()).as("stopped 5 s after the signal").isTrue();
+  }
+
+  @Test
   void oneThatKeepsAskingCannotKeepTheNodeForEver() throws IOException {
     stop();
     while (!clients.hasStopped()) {
@@ -116,6 +141,12 @@ class StoppingTest {
       read(1000);
       cycle();
     }
+  }
+
+  /** So that the node has just seen the client read. */
+  private void readASocketful() throws IOException {
+    read(1 << 20);
+    cycle();
   }
 
   private void cycle() throws IOException {

@@ -3,7 +3,9 @@ package harrow.protocol.field;
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.protocol.api.Memory;
 import harrow.protocol.api.Status;
+import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +54,17 @@ class StatusTest {
 
     ana.revoke(lost);
     assertThat(ana.status().groups().getFirst().missing()).isEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B129", failsWith = "NO_ANSWER")
+  void theOldAddressOfAPeerThatHasMovedIsNotListedAfterARestart() {
+    Machine ana = field.add("ana", "here").start();
+    Machine ben = field.add("ben", "here");
+    ben.disk = new Memory(List.of(field.newAddress("here"), ana.address()), List.of());
+    ben.start();
+    field.run(5 * Field.MINUTE);
+    assertThat(reaches(ben)).doesNotContain("NO_ANSWER");
   }
 
   private static List<String> reaches(Machine machine) {
