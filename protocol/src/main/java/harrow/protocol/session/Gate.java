@@ -106,9 +106,12 @@ final class Gate {
     return (byte) (1 + (epoch & 1));
   }
 
-  /** One machine has all of its ports, and in IPv6 a whole /64. */
   private TokenBucket host(Address address) {
-    long machine = address.isV4() ? address.low() : address.high();
-    return hosts[(int) ((machine * hostSalt) >>> (Long.SIZE - HOST_BITS))];
+    return hosts[(int) ((machineOf(address) * hostSalt) >>> (Long.SIZE - HOST_BITS))];
+  }
+
+  /** One machine has all of its ports, and in IPv6 a whole /64. */
+  static long machineOf(Address address) {
+    return address.isV4() ? address.low() : address.high();
   }
 }

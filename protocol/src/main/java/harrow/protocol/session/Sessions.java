@@ -62,10 +62,7 @@ public final class Sessions {
   private final Endpoint endpoint;
   private final Dialer dialer;
   private final Responder responder;
-
-  /** With their headers, these take a sixteenth of the thinnest uplink at most. */
-  private final TokenBucket notices = new TokenBucket(64, 16);
-
+  private final Notices notices = new Notices();
   private final byte[] plain = new byte[Session.MAX_PLAINTEXT_BYTES];
 
   /** The greeting is given, authenticated but not secret, to every peer. */
@@ -148,7 +145,7 @@ public final class Sessions {
         endpoint.table.get(Packets.readUnsignedShort(packet, Packets.TRANSPORT_INDEX));
     if (session == null || !session.address().equals(from)) {
       endpoint.counters.count(Counter.PACKETS_STRAY);
-      if (notices.take(nowUs)) {
+      if (notices.take(nowUs, from)) {
         endpoint.host.reply(from, new byte[] {Packets.NO_SESSION});
       }
       return;

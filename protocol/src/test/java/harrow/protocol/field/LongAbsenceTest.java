@@ -2,9 +2,11 @@ package harrow.protocol.field;
 
 import static harrow.protocol.field.Field.GROUP;
 import static harrow.protocol.field.Field.MINUTE;
+import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.station.Promised.HEAL_US;
 
+import harrow.protocol.api.Address;
 import harrow.protocol.api.Memory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,29 @@ class LongAbsenceTest {
     field.cut((one, _) -> one == laptop);
     field.run(awaySeconds * SECOND);
     laptop.move();
+    field.heal();
+
+    field.awaitView(HEAL_US, members);
+  }
+
+  @Test
+  void aStrangersJunkDoesNotUseUpTheNotices() {
+    comeBackAmidJunk(1);
+  }
+
+  /** Each member gets a thousand packets a second that name no session. */
+  private void comeBackAmidJunk(int sources) {
+    List<Machine> members = field.group(1, 2);
+    field.cut((_, _) -> true);
+    field.run(70 * SECOND);
+    byte[] junk = new byte[41];
+    junk[0] = 8;
+    for (int ms = 0; ms < 16_000; ms++) {
+      Address from = Address.v4(0x0b000001 + ms % sources, 1 + ms);
+      field.at(field.nowUs() + ms * MS, () -> members.forEach(each -> each.receive(from, junk)));
+    }
+    field.run(5 * SECOND);
+    members.getLast().move();
     field.heal();
 
     field.awaitView(HEAL_US, members);

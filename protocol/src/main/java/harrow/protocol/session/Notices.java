@@ -1,0 +1,25 @@
+package harrow.protocol.session;
+
+import harrow.protocol.api.Address;
+import java.util.LinkedHashMap;
+
+/** Decides who is told that its packet names no session (S17). No one machine gets every notice. */
+final class Notices {
+  /** Overflow forgets the machine heard from longest ago. */
+  private static final int MAX_MACHINES = 64;
+
+  /** With their headers, these take a sixteenth of the thinnest uplink at most. */
+  private final TokenBucket all = new TokenBucket(64, 16);
+
+  private final LinkedHashMap<Long, TokenBucket> byMachine = new LinkedHashMap<>();
+
+  boolean take(long nowUs, Address to) {
+    long machine = Gate.machineOf(to);
+    TokenBucket share = byMachine.computeIfAbsent(machine, _ -> new TokenBucket(48, 12));
+    byMachine.putLast(machine, share);
+    if (byMachine.size() > MAX_MACHINES) {
+      byMachine.pollFirstEntry();
+    }
+    return share.take(nowUs) && all.take(nowUs);
+  }
+}
