@@ -7,7 +7,7 @@ A device granted another group could do the same to a single group, with 1,000 c
 
 **Fix.** They wait instead (V15). A repeat replaces its like, and the links that they came by take turns. The queues hold 2 MiB, some 5,000 claims.
 The cost that stays from B37: the last of very many groups meets late, at a quarter of the uplink's known rate.
-A flood that shares a hub's incoming link with the honest claims still crowds them out ([B116](B116-another-groups-device.md)).
+A flood that shares a hub's incoming link with the honest claims still crowds them out ([B116](B116-flood-of-claims.md)).
 
 **Test.** `ManyClaimsTest`. On real processes the group met in 0.4 s behind 100 others, in 1.8 s behind 300, and in 0.5 s under the flood.
 

@@ -37,12 +37,16 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B94](B94-large-message-splits.md): one large message on a thin uplink with a deep queue splits a calm group
 - [B104](B104-long-chain.md): the tail of a long chain of links never gets a key
 - [B111](B111-slow-stop.md): a stop takes over 5 s while a client is behind
+- [B116](B116-flood-of-claims.md): a flood of claims keeps groups from meeting
+- [B117](B117-strangers-use-up-handshakes.md): a stranger uses up a node's handshakes, or its notices
 - [B118](B118-another-groups-device.md): a device of another group can stop a group that it was not granted
 - [B127](B127-round-cut-short.md): a value that waited at its node wins if the round is cut short
 - [B129](B129-old-address-fails-netcheck.md): a bare `netcheck` fails for the old address of a peer that has moved
 - [B131](B131-first-stamp-read-late.md): a value that is read late is misdated if it bears its bridge's first stamp in the view
 - [B132](B132-retained-overflow.md): over 8 MiB of retained values, a heal brings a replaced one back
 - [B133](B133-started-in-mid-view.md): a bridge that starts in the middle of a view has no retained values
+- [B134](B134-queued-replies.md): many granted devices can fill a node's memory with replies
+- [B135](B135-one-generation-twice.md): of two credentials of one generation, the earlier keeps the later out
 
 ## Fixed bugs
 
@@ -130,6 +134,10 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B108](B108-own-directory-refused.md): clients refused the directory that their own node had made
 - [B109](B109-gap-in-unread.md): a memory that was set aside was never read once an earlier one was deleted
 - [B110](B110-old-authority-unseen-device.md): a revocation from a restored authority looked like success at a node that did not see the device
+- [B112](B112-dropped-claims.md): the last of a hundred groups never met
+- [B113](B113-forged-alias.md): one forged packet ended the dials to a peer
+- [B114](B114-news-waited.md): a bystander heard of a revocation 48 s late
+- [B115](B115-outdated-word.md): two members that both moved never met, if their hub was not granted the group
 - [B119](B119-kept-will-poisons.md): a kept will carried its Will Delay Interval, and subscribers hung up
 - [B120](B120-kept-will-outlasts-its-client.md): a live gauge that reconnected while the node was away read `offline` for good
 - [B121](B121-retained-repeats.md): two publishers on one retained topic made QoS 0 messages repeat
@@ -139,6 +147,8 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B125](B125-aborted-scrapes.md): scrapes that hung up early put the metrics port out of service
 - [B126](B126-stop-during-a-revoke.md): SIGTERM left a `revoke` that waited for the disk unanswered
 - [B128](B128-stopping-node-keeps-its-port.md): a node that waited for a client kept the next from starting
+- [B130](B130-false-move.md): any device could choose a node's address, by changing its word
+- [B136](B136-notices-used-up.md): a stranger's junk delayed a heal after a change of address
 
 ## Design and measurements
 

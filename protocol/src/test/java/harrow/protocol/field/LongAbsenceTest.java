@@ -8,6 +8,7 @@ import static harrow.protocol.station.Promised.HEAL_US;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Memory;
+import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,12 @@ class LongAbsenceTest {
   @Test
   void aStrangersJunkDoesNotUseUpTheNotices() {
     comeBackAmidJunk(1);
+  }
+
+  @Test
+  @OpenBug(id = "B117", failsWith = "not within .* one view")
+  void norIfItHasManyAddresses() {
+    comeBackAmidJunk(100);
   }
 
   /** Each member gets a thousand packets a second that name no session. */

@@ -7,6 +7,7 @@ import static harrow.protocol.station.Promised.HEAL_US;
 import harrow.protocol.api.Address;
 import harrow.protocol.frame.NodeFrame.Claim;
 import harrow.protocol.station.Contact;
+import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +41,18 @@ class ManyClaimsTest {
   void anOutsidersClaimsDoNotCrowdOutAMembers() {
     flood(field.add("mal", "site-0", "medics").start(north), north);
     flood(field.add("mel", "site-1", "medics").start(south), south);
+    field.run(8 * SECOND);
+
+    pair.forEach(member -> member.join(GROUP));
+
+    field.awaitView(HEAL_US, pair);
+  }
+
+  /** The members pass them on, so they reach each hub by the same link as the honest one. */
+  @Test
+  @OpenBug(id = "B116", failsWith = "not within .* one view")
+  void notEvenIfTheyComeTheSameWay() {
+    pair.forEach(member -> flood(field.add("m-" + member, member.site, "medics").start(), member));
     field.run(8 * SECOND);
 
     pair.forEach(member -> member.join(GROUP));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
+import harrow.testing.OpenBug;
 import java.util.Collections;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,30 @@ class FloodTest {
     assertThat(responses)
         .isLessThan(Gate.BURST + Gate.UNPROVEN_PER_SECOND + 2 * Gate.EACH_HOST_PER_SECOND);
     assertThat(bob.heard).containsExactly("proof");
+  }
+
+  /** The stranger has the other ports of Ann's address, and Ann dials for ten seconds. */
+  @Test
+  @OpenBug(id = "B117", failsWith = "sessions of a dialler behind the same NAT")
+  void aStrangerDoesNotUseUpTheShareOfItsNeighbours() {
+    byte[] initiation = eve.dial(0, bob);
+    for (int ms = 0; ms < 12_000 && ann.established.isEmpty(); ms++) {
+      long nowUs = ms * 1000L;
+      Address from = new Address(ann.address.high(), ann.address.low(), 10_000 + ms);
+      byte[] reply = bob.hear(nowUs, from, initiation).take();
+      if (reply[0] == Packets.COOKIE) {
+        byte[] proved = initiation.clone();
+        System.arraycopy(
+            reply, Packets.ANSWER_BODY, proved, Packets.INITIATION_COOKIE, Packets.COOKIE_BYTES);
+        bob.hear(nowUs, from, proved).outbox.clear();
+      }
+      if (ms >= 2000 && ms % 1000 == 0) {
+        ann.sessions.dial(nowUs, bob.address);
+        exchange(nowUs, ann, bob);
+      }
+    }
+
+    assertThat(ann.established).as("sessions of a dialler behind the same NAT").isNotEmpty();
   }
 
   @Test

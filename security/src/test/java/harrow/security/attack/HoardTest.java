@@ -11,12 +11,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
+import harrow.protocol.frame.NodeFrame.Compare;
 import harrow.protocol.frame.NodeFrame.Preamble;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Mesh;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,6 +55,29 @@ class HoardTest {
     mesh.runFor(SECOND);
     assertThat(victim.results()).singleElement().isInstanceOf(Result.Stable.class);
     assertThat(members).flatMap(member -> member.all(Event.Rekeying.class)).isEmpty();
+  }
+
+  /** Each asks for the list of revocations again and again, and takes none of the answers. */
+  @Test
+  @OpenBug(id = "B134", failsWith = "bytes queued on all links")
+  void manyMembersThatLeaveRepliesQueued() {
+    for (int i = 0; i < 1000; i++) {
+      victim.revoke(mesh.ca.revoke(mesh.enrol("lost-" + i, GROUP).name()).encode());
+    }
+    for (int device = 0; device < 16; device++) {
+      Rogue rogue = new Rogue(mesh, mesh.enrol("m" + device, GROUP), "", victim);
+      for (int i = 0; i < 16; i++) {
+        rogue.say(new Compare(0, 1, new byte[36]));
+      }
+    }
+    mesh.runFor(10 * MS);
+
+    long queued = 0;
+    for (Link link : Fields.<Links>named(victim.engine(), "links").all()) {
+      Object lane = Fields.named(Fields.named(link, "stream"), "expressOut");
+      queued += Fields.<Long>named(lane, "queuedBytes");
+    }
+    assertThat(queued).as("bytes queued on all links").isLessThan(16 << 20);
   }
 
   private void send(Rogue rogue, int chunks, IntUnaryOperator flags) {

@@ -13,6 +13,7 @@ import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
+import harrow.testing.OpenBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,15 @@ class ReissueTest {
     mesh.runFor(5 * SECOND);
 
     mesh.awaitView(120 * SECOND, List.of(ana, startEve(revoked)));
+  }
+
+  /** Such pairs come from an older Harrow, or from an authority that was restored from a copy. */
+  @Test
+  @OpenBug(id = "B135", failsWith = "not within .* one view")
+  void norIfBothAreOfOneGeneration() {
+    Fields.<Map<?, ?>>named(mesh.ca, "ledger").remove("eve");
+
+    theEarlierKeyCannotKeepTheDeviceOut(false);
   }
 
   private Host startEve(boolean revoked) {
