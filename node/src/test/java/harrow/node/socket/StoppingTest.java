@@ -100,8 +100,9 @@ class StoppingTest {
 
   @Test
   void oneThatHasJustStoppedIsGivenUpOnceThatIsClear() throws IOException {
+    readASocketful();
     stop();
-    while (nowUs - stopUs < Connection.STALL_US) {
+    while (nowUs - stopUs < 40_000_000) {
       cycle();
     }
     assertThat(clients.hasStopped()).isTrue();
@@ -136,7 +137,7 @@ class StoppingTest {
   void oneThatKeepsAskingCannotKeepTheNodeForEver() throws IOException {
     stop();
     while (!clients.hasStopped()) {
-      assertThat(nowUs - stopUs).isLessThan(100_000_000 + Connection.STALL_US);
+      assertThat(nowUs - stopUs).isLessThan(140_000_000);
       say("{'op':'send','group':'ops','text':'','ref':'" + "r".repeat(1000) + "'}");
       read(1000);
       cycle();
