@@ -7,6 +7,6 @@
 **Fix.** A node whose ration is spent first sheds what is on its way up, which senders repeat (O2). Only what has been numbered still ends a view, and never at the sequencer. *Cost:* what is shed waits 10 s or more for its repeat.
 
 **Test.** `BurstInManyGroupsTest`. On real processes all 784 sends were `stable` within 17 s, and delivered everywhere. One view of the 14 still ended, probably as O9's last resort at a listener, and lost nothing.
-A tester saw one or two such views, and two `unknown` sends, with 40 groups. Since senders start slowly (B67), neither script ends any view, and the last outcome comes after 10 to 12 s.
+**That part is open:** with 40 groups a tester saw one or two such views in a run, and two `unknown` sends. The test's second case shows it, and is expected to fail. The slow start that was tried for B67 cured both scripts, and was undone.
 
 **Found by** a tester.

@@ -56,11 +56,6 @@ public final class Admission {
   private final Map<Priority, Sample> latest = new EnumMap<>(Priority.class);
   private long targetUs = Promised.FADE_US;
 
-  /** The weight of this sender's messages that have been numbered, fading over the target delay. */
-  private double carried;
-
-  private long carriedUs = LONG_AGO;
-
   public Admission(Agenda agenda) {
     this.agenda = agenda;
   }
@@ -70,9 +65,7 @@ public final class Admission {
     targetUs = Promised.FADE_US + 2 * roundTripUs;
   }
 
-  void onNumbered(Priority priority, long delayUs, int weight) {
-    carried = carried() + weight;
-    carriedUs = agenda.nowUs();
+  void onNumbered(Priority priority, long delayUs) {
     // Bulk is given no benefit of the doubt.
     long firstUs = priority == Priority.BULK ? LONG_AGO : agenda.nowUs();
     long lateSinceUs =
@@ -89,10 +82,6 @@ public final class Admission {
    */
   boolean admits(Priority priority, long waitingSinceUs, int unnumbered, int unstable) {
     if (agenda.nowUs() - waitingSinceUs > 2 * targetUs) {
-      return false;
-    }
-    if (priority == Priority.NORMAL && unnumbered > LEAST_WINDOW + carried()) {
-      // Slow start. An urgent message cannot pass these, so they must be numbered soon.
       return false;
     }
     Sample sample = sampleOf(priority);
@@ -127,10 +116,6 @@ public final class Admission {
       return 0;
     }
     return Math.max(0, sample.atUs + restUs(sample) - agenda.nowUs()) + windows * sample.delayUs;
-  }
-
-  private double carried() {
-    return carried * StrictMath.exp((carriedUs - agenda.nowUs()) / (double) targetUs);
   }
 
   private long restUs(Sample sample) {

@@ -24,7 +24,7 @@ public final class Outbox {
    * For a client's sends of one priority and all higher ones. Overflow is refused. The node bounds
    * all clients together.
    */
-  private static final int MAX_HELD_WEIGHT = 2 << 20;
+  private static final int MAX_HELD_WEIGHT = 1 << 20;
 
   private static final int OVERHEAD_BYTES = 128;
   private static final long MAX_HOLD_MS = Integer.MAX_VALUE;

@@ -99,7 +99,7 @@ public final class Pending {
     if (first != null && first.entry.counter() == counter) {
       unordered.remove();
       repeats = 0;
-      admission.onNumbered(first.priority, station.nowUs() - first.sentUs, first.entry.weight());
+      admission.onNumbered(first.priority, station.nowUs() - first.sentUs);
       unorderedWeight -= first.entry.weight();
       if (first.entry.isMarker()) {
         weight -= first.entry.weight();

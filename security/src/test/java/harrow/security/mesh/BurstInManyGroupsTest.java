@@ -8,6 +8,7 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.station.Station;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,6 +26,17 @@ class BurstInManyGroupsTest {
 
   @Test
   void theyAreCarriedLateAndNoViewEnds() {
+    burst(1, 2L << 20);
+  }
+
+  /** What the root has numbered can still be more than a listener has room for. */
+  @Test
+  @OpenBug(id = "B87", failsWith = "Rekeying")
+  void norDoesAListenerEndOne() {
+    burst(4, 1L << 20);
+  }
+
+  private void burst(int rationed, long ration) {
     List<Host> hosts =
         IntStream.range(0, 4)
             .mapToObj(i -> mesh.start(mesh.enrol("n" + i, "*"), "camp"))
@@ -33,8 +45,10 @@ class BurstInManyGroupsTest {
     hosts.forEach(host -> groups.forEach(host::join));
     mesh.runFor(10 * SECOND);
     hosts.forEach(Host::forgetEvents);
-    // A twelfth of the real ration, so that four nodes fit one heap.
-    Fields.set(Fields.get(hosts.getFirst().engine(), Station.class).backlogs, long.class, 2L << 20);
+    // A small part of the real ration, so that four nodes fit one heap.
+    for (Host host : hosts.subList(0, rationed)) {
+      Fields.set(Fields.get(host.engine(), Station.class).backlogs, long.class, ration);
+    }
 
     int sends = 0;
     for (Host sender : hosts.subList(1, hosts.size())) {

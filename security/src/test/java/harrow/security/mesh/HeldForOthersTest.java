@@ -22,7 +22,7 @@ class HeldForOthersTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anotherClientsSendGoesOutAtOnceOrAfterARekey(boolean rekey) {
-    for (int token = 100; token < 135; token++) {
+    for (int token = 100; token < 118; token++) {
       host.engine().send(mesh.nowUs(), GROUP, new Send(token, 2, PHOTO, 3_600_000, 3));
     }
     assertThat(host.results()).singleElement().isInstanceOf(Result.Refused.class);

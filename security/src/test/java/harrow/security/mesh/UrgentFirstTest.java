@@ -10,6 +10,8 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
+import harrow.testing.OpenBug;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** B67: an urgent send is the last to be refused, and does not wait behind a flood. */
@@ -20,6 +22,7 @@ class UrgentFirstTest {
 
   /** An urgent message cannot pass what its own node has sealed (O2), so that must be little. */
   @Test
+  @OpenBug(id = "B67", failsWith = "the first five outcomes")
   void aFloodIsSealedOnlyAsFastAsItIsNumbered() {
     Mesh mesh = new Mesh(1, 50 * MS);
     Host sender = mesh.sites(2, 1, 10 * SECOND).getLast();
@@ -34,6 +37,7 @@ class UrgentFirstTest {
     assertThat(sender.results()).allMatch(Result.Stable.class::isInstance);
     assertThat(sender.all(Event.Outcome.class).subList(0, 5))
         .map(Event.Outcome::token)
+        .as("the first five outcomes")
         .contains(urgent);
   }
 
@@ -49,6 +53,22 @@ class UrgentFirstTest {
     send(mesh, sender, Priority.BULK, 2);
 
     assertThat(sender.results()).hasSize(3).allMatch(Result.Refused.class::isInstance);
+  }
+
+  /** Whatever keeps a flood back must not keep these, which the leave would then refuse. */
+  @Test
+  void aShortBurstBeforeALeaveIsCarried() {
+    Mesh mesh = new Mesh(1);
+    List<Host> hosts = mesh.group("ana", "bo");
+    Host sender = hosts.getLast();
+
+    for (int i = 0; i < 20; i++) {
+      send(mesh, sender, Priority.NORMAL, 0);
+    }
+    sender.leave(GROUP);
+    mesh.runFor(SECOND);
+
+    assertThat(sender.results()).hasSize(20).allMatch(Result.Stable.class::isInstance);
   }
 
   private void send(Mesh mesh, Host sender, Priority priority, int minMembers) {
