@@ -80,7 +80,8 @@ public final class OwnAddress {
     Word held = words.getFirst();
     for (Word word : words) {
       word.direct = word.direct || isOwn(word);
-      if (word != held && word.tellsOfMove && displaces(word, held, held == words.getFirst())) {
+      boolean isNews = word.tellsOfMove || (isOutdated(held) && isOwn(word));
+      if (word != held && isNews && displaces(word, held, held == words.getFirst())) {
         held = word;
       }
     }
