@@ -5,7 +5,7 @@
 **Cause.** B1's fix vouched for everybody who had answered from the leaver's last view, even if they had been lost in the next one, whose key has the leaver's leaf in it.
 
 **Fix.** A member that does not come along from a view is no longer vouched for in earlier ones either. The leaver asks it directly. *Cost:* that leave ends unconfirmed if it cannot be reached, as it did at 823493d.
-By reading, one case is left: a view that lists the leaver and that the answering member never hears of, made by a rival root.
+A view that the answering member never hears of is B138.
 
 **Test.** `ConfirmedLeaveTest.norDoesHavingLeftItForAnotherThatListsTheLeaver`. The tester's script now passes on real processes.
 

@@ -134,7 +134,9 @@ public final class Codec {
       case 20 -> new Fetch(in.text(), in.id(), in.id(), in.number());
       case 21 -> Tail.read(in.text(), in);
       case 22 -> new Gone(in.text(), in.id(), in.id(), in.bits(Roster.MAX_MEMBERS));
-      case 23 -> new Released(in.text(), in.id(), in.bits(Roster.MAX_MEMBERS));
+      case 23 ->
+          new Released(
+              in.text(), in.id(), in.bits(Roster.MAX_MEMBERS), in.bits(Roster.MAX_MEMBERS));
       case 24 -> new Check(in.text());
       case 25 -> Shared.read(in);
       case 26 -> new Unreachable(in.id(), in.bits(Roster.MAX_MEMBERS));

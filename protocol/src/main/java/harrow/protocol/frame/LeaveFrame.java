@@ -28,11 +28,20 @@ public sealed interface LeaveFrame extends Frame.ForGroup {
     }
   }
 
-  /** I will never send in that view, your last, and nor will these other members of it. */
-  record Released(String group, long view, BitSet stopped) implements LeaveFrame {
+  /**
+   * I will never send in that view, your last, and nor will these other members of it.
+   *
+   * @param left those of them that have left the group, and so will send in no other view either
+   */
+  record Released(String group, long view, BitSet stopped, BitSet left) implements LeaveFrame {
+    /** Of one that knows of no other leaver. */
+    public Released(String group, long view, BitSet stopped) {
+      this(group, view, stopped, new BitSet());
+    }
+
     @Override
     public void write(Writer out) {
-      out.id(view).bits(stopped);
+      out.id(view).bits(stopped).bits(left);
     }
   }
 }

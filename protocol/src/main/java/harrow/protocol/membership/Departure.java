@@ -34,6 +34,7 @@ final class Departure {
 
   private long askUs;
   private int asking = 2;
+  private boolean firstHandOnly;
 
   /** Those who have left before us said so then, and will not again. */
   Departure(
@@ -54,12 +55,21 @@ final class Departure {
     askUs = agenda.nowUs();
   }
 
+  /**
+   * A later view may list this member, and those who speak for others may never hear of it. Only a
+   * member that has been told itself is sure to end that view (V14).
+   */
+  void askEveryone() {
+    firstHandOnly = true;
+    asking = roster.size();
+  }
+
   void receive(Link from, Frame.ForGroup frame) {
     int index = last.placeOfDevice(from);
     if (index >= 0 && frame instanceof Released released) {
       if (released.view() == gone.view()) {
         onStopped(from, index);
-        unconfirmed.andNot(released.stopped());
+        unconfirmed.andNot(firstHandOnly ? released.left() : released.stopped());
       }
     } else if (index >= 0
         && frame instanceof Gone other

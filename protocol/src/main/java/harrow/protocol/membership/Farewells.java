@@ -175,17 +175,21 @@ final class Farewells {
   }
 
   /**
-   * The members of a past view that came from it with us, or have left. To be listed in a later
-   * view shows nothing: one may have answered for that first, and installed the past view since.
+   * Names the members of a past view that came from it with us, or have left. To be listed in a
+   * later view shows nothing: one may have answered for that first, and installed the past view
+   * since.
    */
-  private BitSet stoppedIn(long view) {
-    Past past = recent.get(view);
+  private Released release(Gone gone) {
+    Past past = recent.get(gone.view());
     if (past == null) {
-      return new BitSet();
+      return new Released(gone.group(), gone.view(), new BitSet());
     }
-    BitSet stopped = endedIn(past.roster);
-    stopped.or(past.stopped);
-    return stopped;
+    BitSet left = endedIn(past.roster);
+    BitSet stopped = (BitSet) past.stopped.clone();
+    stopped.or(left);
+    recent.values().forEach(other -> left.or(past.roster.placesOf(other.departed())));
+    left.and(stopped);
+    return new Released(gone.group(), gone.view(), stopped, left);
   }
 
   private void review() {
@@ -205,7 +209,7 @@ final class Farewells {
             return false;
           }
           if (open) {
-            new Released(gone.group(), gone.view(), stoppedIn(gone.view())).sendTo(leaver.getKey());
+            release(gone).sendTo(leaver.getKey());
           }
           return open;
         });

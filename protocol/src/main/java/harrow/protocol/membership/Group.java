@@ -228,6 +228,9 @@ public final class Group {
         return end(!seat.mayBeListed());
       }
       departure = new Departure(station.agenda, links, name, last, views.departed(), neighbours);
+      if (seat.mayBeListedLater()) {
+        departure.askEveryone();
+      }
     }
     boolean confirmed = departure.poll();
     return !(confirmed || station.agenda.due(leaveUs + LEAVE_US)) || end(confirmed);

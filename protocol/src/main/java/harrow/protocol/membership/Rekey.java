@@ -79,6 +79,7 @@ final class Rekey {
   private final TokenBucket calls = new TokenBucket(32, CALLS_A_SECOND);
 
   private boolean calledAgain;
+  private boolean answeredSinceInstall;
 
   /** Calls can come again by a slower branch, and a second answer would put a second leaf in. */
   private final ArrayDeque<Long> taken = new ArrayDeque<>();
@@ -236,6 +237,7 @@ final class Rekey {
       } else if (!caller.isFlooded()) {
         current.answer(caller, me, views.pause());
         phase = new Answered(attempt, me);
+        answeredSinceInstall = true;
       }
     }
   }
@@ -264,7 +266,7 @@ final class Rekey {
         return;
       }
       phase = phase.afterFlush();
-
+      answeredSinceInstall = false;
       host.onInstalled(views.install(ready.view(), ready.origin(), ready.proofs(), ready.cause()));
       for (Tree.Child child : tree.children()) {
         // A lead that went out during the fetch named the old view, and must be put right.
@@ -392,6 +394,11 @@ final class Rekey {
 
   private @Nullable RollCall rollCall() {
     return phase.attempt() instanceof Attempt attempt ? attempt.rollCall() : null;
+  }
+
+  /** Whether a view that this member has not installed may list it. */
+  boolean hasAnsweredSinceInstall() {
+    return answeredSinceInstall;
   }
 
   boolean isUnderWay() {

@@ -483,6 +483,10 @@ final class Seat implements Rekey.Host {
     return me != null;
   }
 
+  boolean mayBeListedLater() {
+    return rekey.hasAnsweredSinceInstall();
+  }
+
   boolean isRekeying() {
     return rekey.isUnderWay();
   }

@@ -98,6 +98,44 @@ class ConfirmedLeaveTest {
     assertTrueEnding(mesh, leaver, sender, laterView);
   }
 
+  /** The sender answers the root, and then a rival, for which the leaver has answered too. */
+  @Test
+  void norDoesAnAnswerThatARivalsViewHasFollowed() {
+    Mesh mesh = new Mesh(1);
+    List<Host> hosts = mesh.sites(6, 1, 5 * SECOND);
+    Host root = hosts.get(0);
+    Host rival = hosts.get(2);
+    Host sender = hosts.get(3);
+    Host leaver = hosts.get(4);
+    Implant slow = new Implant(hosts.get(1));
+    List<Frame> late = new ArrayList<>();
+    slow.tamper((from, frame) ->
+        from.equals(root.name()) && (frame instanceof Call || !late.isEmpty()) && late.add(frame)
+            ? List.of()
+            : List.of(frame));
+    new Implant(leaver).tamper((_, frame) -> frame instanceof Install ? List.of() : List.of(frame));
+    mesh.sever(root, rival);
+    mesh.sever(root, leaver);
+    hosts.get(5).leave(GROUP);
+    mesh.runFor(50 * MS);
+    mesh.split(List.of(rival, sender, leaver));
+    mesh.await(3 * SECOND, "the rival's view", () -> sender.view(GROUP) != null);
+    String rivalsView = sender.view(GROUP).view();
+
+    sender.freeze(true);
+    rival.restart(rival.disk());
+    mesh.heal();
+    leaver.leave(GROUP);
+    mesh.runFor(1500 * MS);
+    slow.tamper((_, frame) -> List.of(frame));
+    late.forEach(frame -> slow.hear(root, frame));
+    mesh.await(6 * SECOND, "the leave ends", () -> !leaver.isIn(GROUP));
+    mesh.split(List.of(sender));
+    sender.freeze(false);
+
+    assertTrueEnding(mesh, leaver, sender, rivalsView);
+  }
+
   private static void assertTrueEnding(Mesh mesh, Host leaver, Host sender, String lastView) {
     mesh.await(6 * SECOND, "the leave ends", () -> !leaver.isIn(GROUP));
     boolean confirmed = leaver.all(Event.Left.class).getFirst().confirmed();
