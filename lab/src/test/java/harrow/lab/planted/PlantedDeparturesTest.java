@@ -8,10 +8,12 @@ import harrow.lab.check.Verdict;
 import harrow.lab.plan.Plan;
 import harrow.lab.record.Recording;
 import harrow.lab.report.Measurements;
+import harrow.lab.scenario.Scenario;
 import harrow.lab.scenario.ScenarioParser;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +29,7 @@ class PlantedDeparturesTest {
     assertThat(violations(scenario)).isEmpty();
   }
 
+  /** A run need not meet the fault: a member must send in such a view before any other news. */
   @Test
   void aViewThatOpensWithALeaverIsCaught() throws IOException {
     Edit forgetful =
@@ -35,8 +38,11 @@ class PlantedDeparturesTest {
             "recent.values().forEach(past -> endIfListed(past, succession.next()));",
             "");
 
-    assertThat(violations("stragglers", forgetful))
-        .anyMatch(line -> line.matches("held_or_refused.*had left"));
+    assertThat(underTenSeeds("stragglers")).allMatch(List::isEmpty);
+    assertThat(underTenSeeds("stragglers", forgetful))
+        .filteredOn(
+            lines -> lines.stream().anyMatch(line -> line.matches("held_or_refused.*had left")))
+        .hasSizeGreaterThanOrEqualTo(5);
   }
 
   @Test
@@ -48,8 +54,25 @@ class PlantedDeparturesTest {
   }
 
   private static List<String> violations(String scenario, Edit... edits) throws IOException {
-    Plan plan = Plan.of(ScenarioParser.read(Path.of("src/test/resources", scenario + ".toml")), 1);
-    Recording run = Variant.of(List.of(edits)).run(plan, new Transcript());
+    return violations(read(scenario), Variant.of(List.of(edits)));
+  }
+
+  /** The scenario's own seed, and the nine after it. */
+  private static List<List<String>> underTenSeeds(String name, Edit... edits) throws IOException {
+    Scenario scenario = read(name);
+    Variant variant = Variant.of(List.of(edits));
+    return LongStream.range(scenario.seed(), scenario.seed() + 10)
+        .parallel()
+        .mapToObj(seed -> violations(scenario.withSeed(seed), variant))
+        .toList();
+  }
+
+  private static Scenario read(String name) throws IOException {
+    return ScenarioParser.read(Path.of("src/test/resources", name + ".toml"));
+  }
+
+  private static List<String> violations(Scenario scenario, Variant variant) {
+    Recording run = variant.run(Plan.of(scenario, 1), new Transcript());
     Measurements none = new Measurements("sim", List.of(), List.of(), List.of(), List.of());
     return Verdict.of(run, new Checker(run).judgeAll(), none).report().detail().violations();
   }
