@@ -21,7 +21,6 @@ final class Field {
   static final long MINUTE = 60 * SECOND;
 
   private static final long NEAR_US = 200;
-  private static final long FAR_US = 40 * MS;
 
   private record Step(long atUs, long number, Runnable action) {}
 
@@ -39,6 +38,9 @@ final class Field {
 
   /** Whether the local networks carry broadcasts. Some do not, so nothing else may need them. */
   boolean broadcasts;
+
+  /** One way between sites. */
+  long farUs = 40 * MS;
 
   Field(long seed) {
     entropy = Entropy.seeded(seed);
@@ -87,7 +89,7 @@ final class Field {
       boolean broadcast = machine.site.equals(from.site) && to.equals(from.network().broadcast());
       if (((broadcast && broadcasts) || machine.isAt(to, from)) && !cut.test(from, machine)) {
         Address source = from.addressSeenFrom(machine);
-        long delayUs = machine.site.equals(from.site) ? NEAR_US : FAR_US;
+        long delayUs = machine.site.equals(from.site) ? NEAR_US : farUs;
         at(nowUs + delayUs, () -> machine.receive(source, datagram));
       }
     }
