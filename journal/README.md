@@ -22,7 +22,7 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B62](B62-left-out.md): reachable members were left out of a view
 - [B64](B64-waiting-for-leavers.md): searches and roll calls waited for members that had left or could not come
 - [B66](B66-stale-routes.md): verdicts come late after bad times, and members chase routes to a dead root
-- [B67](B67-urgent-under-flood.md): under a flood of normal sends, most urgent ones were refused
+- [B67](B67-urgent-under-flood.md): under a flood of normal sends, most urgent ones are refused
 - [B68](B68-perishable-flood.md): a flood of perishable sends holds everything else up for a minute
 - [B70](B70-own-congestion.md): Harrow congests its own uplinks
 - [B71](B71-thin-uplinks.md): on thin uplinks the search fills the link that the roll call needs
@@ -32,6 +32,7 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B75](B75-green-by-luck.md): the regressions were green by the luck of their random numbers
 - [B76](B76-tests-that-cannot-fail.md): two tests passed with the failure detector off, and none ran the known failures
 - [B78](B78-untrue-documents.md): statements in the documents were untrue, and promises had been weakened
+- [B87](B87-burst-in-many-groups.md): one burst in many groups ended their views, and threw the sends away
 - [B91](B91-two-of-one-name.md): two running devices of one name stop its groups
 - [B93](B93-bridged-cut.md): one bridged cut in five is not mended within 5 s
 - [B94](B94-large-message-splits.md): one large message on a thin uplink with a deep queue splits a calm group
@@ -47,6 +48,8 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B133](B133-started-in-mid-view.md): a bridge that starts in the middle of a view has no retained values
 - [B134](B134-queued-replies.md): many granted devices can fill a node's memory with replies
 - [B135](B135-one-generation-twice.md): of two credentials of one generation, the earlier keeps the later out
+- [B139](B139-leave-after-merge.md): a root leaves just after a merge, and its site-mate makes a view of itself alone
+- [B140](B140-forgotten-revocation.md): a node that restarts with an empty disk shares a key with a revoked device that it meets first
 
 ## Fixed bugs
 
@@ -114,7 +117,6 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B84](B84-netcheck-wrong-answers.md): `netcheck` and `status` gave wrong answers about dead, refused and revoked peers
 - [B85](B85-chat-drops-tabs.md): `chat` dropped the tabs from what was typed
 - [B86](B86-idle-logs.md): idle groups kept their last burst, until the ration ended calm views
-- [B87](B87-burst-in-many-groups.md): one burst in many groups ended their views, and threw the sends away
 - [B88](B88-lost-grant.md): members hung for good from a node whose new credential lacked the group
 - [B89](B89-own-revocation.md): a node that was given its own revocation never ended its open sends
 - [B90](B90-held-for-others.md): one client's held sends got every other client's sends refused
@@ -149,6 +151,8 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B128](B128-stopping-node-keeps-its-port.md): a node that waited for a client kept the next from starting
 - [B130](B130-false-move.md): any device could choose a node's address, by changing its word
 - [B136](B136-notices-used-up.md): a stranger's junk delayed a heal after a change of address
+- [B137](B137-first-word.md): a first word on an address did not replace an outdated one
+- [B138](B138-rivals-view.md): a leave was confirmed while a rival root's view that listed the leaver was in use
 
 ## Design and measurements
 
@@ -203,6 +207,7 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [Thin uplinks that never caught up](thin-failovers.md)
 - [What gave way under load](sender-window.md)
 - [What idling and searching cost](idle-links.md)
+- [What the fixes since 823493d cost](what-the-fixes-cost.md)
 - [What the measurements changed in the second timing layer](timing-measurements.md)
 - [What the second hunt found](hunt.md)
 - [When a client stops reading](slow-clients.md)
