@@ -2,8 +2,9 @@
 
 from bisect import bisect
 from collections import defaultdict
+from math import inf
 
-from .history import Violation
+from .history import Violation, name_of
 from .holding import TRANSIT_S
 from .sides import RIDDEN_OUT_S, touches
 
@@ -16,12 +17,15 @@ LEAST_ROUND_TRIP_S = 0.125
 
 
 def installs(history, group):
-    """For each node, the views that it installed, each when its first client heard."""
-    found, known = defaultdict(list), set()
-    for stay in history.stays:
-        if stay.view.group == group and (stay.view.me, stay.view.view) not in known:
-            known.add((stay.view.me, stay.view.view))
-            found[stay.client.node].append(stay.view)
+    """For each node, the views that it installed, each when its first client heard, and when it `ended`."""
+    found, known = defaultdict(list), {}
+    for stay in (stay for stay in history.stays if stay.view.group == group):
+        view = known.setdefault((stay.view.me, stay.view.view), stay.view)
+        if view is stay.view:
+            view.ended = inf
+            found[stay.client.node].append(view)
+        if stay.rekeying:
+            view.ended = min(view.ended, stay.rekeying.t)
     return found
 
 
@@ -33,9 +37,22 @@ def is_exact(views):
     return all(views) and len({view.view for view in views}) == 1 and set(views[0].members) == {v.me for v in views}
 
 
-def settled_at(installed, side, start, stop):
-    times = sorted(view.t for node in side for view in installed[node] if start < view.t <= stop)
-    return next((t for t in [start, *times] if is_exact(held_at(installed, side, t))), None)
+def has_key(installed, side, t, open_until=0):
+    views = held_at(installed, side, t)
+    return is_exact(views) and all(view.ended > max(t, open_until) for view in views)
+
+
+def settled_at(installed, side, start, due, stop):
+    """A view that has ended is no key: one must be open when it is due, and an old one must have stayed so."""
+    if has_key(installed, side, start, open_until=due):
+        return start
+    since = start if has_key(installed, side, due) else due
+    times = sorted(view.t for node in side for view in installed[node] if since < view.t <= stop)
+    return next((t for t in times if has_key(installed, side, t)), None)
+
+
+def has_to_merge(installed, side, t):
+    return not all(view and side <= set(map(name_of, view.members)) for view in held_at(installed, side, t))
 
 
 def deadlines(history, seen):
@@ -44,13 +61,15 @@ def deadlines(history, seen):
         before, grew = frozenset(), {}
         for (entry, sides), (following, _) in zip(touched, touched[1:]):
             for side in sides or ():
-                if not any(side <= old for old in before):
+                grows = not any(side <= old for old in before)
+                if grows:
                     grew |= dict.fromkeys(side, entry.t)
-                healing = side in before or any(entry.t - grew[node] < HEAL_S for node in side)
+                unfinished = any(entry.t - grew[node] < HEAL_S for node in side)
+                healing = grows or side in before or unfinished and has_to_merge(installed, side, entry.t)
                 kind, limit = ("heal", HEAL_S) if healing else ("split", SPLIT_S)
                 if following.t - entry.t < limit:
                     continue
-                settled = settled_at(installed, side, entry.t, following.t)
+                settled = settled_at(installed, side, entry.t, entry.t + limit, following.t)
                 if side not in before:
                     seen[f"{kind}s"] += 1
                 if settled is not None:
@@ -76,7 +95,7 @@ def steady(history, seen):
                 seen["calm spells"] += 1
                 seen["fades and brief pauses in them"] += sum(start < t < stop for t in blinks)
                 late = [view.line for node in side for view in installed[node] if start < view.t < stop]
-                if late or not is_exact(held_at(installed, side, start)):
+                if late or not has_key(installed, side, start, open_until=stop):
                     text = f"{group} had no one steady view for {sorted(side)} from t={start:.1f} to {stop:.1f}"
                     yield Violation(text, [entry.line, *sorted(late)[:2]])
 

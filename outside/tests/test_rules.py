@@ -184,6 +184,8 @@ DOCTORED = {
     "a slow split": ("deadlines", "split of g to ['c']", delay(5, "v3 c")),
     "a slow heal": ("deadlines", "heal of g", delay(10, "v4 b")),
     "a split never noticed": ("deadlines", "never", drop("v3 c")),
+    "a view that ends before it is due": ("deadlines", "split of g to ['a', 'b']", repeat("rekeying", 22)),
+    "a rekey that never ends": ("steady", "steady", repeat("rekeying", 55)),
     "a slow revocation": ("deadlines", "split of g to ['a']", delay(5, "v8 a")),
     "a fade that changed the view": ("steady", "steady", repeat("v1 a", 15.6, view="v0")),
     "an endless leave": ("leaves_end", "did not end", delay(7, "left")),

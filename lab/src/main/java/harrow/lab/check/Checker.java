@@ -69,7 +69,7 @@ public final class Checker {
     Side all = new Side(evidence, members, members, evidence.zeroUs + 1);
     if (evidence.zeroUs == evidence.endUs
         && all.hasWitnesses()
-        && all.agreedBy(evidence.zeroUs).isEmpty()) {
+        && all.agreedBy(evidence.zeroUs, evidence.zeroUs).isEmpty()) {
       evidence.breach(
           Promise.DEADLINES, evidence.zeroUs, "never formed: " + all.describe(evidence.zeroUs));
     }

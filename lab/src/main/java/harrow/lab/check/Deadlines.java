@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Promise 6, by the definitions of the scenario format: touches, sides, and what is judged. */
 final class Deadlines {
@@ -50,7 +51,6 @@ final class Deadlines {
     long fromUs = touches.lastTouchUs(index);
     long untilUs = touches.untilUs(index);
     Epoch before = epochs.get(Math.max(0, index - 1));
-    boolean grows = epoch.sides().stream().anyMatch(nodes -> grew(before, nodes));
     BitSet stillHealing = new BitSet();
     for (int[] nodes : epoch.sides()) {
       int[] core = epoch.core(epoch.sideOf(nodes[0]));
@@ -58,16 +58,13 @@ final class Deadlines {
       if (!side.hasWitnesses()) {
         continue;
       }
-      boolean unfinished =
-          grew(before, nodes)
-              || Arrays.stream(core).anyMatch(node -> healing.get(node) || before.excuses(node));
-      boolean heal = grows || unfinished;
-      long deadlineUs =
-          fromUs + evidence.history.deadlineUs(index, heal ? HEAL_US : SPLIT_US, core);
-      // A side that did without the allowance for a large message is judged without it too.
-      boolean decided =
-          deadlineUs <= untilUs
-              || (deadlineUs - epoch.messageUs() <= untilUs && side.agreedBy(untilUs).isPresent());
+      boolean apart =
+          Arrays.stream(core).anyMatch(node -> healing.get(node) || before.excuses(node));
+      boolean heal = grew(before, nodes) || (apart && side.hasToMergeAt(fromUs));
+      long allowedUs = fromUs + evidence.history.deadlineUs(index, heal ? HEAL_US : SPLIT_US, core);
+      // The allowance for a large message ends at the next touch: it hides no side from the judge.
+      boolean decided = allowedUs - epoch.messageUs() <= untilUs;
+      long deadlineUs = Math.min(allowedUs, untilUs);
       boolean kept = true;
       if (changed(before, nodes) && touches.alone(index) && decided) {
         kept = judge(epoch.step().orElseThrow(), side, heal, fromUs, deadlineUs);
@@ -76,9 +73,9 @@ final class Deadlines {
       }
       long restUs = Math.max(touches.restUs(index, core), evidence.zeroUs);
       if (kept && restUs <= untilUs && evidence.zeroUs < untilUs) {
-        checkAtRest(side, restUs);
+        checkAtRest(side, fromUs, restUs, evidence.history.deadlineUs(index, HEAL_US, core));
       }
-      if (unfinished && side.agreedBy(untilUs).isEmpty()) {
+      if ((heal || apart) && side.agreedBy(fromUs, untilUs).isEmpty()) {
         Arrays.stream(core).forEach(stillHealing::set);
       }
     }
@@ -86,8 +83,8 @@ final class Deadlines {
   }
 
   private boolean judge(Step step, Side side, boolean heal, long fromUs, long deadlineUs) {
-    OptionalLong inTime = side.agreedBy(deadlineUs);
-    OptionalLong agreed = inTime.isPresent() ? inTime : side.agreedBy(side.untilUs);
+    OptionalLong inTime = side.agreedBy(fromUs, deadlineUs);
+    OptionalLong agreed = inTime.isPresent() ? inTime : side.agreedAfter(deadlineUs);
     findings.judged(
         step,
         heal,
@@ -111,18 +108,19 @@ final class Deadlines {
     return inTime.isPresent();
   }
 
-  private void checkAtRest(Side side, long restUs) {
+  private void checkAtRest(Side side, long fromUs, long restUs, long longestRekeyUs) {
     OptionalLong wrongUs =
-        side.agreedBy(restUs).isEmpty()
+        side.agreedBy(fromUs, restUs).isEmpty()
             ? OptionalLong.of(restUs)
-            : side.wrongViewAfter(restUs).stream()
-                .mapToLong(SeatRecord.Tenure::installedUs)
-                .findFirst();
+            : LongStream.concat(
+                    side.wrongViewAfter(restUs).stream().mapToLong(SeatRecord.Tenure::installedUs),
+                    side.keylessFor(longestRekeyUs, Math.max(fromUs, evidence.zeroUs)).stream())
+                .min();
     wrongUs.ifPresent(atUs ->
         evidence.breach(
             Promise.DEADLINES,
             atUs,
-            "untouched for 10 s or more, a side of %d was not in one view of exactly itself: %s"
+            "untouched for 10 s or more, a side of %d was not in one open view of exactly itself: %s"
                 .formatted(side.size(), side.describe(atUs))));
   }
 

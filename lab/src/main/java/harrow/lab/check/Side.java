@@ -5,6 +5,7 @@ import harrow.lab.record.SeatRecord.Membership;
 import harrow.lab.record.SeatRecord.Tenure;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,12 +13,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 
 /**
  * What the core of one side installed, up to the group's next touch. A view counts as exact whether
  * or not it lists the side's excused members.
  */
 final class Side {
+  /** When a view was open. */
+  private record Held(long fromUs, long untilUs) {
+    Held overlap(Held other) {
+      return new Held(Math.max(fromUs, other.fromUs), Math.min(untilUs, other.untilUs));
+    }
+  }
+
   private final Evidence evidence;
   private final int[] nodes;
 
@@ -38,18 +47,61 @@ final class Side {
   }
 
   /**
-   * When the last member installed one view that lists exactly the side, if that was by the horizon
-   * and no member went on to a wrong view before it.
+   * When the side had its key: when the last member installed a view that lists exactly the side,
+   * and that all then held open together. Empty unless that was by the horizon, no member went on
+   * to a wrong view, and such a view is still open there. Excused members may end one at any time,
+   * so beside them it need only have been open.
+   *
+   * @param sinceUs the touch. A view from before it counts only if it did not end.
    */
-  OptionalLong agreedBy(long horizonUs) {
-    Map<String, Long> common = exactTail(witnesses[0], horizonUs);
-    for (int i = 1; i < witnesses.length && !common.isEmpty(); i++) {
-      Map<String, Long> tail = exactTail(witnesses[i], horizonUs);
-      common.keySet().retainAll(tail.keySet());
-      common.replaceAll(
-          (view, installedUs) -> Math.max(installedUs, tail.getOrDefault(view, installedUs)));
+  OptionalLong agreedBy(long sinceUs, long horizonUs) {
+    long atUs = Math.min(horizonUs, untilUs - 1);
+    Collection<Held> views = heldByAll(atUs);
+    boolean excused = core.length < nodes.length;
+    if (!excused && views.stream().noneMatch(view -> view.untilUs > atUs)) {
+      return OptionalLong.empty();
     }
-    return common.values().stream().mapToLong(installedUs -> installedUs).min();
+    return views.stream()
+        .filter(view ->
+            view.untilUs > atUs
+                || (view.untilUs > Math.max(view.fromUs, sinceUs)
+                    && (excused || view.fromUs > sinceUs)))
+        .mapToLong(Held::fromUs)
+        .min();
+  }
+
+  /** When a side that had no key at this time got one. */
+  OptionalLong agreedAfter(long timeUs) {
+    return heldByAll(untilUs).stream()
+        .filter(view -> view.fromUs > timeUs && view.untilUs > view.fromUs)
+        .mapToLong(Held::fromUs)
+        .min();
+  }
+
+  /** Whether some member's last view at this time leaves out another of the core. */
+  boolean hasToMergeAt(long timeUs) {
+    return Arrays.stream(witnesses)
+        .mapToObj(node -> installed(node, timeUs))
+        .anyMatch(tenures ->
+            tenures.isEmpty()
+                || !Arrays.stream(core)
+                    .allMatch(evidence.view(tenures.getLast().view()).roster()::listsNode));
+  }
+
+  /** The first time at which a member had been without a key for so long, counting from then. */
+  OptionalLong keylessFor(long limitUs, long sinceUs) {
+    LongStream.Builder times = LongStream.builder();
+    for (int node : witnesses) {
+      long nextViewUs = untilUs;
+      for (Tenure tenure : installed(node, untilUs).reversed()) {
+        long endedUs = Math.max(tenure.rekeyingUs(), sinceUs);
+        if (nextViewUs - endedUs > limitUs) {
+          times.add(endedUs + limitUs);
+        }
+        nextViewUs = tenure.installedUs();
+      }
+    }
+    return times.build().min();
   }
 
   /** Whether each member was in a view that lists exactly the side, at some time from then on. */
@@ -59,7 +111,7 @@ final class Side {
 
   private boolean hadAnExactViewSince(int node, long timeUs) {
     for (Tenure tenure : installed(node, untilUs).reversed()) {
-      if (isExact(tenure)) {
+      if (isExact(tenure) && tenure.rekeyingUs() > timeUs) {
         return true;
       } else if (tenure.installedUs() <= timeUs) {
         break;
@@ -109,14 +161,24 @@ final class Side {
             tenure.rekeyingUs() <= timeUs ? ", rekeying" : "");
   }
 
-  /** The views since a member's last wrong one, with when it installed them. */
-  private Map<String, Long> exactTail(int node, long horizonUs) {
-    Map<String, Long> tail = new HashMap<>();
+  /** The exact views that every member has installed since its last wrong one. */
+  private Collection<Held> heldByAll(long horizonUs) {
+    Map<String, Held> common = exactTail(witnesses[0], horizonUs);
+    for (int i = 1; i < witnesses.length && !common.isEmpty(); i++) {
+      Map<String, Held> tail = exactTail(witnesses[i], horizonUs);
+      common.keySet().retainAll(tail.keySet());
+      common.replaceAll((view, held) -> held.overlap(tail.getOrDefault(view, held)));
+    }
+    return common.values();
+  }
+
+  private Map<String, Held> exactTail(int node, long horizonUs) {
+    Map<String, Held> tail = new HashMap<>();
     for (Tenure tenure : installed(node, horizonUs).reversed()) {
       if (!isExact(tenure)) {
         break;
       }
-      tail.put(tenure.view(), tenure.installedUs());
+      tail.put(tenure.view(), new Held(tenure.installedUs(), tenure.rekeyingUs()));
     }
     return tail;
   }

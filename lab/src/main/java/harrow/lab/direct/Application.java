@@ -186,8 +186,9 @@ public final class Application {
     askIfDue(nowUs);
   }
 
+  /** A run must not end in a rekey, or the judge could not tell whether that would have ended. */
   synchronized boolean idle() {
-    return seats.values().stream().allMatch(seat -> seat.outbox.idle());
+    return seats.values().stream().allMatch(seat -> seat.outbox.idle() && !seat.isRekeying());
   }
 
   /** Nothing is sent or confirmed after this, and no leave ends. All else is still recorded. */

@@ -55,6 +55,10 @@ final class Seat {
     return recorder.current().isPresent() && !recorder.leaving();
   }
 
+  boolean isRekeying() {
+    return recorder.current().filter(Recorder.Current::rekeying).isPresent();
+  }
+
   void view(long nowUs, ViewNotice notice) {
     recorder.view(nowUs, notice);
     recorder.current().ifPresent(current -> outbox.view(nowUs, current.view(), current.roster()));

@@ -1,7 +1,6 @@
 package harrow.lab.direct;
 
 import harrow.lab.plan.Demand;
-import harrow.lab.plan.Dice;
 import harrow.lab.plan.Plan;
 import harrow.lab.plan.Zipf;
 import harrow.lab.scenario.Action;
@@ -42,10 +41,8 @@ final class Traffic {
       this.index = index;
       this.demand = demand;
       this.zipf = zipf;
-      random = plan.dice().stream("traffic " + demand.entry(), demand.group());
-      ranked =
-          Dice.shuffled(
-              plan.groups().get(demand.group()).members().stream().mapToInt(n -> n), random);
+      random = demand.dice(plan);
+      ranked = demand.senders(plan, random);
       dueUs = (double) zeroUs + demand.flow().fromUs();
     }
 

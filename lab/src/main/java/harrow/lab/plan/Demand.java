@@ -3,6 +3,7 @@ package harrow.lab.plan;
 import harrow.lab.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /** One traffic entry's share for one group, with the load applied. */
 public record Demand(int entry, Scenario.Flow flow, int group, double perS) {
@@ -21,5 +22,15 @@ public record Demand(int entry, Scenario.Flow flow, int group, double perS) {
       }
     }
     return demands;
+  }
+
+  /** Its random numbers, of which the ranking of its senders takes the first. */
+  public SplittableRandom dice(Plan plan) {
+    return plan.dice().stream("traffic " + entry, group);
+  }
+
+  /** The group's first members, from the one that sends most. */
+  public int[] senders(Plan plan, SplittableRandom dice) {
+    return Dice.shuffled(plan.groups().get(group).members().stream().mapToInt(n -> n), dice);
   }
 }

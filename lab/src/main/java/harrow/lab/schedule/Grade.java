@@ -28,7 +28,7 @@ public enum Grade {
         : LAPSED;
   }
 
-  /** For an uplink that carries one copy of this much traffic, for this many groups. */
+  /** For one direction of an uplink, which this much traffic must cross, for this many groups. */
   static Grade ofUplink(double kbitS, double queueMs, double trafficKbitS, int groups) {
     if (queueMs > MAX_QUEUE_MS || !suffices(2 * kbitS, trafficKbitS, groups)) {
       return LAPSED;

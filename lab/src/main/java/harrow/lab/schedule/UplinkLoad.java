@@ -1,11 +1,14 @@
 package harrow.lab.schedule;
 
 import harrow.lab.network.Links;
+import harrow.lab.network.Uplink;
 import harrow.lab.plan.Demand;
 import harrow.lab.plan.Plan;
+import harrow.lab.plan.Zipf;
 import harrow.lab.scenario.Scenario;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.stream.IntStream;
 
 /**
@@ -25,17 +28,21 @@ public record UplinkLoad(Grade grade, long messageUs) {
             .toList();
     int[] groups = new int[plan.sites().size()];
     sitesOfGroup.stream().flatMapToInt(IntStream::of).forEach(site -> groups[site]++);
-    double[] trafficKbitS = new double[groups.length];
+    double[] leavingKbitS = new double[groups.length];
+    double[] enteringKbitS = new double[groups.length];
     int[] largestBytes = new int[groups.length];
     for (Demand demand : demands) {
       Scenario.Flow flow = demand.flow();
       int[] sites = sitesOfGroup.get(demand.group());
-      if (sites.length == 1) {
+      if (sites.length == 1 || IntStream.of(sites).allMatch(s -> links.uplinkKbitS(s).isEmpty())) {
         continue;
       }
+      double kbitS = demand.perS() * flow.bytes().mean() * 8 / 1000;
+      double[] shares = sharesOfSites(plan, demand, members.get(demand.group()));
       for (int site : sites) {
         if (flowsWithin(flow, atUs, 0) && !flow.handling().perishable()) {
-          trafficKbitS[site] += demand.perS() * flow.bytes().mean() * 8 / 1000;
+          leavingKbitS[site] += kbitS * shares[site];
+          enteringKbitS[site] += kbitS * (1 - shares[site]);
         }
         if (flowsWithin(flow, atUs, History.QUIET_US)) {
           largestBytes[site] = Math.max(largestBytes[site], flow.bytes().max());
@@ -43,7 +50,14 @@ public record UplinkLoad(Grade grade, long messageUs) {
       }
     }
     return IntStream.range(0, groups.length)
-        .mapToObj(site -> of(links, site, trafficKbitS[site], groups[site], largestBytes[site]))
+        .mapToObj(site ->
+            of(
+                links,
+                site,
+                leavingKbitS[site],
+                enteringKbitS[site],
+                groups[site],
+                largestBytes[site]))
         .toList();
   }
 
@@ -51,15 +65,43 @@ public record UplinkLoad(Grade grade, long messageUs) {
     return uplinks.stream().map(UplinkLoad::grade).toList();
   }
 
+  /** What part each site sends. What falls to one that has left is spread over the members. */
+  private static double[] sharesOfSites(Plan plan, Demand demand, BitSet members) {
+    int[] ranked =
+        IntStream.concat(IntStream.of(demand.senders(plan, demand.dice(plan))), members.stream())
+            .distinct()
+            .toArray();
+    Zipf zipf = new Zipf(demand.flow().senderSkew(), ranked.length);
+    double[] shares = new double[plan.sites().size()];
+    double spare = 0;
+    for (int rank = 0; rank < ranked.length; rank++) {
+      if (members.get(ranked[rank])) {
+        shares[plan.siteOf(ranked[rank])] += zipf.share(rank);
+      } else {
+        spare += zipf.share(rank);
+      }
+    }
+    double each = spare / members.cardinality();
+    members.stream().forEach(node -> shares[plan.siteOf(node)] += each);
+    return shares;
+  }
+
   private static UplinkLoad of(
-      Links links, int site, double trafficKbitS, int groups, int largestBytes) {
+      Links links, int site, double leaving, double entering, int groups, int largestBytes) {
     if (links.uplinkKbitS(site).isEmpty()) {
       return UNCAPPED;
     }
-    double kbitS = links.uplinkKbitS(site).getAsDouble();
+    Uplink uplink = links.uplink(site);
     return new UplinkLoad(
-        Grade.ofUplink(kbitS, links.uplink(site).queueMs(), trafficKbitS, groups),
-        Math.round(largestBytes * 8000.0 / kbitS));
+        grade(uplink, uplink.leavingKbitS(), leaving, groups)
+            .worse(grade(uplink, uplink.enteringKbitS(), entering, groups)),
+        Math.round(largestBytes * 8000.0 / links.uplinkKbitS(site).getAsDouble()));
+  }
+
+  private static Grade grade(Uplink uplink, OptionalDouble kbitS, double trafficKbitS, int groups) {
+    return kbitS.isEmpty()
+        ? Grade.WITHIN
+        : Grade.ofUplink(kbitS.getAsDouble(), uplink.queueMs(), trafficKbitS, groups);
   }
 
   private static boolean flowsWithin(Scenario.Flow flow, long atUs, long marginUs) {

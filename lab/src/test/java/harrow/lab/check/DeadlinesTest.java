@@ -54,19 +54,21 @@ class DeadlinesTest {
   }
 
   @Test
-  void aSplitOfASideThatWasStillHealingIsAHeal() {
+  void aSplitIsAHealForTheSideThatHasStillToMerge() {
     Play play = new Play(CUT_B + ", for_s = 6", "at_s = 26.5, do = 'isolate', nodes = 'a.0'");
     Report report =
         play.at(21)
             .view("right", 2)
             .view("left", 0, 1)
-            .at(34)
+            .at(31)
             .view("x", 0)
+            .at(34)
             .view("y", 1, 2)
             .at(50)
             .report();
     assertThat(report.passed()).isTrue();
-    assertThat(report.healMs().judged()).isEqualTo(2);
+    assertThat(report.healMs().judged()).isEqualTo(1);
+    assertThat(report.splitMs().judged()).isEqualTo(3);
   }
 
   @Test

@@ -60,19 +60,6 @@ class LimitsTest {
   }
 
   @Test
-  void aTouchWithinThatAllowanceLeavesOnlyTheUnfinishedSidesUnjudged() {
-    List<String> keys =
-        List.of(
-            "link = [{uplink = 'b', kbit_s = 100}]",
-            "traffic = [{groups = 'g', per_s = 1e-9, bytes = 1000}]");
-    Play play = new Play(keys, "at_s = 30, do = 'isolate', sites = 'b', for_s = 5");
-    Report report = play.at(31).view("left", 0, 1).at(36).view("v2", 0, 1, 2).at(60).report();
-    assertThat(report.passed()).isTrue();
-    assertThat(report.splitMs().judged()).isEqualTo(1);
-    assertThat(report.splitMs().unjudged()).isEqualTo(1);
-  }
-
-  @Test
   void aStretchedGroupComesToRestLater() {
     List<String> lossy = List.of("link = [{between = ['a', 'b'], loss_percent = 5}]");
     Play play = new Play(lossy, CRASH).at(31).view("v2", 0, 2);

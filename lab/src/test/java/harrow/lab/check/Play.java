@@ -160,6 +160,11 @@ final class Play implements Stage {
     return this;
   }
 
+  Play rekeying(int... nodes) {
+    Arrays.stream(nodes).forEach(node -> application(node).rekeying(nowUs, "g"));
+    return this;
+  }
+
   Sent send(int node) {
     return send(node, Handling.DEFAULT);
   }

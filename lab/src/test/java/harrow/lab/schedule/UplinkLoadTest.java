@@ -16,10 +16,17 @@ class UplinkLoadTest {
     assertThat(grade("", groups, "per_s = 1")).isEqualTo(expected);
   }
 
+  /** Each of the two sites sends half. */
   @ParameterizedTest
-  @CsvSource({"49, WITHIN", "50, STRETCHED", "99, STRETCHED", "100, LAPSED"})
-  void trafficMayFillLessThanHalf(int kbitS, Grade expected) {
+  @CsvSource({"99, WITHIN", "100, STRETCHED", "199, STRETCHED", "200, LAPSED"})
+  void trafficMayFillLessThanHalfOfEachDirection(int kbitS, Grade expected) {
     assertThat(grade("", 1, "per_s = " + kbitS)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"49, WITHIN", "51, STRETCHED", "99, STRETCHED", "101, LAPSED"})
+  void ifOneMemberSendsItAllThenAllGoesOneWay(int kbitS, Grade expected) {
+    assertThat(grade("", 1, "sender_skew = 20, per_s = " + kbitS)).isEqualTo(expected);
   }
 
   @ParameterizedTest
