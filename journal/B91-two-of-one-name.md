@@ -2,10 +2,17 @@
 
 **How it showed.** A replacement started while the old device was still on. On real processes at 823493d a bystander had 58 views in 25 s, and 245 of its 400 sends were refused. A copied folder of credentials did the same.
 
-**Cause.** By reading: both answer, the root finds a name listed twice, and calls the same tree again. Where they meet at one node they take the link from each other in turn, and each takeover ends the views.
+**Cause.** There were five, which a sweep of random pairs of such *twins* brought out one after another.
+Where both met one node they took its link from each other in turn. A device that was refused a link still got an answer to its handshake, took that for a sign of life, and so never gave the peer up.
+Where both answered a call, the root found a name listed twice, and called the same tree again. A twin of an ancestor attached, saw a loop and let go, ending the view each time. And two trees whose roots were twins had equal ranks, and never merged.
 
-**Fix.** None yet. Refuse an earlier generation once a later one has been seen. On a doubled name, shut one of the two out of the next call, and log the name.
+**Fix.** Twins are ordered, by generation and then by run. A link goes to the later generation; within one, a new run still takes it at once, since that is what a restart looks like, but a run that comes back must be the higher (L1).
+A refused dial goes unanswered. A root that has both among the answers to two calls in a row bars the lower with a new frame, `Twin` (V18). Whoever meets both logs `twin`.
+The cost: that frame; a few changes of view when a twin appears, and one more whenever a copy first meets a neighbour of the other; and a stopped device that goes back to an earlier credential at another address waits for a verdict.
 
-**Test.** `OpenHolesTest.twoDevicesOfOneNameDoNotStopTheBystanders`, expected to fail.
+**Still open.** If both are roots of one rank and their members have never met, the directory takes their claims for one, and the halves stay apart, each with a key that works.
+In 1,500 random pairs, a third of which started with the whole group, three ended so. In three more the last change of view came after 20 to 32 s. None went on rekeying.
+
+**Test.** `TwinTest`. Its `bothAreRootsAndTheirMembersHaveNeverMet` is expected to fail. On four real processes, a replacement and a copy each cost a bystander one view in 25 s, and all its 400 sends were `stable`.
 
 **Found by** a tester.

@@ -59,6 +59,14 @@ record World(
     log.unlisted(group, device);
   }
 
+  @Override
+  public void twin(String name) {
+    log.warn(
+        ("twin device=" + name)
+            + ": two devices of that name seem to be running, and one is kept out."
+            + " Switch one off, or revoke the name and issue it again.");
+  }
+
   /** Keeps the peers that a person named as well, since the next start may not name them. */
   @Override
   public void remember(Memory memory) {

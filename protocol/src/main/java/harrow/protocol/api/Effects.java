@@ -36,6 +36,9 @@ public interface Effects {
   /** For the operator: that device keeps taking part without coming into a view (V13). */
   default void unlisted(String group, String device) {}
 
+  /** For the operator: two devices of that name are running, and one is kept out (L1, V18). */
+  default void twin(String name) {}
+
   /** Asks that this replace what is kept for the next start. Losing it costs only time. */
   void remember(Memory memory);
 }

@@ -35,6 +35,7 @@ import harrow.protocol.frame.TreeFrame.Proved;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.frame.TreeFrame.Seek;
 import harrow.protocol.frame.TreeFrame.Sighted;
+import harrow.protocol.frame.TreeFrame.Twin;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Contact;
 import harrow.protocol.wire.MalformedException;
@@ -83,7 +84,8 @@ public final class Codec {
           UplinkNews.class,
           OutageNews.class,
           Introduction.class,
-          Proved.class);
+          Proved.class,
+          Twin.class);
 
   private static final Map<Class<?>, Integer> TYPES = new HashMap<>();
 
@@ -149,6 +151,7 @@ public final class Codec {
       case 31 -> new OutageNews(in.number(), in.number());
       case 32 -> new Introduction(in.list(Introduction.MAX_OTHERS, Contact::read));
       case 33 -> new Proved(in.text(), in.id(), Proof.readAll(in));
+      case 34 -> Twin.read(in.text(), in);
       default -> throw new MalformedException("unknown frame");
     };
   }

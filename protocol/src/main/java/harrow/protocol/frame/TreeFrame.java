@@ -292,6 +292,22 @@ public sealed interface TreeFrame extends Frame.ForGroup {
     }
   }
 
+  /**
+   * Down the tree: two runs of that name are at large, and the second is to be kept out (V18).
+   *
+   * @param depth how many have passed this on, so that it cannot circle
+   */
+  record Twin(String group, String name, long kept, long barred, int depth) implements TreeFrame {
+    @Override
+    public void write(Writer out) {
+      out.text(name).id(kept).id(barred).number(depth);
+    }
+
+    static Twin read(String group, Reader in) {
+      return new Twin(group, Contact.readName(in), in.id(), in.id(), in.upTo(Place.MAX_DEPTH));
+    }
+  }
+
   /** Up the tree: the link to these members has been given up. */
   record Alarm(String group, long view, BitSet lost) implements TreeFrame {
     @Override

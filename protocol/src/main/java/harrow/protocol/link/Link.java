@@ -68,6 +68,8 @@ public final class Link {
   /** Whether a namesake has been refused since the peer last answered or was given up. */
   private boolean contested;
 
+  private long contestedUs;
+
   /** Whether {@link Links} has it among those that it polls. */
   boolean active;
 
@@ -355,9 +357,10 @@ public final class Link {
    * it answers or is given up, and after a verdict the next such handshake succeeds.
    */
   boolean refuses(Session session) {
-    if (down || peer.yieldsTo(session.credential(), session.address())) {
+    if (down || peer.yieldsTo(session, line.isRetired(session.run()))) {
       return false;
     }
+    contestedUs = contested ? contestedUs : agenda.nowUs();
     contested = true;
     links.activate(this);
     agenda.soon();
@@ -474,7 +477,10 @@ public final class Link {
     confirmedUs = Math.max(confirmedUs, sentUs);
     answeredUs = nowUs;
     line.onAnswered();
-    contested = false;
+    if (contested && sentUs > contestedUs) {
+      contested = false;
+      links.station.noteTwin(name());
+    }
     long beganUs = down ? downSinceUs : watch.detector.outageBeganUs();
     long outageUs = watch.detector.onAnswered(nowUs, sentUs);
     if (isWatched()) {

@@ -381,8 +381,7 @@ public final class Links {
         MalformedException.require(
             !name.equals(station.identity.name()) && !isRevoked(session.credential()),
             "not a peer");
-        MalformedException.require(
-            !(find(name) instanceof Link held && held.refuses(session)), "its name is in use");
+        MalformedException.require(!ignores(session), "its name is in use");
       } catch (MalformedException e) {
         station.counters.count(Counter.HANDSHAKES_REFUSED);
         sessions.close(session);
@@ -437,6 +436,11 @@ public final class Links {
       } else {
         strangers.refused(station.nowUs(), address, Status.Reach.ONE_WAY);
       }
+    }
+
+    @Override
+    public boolean ignores(Session offered) {
+      return find(offered.credential().name()) instanceof Link held && held.refuses(offered);
     }
 
     @Override

@@ -3,6 +3,7 @@ package harrow.protocol.link;
 import harrow.crypto.Credential;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Status;
+import harrow.protocol.session.Session;
 import harrow.protocol.station.Contact;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -64,15 +65,21 @@ final class Peer {
   }
 
   /**
-   * Whether a namesake may take the link even though this peer might still be running (L1). It may
-   * if it is granted every group that it could disturb, if its generation shows that it replaces
-   * this peer, or if it has answered at this peer's own address.
+   * Whether a namesake may take the link even though this peer might still be running (L1). The
+   * later generation has it. Within one, a new run is taken for a restart, if it is granted every
+   * group that it could disturb. A run that has lost the link before is running beside this one, so
+   * the two are ordered, lest they take it from each other for ever.
    */
-  boolean yieldsTo(Credential rival, Address address) {
-    return credential == null
-        || rival.grantsAllOf(credential)
-        || rival.generation() > credential.generation()
-        || address.equals(contact.address());
+  boolean yieldsTo(Session rival, boolean returns) {
+    if (credential == null || rival.address().equals(contact.address())) {
+      return true;
+    }
+    Credential theirs = rival.credential();
+    if (theirs.generation() != credential.generation()) {
+      return theirs.generation() > credential.generation();
+    }
+    return theirs.grantsAllOf(credential)
+        && (!returns || rival.run() >= boot || !credential.grantsAllOf(theirs));
   }
 
   boolean mayJoin(String group) {

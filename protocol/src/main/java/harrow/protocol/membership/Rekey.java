@@ -55,6 +55,9 @@ final class Rekey {
     /** Whether the way to the root may be gone. */
     boolean doubtsItsWay();
 
+    /** At the root: these have answered, and some may share a name. */
+    void onAnswered(List<Member> members);
+
     void onInstalled(Views.Succession succession);
   }
 
@@ -232,6 +235,7 @@ final class Rekey {
       Member me = host.me(calledAs);
       drain();
       if (caller == null) {
+        host.onAnswered(current.answerers());
         conclude(current, me, () -> current.decide(me, views.pause()));
         finishFlush();
       } else if (!caller.isFlooded()) {

@@ -328,6 +328,11 @@ final class RollCall {
     tally.add(mine, List.of(me));
   }
 
+  /** Those that have answered from below. */
+  List<Member> answerers() {
+    return tally.members();
+  }
+
   /** How many have answered through that child. */
   int sizeBelow(Link child) {
     for (Branch branch : branches) {

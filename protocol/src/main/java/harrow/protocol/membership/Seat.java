@@ -54,6 +54,7 @@ final class Seat implements Rekey.Host {
   private final Coordinator coordinator;
   private final Farewells farewells;
   private final Unlisted unlisted;
+  private final Twins twins;
 
   /** Children that were lost after they had answered, and so will be listed all the same (V4). */
   private final Set<Link> lostOnceFolded = new HashSet<>();
@@ -92,6 +93,7 @@ final class Seat implements Rekey.Host {
     alarms = new Alarms(station.agenda);
     coordinator = new Coordinator(station.agenda, tree, muster, alarms, knowsPeers);
     unlisted = new Unlisted(station, group, tree, views);
+    twins = new Twins(station, group, tree, offers);
   }
 
   /** A node may learn its address or its site after it has joined. */
@@ -110,6 +112,11 @@ final class Seat implements Rekey.Host {
   }
 
   void receive(Link from, Frame.ForGroup frame) {
+    if (twins.bars(from) && !(frame instanceof LeaveFrame)) {
+      part(from);
+      Group.turnAway(from, frame);
+      return;
+    }
     unlisted.onFrame(from, frame);
     switch (frame) {
       case TreeFrame treeFrame -> receive(from, treeFrame);
@@ -130,6 +137,9 @@ final class Seat implements Rekey.Host {
       case TreeFrame.Hello hello -> {
         offers.onHello(from, hello);
         muster.onHello(from, hello);
+        if (views.open() instanceof View open) {
+          twins.onHello(from, hello, open);
+        }
       }
       case TreeFrame.Sighted sighted -> offers.onSighted(sighted);
       case TreeFrame.Absent _ -> {
@@ -141,6 +151,10 @@ final class Seat implements Rekey.Host {
         scout.onAbsent(from);
         greeter.onAbsent(from);
       }
+      // It would take our path for a loop and let go, having ended the view in passing (T4).
+      case TreeFrame.Attach _
+          when views.open() instanceof View open && twins.isTwinOfAncestor(from, open) ->
+          new TreeFrame.Absent(group).sendTo(from);
       case TreeFrame.Attach _ -> {
         dropChild(from);
         offers.withdraw(from);
@@ -156,6 +170,12 @@ final class Seat implements Rekey.Host {
       case TreeFrame.Seek seek -> muster.onSeek(from, seek);
       case Lead lead -> onLead(from, lead);
       case TreeFrame.Proved proved -> proofs.onProved(from, proved);
+      case TreeFrame.Twin twin -> {
+        // It follows a call, so an open view has no need of it.
+        if (tree.isParent(from) && views.open() == null) {
+          bar(twin);
+        }
+      }
       case Report report -> traffic.onReport(from, report);
       case Alarm alarm -> {
         View view = traffic.viewFor(from, alarm.view());
@@ -169,6 +189,22 @@ final class Seat implements Rekey.Host {
 
   boolean receive(Link from, StreamFrame frame) {
     return traffic.receive(from, frame);
+  }
+
+  @Override
+  public void onAnswered(List<Member> members) {
+    twins.findAmong(members).forEach(this::bar);
+  }
+
+  /** V18: to each other, the barred device and this member are no longer in the group. */
+  private void bar(TreeFrame.Twin twin) {
+    twins.bar(twin);
+    for (Link link : tree.neighbours()) {
+      if (twins.bars(link)) {
+        part(link);
+        new TreeFrame.Absent(group).sendTo(link);
+      }
+    }
   }
 
   private void onLead(Link from, Lead lead) {
@@ -290,6 +326,7 @@ final class Seat implements Rekey.Host {
 
   /** R2: a revoked member has departed from the moment that we learn of it. */
   void onRevocation() {
+    twins.onRevocation();
     View view = views.current();
     View coming = rekey.coming();
     if (coming != null && RollCall.listsRevoked(station, coming.roster())) {
@@ -338,6 +375,7 @@ final class Seat implements Rekey.Host {
       }
     }
     unlisted.onInstalled(view.roster());
+    twins.onInstalled(view.roster());
     hasHistory = true;
     weighRosters();
     BitSet doomed = new BitSet();

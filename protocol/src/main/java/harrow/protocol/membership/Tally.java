@@ -64,13 +64,17 @@ final class Tally {
     return parties;
   }
 
-  /** Fails if a node has answered twice, as one can that moves or restarts during the call. */
-  Terms terms(Member root) {
+  List<Member> members() {
     List<Member> all = new ArrayList<>(size);
     for (Count count : byView.values()) {
       all.addAll(count.members);
     }
-    Roster roster = Roster.of(all);
+    return all;
+  }
+
+  /** Fails if a node has answered twice, as one can that moves or restarts during the call. */
+  Terms terms(Member root) {
+    Roster roster = Roster.of(members());
     List<Origin> origins = new ArrayList<>();
     for (Count count : byView.values()) {
       origins.add(new Origin(count.holding, roster.placesOf(count.members)));

@@ -160,7 +160,13 @@ public final class Offers {
       passUp(sighted, parent);
     } else if (!sighted.contact().name().equals(station.contact().name())
         && links.hasRoomFor(sighted.contact())) {
-      add(Offer.ofRank(links.to(sighted.contact()), sighted.root(), agenda.nowUs()));
+      Link link = links.to(sighted.contact());
+      if (sighted.root() == tree.rank()) {
+        // V18: it hangs from a twin of ours. Its link then goes to one of the two (L1).
+        greet(link);
+      } else {
+        add(Offer.ofRank(link, sighted.root(), agenda.nowUs()));
+      }
     }
   }
 

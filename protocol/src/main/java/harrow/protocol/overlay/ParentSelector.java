@@ -264,7 +264,9 @@ public final class ParentSelector {
 
   private void approach(Member member) {
     Link link = links.to(member.contact());
-    if (approaching && link.hasAnswered(triedIdealUs) && link.mayJoin(tree.group())) {
+    // Another run of that name is not in this view, and would take us for a joiner.
+    boolean proved = link.mayJoin(tree.group()) && link.run() == member.origin().run();
+    if (approaching && link.hasAnswered(triedIdealUs) && proved) {
       approaching = false;
       tree.attach(Offer.ofRank(link, member.rank(), agenda.nowUs()));
     } else if (agenda.due(triedIdealUs + retryUs)) {

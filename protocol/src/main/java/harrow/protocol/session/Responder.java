@@ -80,15 +80,20 @@ final class Responder {
     } else if (answer.session.unproven == null) {
       endpoint.counters.count(Counter.PACKETS_REPLAYED);
       return;
-    } else if (nowUs - answer.firstUs > UNHEARD_US) {
+    } else if (answer.copies > 0 && nowUs - answer.firstUs > UNHEARD_US) {
       endpoint.host.unheard(from);
     }
     if (answer != null) {
       answers.putLast(key, answer);
       answer.sentUs = nowUs;
-      answer.copies++;
-      System.arraycopy(packet, Packets.INITIATION_STAMP, answer.packet, ANSWER_BODY, Integer.BYTES);
-      Pieces.Kind.RESPONSE.cut(answer.packet).forEach(piece -> send(from, piece));
+      if (endpoint.host.ignores(answer.session)) {
+        endpoint.counters.count(Counter.HANDSHAKES_REFUSED);
+      } else {
+        answer.copies++;
+        System.arraycopy(
+            packet, Packets.INITIATION_STAMP, answer.packet, ANSWER_BODY, Integer.BYTES);
+        Pieces.Kind.RESPONSE.cut(answer.packet).forEach(piece -> send(from, piece));
+      }
       if (answers.size() > MAX_ANSWERS) {
         forgetOldest();
       }

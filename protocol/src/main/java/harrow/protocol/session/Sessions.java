@@ -56,6 +56,14 @@ public final class Sessions {
     /** That address still dials, long after it was answered. This too is only a hint for people. */
     default void unheard(Address address) {}
 
+    /**
+     * Whether a dial under a name that is in use is to go unanswered for now (L1). An answer would
+     * pass for a sign of life. The session is not proved, so this may be a replay.
+     */
+    default boolean ignores(Session offered) {
+      return false;
+    }
+
     boolean revoked(Credential credential);
   }
 

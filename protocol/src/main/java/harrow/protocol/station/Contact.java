@@ -29,11 +29,15 @@ public record Contact(String name, String site, Address address, @Nullable Addre
   }
 
   public static Contact read(Reader in) {
+    String name = readName(in);
+    String site = in.text();
+    Address local = in.skips(LOCAL_FOLLOWS) ? in.address() : null;
+    return new Contact(name, site, in.address(), local);
+  }
+
+  public static String readName(Reader in) {
     try {
-      String name = Names.checkNode(in.text());
-      String site = in.text();
-      Address local = in.skips(LOCAL_FOLLOWS) ? in.address() : null;
-      return new Contact(name, site, in.address(), local);
+      return Names.checkNode(in.text());
     } catch (IllegalArgumentException _) {
       throw new MalformedException("not a node's name");
     }

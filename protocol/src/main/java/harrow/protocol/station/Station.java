@@ -36,6 +36,7 @@ public final class Station {
   private final String label;
   private Contact contact;
   private int joins;
+  private long twinNotedUs = Agenda.LONG_AGO;
 
   public Station(Identity identity, Contact contact, Entropy entropy, Effects effects, long nowUs) {
     this.identity = identity;
@@ -74,6 +75,14 @@ public final class Station {
   /** Whether that address is on one of this machine's own subnets. */
   public boolean isOnLocalNetwork(Address address) {
     return effects.localNetworks().stream().anyMatch(network -> network.contains(address));
+  }
+
+  /** Two devices of that name are running. The operator is told, once a minute at most. */
+  public void noteTwin(String name) {
+    if (nowUs() - twinNotedUs >= 60 * Agenda.SECOND) {
+      twinNotedUs = nowUs();
+      effects.twin(name);
+    }
   }
 
   /** A number that no other join of this run has had. */

@@ -43,6 +43,7 @@ import harrow.protocol.frame.TreeFrame.Proved;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.frame.TreeFrame.Seek;
 import harrow.protocol.frame.TreeFrame.Sighted;
+import harrow.protocol.frame.TreeFrame.Twin;
 import harrow.protocol.keytree.Step;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Contact;
@@ -113,6 +114,7 @@ final class Forgeries {
             new Attach(GROUP),
             new Report(GROUP, view, 1, 0, 1, all, all, new BitSet(), 1, Need.FROZEN),
             new Proved(GROUP, view, List.of(new Proof(view, new byte[24]))),
+            new Twin(GROUP, "ana", 1, 2, 0),
             new Alarm(GROUP, view, all),
             new Submit(view, Priority.NORMAL, forged),
             run,

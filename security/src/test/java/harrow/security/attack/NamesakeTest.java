@@ -124,6 +124,13 @@ class NamesakeTest {
     mesh.sever(replacement, victim);
     Implant hand = new Implant(thief);
     hand.record(sentToThief, _ -> false);
+    // It is let in once the victim has given the replacement up (L1).
+    mesh.await(
+        30 * SECOND,
+        "the thief has the link",
+        () ->
+            victim.status().peers().stream()
+                .anyMatch(peer -> peer.address().equals(thief.address())));
     mesh.runFor(500 * MS);
     return hand;
   }

@@ -161,26 +161,6 @@ class OpenHolesTest {
         .isFalse();
   }
 
-  /** Nobody is hostile: a folder of credentials was copied, and both machines are on. */
-  @Test
-  @OpenBug(id = "B91", failsWith = "seconds in which a bystander had no view")
-  void twoDevicesOfOneNameDoNotStopTheBystanders() {
-    Mesh mesh = new Mesh(7, 20 * MS);
-    List<Host> members = mesh.sites(3, 2, 5 * SECOND);
-    Host bystander = members.getFirst();
-    mesh.start(members.getLast().identity(), bystander.contact().site()).join(GROUP);
-    mesh.runFor(15 * SECOND);
-
-    int troubled = 0;
-    for (int second = 0; second < 20; second++) {
-      bystander.forgetEvents();
-      mesh.runFor(SECOND);
-      troubled += bystander.view(GROUP) != null && bystander.all(Event.class).isEmpty() ? 0 : 1;
-    }
-
-    assertThat(troubled).as("seconds in which a bystander had no view, or lost one").isZero();
-  }
-
   @Test
   @OpenBug(id = "B118", failsWith = "throttled by a device of another group")
   void aDeviceOfAnotherGroupCannotThrottleTheSite() {

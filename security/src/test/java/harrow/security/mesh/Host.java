@@ -36,6 +36,7 @@ public final class Host implements Effects {
   private final Set<String> groups = new HashSet<>();
   private final List<String> unfinishedJoins = new ArrayList<>();
   private final List<String> announced = new ArrayList<>();
+  private final List<String> twins = new ArrayList<>();
   private Address address;
   private Engine engine;
   private Memory disk;
@@ -124,6 +125,11 @@ public final class Host implements Effects {
     return unfinishedJoins;
   }
 
+  /** The names that its log would have said are in use twice. */
+  public List<String> twins() {
+    return twins;
+  }
+
   public long count(Counter counter) {
     return status().counters().get(counter.name().toLowerCase(Locale.ROOT));
   }
@@ -201,6 +207,11 @@ public final class Host implements Effects {
   @Override
   public void unlisted(String group, String device) {
     announced.add(device);
+  }
+
+  @Override
+  public void twin(String name) {
+    twins.add(name);
   }
 
   @Override

@@ -62,8 +62,12 @@ public final class Mesh {
 
   /** Starts a node that is told of all those before it. */
   public Host start(Identity identity, String site, String... signedGroups) {
+    return start(identity, site, List.copyOf(hosts.keySet()), signedGroups);
+  }
+
+  /** Starts a node that is told of those addresses alone. */
+  public Host start(Identity identity, String site, List<Address> seeds, String... signedGroups) {
     Address address = Address.v4(0x0a000001 + hosts.size(), 7400);
-    List<Address> seeds = List.copyOf(hosts.keySet());
     Host host =
         new Host(this, new Engine.Settings(identity, address, site, seeds, List.of(signedGroups)));
     hosts.put(address, host);

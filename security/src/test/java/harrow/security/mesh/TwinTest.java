@@ -1,0 +1,128 @@
+package harrow.security.mesh;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.Identity;
+import harrow.protocol.api.Event;
+import harrow.protocol.station.Promised;
+import harrow.testing.OpenBug;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** L1, V18: two devices of one name are running. */
+class TwinTest {
+  /** Nobody is hostile: a folder of credentials was copied, and both machines are on. */
+  @Test
+  void twoDevicesOfOneNameDoNotStopTheBystanders() {
+    Mesh mesh = new Mesh(7, 20 * MS);
+    List<Host> members = mesh.sites(3, 2, 5 * SECOND);
+    Host bystander = members.getFirst();
+    mesh.start(members.getLast().identity(), bystander.contact().site()).join(GROUP);
+    mesh.runFor(15 * SECOND);
+
+    int troubled = 0;
+    for (int second = 0; second < 20; second++) {
+      bystander.forgetEvents();
+      mesh.runFor(SECOND);
+      troubled += bystander.view(GROUP) != null && bystander.all(Event.class).isEmpty() ? 0 : 1;
+    }
+
+    assertThat(troubled).as("seconds in which a bystander had no view, or lost one").isZero();
+  }
+
+  /** Places are by rank: 0 is the root, 3 the other site's head. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 1, 1, false", "0, 1, 5, true", "0, 4, 4, false", "0, 4, 2, true", "3, 1, 2, false",
+    "3, 1, 5, true", "3, 4, 5, false", "5, 1, 2, false", "5, 1, 2, true", "2, 4, 4, true"
+  })
+  void oneOfThemIsAMemberAndTheOtherWhenItIsGone(
+      int place, int siteOf, int onlyPeer, boolean reissued) {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    List<Host> others = new ArrayList<>(mesh.sites(2, 3, 5 * SECOND));
+    Host first = others.get(place);
+    Identity identity = reissued ? mesh.enrol(first.name(), GROUP) : first.identity();
+    String site = others.get(siteOf).contact().site();
+    Host second = mesh.start(identity, site, List.of(others.get(onlyPeer).address())).join(GROUP);
+    others.remove(first);
+    mesh.runFor(60 * SECOND);
+    boolean firstIsIn = Mesh.shareView(GROUP, with(others, first));
+
+    mesh.awaitAllHeard(2 * SECOND, with(others, firstIsIn ? first : second));
+    mesh.runFor(20 * SECOND);
+    assertThat(others).flatMap(other -> other.all(Event.Rekeying.class)).isEmpty();
+    assertThat(others).flatMap(Host::twins).containsOnly(first.name());
+
+    (firstIsIn ? first : second).freeze(true);
+    mesh.awaitView(30 * SECOND, with(others, firstIsIn ? second : first));
+  }
+
+  @Test
+  void aReplacementTakesTheOldOnesPlace() {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    List<Host> others = new ArrayList<>(mesh.sites(2, 3, 5 * SECOND));
+    Host old = others.removeFirst();
+
+    Host replacement = mesh.start(mesh.enrol(old.name(), GROUP), old.contact().site()).join(GROUP);
+
+    mesh.awaitView(Promised.HEAL_US, with(others, replacement));
+    mesh.runFor(Promised.HEAL_US);
+    assertThat(Mesh.shareView(GROUP, with(others, replacement))).isTrue();
+    assertThat(old.view(GROUP).members()).as("the old one's view").hasSize(1);
+  }
+
+  @Test
+  void aRestartAtAnotherAddressIsNoTwin() {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    List<Host> others = new ArrayList<>(mesh.sites(2, 3, 5 * SECOND));
+    Host run = others.removeLast();
+    for (int restarts = 0; restarts < 4; restarts++) {
+      run.freeze(true);
+      run = mesh.start(run.identity(), run.contact().site()).join(GROUP);
+      mesh.awaitView(Promised.SPLIT_US, with(others, run));
+    }
+
+    assertThat(others).flatMap(Host::twins).isEmpty();
+  }
+
+  /** The directory knows a root by its name, and so takes their two claims for one. */
+  @Test
+  @OpenBug(id = "B91", failsWith = "the others share a key")
+  void bothAreRootsAndTheirMembersHaveNeverMet() {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    Host hub = mesh.start(mesh.enrol("hub", "medics"), "here");
+    List<Host> one = new ArrayList<>();
+    for (String name : List.of("ana", "bo", "cy")) {
+      one.add(mesh.start(mesh.enrol(name, GROUP), "here", List.of()));
+    }
+    one.sort(Comparator.comparingLong(Host::rank));
+    Host twin = mesh.start(one.getFirst().identity(), "here", List.of());
+    List<Host> other = List.of(twin, one.removeLast());
+    for (List<Host> side : List.of(one, other)) {
+      side.getLast().engine().seek(mesh.nowUs(), side.getFirst().address());
+      side.forEach(host -> host.join(GROUP));
+      mesh.awaitView(Promised.HEAL_US, side);
+    }
+
+    one.getLast().engine().seek(mesh.nowUs(), hub.address());
+    other.getLast().engine().seek(mesh.nowUs(), hub.address());
+    mesh.runFor(60 * SECOND);
+
+    assertThat(one.getLast().view(GROUP).keyId().equals(other.getLast().view(GROUP).keyId()))
+        .as("the others share a key")
+        .isTrue();
+  }
+
+  private static List<Host> with(List<Host> others, Host one) {
+    List<Host> all = new ArrayList<>(others);
+    all.add(one);
+    return all;
+  }
+}
