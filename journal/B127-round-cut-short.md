@@ -6,14 +6,16 @@ stood still and so asked for another round.
 **Cause.** The late value replaced the later one on delivery. That one lived on only until its round's resend reached it, and a new round
 discarded it.
 
-**Fix.** A bridge keeps its own `Displaced` values across rounds. When the other bridge's next digest shows that the replacement is over a
-second older, it restores its own with `undoes`. It costs up to 8 MiB more, and one message for each such topic.
+**Fix.** The first fix had the displaced value's own bridge restore it, and failed if either bridge was gone. Now nothing is replaced before
+it is compared. A value names the view in which it was published. If it is delivered in another, it is one of the `LateValues`: it is served,
+but stays out of lineages and rounds until its bridge has sent it again with its age, which that bridge does in every round until it is
+confirmed. The PUBACK waits for that. If the bridge is gone, the others date the value after 10 s by what they know of its clock. One that
+they cannot date beats only the value that its publisher's bridge had served. `Displaced` and B96's undoing are gone.
 
-**Still open.** Only a value's own bridge knows its date for sure. If either bridge is gone when the round is cut short, the late value
-stays. A third bridge has only an upper bound for each date, and so could undo the later value.
+It costs about 100 bytes on each retained publication. One that waits for a view, as does a bridge's first in a group that it has yet to
+join, costs a second message and a round trip before its PUBACK.
 
-**Test.** `ReconciliationTest.norIfTheRoundIsCutShort`, at each step, and the test after it. In both first cases both bridges now retain
-`shut`.
-The test marked B127 in that class shows what is still open.
+**Test.** `ReconciliationTest.norIfTheRoundIsCutShort`, `aValueThatWaitedLosesThoughTheLaterOnesBridgeIsGoneAndTheRoundIsCutShort`, and the
+four tests from `aValueThatWaitedIsComparedByItsAgeThoughItsOwnBridgeIsGoneAtOnce` on.
 
 **Found by.** A tester, who was trying to break B96's fix.

@@ -6,9 +6,14 @@ another side had published 9 s after it.
 **Cause.** A bridge dates a value by what it knows of the publisher's clock, and forgets that at each view, since a frozen machine's clock
 stands still. With no earlier stamp, the date is that of the reading.
 
-**Fix.** None, and none was tried beyond B6's and B80's. The node would have to say when it delivered each message, which changes the client
-protocol.
+**Fix.** A value says how long after the beginning of its round it was published (`Occasion`), and the reader adds that to when it saw the
+round begin. In case the beginning was read late too, a bridge keeps its old readings of the others' clocks until a stamp of its own has come
+back in the new view. The earliest of these dates counts. The cost is in [B127](B127-round-cut-short.md)'s.
 
-**Test.** `ReconciliationTest.aValueThatWasReadLateLosesThoughItBoreItsBridgesFirstStampInTheView`, expected to fail.
+A bridge that reads both the view and the value late, and has never had a stamp of that publisher, still has only the time of reading. That
+counts only if no bridge that read it in time takes part in the comparison first.
+
+**Test.** `ReconciliationTest.aValueThatWasReadLateLosesThoughItBoreItsBridgesFirstStampInTheView`, `…FirstStampOfAll`, and the two tests
+after that.
 
 **Found by.** Review.

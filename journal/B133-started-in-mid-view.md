@@ -5,8 +5,9 @@
 **Cause.** Only a bridge that has been in the group before asks for a round. A new one cannot tell whether anything is retained there, and
 an ask shows in every `harrow sub` and `chat`.
 
-**Fix.** None, and none was tried.
+**Fix.** Every bridge that comes into the middle of a view asks. It costs a round of digests, and one line in `harrow sub` and `chat`, each
+time that a bridge starts beside a node that is already in the group.
 
-**Test.** `ReconciliationTest.aBridgeThatStartsInTheMiddleOfAViewLearnsTheValues`, expected to fail.
+**Test.** `ReconciliationTest.aBridgeThatStartsInTheMiddleOfAViewLearnsTheValues`.
 
 **Found by.** Review.

@@ -8,6 +8,7 @@ out in the merged view, and both bridges retained it.
 **Fix.** Only the publishing bridge knows the true age, so it alone decides: when a value that was dated in this round is over a second
 younger than its own, it sends that value with `undoes`, and every bridge restores it. Subscribers hear the late value and then the right
 one. It costs one more field, and one message for each such topic. If the view ends before that message is delivered, the late value stays.
+[B127](B127-round-cut-short.md)'s fix has since replaced this one.
 
 **Test.** `ReconciliationTest.aValueThatWaitedAtItsNodeDoesNotBeatALaterOne`, at each step of the round, and the three tests after it. In the first case
 both bridges now retain `shut`, four times of four.

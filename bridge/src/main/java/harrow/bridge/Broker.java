@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import harrow.bridge.Retained.Value;
 import harrow.client.Event;
 import harrow.client.Repeats;
 import io.netty.handler.codec.mqtt.MqttProperties;
@@ -15,7 +14,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -26,29 +24,23 @@ final class Broker {
   /** Overflow drops the oldest. */
   private static final int MOST_UNSENT_WILLS = 1024;
 
-  /** In place of a round, marks a retained value that could not go out. */
-  private static final String KEPT = "kept";
-
   private final Consumer<String> log;
   private final Groups groups;
   private final Clocks clocks;
-  private final Map<String, Reconciliation> reconciliations = new HashMap<>();
   private final Map<String, Session> sessions = new HashMap<>();
   private final Map<String, Outbox> outboxes = new HashMap<>();
   private final SequencedMap<String, Publication> unsentWills = new LinkedHashMap<>();
   private final Set<String> used = new HashSet<>();
-  private final Retained retained = new Retained();
-  private final Displaced displaced;
+  private final Values values;
   private final Turns turns = new Turns();
   private final Repeats repeats = new Repeats();
-  private boolean stopping;
 
   /** The clock counts milliseconds from any start, and neither stops nor runs backwards. */
   Broker(Consumer<String> log, Groups groups, LongSupplier clock) {
     this.log = log;
     this.groups = new OrderedJoins(groups);
     this.clocks = new Clocks(clock);
-    this.displaced = new Displaced(clocks, retained);
+    this.values = new Values(clocks, groups, this::offer);
   }
 
   void attach(String clientId, Session session) {
@@ -71,7 +63,7 @@ final class Broker {
 
   Outbox outbox(String clientId) {
     return outboxes.computeIfAbsent(
-        clientId, _ -> new Outbox(groups, turns, () -> dropIdleOutbox(clientId)));
+        clientId, _ -> new Outbox(groups, turns, values, () -> dropIdleOutbox(clientId)));
   }
 
   private void dropIdleOutbox(String clientId) {
@@ -82,20 +74,15 @@ final class Broker {
 
   /** A kept will must not outlast its successor, so that is kept too if it cannot go out. */
   void publish(String clientId, Publication publication, Consumer<Outbox.Verdict> whenDone) {
-    // Stamped on arrival, so that no later value is undone by one that was kept waiting.
-    Stamp stamp = clocks.stamp();
+    Envelope.Stamped stamped = values.stamp(publication);
     outbox(clientId)
         .add(
-            publication,
-            stamp,
+            stamped,
             verdict -> {
               if (verdict.code() == PubAck.UNSPECIFIED_ERROR
                   && publication.retain()
-                  && retained
-                      .on(publication.topic())
-                      .filter(v -> v.round().equals(KEPT))
-                      .isPresent()) {
-                keepRetained(publication, stamp);
+                  && values.isUnsent(publication.topic())) {
+                keepRetained(publication, stamped.stamp());
               }
               whenDone.accept(verdict);
             });
@@ -103,17 +90,16 @@ final class Broker {
 
   /** A will has no client left to send it again, so the bridge keeps one that could not go out. */
   void publishWill(String clientId, Publication will) {
-    Stamp stamp = clocks.stamp();
+    Envelope.Stamped stamped = values.stamp(will);
     outbox(clientId)
         .add(
-            will,
-            stamp,
+            stamped,
             verdict -> {
               if (verdict.code() != PubAck.SUCCESS) {
                 log(clientId + "'s will could not go to " + will.topic() + ": " + verdict.reason());
               }
               if (verdict.code() == PubAck.UNSPECIFIED_ERROR) {
-                keepWill(clientId, will, stamp);
+                keepWill(clientId, will, stamped.stamp());
               }
             });
   }
@@ -129,11 +115,9 @@ final class Broker {
     }
   }
 
-  /** It competes by its age, since its client may publish at another bridge meanwhile. */
   private void keepRetained(Publication publication, Stamp stamp) {
-    route(Envelope.asCarried(publication), stamp, stamp.count() / 1000, KEPT);
     used.add(publication.group());
-    Optional.ofNullable(reconciliations.get(publication.group())).ifPresent(Reconciliation::ask);
+    values.keepUnsent(Envelope.asCarried(publication), stamp);
   }
 
   private void sendUnsentWills() {
@@ -144,15 +128,13 @@ final class Broker {
 
   /** Drops every client, which publishes its will, and returns whether all has gone out. */
   boolean stop() {
-    stopping = true;
     List.copyOf(sessions.values())
         .forEach(session -> session.end(Disconnect.SERVER_SHUTTING_DOWN, "the bridge is stopping"));
-    return outboxes.isEmpty()
-        && reconciliations.values().stream().noneMatch(Reconciliation::isUndoing);
+    return values.stop() && outboxes.isEmpty();
   }
 
   List<Publication> retained(String filter) {
-    return retained.matching(filter, clocks.nowMs());
+    return values.matching(filter);
   }
 
   void log(String line) {
@@ -162,19 +144,20 @@ final class Broker {
   /** Must be called before each event, and at least every {@link Clocks#TICK_MS}. */
   void tick() {
     clocks.tick();
-    reconciliations.values().forEach(Reconciliation::tick);
+    values.tick();
   }
 
   void on(Event event) {
     switch (event) {
       case Event.Message message -> repeats.admit(message).ifPresent(this::deliver);
       case Event.View view -> {
-        reconcile(view);
+        used.add(view.group());
+        values.onView(view);
         sendUnsentWills();
         publishView(view.group(), describe(view).getBytes(UTF_8));
       }
       case Event.Left left -> {
-        stopReconciling(left.group());
+        values.onLeft(left.group());
         // Dropping the subscribers is how MQTT can tell them of a gap.
         log("out of " + left.group() + ": " + left.reason());
         publishView(left.group(), new byte[0]);
@@ -204,75 +187,13 @@ final class Broker {
                 refusal -> refusal.ifPresent(why -> log("not back in " + group + ": " + why)));
   }
 
-  private void stopReconciling(String group) {
-    Optional.ofNullable(reconciliations.remove(group)).ifPresent(Reconciliation::end);
-  }
-
-  private void reconcile(Event.View view) {
-    stopReconciling(view.group());
-    clocks.forgetOffsets();
-    Reconciliation first = Reconciliation.in(view, clocks, retained, groups);
-    reconciliations.put(view.group(), first);
-    if (!used.add(view.group()) && view.nextSeq() > 1) {
-      // What it missed may have replaced its values, and the others may lack some of them.
-      first.ask();
-    }
-  }
-
   private void deliver(Event.Message message) {
-    Optional<Reconciliation> current = Optional.ofNullable(reconciliations.get(message.group()));
-    String round = current.map(Reconciliation::round).orElse("");
-    reconciliations.values().forEach(Reconciliation::retry);
-    switch (Envelope.unwrap(message.group(), message.payload())) {
-      case Publication publication when !publication.retain() -> offer(publication);
-      case Publication publication ->
-          route(publication, new Stamp(message.view(), message.seq()), clocks.nowMs(), round);
-      case Envelope.Stamped(Publication publication, Stamp stamp) ->
-          route(publication, stamp, clocks.dateMs(stamp), round);
-      case Envelope.Ask ask ->
-          current.ifPresent(
-              last -> reconciliations.put(message.group(), last.onAsk(ask, message.seq())));
-      case Envelope.Digest digest ->
-          current.ifPresent(each -> {
-            each.onDigest(digest);
-            displaced.onReading(message.group(), digest.stamp(), each);
-          });
-      case Envelope.Undo undo -> current.flatMap(each -> each.onUndo(undo)).ifPresent(this::offer);
-      case Envelope.Again again ->
-          current.flatMap(each -> each.onAgain(again)).ifPresent(this::offer);
-    }
+    values.onMessage(message, Envelope.unwrap(message.group(), message.payload()));
   }
 
   private void publishView(String group, byte[] body) {
-    route(
-        new Publication(Topics.VIEWS + group, body, 1, true, MqttProperties.NO_PROPERTIES, ""),
-        clocks.stamp(),
-        clocks.nowMs(),
-        "");
-  }
-
-  private void route(Publication publication, Stamp stamp, long sinceMs, String round) {
-    offer(publication);
-    if (!publication.retain()) {
-      return;
-    }
-    Value value = new Value(publication, new Lineage(stamp, List.of()), sinceMs, round);
-    Optional<Value> held = retained.on(publication.topic());
-    if (held.isPresent() && held.get().hasReplaced(value)) {
-      // A resend came after its successor. Subscribers may lack it, but must not be left with it.
-      held.get().servedAt(clocks.nowMs()).ifPresent(this::offer);
-    } else {
-      retained.keep(held.map(value::replacing).orElse(value));
-      Reconciliation current = reconciliations.get(publication.group());
-      if (current != null && held.isPresent()) {
-        displaced.onReplaced(value, held.get(), current);
-        if (stopping) {
-          current.giveWay(value, held.get());
-        } else {
-          current.onReplaced(value, held.get());
-        }
-      }
-    }
+    values.keepLocal(
+        new Publication(Topics.VIEWS + group, body, 1, true, MqttProperties.NO_PROPERTIES, ""));
   }
 
   private void offer(Publication publication) {

@@ -1,14 +1,18 @@
 package harrow.bridge;
 
 import java.util.LinkedHashMap;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * This bridge's clock, and how other bridges' clocks stand to it. As in NTP, the message that came
  * fastest gives the offset, so one that waited at a paused node is still dated by its publication.
+ * The beginning of a round, which all see at about the same time, gives another.
  */
 final class Clocks {
   static final long TICK_MS = 250;
@@ -19,14 +23,33 @@ final class Clocks {
   /** Overflow forgets the bridge that has been silent longest. */
   private static final int MOST_BRIDGES = 1024;
 
+  /** Overflow forgets the oldest. */
+  private static final int MOST_ROUNDS = 1024;
+
   /** Two crystals drift apart by less than one part in this many. */
   private static final int DRIFT = 5000;
 
-  private record Reading(long theirsMs, long oursMs) {}
+  private record Reading(long theirsMs, long oursMs) {
+    /** Returns the latest that another of their stamps can have been made. */
+    long dateMs(long stampedMs) {
+      long elapsedMs = stampedMs - theirsMs;
+      return oursMs + elapsedMs + Math.abs(elapsedMs) / DRIFT;
+    }
+
+    boolean isTighterThan(Reading other) {
+      return dateMs(other.theirsMs) < other.oursMs;
+    }
+  }
 
   private final String self = Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
   private final LongSupplier clock;
   private final SequencedMap<String, Reading> readings = new LinkedHashMap<>();
+  private final SequencedMap<String, Long> roundsBeganMs = new LinkedHashMap<>();
+
+  /** The readings from before the last view, until it is clear that the view was read in time. */
+  private final SequencedMap<String, Reading> earlier = new LinkedHashMap<>();
+
+  private long viewMs;
   private long lastUs = Long.MIN_VALUE;
   private long tickedMs;
 
@@ -66,43 +89,65 @@ final class Clocks {
     return new Stamp(self, lastUs);
   }
 
-  /** Covers this bridge's stamps that are surely from before that moment. */
-  Stamp stampBefore(long atMs) {
-    return new Stamp(self, (atMs - PRECISION_MS) * 1000);
+  void onRound(String round) {
+    roundsBeganMs.put(round, nowMs());
+    trim(roundsBeganMs, MOST_ROUNDS);
   }
 
-  /** Returns when a stamp that has just been delivered was made, on this bridge's clock. */
-  long dateMs(Stamp stamp) {
+  /**
+   * A frozen virtual machine's clock stands still, and such a freeze is followed by a view. But so
+   * is a pause of this bridge or its node, and then the old readings are the only good ones.
+   */
+  void onView() {
+    viewMs = nowMs();
+    readings.forEach((author, reading) ->
+        earlier.merge(author, reading, (old, last) -> old.isTighterThan(last) ? old : last));
+    trim(earlier, MOST_BRIDGES);
+    readings.clear();
+  }
+
+  /** Learns from a stamp that has just been delivered. */
+  void read(Stamp stamp) {
     long theirsMs = stamp.count() / 1000;
-    long oursMs = latestMs(stamp);
-    readings.remove(stamp.author());
-    if (stamp.author().equals(self)) {
-      if (wokeMs.isPresent() && theirsMs >= wokeMs.getAsLong()) {
-        wokeMs = OptionalLong.empty();
+    if (!stamp.author().equals(self)) {
+      Reading last = readings.remove(stamp.author());
+      long oursMs = last == null ? nowMs() : Math.min(nowMs(), last.dateMs(theirsMs));
+      readings.put(stamp.author(), new Reading(theirsMs, oursMs));
+      trim(readings, MOST_BRIDGES);
+    } else if (theirsMs >= wokeMs.orElse(Long.MIN_VALUE)) {
+      // Its own stamp has come back, so the bridge has caught up and its view is alive.
+      if (theirsMs >= viewMs) {
+        earlier.clear();
       }
-      return Math.min(oursMs, theirsMs);
+      wokeMs = OptionalLong.empty();
     }
-    readings.put(stamp.author(), new Reading(theirsMs, oursMs));
-    if (readings.size() > MOST_BRIDGES) {
-      readings.pollFirstEntry();
-    }
-    return oursMs;
   }
 
-  /** Returns the latest that another bridge's stamp can have been made, by what is known now. */
-  long latestMs(Stamp stamp) {
-    Reading last = readings.get(stamp.author());
-    if (last == null) {
-      return nowMs();
+  /**
+   * Reads a value's stamp, and returns when that was made, on this bridge's clock. It is empty if
+   * nothing is known but that it was no later than now.
+   */
+  OptionalLong dateMs(Stamp stamp, Optional<Occasion> occasion) {
+    long theirsMs = stamp.count() / 1000;
+    LongStream.Builder bounds = LongStream.builder();
+    if (stamp.author().equals(self)) {
+      bounds.add(theirsMs);
+    } else {
+      Stream.of(readings, earlier)
+          .flatMap(each -> Stream.ofNullable(each.get(stamp.author())))
+          .forEach(reading -> bounds.add(reading.dateMs(theirsMs)));
+      occasion
+          .flatMap(
+              o -> Optional.ofNullable(roundsBeganMs.get(o.roundId())).map(ms -> ms + o.afterMs()))
+          .ifPresent(bounds::add);
     }
-    long elapsedMs = stamp.count() / 1000 - last.theirsMs();
-    return Math.min(nowMs(), last.oursMs() + elapsedMs + Math.abs(elapsedMs) / DRIFT);
+    read(stamp);
+    return bounds.build().map(boundMs -> Math.min(boundMs, nowMs())).min();
   }
 
-  /** A frozen virtual machine's clock stands still. Such a freeze is followed by a view. */
-  void forgetOffsets() {
-    if (!mayBeBehind()) {
-      readings.clear();
+  private static void trim(SequencedMap<String, ?> map, int most) {
+    while (map.size() > most) {
+      map.pollFirstEntry();
     }
   }
 }

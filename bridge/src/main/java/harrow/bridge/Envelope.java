@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * How a publication travels in a group. One to the group's own topic goes bare, so that MQTT
@@ -40,14 +41,15 @@ final class Envelope {
   /** Centuries, and far from overflowing. */
   private static final long MOST_AGE_MS = 1L << 44;
 
-  /** What {@link Again} may add to a retained publication's envelope. */
+  /** What {@link Stamped} or {@link Again} may add to a retained publication's envelope. */
   static final int AGAIN_BYTES = 192 + 56 * Lineage.MOST_AUTHORS;
 
   /** What a message of the group means to a bridge. */
   sealed interface Content permits Publication, Stamped, Ask, Digest, Again, Undo {}
 
   /** A retained publication from a bridge. A second copy bears the same stamp. */
-  record Stamped(Publication publication, Stamp stamp) implements Content {}
+  record Stamped(Publication publication, Stamp stamp, Optional<Occasion> occasion)
+      implements Content {}
 
   /** Begins a new round of {@link Reconciliation}, whose number is this message's. */
   record Ask(Stamp stamp) implements Content {}
@@ -87,7 +89,15 @@ final class Envelope {
 
   static Payload wrap(Stamped stamped) {
     ObjectNode json = describe(stamped.publication());
-    return new Payload.Text(json.put("stamp", stamped.stamp().toString()).toString());
+    json.put("stamp", stamped.stamp().toString());
+    stamped
+        .occasion()
+        .ifPresent(occasion -> {
+          json.put("view", occasion.view()).put("round", occasion.round());
+          json.put("after_ms", occasion.afterMs());
+          occasion.replaced().forEach(s -> json.withArrayProperty("replaced").add(s.toString()));
+        });
+    return new Payload.Text(json.toString());
   }
 
   static Payload wrap(Again again) {
@@ -174,8 +184,13 @@ final class Envelope {
       if (!Publication.areSound(publication.properties())) {
         return bare;
       }
+      List<Stamp> replaced =
+          json.path("replaced")
+              .valueStream()
+              .limit(Lineage.MOST_AUTHORS)
+              .map(Envelope::stamp)
+              .toList();
       if (json.has("again")) {
-        List<Stamp> replaced = json.path("replaced").valueStream().map(Envelope::stamp).toList();
         // What an undoing restores may have been published after the round began.
         long leastAgeMs = json.has("undoes") ? -MOST_AGE_MS : 0;
         Again again =
@@ -186,7 +201,13 @@ final class Envelope {
                 Math.clamp(json.path("age_ms").asLong(), leastAgeMs, MOST_AGE_MS));
         return json.has("undoes") ? new Undo(stamp(json.get("undoes")), again) : again;
       }
-      return json.has("stamp") ? new Stamped(publication, stamp(json.get("stamp"))) : publication;
+      long afterMs = Math.clamp(json.path("after_ms").asLong(), 0, MOST_AGE_MS);
+      Optional<Occasion> occasion =
+          Optional.ofNullable(json.get("view"))
+              .map(view -> new Occasion(view.asText(), round, afterMs, replaced));
+      return json.has("stamp")
+          ? new Stamped(publication, stamp(json.get("stamp")), occasion)
+          : publication;
     } catch (IOException | IllegalArgumentException unsound) {
       return bare;
     }

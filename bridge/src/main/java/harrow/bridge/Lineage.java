@@ -21,7 +21,7 @@ record Lineage(Stamp stamp, List<Stamp> replaced) {
     return covers(other.stamp) && !other.covers(stamp);
   }
 
-  private boolean covers(Stamp other) {
+  boolean covers(Stamp other) {
     return stamp.covers(other) || replaced.stream().anyMatch(each -> each.covers(other));
   }
 

@@ -29,6 +29,7 @@ final class Outbox {
   record Verdict(PubAck code, String reason) {}
 
   private static final class Entry {
+    final Envelope.Stamped stamped;
     final Publication publication;
     final Stamp stamp;
     final CompletableFuture<Optional<String>> joined;
@@ -36,12 +37,12 @@ final class Outbox {
     @Nullable Verdict verdict;
 
     Entry(
-        Publication publication,
-        Stamp stamp,
+        Envelope.Stamped stamped,
         CompletableFuture<Optional<String>> joined,
         Consumer<Verdict> whenDone) {
-      this.publication = publication;
-      this.stamp = stamp;
+      this.stamped = stamped;
+      this.publication = stamped.publication();
+      this.stamp = stamped.stamp();
       this.joined = joined;
       this.whenDone = whenDone;
     }
@@ -49,15 +50,17 @@ final class Outbox {
 
   private final Groups groups;
   private final Turns turns;
+  private final Values values;
   private final Runnable whenEmpty;
   private final Queue<Entry> waiting = new ArrayDeque<>();
   private final Queue<Entry> inFlight = new ArrayDeque<>();
   private final Set<String> busyTopics = new HashSet<>();
   private Consumer<Boolean> hasRoom = _ -> {};
 
-  Outbox(Groups groups, Turns turns, Runnable whenEmpty) {
+  Outbox(Groups groups, Turns turns, Values values, Runnable whenEmpty) {
     this.groups = groups;
     this.turns = turns;
+    this.values = values;
     this.whenEmpty = whenEmpty;
   }
 
@@ -72,15 +75,16 @@ final class Outbox {
   }
 
   /** Verdicts are given in the order of the calls, as PUBACKs must be (MQTT-4.6.0-2). */
-  void add(Publication publication, Stamp stamp, Consumer<Verdict> whenDone) {
+  void add(Envelope.Stamped stamped, Consumer<Verdict> whenDone) {
+    Publication publication = stamped.publication();
     String group = publication.group();
     CompletableFuture<Optional<String>> joined =
         group.startsWith("$")
             ? CompletableFuture.completedFuture(Optional.of("topics under $ are read-only"))
             : groups.join(group);
-    waiting.add(new Entry(publication, stamp, joined, whenDone));
+    waiting.add(new Entry(stamped, joined, whenDone));
     if (publication.retain()) {
-      turns.await(publication.topic(), stamp, this::advance);
+      turns.await(publication.topic(), stamped.stamp(), this::advance);
     }
     var _ = joined.thenRun(this::advance);
     hasRoom.accept(waiting.size() < MOST_QUEUED);
@@ -118,10 +122,7 @@ final class Outbox {
 
   private void start(Entry entry) {
     Optional<String> refusal = entry.joined.join();
-    Payload payload =
-        entry.publication.retain()
-            ? Envelope.wrap(new Envelope.Stamped(entry.publication, entry.stamp))
-            : Envelope.wrap(entry.publication);
+    Payload payload = Envelope.wrap(entry.publication);
     int room = Payload.MAX_BYTES - (entry.publication.retain() ? Envelope.AGAIN_BYTES : 0);
     if (refusal.isPresent()) {
       boolean passing = Groups.PASSING.contains(refusal.get());
@@ -134,7 +135,8 @@ final class Outbox {
       if (atLeastOnce) {
         busyTopics.add(entry.publication.topic());
       }
-      send(entry, Send.of(entry.publication.group(), payload), atLeastOnce ? RESENDS : 0);
+      Payload sent = entry.publication.retain() ? Envelope.wrap(entry.stamped) : payload;
+      send(entry, Send.of(entry.publication.group(), sent), atLeastOnce ? RESENDS : 0);
     }
   }
 
@@ -142,6 +144,7 @@ final class Outbox {
     var _ =
         groups
             .send(send)
+            .thenCompose(outcome -> values.outcome(entry.stamp, outcome))
             .thenAccept(outcome -> {
               if (outcome instanceof Outcome.Unknown && resends > 0) {
                 send(entry, send, resends - 1);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -26,9 +27,8 @@ import java.util.stream.Collectors;
  * announce each digest sends its values again, with their lineages and their ages at that moment.
  * On each topic a value beats those that it replaced, and of the rest the youngest wins. All see
  * the same ages in the same order, so they agree whatever their clocks say. What is published in
- * the round itself is taken for younger than any. Only its own bridge can know better, if it was
- * kept waiting since before the round, and that bridge then undoes it. So does the bridge whose
- * value it has {@link Displaced}, once it can tell.
+ * the round itself is taken for younger than any. The {@link LateValues} from before the view are
+ * sent again by their own bridges.
  */
 final class Reconciliation {
   private static final long FIRST = 0;
@@ -54,7 +54,7 @@ final class Reconciliation {
   /** For those topics, the winner among what every bridge has heard. */
   private final Map<String, Value> rivals = new HashMap<>();
 
-  /** At most the digest, one value, and an undoing for each topic. */
+  /** At most the digest, one value of the set, each late one, and an undoing for each topic. */
   private final List<Runnable> retries = new ArrayList<>();
 
   private long progressMs;
@@ -74,6 +74,9 @@ final class Reconciliation {
     this.beganMs = clocks.nowMs();
     this.retained = retained;
     this.groups = groups;
+    if (this.round != MISSED) {
+      clocks.onRound(round());
+    }
     brought = retained.of(view.group());
     brought.forEach(value -> unheard.put(value.publication().topic(), value));
     String ids =
@@ -86,8 +89,10 @@ final class Reconciliation {
     boolean whole = view.nextSeq() == 1;
     Reconciliation first =
         new Reconciliation(view, whole ? FIRST : MISSED, clocks, retained, groups);
-    // A group in which nothing is retained never sees any of this.
-    if (whole && !first.brought.isEmpty() && view.members().size() > 1) {
+    if (!whole) {
+      // What it missed may have replaced its values, and the others may lack some of them.
+      first.ask();
+    } else if (!first.brought.isEmpty() && view.members().size() > 1) {
       first.open();
     }
     return first;
@@ -113,7 +118,7 @@ final class Reconciliation {
   Reconciliation onAsk(Envelope.Ask ask, long seq) {
     end();
     // Its own ask shows a bridge that it has caught up.
-    var _ = clocks.dateMs(ask.stamp());
+    clocks.read(ask.stamp());
     Reconciliation next = new Reconciliation(view, seq, clocks, retained, groups);
     if (!next.brought.isEmpty()) {
       next.open();
@@ -125,6 +130,32 @@ final class Reconciliation {
     return view.view() + "/" + round;
   }
 
+  Occasion occasion(List<Stamp> replaced) {
+    return new Occasion(view.view(), round, clocks.nowMs() - beganMs, replaced);
+  }
+
+  /** A second bridge at the same node would have asked for a round. */
+  boolean isAlone() {
+    return view.members().size() == 1 && round == FIRST;
+  }
+
+  /** Sends one value with its age, ahead of any whole set, and says if this side has got it. */
+  void tell(Value value, Runnable confirmed) {
+    if (round == MISSED) {
+      ask();
+      return;
+    }
+    Send send = Send.of(view.group(), Envelope.wrap(againOf(value)));
+    send(
+        send,
+        outcome -> {
+          // One that came after the end of the round was ignored.
+          if (outcome instanceof Outcome.Confirmed && !ended) {
+            confirmed.run();
+          }
+        });
+  }
+
   private void announce() {
     announced = true;
     send(Envelope.wrap(view.group(), new Envelope.Digest(round, digest, clocks.stamp())), () -> {});
@@ -132,7 +163,7 @@ final class Reconciliation {
 
   void onDigest(Envelope.Digest heard) {
     // Its stamp shows how that bridge's clock stands, before it has published anything.
-    var _ = clocks.dateMs(heard.stamp());
+    clocks.read(heard.stamp());
     if (round == MISSED) {
       ask();
     }
@@ -177,10 +208,12 @@ final class Reconciliation {
     }
   }
 
-  /** Returns the publication that has replaced this bridge's value, if one has. */
-  Optional<Publication> onAgain(Envelope.Again again) {
+  void onAgain(Envelope.Again again) {
+    if (round == MISSED) {
+      ask();
+    }
     if (again.round() != round) {
-      return Optional.empty();
+      return;
     }
     String topic = again.publication().topic();
     Value heard = valueOf(again);
@@ -190,43 +223,24 @@ final class Reconciliation {
     if (unheard.size() < owed) {
       progressMs = clocks.nowMs();
     }
-    retained.keep(next);
-    boolean isNews =
-        held.isPresent() ? !held.get().isCopyOf(next) : next.publication().body().length > 0;
-    return isNews ? next.servedAt(beganMs) : Optional.empty();
-  }
-
-  /** A value that was just delivered has taken the place of another. */
-  void onReplaced(Value fresh, Value old) {
-    if (old.round().equals(datedHere())) {
-      undoIfOlder(fresh, old);
-    }
-  }
-
-  private void undoIfOlder(Value fresh, Value heard) {
-    Stamp before = clocks.stampBefore(heard.sinceMs());
-    if (before.covers(fresh.lineage().stamp())
-        && !heard.isCopyOf(fresh)
-        && !fresh.hasReplaced(heard)) {
-      undo(before, heard);
-    }
+    // A late value may have been kept here since the round began.
+    retained.keep(held.filter(each -> !next.knows(each)).map(next::against).orElse(next));
   }
 
   /**
-   * The same, at a bridge that is stopping. Its clients move to other bridges at once, and what
-   * they publish there must outlast the wills and the backlog that they left here.
+   * A stopping bridge's value has taken the place of another. Its clients move to other bridges at
+   * once, and what they publish there must outlast the wills and the backlog that they left here.
    */
   void giveWay(Value fresh, Value old) {
     Stamp before = new Stamp(clocks.self(), old.sinceMs() * 1000 - 1);
-    if (!old.round().equals(round())) {
-      onReplaced(fresh, old);
-    } else if (before.covers(fresh.lineage().stamp())
+    if (old.round().equals(round())
+        && before.covers(fresh.lineage().stamp())
         && !old.lineage().stamp().author().equals(clocks.self())) {
       undo(before, old);
     }
   }
 
-  void undo(Stamp upTo, Value by) {
+  private void undo(Stamp upTo, Value by) {
     Payload payload = Envelope.wrap(new Envelope.Undo(upTo, againOf(by)));
     if (round != MISSED && payload.bytes().length <= Payload.MAX_BYTES) {
       undoing++;
@@ -238,12 +252,11 @@ final class Reconciliation {
     return undoing > 0;
   }
 
-  /** Returns the publication that has been restored, if one has. */
-  Optional<Publication> onUndo(Envelope.Undo undo) {
+  void onUndo(Envelope.Undo undo) {
     String topic = undo.by().publication().topic();
     Optional<Value> held = retained.on(topic).filter(v -> undo.upTo().covers(v.lineage().stamp()));
     if (undo.by().round() != round || held.isEmpty()) {
-      return Optional.empty();
+      return;
     }
     unheard.remove(topic);
     rivals.remove(topic);
@@ -252,7 +265,6 @@ final class Reconciliation {
     Lineage lineage =
         by.lineage().replacing(new Lineage(undo.upTo(), held.get().lineage().replaced()));
     retained.keep(new Value(by.publication(), lineage, by.sinceMs(), by.round()));
-    return by.servedAt(Math.max(beganMs, by.sinceMs()));
   }
 
   private Envelope.Again againOf(Value value) {
@@ -262,41 +274,27 @@ final class Reconciliation {
 
   private Value valueOf(Envelope.Again again) {
     long sinceMs = Math.min(clocks.nowMs(), beganMs - again.ageMs());
-    return new Value(again.publication(), again.lineage(), sinceMs, datedHere());
-  }
-
-  /** Marks a value whose age was told in this round. */
-  private String datedHere() {
-    return round() + " again";
+    return new Value(again.publication(), again.lineage(), sinceMs, "");
   }
 
   private Value choose(String topic, Optional<Value> held, Value heard) {
     if (held.isPresent() && held.get().round().equals(round())) {
       unheard.remove(topic);
       Value fresh = held.get();
-      undoIfOlder(fresh, heard);
       return heard.hasReplaced(fresh) ? heard.replacing(fresh) : fresh.replacing(heard);
     }
     Value own = unheard.get(topic);
     if (own == null) {
-      return held.map(first -> winner(first, heard)).orElse(heard);
+      return held.map(first -> first.against(heard)).orElse(heard);
     }
-    Value agreed = rivals.merge(topic, heard, Reconciliation::winner);
+    Value agreed = rivals.merge(topic, heard, Value::against);
     if (own.lineage().summary().equals(heard.lineage().summary())) {
       unheard.remove(topic);
       rivals.remove(topic);
       return agreed;
     }
     // Only this bridge's clock has told its own value's age, so this choice is provisional.
-    return winner(own, agreed);
-  }
-
-  /** A tie goes to the one that was delivered first. */
-  private static Value winner(Value first, Value second) {
-    boolean overtakes =
-        second.hasReplaced(first)
-            || (!first.hasReplaced(second) && second.sinceMs() > first.sinceMs());
-    return overtakes ? second.replacing(first) : first.replacing(second);
+    return own.against(agreed);
   }
 
   void end() {
@@ -311,15 +309,18 @@ final class Reconciliation {
   }
 
   private void send(Payload payload, Runnable next) {
-    Send send = Send.of(view.group(), payload).withPriority(Priority.BULK).onlyInView(view.view());
+    send(Send.of(view.group(), payload).withPriority(Priority.BULK), _ -> next.run());
+  }
+
+  private void send(Send send, Consumer<Outcome> next) {
     var _ =
         groups
-            .send(send)
+            .send(send.onlyInView(view.view()))
             .thenAccept(outcome -> {
               if (outcome instanceof Outcome.Refused) {
-                retries.add(() -> send(payload, next));
+                retries.add(() -> send(send, next));
               } else {
-                next.run();
+                next.accept(outcome);
               }
             });
   }

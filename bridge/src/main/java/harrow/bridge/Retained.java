@@ -20,6 +20,26 @@ final class Retained {
    * @param round the {@link Reconciliation} in which it was delivered or dated here, if any
    */
   record Value(Publication publication, Lineage lineage, long sinceMs, String round) {
+    String topic() {
+      return publication.topic();
+    }
+
+    /** Whether it is the other, or has won against it. */
+    boolean knows(Value other) {
+      return lineage.covers(other.lineage.stamp());
+    }
+
+    Value dated(long atMs) {
+      return new Value(publication, lineage, atMs, round);
+    }
+
+    /** Returns the winner, which has replaced the other. A tie goes to this one. */
+    Value against(Value other) {
+      boolean overtakes =
+          other.hasReplaced(this) || (!hasReplaced(other) && other.sinceMs > sinceMs);
+      return overtakes ? other.replacing(this) : replacing(other);
+    }
+
     boolean hasReplaced(Value other) {
       return lineage.hasReplaced(other.lineage);
     }
@@ -46,7 +66,7 @@ final class Retained {
       return Optional.of(publication);
     }
 
-    private long bytes() {
+    long bytes() {
       return (long) ENTRY_BYTES + lineage.summary().length() + publication.packetBytes(1);
     }
   }
@@ -76,11 +96,9 @@ final class Retained {
     return byTopic.values().stream().filter(v -> v.publication().group().equals(group)).toList();
   }
 
-  List<Publication> matching(String filter, long nowMs) {
+  List<Value> matching(String filter) {
     return byTopic.values().stream()
-        .filter(value -> value.publication().body().length > 0)
-        .filter(value -> Topics.matches(filter, value.publication().topic()))
-        .flatMap(value -> value.servedAt(nowMs).stream())
+        .filter(value -> Topics.matches(filter, value.topic()))
         .toList();
   }
 

@@ -9,6 +9,8 @@ import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Send;
 import harrow.testing.OpenBug;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayDeque;
@@ -406,7 +408,6 @@ class ReconciliationTest {
   }
 
   @Test
-  @OpenBug(id = "B127", failsWith = "the later value is served")
   void aValueThatWaitedLosesThoughTheLaterOnesBridgeIsGoneAndTheRoundIsCutShort() {
     Payload held = ana.publishes("open");
     nowMs += 8000;
@@ -420,7 +421,6 @@ class ReconciliationTest {
   }
 
   @Test
-  @OpenBug(id = "B131", failsWith = "the later value is served")
   void aValueThatWasReadLateLosesThoughItBoreItsBridgesFirstStampInTheView() {
     view(ana, ben);
     sent.clear();
@@ -451,12 +451,137 @@ class ReconciliationTest {
   }
 
   @Test
-  @OpenBug(id = "B133", failsWith = "the value is served")
   void aBridgeThatStartsInTheMiddleOfAViewLearnsTheValues() {
     Peer dev = new Peer("dev", 0);
     comeLate(dev, ana);
     deliverAll(ana, ben, dev);
     assertThat(dev.serves("4.2")).as("the value is served").isTrue();
+  }
+
+  /** Nothing was retained before, so Ben has never seen a stamp of Dev's. */
+  @Test
+  void aValueThatWasReadLateLosesThoughItBoreItsBridgesFirstStampOfAll() {
+    Peer dev = new Peer("dev", 12_345);
+    view(dev, ben);
+    sent.clear();
+    Event.Message open = deliver(dev.publishes("open"), dev);
+    nowMs += 8000;
+    deliver(cho.publishes("shut"), cho);
+    nowMs += 5000;
+    ben.broker.on(open);
+    view(ben, cho);
+    deliverAll(ben, cho);
+    assertThat(List.of(ben, cho)).allMatch(peer -> peer.serves("shut"));
+  }
+
+  /** Ben's node was paused, which his bridge cannot know. */
+  @Test
+  void andThoughItsViewWasReadLateToo() {
+    view(ana);
+    Event.Message open = deliver(ana.publishes("open"), ana);
+    nowMs += 8000;
+    deliver(cho.publishes("shut"), cho);
+    nowMs += 5000;
+    List<Member> both = List.of(ana.me, ben.me);
+    ben.broker.on(new Event.View("g", ana.view, ben.me, both, both, "key", 1));
+    ben.broker.on(open);
+    sent.clear();
+    view(ben, cho);
+    deliverAll(ben, cho);
+    assertThat(List.of(ben, cho)).allMatch(peer -> peer.serves("shut"));
+  }
+
+  @Test
+  void aBridgeWhoseClockWasFrozenDoesNotHaveItsNextValueTakenForOld() {
+    nowMs += 60_000;
+    ana.offsetMs -= 60_000;
+    view(ana, ben);
+    deliverAll(ana, ben);
+    deliver(cho.publishes("open"), cho);
+    nowMs += 5000;
+    deliver(ana.publishes("shut"), ana, ben);
+    view(ben, cho);
+    deliverAll(ben, cho);
+    assertThat(List.of(ben, cho)).allMatch(peer -> peer.serves("shut"));
+  }
+
+  /** Cho has shared no round with Dev, and Ben has. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aValueThatWaitedIsComparedByItsAgeThoughItsOwnBridgeIsGoneAtOnce(boolean isLater) {
+    Peer dev = new Peer("dev", 12_345);
+    view(dev, ben);
+    sent.clear();
+    deliver(cho.publishes("cho1"), cho);
+    nowMs += 5000;
+    Payload held = dev.publishes("dev1");
+    nowMs += 5000;
+    if (!isLater) {
+      deliver(cho.publishes("cho2"), cho);
+    }
+    view(dev, ben, cho);
+    deliver(held, ben, cho);
+    sent.clear();
+    view(ben, cho);
+    idle(ben, cho);
+    assertThat(List.of(ben, cho)).allMatch(peer -> peer.serves(isLater ? "dev1" : "cho2"));
+  }
+
+  @Test
+  void itIsAcknowledgedOnlyOnceItsAgeIsKnownToo() {
+    EmbeddedChannel client = ana.dials("3310" + "0007" + hex("g/level") + "0001" + hex("12345"));
+    Sent held = sent.remove();
+    view(ana, cho);
+    deliver(held.send().payload(), ana, cho);
+    held.outcome().complete(new Outcome.Stable(ana.view, seq, List.of()));
+    sent.clear();
+    assertThat(heard(client)).isEmpty();
+
+    view(ana, cho);
+    deliverAll(ana, cho);
+    assertThat(heard(client)).isEqualTo("40020001");
+  }
+
+  @Test
+  void subscribersHearAValueOnceThoughItWaitedForAView() {
+    EmbeddedChannel client = ben.dials("820c" + "0001" + "0007" + hex("g/level") + "00");
+    Payload held = ana.publishes("shut");
+    var _ = heard(client);
+    view(ana, ben, cho);
+    deliver(held, ana, ben, cho);
+    idle(ana, ben, cho);
+    assertThat(heard(client)).isEqualTo("300d0007" + hex("g/levelshut"));
+  }
+
+  @Test
+  void andAreNotLeftWithOneThatLost() {
+    EmbeddedChannel client = cho.dials("820c" + "0001" + "0007" + hex("g/level") + "00");
+    Payload held = ana.publishes("open");
+    nowMs += 8000;
+    deliver(cho.publishes("shut"), cho);
+    view(ana, cho);
+    deliver(held, ana, cho);
+    deliverAll(ana, cho);
+    assertThat(heard(client)).contains(hex("open")).endsWith(hex("shut"));
+  }
+
+  private static String hex(String text) {
+    return HexFormat.of().formatHex(text.getBytes(UTF_8));
+  }
+
+  private static String heard(EmbeddedChannel client) {
+    StringBuilder hex = new StringBuilder();
+    for (ByteBuf packet; (packet = client.readOutbound()) != null; packet.release()) {
+      hex.append(ByteBufUtil.hexDump(packet));
+    }
+    return hex.toString();
+  }
+
+  private void idle(Peer... side) {
+    for (long endMs = nowMs + 30_000; nowMs < endMs; nowMs += Clocks.TICK_MS) {
+      Stream.of(side).forEach(peer -> peer.broker.tick());
+      deliverAll(side);
+    }
   }
 
   private void readTheHealLate(Peer late, Peer other) {
@@ -544,6 +669,17 @@ class ReconciliationTest {
       channel.writeInbound(Unpooled.wrappedBuffer(HexFormat.of().parseHex(connect + publish)));
       channel.finishAndReleaseAll();
       return sent.remove().send().payload();
+    }
+
+    /** Returns a client that has connected, had its CONNACK, and sent these packets. */
+    EmbeddedChannel dials(String packets) {
+      EmbeddedChannel channel = new EmbeddedChannel();
+      Bridge.serve(channel.pipeline(), broker, this);
+      channel.writeInbound(
+          Unpooled.wrappedBuffer(HexFormat.of().parseHex("100c00044d515454040200000000")));
+      var _ = heard(channel);
+      channel.writeInbound(Unpooled.wrappedBuffer(HexFormat.of().parseHex(packets)));
+      return channel;
     }
 
     /** Returns what it sends for a client whose will is four letters, retained. */

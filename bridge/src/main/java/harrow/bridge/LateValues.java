@@ -1,0 +1,103 @@
+package harrow.bridge;
+
+import harrow.bridge.Retained.Value;
+import harrow.client.Outcome;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Retained values that were delivered in a later view than they were published in. Another side may
+ * have published since, and only such a value's own bridge knows how long it waited. So it is
+ * served, but replaces nothing and goes into no round until that bridge has sent it with its age.
+ * Its publisher is not answered before then.
+ */
+final class LateValues {
+  /** The age comes within a round trip, unless its bridge is gone. */
+  static final long PATIENCE_MS = 10_000;
+
+  /** Overflow gives up waiting for the oldest. */
+  private static final long MOST_BYTES = 8 << 20;
+
+  /** Before any value that can be dated. */
+  private static final long LONG_AGO_MS = 1L << 40;
+
+  /**
+   * @param dated whether the value's date is a measurement, and not only the time of its delivery
+   */
+  record Late(Value value, boolean dated, long deliveredMs) {
+    /** Returns it as it competes without its bridge, or nothing if it cannot beat this one. */
+    Optional<Value> against(Optional<Value> held) {
+      long sinceMs =
+          dated ? value.sinceMs() : held.map(Value::sinceMs).orElse(deliveredMs - LONG_AGO_MS);
+      Value late = value.dated(sinceMs);
+      return Optional.of(held.map(first -> first.against(late)).orElse(late))
+          .filter(late::isCopyOf);
+    }
+  }
+
+  private record Own(Value value, CompletableFuture<Optional<Outcome>> told) {}
+
+  private final Map<String, Late> byTopic = new LinkedHashMap<>();
+
+  /** Each holds a place in an {@link Outbox}, which bounds them. */
+  private final Map<Stamp, Own> untold = new LinkedHashMap<>();
+
+  private long bytes;
+
+  void add(Value value, OptionalLong dateMs, long nowMs) {
+    remove(value.topic());
+    byTopic.put(
+        value.topic(), new Late(value.dated(dateMs.orElse(nowMs)), dateMs.isPresent(), nowMs));
+    bytes += value.bytes();
+  }
+
+  void remove(String topic) {
+    Late old = byTopic.remove(topic);
+    bytes -= old == null ? 0 : old.value().bytes();
+  }
+
+  Optional<Value> on(String topic) {
+    return Optional.ofNullable(byTopic.get(topic)).map(Late::value);
+  }
+
+  List<Value> all() {
+    return byTopic.values().stream().map(Late::value).toList();
+  }
+
+  /** Returns the oldest, if it can be waited for no longer. */
+  Optional<Late> overdue(long nowMs) {
+    return byTopic.values().stream()
+        .findFirst()
+        .filter(late -> bytes > MOST_BYTES || nowMs - late.deliveredMs() > PATIENCE_MS);
+  }
+
+  /** This bridge must tell the others the age of its own value. */
+  void owe(Value own) {
+    untold.putIfAbsent(own.lineage().stamp(), new Own(own, new CompletableFuture<>()));
+  }
+
+  List<Value> owed(String group) {
+    List<Value> owed = new ArrayList<>(untold.values().stream().map(Own::value).toList());
+    owed.removeIf(value -> !value.publication().group().equals(group));
+    return owed;
+  }
+
+  /** The failure is empty if the members on this side have its age. */
+  void told(Value own, Optional<Outcome> failure) {
+    Optional.ofNullable(untold.remove(own.lineage().stamp()))
+        .ifPresent(each -> each.told().complete(failure));
+  }
+
+  /** Returns how a publication ends, given that its message has ended so. */
+  CompletableFuture<Outcome> outcome(Stamp stamp, Outcome sent) {
+    Own own = untold.get(stamp);
+    return own == null || !(sent instanceof Outcome.Confirmed)
+        ? CompletableFuture.completedFuture(sent)
+        : own.told().thenApply(failure -> failure.orElse(sent));
+  }
+}

@@ -1,0 +1,237 @@
+package harrow.bridge;
+
+import harrow.bridge.Retained.Value;
+import harrow.client.Event;
+import harrow.client.Outcome;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Decides which retained value this bridge serves on each topic. A value that is delivered in the
+ * view in which it was published replaces the one before it. Any other must win by its lineage or
+ * its age, in a {@link Reconciliation}.
+ */
+final class Values {
+  /** In place of a round, marks a value that could not go out. */
+  private static final String KEPT = "kept";
+
+  private final Clocks clocks;
+  private final Groups groups;
+  private final Consumer<Publication> subscribers;
+  private final Retained retained = new Retained();
+  private final LateValues late = new LateValues();
+  private final Map<String, Reconciliation> rounds = new HashMap<>();
+  private boolean stopping;
+
+  Values(Clocks clocks, Groups groups, Consumer<Publication> subscribers) {
+    this.clocks = clocks;
+    this.groups = groups;
+    this.subscribers = subscribers;
+  }
+
+  /** Stamps it on arrival, so that no later value is undone by one that was kept waiting. */
+  Envelope.Stamped stamp(Publication publication) {
+    List<Stamp> replaced =
+        served(publication.topic()).map(value -> value.lineage().stamp()).stream().toList();
+    Occasion occasion =
+        round(publication.group())
+            .map(round -> round.occasion(replaced))
+            .orElseGet(() -> new Occasion("", 0, 0, replaced));
+    return new Envelope.Stamped(publication, clocks.stamp(), Optional.of(occasion));
+  }
+
+  CompletableFuture<Outcome> outcome(Stamp stamp, Outcome sent) {
+    return late.outcome(stamp, sent);
+  }
+
+  List<Publication> matching(String filter) {
+    Map<String, Value> served = new LinkedHashMap<>();
+    retained.matching(filter).forEach(value -> served.put(value.topic(), value));
+    late.all().stream()
+        .filter(value -> Topics.matches(filter, value.topic()))
+        .forEach(value -> served.put(value.topic(), value));
+    long nowMs = clocks.nowMs();
+    return served.values().stream()
+        .filter(value -> value.publication().body().length > 0)
+        .flatMap(value -> value.servedAt(nowMs).stream())
+        .toList();
+  }
+
+  /** It competes by its age, since its client may publish at another bridge meanwhile. */
+  void keepUnsent(Publication publication, Stamp stamp) {
+    replace(new Value(publication, new Lineage(stamp, List.of()), stamp.count() / 1000, KEPT));
+    round(publication.group()).ifPresent(Reconciliation::ask);
+  }
+
+  boolean isUnsent(String topic) {
+    return retained.on(topic).filter(value -> value.round().equals(KEPT)).isPresent();
+  }
+
+  /** For this bridge's own topics, which no other has. */
+  void keepLocal(Publication publication) {
+    replace(new Value(publication, new Lineage(clocks.stamp(), List.of()), clocks.nowMs(), ""));
+  }
+
+  /** Returns whether nothing is left to put right. */
+  boolean stop() {
+    stopping = true;
+    return rounds.values().stream().noneMatch(Reconciliation::isUndoing);
+  }
+
+  void tick() {
+    rounds.values().forEach(Reconciliation::tick);
+    giveUpOverdue();
+  }
+
+  void onView(Event.View view) {
+    round(view.group()).ifPresent(Reconciliation::end);
+    clocks.onView();
+    begin(view.group(), Reconciliation.in(view, clocks, retained, groups));
+  }
+
+  void onLeft(String group) {
+    Optional.ofNullable(rounds.remove(group)).ifPresent(Reconciliation::end);
+    for (Value own : late.owed(group)) {
+      settle(own);
+      late.told(own, Optional.of(new Outcome.Unknown()));
+    }
+  }
+
+  void onMessage(Event.Message message, Envelope.Content content) {
+    Optional<Reconciliation> current = round(message.group());
+    String round = current.map(Reconciliation::round).orElse("");
+    rounds.values().forEach(Reconciliation::retry);
+    switch (content) {
+      case Publication publication when !publication.retain() -> subscribers.accept(publication);
+      case Publication publication -> {
+        Lineage lineage = new Lineage(new Stamp(message.view(), message.seq()), List.of());
+        replace(new Value(publication, lineage, clocks.nowMs(), round));
+      }
+      case Envelope.Stamped stamped when !stamped.publication().retain() ->
+          subscribers.accept(stamped.publication());
+      case Envelope.Stamped(Publication publication, Stamp stamp, Optional<Occasion> occasion) -> {
+        OptionalLong dateMs = clocks.dateMs(stamp, occasion);
+        long sinceMs = dateMs.orElse(clocks.nowMs());
+        if (current.isEmpty() || occasion.stream().allMatch(o -> o.view().equals(message.view()))) {
+          replace(new Value(publication, new Lineage(stamp, List.of()), sinceMs, round));
+        } else {
+          Lineage lineage = new Lineage(stamp, occasion.orElseThrow().replaced());
+          onLate(new Value(publication, lineage, sinceMs, ""), dateMs, current.get());
+        }
+      }
+      case Envelope.Ask ask ->
+          current.ifPresent(last -> begin(message.group(), last.onAsk(ask, message.seq())));
+      case Envelope.Digest digest -> current.ifPresent(each -> each.onDigest(digest));
+      case Envelope.Undo undo ->
+          current.ifPresent(each -> change(undo.by().publication(), () -> each.onUndo(undo)));
+      case Envelope.Again again ->
+          current.ifPresent(each -> change(again.publication(), () -> each.onAgain(again)));
+    }
+  }
+
+  private void begin(String group, Reconciliation round) {
+    rounds.put(group, round);
+    late.owed(group).forEach(own -> tell(own, round));
+  }
+
+  private void replace(Value value) {
+    if (!announce(value)) {
+      return;
+    }
+    Optional<Value> held = retained.on(value.topic());
+    Value next = held.map(value::replacing).orElse(value);
+    retained.keep(late.on(value.topic()).map(next::replacing).orElse(next));
+    late.remove(value.topic());
+    if (stopping && held.isPresent()) {
+      round(value.publication().group()).ifPresent(round -> round.giveWay(value, held.get()));
+    }
+  }
+
+  private void onLate(Value value, OptionalLong dateMs, Reconciliation round) {
+    if (announce(value) && served(value.topic()).filter(value::isCopyOf).isEmpty()) {
+      late.add(value, dateMs, clocks.nowMs());
+      giveUpOverdue();
+    }
+    if (value.lineage().stamp().author().equals(clocks.self())) {
+      late.owe(value);
+      tell(value, round);
+    }
+  }
+
+  /** Hands a delivered value to the subscribers, and returns whether they may be left with it. */
+  private boolean announce(Value value) {
+    subscribers.accept(value.publication());
+    // A resend came after its successor. Subscribers may lack it, but must not be left with it.
+    Optional<Value> successor =
+        served(value.topic())
+            .filter(served -> served.hasReplaced(value))
+            .or(() -> retained.on(value.topic()).filter(held -> held.hasReplaced(value)));
+    successor.flatMap(_ -> served(value.topic())).ifPresent(this::offer);
+    return successor.isEmpty();
+  }
+
+  /** The lineage that it sends makes all choose alike, even between two values of one moment. */
+  private void tell(Value own, Reconciliation round) {
+    if (round.isAlone()) {
+      settle(own);
+      late.told(own, Optional.empty());
+    } else {
+      round.tell(better(own), () -> late.told(own, Optional.empty()));
+    }
+  }
+
+  private void settle(Value own) {
+    change(own.publication(), () -> retained.keep(better(own)));
+  }
+
+  private Value better(Value own) {
+    return retained.on(own.topic()).map(held -> held.against(own)).orElse(own);
+  }
+
+  /** A loser goes into no lineage, since its bridge may yet return and show that it was later. */
+  private void giveUpOverdue() {
+    for (Optional<LateValues.Late> next; (next = late.overdue(clocks.nowMs())).isPresent(); ) {
+      LateValues.Late overdue = next.get();
+      Value value = overdue.value();
+      change(
+          value.publication(),
+          () -> {
+            late.remove(value.topic());
+            overdue.against(retained.on(value.topic())).ifPresent(retained::keep);
+          });
+      round(value.publication().group()).ifPresent(Reconciliation::ask);
+    }
+  }
+
+  /** Does something to a topic's value, and tells the subscribers if another is served after it. */
+  private void change(Publication onTopic, Runnable change) {
+    String topic = onTopic.topic();
+    Optional<Value> before = served(topic);
+    change.run();
+    if (late.on(topic).flatMap(each -> retained.on(topic).filter(v -> v.knows(each))).isPresent()) {
+      late.remove(topic);
+    }
+    served(topic)
+        .filter(after ->
+            before.map(old -> !old.isCopyOf(after)).orElse(after.publication().body().length > 0))
+        .ifPresent(this::offer);
+  }
+
+  private void offer(Value value) {
+    value.servedAt(clocks.nowMs()).ifPresent(subscribers);
+  }
+
+  private Optional<Value> served(String topic) {
+    return late.on(topic).or(() -> retained.on(topic));
+  }
+
+  private Optional<Reconciliation> round(String group) {
+    return Optional.ofNullable(rounds.get(group));
+  }
+}
