@@ -5,8 +5,11 @@ replaced value, which the other side still held.
 
 **Cause.** A bridge that drops its oldest value for room also forgets what that one had replaced.
 
-**Fix.** None, and none was tried. It could keep the lineage without the body, which would move the bound and not remove it.
+**Fix.** It drops by date, and remembers one number for each group: the date of the youngest value that it has dropped. It takes no older value
+in a comparison, and its digest tells the other bridges, which drop theirs. So a value is missing rather than wrong, and the log says so. Keeping
+each lineage would only have moved the bound. The group that holds the most is the one that loses, so a small one is spared. The cost: one more
+field in a digest, and a bridge with room to spare loses old values that another had no room for.
 
-**Test.** `ReconciliationTest.aValueThatWasDroppedForRoomDoesNotLetTheOneBeforeItBack`, expected to fail.
+**Test.** `ReconciliationTest.aValueThatWasDroppedForRoomDoesNotLetTheOneBeforeItBack`, and the two tests after it.
 
 **Found by.** Review.

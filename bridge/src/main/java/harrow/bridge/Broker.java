@@ -40,7 +40,7 @@ final class Broker {
     this.log = log;
     this.groups = new OrderedJoins(groups);
     this.clocks = new Clocks(clock);
-    this.values = new Values(clocks, groups, this::offer);
+    this.values = new Values(clocks, groups, this::offer, this::log);
   }
 
   void attach(String clientId, Session session) {

@@ -23,6 +23,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * How a publication travels in a group. One to the group's own topic goes bare, so that MQTT
@@ -54,8 +55,13 @@ final class Envelope {
   /** Begins a new round of {@link Reconciliation}, whose number is this message's. */
   record Ask(Stamp stamp) implements Content {}
 
-  /** Stands for the retained values that a bridge held when the round began. */
-  record Digest(long round, String digest, Stamp stamp) implements Content {}
+  /**
+   * Stands for the retained values that a bridge held when the round began.
+   *
+   * @param droppedAgeMs the age then of the youngest that it has dropped for room
+   */
+  record Digest(long round, String digest, Stamp stamp, OptionalLong droppedAgeMs)
+      implements Content {}
 
   /** A retained value for those who missed it, with its age when the round began. */
   record Again(long round, Publication publication, Lineage lineage, long ageMs)
@@ -126,6 +132,7 @@ final class Envelope {
   static Payload wrap(String group, Digest digest) {
     ObjectNode json = JSON.createObjectNode().put("mqtt", group).put("round", digest.round());
     json.put("retained_digest", digest.digest()).put("stamp", digest.stamp().toString());
+    digest.droppedAgeMs().ifPresent(ageMs -> json.put("dropped_age_ms", ageMs));
     return new Payload.Text(json.toString());
   }
 
@@ -169,7 +176,11 @@ final class Envelope {
             json.has("stamp")
                 ? stamp(json.get("stamp"))
                 : new Stamp(json.path("bridge").asText(), 0);
-        return new Digest(round, json.get("retained_digest").asText(), stamp);
+        OptionalLong droppedAgeMs =
+            json.has("dropped_age_ms")
+                ? OptionalLong.of(Math.clamp(json.get("dropped_age_ms").asLong(), 0, MOST_AGE_MS))
+                : OptionalLong.empty();
+        return new Digest(round, json.get("retained_digest").asText(), stamp, droppedAgeMs);
       }
       Publication publication =
           new Publication(

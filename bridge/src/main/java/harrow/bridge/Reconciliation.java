@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -158,7 +159,12 @@ final class Reconciliation {
 
   private void announce() {
     announced = true;
-    send(Envelope.wrap(view.group(), new Envelope.Digest(round, digest, clocks.stamp())), () -> {});
+    OptionalLong droppedAgeMs =
+        retained.droppedMs(view.group()).stream().map(atMs -> beganMs - atMs).findAny();
+    send(
+        Envelope.wrap(
+            view.group(), new Envelope.Digest(round, digest, clocks.stamp(), droppedAgeMs)),
+        () -> {});
   }
 
   void onDigest(Envelope.Digest heard) {
@@ -173,6 +179,7 @@ final class Reconciliation {
     progressMs = clocks.nowMs();
     if (!heard.digest().equals(digest)) {
       differs = true;
+      heard.droppedAgeMs().ifPresent(ageMs -> retained.dropBefore(view.group(), beganMs - ageMs));
     } else if (speaker.isEmpty()) {
       speaker = Optional.of(heard.stamp().author());
     }
@@ -224,7 +231,7 @@ final class Reconciliation {
       progressMs = clocks.nowMs();
     }
     // A late value may have been kept here since the round began.
-    retained.keep(held.filter(each -> !next.knows(each)).map(next::against).orElse(next));
+    retained.keepIfSure(held.filter(each -> !next.knows(each)).map(next::against).orElse(next));
   }
 
   /**

@@ -2,12 +2,22 @@ package harrow.bridge;
 
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
-import java.util.LinkedHashMap;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SequencedMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 
-/** The last retained message that this bridge knows on each topic. Overflow drops the oldest. */
+/**
+ * The last retained message that this bridge knows on each topic. Overflow drops the oldest of the
+ * group that holds the most. What that had replaced is forgotten with it, so from then on the group
+ * has a horizon, and takes no value from before it.
+ */
 final class Retained {
   private static final long MOST_BYTES = 8 << 20;
   private static final int ENTRY_BYTES = 256;
@@ -71,35 +81,104 @@ final class Retained {
     }
   }
 
-  private final SequencedMap<String, Value> byTopic = new LinkedHashMap<>();
+  private record Place(long sinceMs, long arrival) {}
+
+  /** One group's values, the oldest first. */
+  private static final class Shelf {
+    final Map<String, Place> places = new HashMap<>();
+    final NavigableMap<Place, Value> values =
+        new TreeMap<>(Comparator.comparingLong(Place::sinceMs).thenComparingLong(Place::arrival));
+    long bytes;
+
+    /** The date of the youngest value that was dropped here. */
+    OptionalLong droppedMs = OptionalLong.empty();
+
+    /** The latest such date of any bridge. */
+    long horizonMs = Long.MIN_VALUE;
+  }
+
+  private final Map<String, Shelf> byGroup = new TreeMap<>();
+  private final Consumer<String> log;
+  private long arrivals;
   private long bytes;
 
+  Retained(Consumer<String> log) {
+    this.log = log;
+  }
+
   void keep(Value value) {
-    remove(value.publication().topic());
-    byTopic.put(value.publication().topic(), value);
+    Shelf shelf = shelf(value.publication().group());
+    remove(shelf, value.topic());
+    Place place = new Place(value.sinceMs(), arrivals++);
+    shelf.places.put(value.topic(), place);
+    shelf.values.put(place, value);
+    shelf.bytes += value.bytes();
     bytes += value.bytes();
     while (bytes > MOST_BYTES) {
-      bytes -= byTopic.pollFirstEntry().getValue().bytes();
+      dropOldest(Collections.max(byGroup.values(), Comparator.comparingLong(each -> each.bytes)));
     }
   }
 
-  void remove(String topic) {
-    Value old = byTopic.remove(topic);
-    bytes -= old == null ? 0 : old.bytes();
+  /** Keeps a value that has won by its age, unless a dropped one may have replaced it. */
+  void keepIfSure(Value value) {
+    if (on(value.topic()).isPresent()
+        || value.sinceMs() >= shelf(value.publication().group()).horizonMs) {
+      keep(value);
+    }
+  }
+
+  OptionalLong droppedMs(String group) {
+    return shelf(group).droppedMs;
+  }
+
+  /** A bridge has dropped a value of that date, which may have replaced any that is older. */
+  void dropBefore(String group, long horizonMs) {
+    Shelf shelf = shelf(group);
+    if (shelf.horizonMs == Long.MIN_VALUE) {
+      log.accept("the oldest retained values of " + group + " are dropped: a bridge holds 8 MiB");
+    }
+    shelf.horizonMs = Math.max(shelf.horizonMs, horizonMs);
+    while (!shelf.values.isEmpty() && shelf.values.firstKey().sinceMs() < horizonMs) {
+      remove(shelf, shelf.values.firstEntry().getValue().topic());
+    }
+  }
+
+  private void dropOldest(Shelf shelf) {
+    Value oldest = shelf.values.firstEntry().getValue();
+    remove(shelf, oldest.topic());
+    shelf.droppedMs =
+        OptionalLong.of(Math.max(oldest.sinceMs(), shelf.droppedMs.orElse(Long.MIN_VALUE)));
+    dropBefore(oldest.publication().group(), oldest.sinceMs());
+  }
+
+  private void remove(Shelf shelf, String topic) {
+    long freed =
+        Optional.ofNullable(shelf.places.remove(topic))
+            .map(shelf.values::remove)
+            .map(Value::bytes)
+            .orElse(0L);
+    shelf.bytes -= freed;
+    bytes -= freed;
   }
 
   Optional<Value> on(String topic) {
-    return Optional.ofNullable(byTopic.get(topic));
+    return Optional.ofNullable(byGroup.get(Topics.firstLevel(topic)))
+        .flatMap(shelf -> Optional.ofNullable(shelf.places.get(topic)).map(shelf.values::get));
   }
 
   List<Value> of(String group) {
-    return byTopic.values().stream().filter(v -> v.publication().group().equals(group)).toList();
+    return List.copyOf(shelf(group).values.values());
   }
 
   List<Value> matching(String filter) {
-    return byTopic.values().stream()
+    return byGroup.values().stream()
+        .flatMap(shelf -> shelf.values.values().stream())
         .filter(value -> Topics.matches(filter, value.topic()))
         .toList();
+  }
+
+  private Shelf shelf(String group) {
+    return byGroup.computeIfAbsent(group, _ -> new Shelf());
   }
 
   private static Publication expiringIn(long seconds, Publication old) {

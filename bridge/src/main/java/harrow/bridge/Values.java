@@ -24,12 +24,13 @@ final class Values {
   private final Clocks clocks;
   private final Groups groups;
   private final Consumer<Publication> subscribers;
-  private final Retained retained = new Retained();
+  private final Retained retained;
   private final LateValues late = new LateValues();
   private final Map<String, Reconciliation> rounds = new HashMap<>();
   private boolean stopping;
 
-  Values(Clocks clocks, Groups groups, Consumer<Publication> subscribers) {
+  Values(Clocks clocks, Groups groups, Consumer<Publication> subscribers, Consumer<String> log) {
+    this.retained = new Retained(log);
     this.clocks = clocks;
     this.groups = groups;
     this.subscribers = subscribers;
@@ -187,7 +188,7 @@ final class Values {
   }
 
   private void settle(Value own) {
-    change(own.publication(), () -> retained.keep(better(own)));
+    change(own.publication(), () -> retained.keepIfSure(better(own)));
   }
 
   private Value better(Value own) {
@@ -203,7 +204,7 @@ final class Values {
           value.publication(),
           () -> {
             late.remove(value.topic());
-            overdue.against(retained.on(value.topic())).ifPresent(retained::keep);
+            overdue.against(retained.on(value.topic())).ifPresent(retained::keepIfSure);
           });
       round(value.publication().group()).ifPresent(Reconciliation::ask);
     }

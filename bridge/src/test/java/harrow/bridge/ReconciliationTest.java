@@ -8,7 +8,6 @@ import harrow.client.Member;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Send;
-import harrow.testing.OpenBug;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -435,7 +434,6 @@ class ReconciliationTest {
   }
 
   @Test
-  @OpenBug(id = "B132", failsWith = "the replaced value is served")
   void aValueThatWasDroppedForRoomDoesNotLetTheOneBeforeItBack() {
     publish("9.9", ana);
     String large = "{\"mqtt\":\"g/%d\",\"text\":\"%s\",\"retain\":true}";
@@ -448,6 +446,36 @@ class ReconciliationTest {
         ana.broker.retained("g/level").stream()
             .anyMatch(kept -> new String(kept.body(), UTF_8).equals("4.2"));
     assertThat(isBack).as("the replaced value is served").isFalse();
+  }
+
+  @Test
+  void norDoesTheOtherSideGoOnServingIt() {
+    publish("9.9", ana);
+    fill("g", ana);
+    view(cho, ana);
+    deliverAll(cho, ana);
+    assertThat(cho.broker.retained("g/level")).isEmpty();
+    assertThat(cho.broker.retained("g/#"))
+        .hasSizeGreaterThan(130)
+        .map(Publication::topic)
+        .hasSameElementsAs(ana.broker.retained("g/#").stream().map(Publication::topic).toList());
+    view(cho, ana);
+    assertThat(deliverAll(cho, ana)).as("digests alone").isEqualTo(2);
+  }
+
+  @Test
+  void aGroupThatRetainsLittleLosesNothingToOneThatRetainsMuch() {
+    fill("h", ana);
+    assertThat(ana.serves("4.2")).isTrue();
+  }
+
+  private void fill(String group, Peer peer) {
+    String large = "{\"mqtt\":\"%s/%d\",\"text\":\"%s\",\"retain\":true}";
+    for (int i = 0; i < 150; i++) {
+      nowMs += 10;
+      Payload payload = new Payload.Text(large.formatted(group, i, "x".repeat(60_000)));
+      peer.broker.on(new Event.Message(group, peer.view, ++seq, peer.me, payload));
+    }
   }
 
   @Test
