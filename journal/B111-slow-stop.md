@@ -6,10 +6,13 @@ promises 5 s.
 **Cause.** It is the cost of [B5](B5-stop-drops-queued.md)'s fix. The kernel frees a socket's room in large pieces, so for that
 long a slow reader looks like one that has stopped.
 
-**Fix.** Open. A wait of 4 s was tried first, and a steady reader lost a third of its messages, which is worse. What does not fit
-the kernel's buffer ends with the process, so a node cannot both end in 5 s and serve a reader that needs longer. Since
-[B128](B128-stopping-node-keeps-its-port.md) the next node can start meanwhile, but `systemctl restart` waits.
+**Fix.** A wait of 4 s was tried first, and a steady reader lost a third of its messages. The socket's own buffer is capped at about 400 kB
+on most machines. So 3 s after the signal the node writes each remaining backlog to a file in memory, and leaves that and the socket to a `cat`
+(`Heir`). The node ends, and the client reads at any pace, or days later. The cost: three small processes and the backlog's memory stay until it
+has, requests after those 3 s get no answer, and the service needs `KillMode=process`, which was not tried under systemd. A supervisor that kills
+whatever the node leaves behind cuts such a client off. As a container's first process, with no shell, or beyond 128 MiB, the node waits as before.
 
-**Test.** `StoppingTest.oneThatHasJustStoppedDoesNotKeepTheNodeBeyondFiveSeconds`, which is expected to fail.
+**Test.** `StoppingTest`, and `LifecycleIT.aClientCanReadWhatWasDeliveredAfterItsNodeHasEndedAndTheNextHasStarted`. Two tests that asserted that
+a stalled client is cut short now assert that it can read everything.
 
 **Found by.** A tester.

@@ -7,7 +7,7 @@ running, and a new one failed with "the state directory is in use".
 
 **Fix.** Once it has left its groups, a node that must wait logs that, closes its ports, saves its memory and unlocks the
 directory, which it never writes again. It refuses a revocation from then on. If the disk refuses that save, it keeps the lock.
-The process still lives as long, so `systemctl restart` still waits: that is [B111](B111-slow-stop.md).
+The wait itself is [B111](B111-slow-stop.md).
 
 **Test.** `LifecycleIT.aNodeThatWaitsForAClientMakesWayForTheNext` and
 `StateDirectoryTest.aDirectoryThatWasReleasedIsNotWrittenAgain`. In the first case a new node now starts while the old one waits.

@@ -15,7 +15,6 @@ than 5 s while a client is more than 5 s behind and reading, and up to 40 s for 
 
 **Test.** `LifecycleIT.sigtermWaitsForAClientToReadWhatWasDelivered` on a real process, and `StoppingTest` on a turned clock. In
 the first case the client now gets all 700, and `left`; the tester's gets all 3,000.
-`StoppingTest.oneThatReadsHalfAKilobyteASecondGetsEverythingToo` shows what is open, and is expected to fail. Any limit on the wait leaves
-such a floor, and with none a client that has stopped would keep the node for ever. The 5 s are [B111](B111-slow-stop.md).
+[B111](B111-slow-stop.md)'s fix has since taken away both the floor and the wait: `StoppingTest.oneThatReadsHalfAKilobyteASecondGetsEverythingToo`.
 
 **Found by.** Review.

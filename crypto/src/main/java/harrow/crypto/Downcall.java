@@ -30,6 +30,10 @@ public final class Downcall {
     return invoke(function, a, b, c, d, e, 0, 0, 0, 0);
   }
 
+  public static int invoke(MemorySegment function, long a, long b, long c, long d, long e, long f) {
+    return invoke(function, a, b, c, d, e, f, 0, 0, 0);
+  }
+
   static int invoke(
       MemorySegment function,
       long a,

@@ -125,6 +125,25 @@ class LifecycleIT {
   }
 
   @Test
+  void aClientCanReadWhatWasDeliveredAfterItsNodeHasEndedAndTheNextHasStarted() throws Exception {
+    Device ana = machine.device("ana").with("metrics", Machine.freeTcpAddress()).start();
+    Line reader = ana.connect().join();
+    reader.awaitMembers(1);
+    Line sender = ana.connect().join();
+    for (int i = 0; i < 80; i++) {
+      sender.send("x".repeat(10_000)).await("outcome");
+    }
+
+    ana.process.destroy();
+    assertThat(ana.process.waitFor()).isZero();
+    ana.start();
+    for (int seq = 1; seq <= 80; seq++) {
+      assertThat(reader.await("message").get("seq").asInt()).isEqualTo(seq);
+    }
+    assertThat(reader.await("left").get("reason").asText()).isEqualTo("shutdown");
+  }
+
+  @Test
   void aNodeThatWaitsForAClientMakesWayForTheNext() throws Exception {
     Device ana = machine.device("ana").with("metrics", Machine.freeTcpAddress()).start();
     Line reader = ana.connect().join();

@@ -25,6 +25,9 @@ public final class ClientSocket implements Closeable {
   /** After a failure to accept, as when descriptors have run out. New clients wait meanwhile. */
   private static final long PAUSE_US = 100_000;
 
+  /** Clients share their backlogs, but heirs cannot. Beyond this the node serves them itself. */
+  private static final long MAX_HANDED_OVER_BYTES = 128 << 20;
+
   private final Path path;
   private final ServerSocketChannel server;
   private final SelectionKey accepting;
@@ -37,6 +40,7 @@ public final class ClientSocket implements Closeable {
   private boolean failing;
   private boolean stopping;
   private int cutShort;
+  private long handedOverBytes;
 
   public ClientSocket(
       Path path, Selector selector, Switchboard switchboard, Self self, Consumer<String> warn)
@@ -78,7 +82,9 @@ public final class ClientSocket implements Closeable {
     }
     long nextUs = resumeAtUs;
     for (Connection connection : connections) {
-      if (connection.isOver(nowUs)) {
+      long handed = connection.handOver(nowUs, MAX_HANDED_OVER_BYTES - handedOverBytes);
+      handedOverBytes += handed;
+      if (handed > 0 || connection.isOver(nowUs)) {
         drop(nowUs, connection);
         return nowUs;
       }
@@ -87,7 +93,7 @@ public final class ClientSocket implements Closeable {
     return nextUs;
   }
 
-  /** Leaves every group, and then serves each client for as long as it reads what it is owed. */
+  /** Leaves every group, and then sees that each client can read what it is owed. */
   public void stop(long nowUs) {
     switchboard.stop(nowUs);
     connections.forEach(connection -> connection.giveGrace(nowUs));

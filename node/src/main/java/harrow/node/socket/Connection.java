@@ -16,13 +16,19 @@ final class Connection implements Outlet, Lines.Sink {
   private static final long LINGER_US = 5_000_000;
 
   /**
-   * A node that is stopping gives up on a client whose socket has taken nothing for this long. The
-   * kernel makes room up to 72 KiB at a time, so this is what a reader of 2 kB a second needs.
+   * A stopping node that has no {@link Heir} gives up on a client whose socket has taken nothing
+   * for this long. The kernel makes room up to 72 KiB at a time, so this is what a reader of 2 kB a
+   * second needs.
    */
   static final long STALL_US = 40_000_000;
 
-  /** Even that client has this long from the signal to read on. It is within a leave's 5 s. */
+  /**
+   * The node itself serves any client for this long from the signal. It is within a leave's 5 s.
+   */
   private static final long GRACE_US = 4_000_000;
+
+  /** A backlog is handed over this long after the signal, which leaves time to write it out. */
+  private static final long HANDOVER_US = 3_000_000;
 
   /** A client that is behind is looked at this often, so a much longer gap is the node's doing. */
   private static final long LOOK_US = 10_000;
@@ -51,6 +57,7 @@ final class Connection implements Outlet, Lines.Sink {
   private long owedBytes = Long.MAX_VALUE;
 
   private long stalledAtUs;
+  private long handOverAtUs = Long.MAX_VALUE;
 
   Connection(
       SocketChannel channel, Selector selector, Switchboard switchboard, Budget budget, Page page)
@@ -183,6 +190,24 @@ final class Connection implements Outlet, Lines.Sink {
   /** The node has been told to stop. */
   void giveGrace(long nowUs) {
     stalledAtUs = Math.max(stalledAtUs, nowUs + GRACE_US);
+    handOverAtUs = Math.min(handOverAtUs, nowUs + HANDOVER_US);
+  }
+
+  /** Leaves the rest to an {@link Heir} if that is due, and returns how much was taken. */
+  long handOver(long nowUs, long mostBytes) throws IOException {
+    long bytes = outbox.bytes();
+    if (!finishing || broken || nowUs < handOverAtUs || bytes == 0) {
+      return 0;
+    }
+    handOverAtUs = Long.MAX_VALUE;
+    if (bytes > mostBytes || !Heir.takeOver(channel, outbox)) {
+      return 0;
+    }
+    // Closing a channel that is still registered would shut the socket down for the heir too.
+    key.cancel();
+    key.selector().selectNow(_ -> {});
+    outbox.discard();
+    return bytes;
   }
 
   boolean isOver(long nowUs) {

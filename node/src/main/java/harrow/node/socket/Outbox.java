@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 
 /**
  * Notices on their way to one client. They become JSON only as the socket takes them, so clients
@@ -62,6 +63,20 @@ final class Outbox {
       remove(whole);
     }
     return wrote;
+  }
+
+  /** Writes all that is left to a channel that blocks, and keeps it too. */
+  void copyTo(WritableByteChannel channel) throws IOException {
+    int from = begun;
+    for (Iterator<Parcel> rest = queue.iterator(); rest.hasNext(); from = 0) {
+      page.clear();
+      for (boolean room = true; room && rest.hasNext(); ) {
+        room = page.add(rest.next().notice);
+      }
+      for (ByteBuffer text = page.text().position(from); text.hasRemaining(); ) {
+        channel.write(text);
+      }
+    }
   }
 
   void discard() {

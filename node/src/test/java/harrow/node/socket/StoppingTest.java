@@ -11,7 +11,6 @@ import harrow.protocol.api.Address;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
@@ -24,6 +23,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A node is told to stop while a client is behind, on a clock that the test turns. */
@@ -86,7 +86,8 @@ class StoppingTest {
   }
 
   @Test
-  void oneThatHasLongStoppedReadingIsGivenUpWithinFiveSecondsAndCounted() throws IOException {
+  void oneThatHasLongStoppedReadingIsLeftWithinFiveSecondsAndCanStillReadEverything()
+      throws IOException {
     for (long endUs = nowUs + Connection.STALL_US; nowUs < endUs; ) {
       cycle();
     }
@@ -95,22 +96,23 @@ class StoppingTest {
       cycle();
     }
     assertThat(clients.hasStopped()).isTrue();
-    assertThat(clients.cutShort()).isOne();
+    assertThat(clients.cutShort()).isZero();
+    assertAllCanBeRead();
   }
 
   @Test
-  void oneThatHasJustStoppedIsGivenUpOnceThatIsClear() throws IOException {
+  void oneThatHasJustStoppedCanReadEverythingLongAfter() throws IOException {
     readASocketful();
     stop();
     while (nowUs - stopUs < 40_000_000) {
       cycle();
     }
     assertThat(clients.hasStopped()).isTrue();
-    assertThat(clients.cutShort()).isOne();
+    assertThat(clients.cutShort()).isZero();
+    assertAllCanBeRead();
   }
 
   @Test
-  @OpenBug(id = "B5", failsWith = "messages that the reader got")
   void oneThatReadsHalfAKilobyteASecondGetsEverythingToo() throws IOException {
     readASocketful();
     stop();
@@ -123,7 +125,6 @@ class StoppingTest {
   }
 
   @Test
-  @OpenBug(id = "B111", failsWith = "stopped 5 s after the signal")
   void oneThatHasJustStoppedDoesNotKeepTheNodeBeyondFiveSeconds() throws IOException {
     readASocketful();
     stop();
@@ -142,6 +143,29 @@ class StoppingTest {
       read(1000);
       cycle();
     }
+  }
+
+  @Test
+  @Timeout(60)
+  void oneThatWritesBeforeItReadsOnIsNotBlocked() throws IOException {
+    stop();
+    while (!clients.hasStopped()) {
+      cycle();
+    }
+    client.configureBlocking(true);
+    say("{'op':'status'}\n".repeat(100_000));
+    assertAllCanBeRead();
+  }
+
+  private void assertAllCanBeRead() throws IOException {
+    client.configureBlocking(true);
+    while (read(1 << 16)) {}
+    List<String> lines = heard.toString().lines().toList();
+    assertThat(lines)
+        .filteredOn(line -> line.contains("\"message\""))
+        .hasSize(MESSAGES)
+        .allMatch(line -> line.endsWith(":\"" + "x".repeat(10_000) + "\"}"));
+    assertThat(lines.getLast()).contains("left", "shutdown");
   }
 
   /** So that the node has just seen the client read. */

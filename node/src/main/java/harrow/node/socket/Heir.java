@@ -1,0 +1,112 @@
+package harrow.node.socket;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import harrow.crypto.Downcall;
+import java.io.File;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+
+/**
+ * Leaves a client's backlog to a shell and two cats, which outlive the node. A socket's own buffer
+ * is too small for it, and a node that waited could not tell a slow reader from one that has
+ * stopped. They hold no key, the backlog lies in memory, and they end when the client has read it
+ * or has gone.
+ */
+final class Heir {
+  /** One cat discards requests, lest a client that answers what it reads block on its own write. */
+  private static final String SCRIPT = "cat <&1 >/dev/null & cat; kill $!";
+
+  private static final String SHELL = "/bin/sh";
+  private static final String PATH = "PATH=/usr/bin:/bin";
+  private static final int F_SETFL = 4;
+  private static final int O_NONBLOCK = 0x800;
+
+  /** More than any C library's posix_spawn_file_actions_t. */
+  private static final int ACTIONS_BYTES = 256;
+
+  private Heir() {}
+
+  /** Returns whether it has taken the backlog. If not, the socket and the outbox are as before. */
+  static boolean takeOver(SocketChannel channel, Outbox outbox) {
+    // When a container's first process ends, so do all the others.
+    if (ProcessHandle.current().pid() == 1 || !Files.isExecutable(Path.of("/bin/cat"))) {
+      return false;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      // Java can hand a child no descriptor of a socket.
+      int socket =
+          (Integer) Class.forName("sun.nio.ch.SelChImpl").getMethod("getFDVal").invoke(channel);
+      int backlog = call("memfd_create", arena.allocateFrom("harrow-backlog").address(), 0, 0);
+      try (FileChannel out = FileChannel.open(Path.of("/proc/self/fd/" + backlog), WRITE)) {
+        outbox.copyTo(out);
+        return spawn(arena, backlog, socket);
+      } finally {
+        call("close", backlog, 0, 0);
+      }
+    } catch (IOException
+        | ReflectiveOperationException
+        | NoSuchElementException
+        | IllegalCallerException _) {
+      return false;
+    }
+  }
+
+  private static boolean spawn(Arena arena, int backlog, int socket) {
+    MemorySegment spawn = function("posix_spawn");
+    long actions = arena.allocate(ACTIONS_BYTES, Long.BYTES).address();
+    call("posix_spawn_file_actions_init", actions, 0, 0);
+    int failed = call("posix_spawn_file_actions_adddup2", actions, backlog, 0);
+    failed |= call("posix_spawn_file_actions_adddup2", actions, socket, 1);
+    // It must keep no port, no other client's socket, and not the log's pipe.
+    for (String name :
+        Objects.requireNonNullElse(new File("/proc/self/fd").list(), new String[0])) {
+      int descriptor = Integer.parseInt(name);
+      failed |=
+          descriptor > 1 ? call("posix_spawn_file_actions_addclose", actions, descriptor, 0) : 0;
+    }
+    if (failed == 0) {
+      call("fcntl", socket, F_SETFL, 0);
+      failed =
+          Downcall.invoke(
+              spawn,
+              arena.allocate(JAVA_INT).address(),
+              arena.allocateFrom(SHELL).address(),
+              actions,
+              0,
+              strings(arena, "sh", "-c", SCRIPT, "harrow-backlog"),
+              strings(arena, PATH));
+    }
+    if (failed != 0) {
+      call("fcntl", socket, F_SETFL, O_NONBLOCK);
+    }
+    call("posix_spawn_file_actions_destroy", actions, 0, 0);
+    return failed == 0;
+  }
+
+  private static long strings(Arena arena, String... texts) {
+    MemorySegment list = arena.allocate(ADDRESS, texts.length + 1);
+    for (int i = 0; i < texts.length; i++) {
+      list.setAtIndex(ADDRESS, i, arena.allocateFrom(texts[i]));
+    }
+    return list.address();
+  }
+
+  private static int call(String name, long a, long b, long c) {
+    return Downcall.invoke(function(name), a, b, c, 0, 0);
+  }
+
+  private static MemorySegment function(String name) {
+    return Linker.nativeLinker().defaultLookup().findOrThrow(name);
+  }
+}
