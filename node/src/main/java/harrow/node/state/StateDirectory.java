@@ -16,14 +16,18 @@ import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -53,6 +57,13 @@ public final class StateDirectory implements Closeable {
   /** A queue of one: only the newest memory is worth writing. */
   private final AtomicReference<@Nullable Memory> unsaved = new AtomicReference<>();
 
+  /** What tells one file from another at the same path. */
+  private record Version(@Nullable Object key, FileTime modified, long bytes) {}
+
+  /** The file as it was last read or written, and what it should hold. */
+  private Optional<Version> known = Optional.empty();
+
+  private @Nullable Memory latest;
   private @Nullable FileChannel lock;
   private @Nullable Future<?> retries;
   private boolean released;
@@ -83,7 +94,7 @@ public final class StateDirectory implements Closeable {
   }
 
   /** A file that cannot be read is set aside, lest a save replace it, and tried at each start. */
-  public Memory load() {
+  public synchronized Memory load() {
     Set<Address> peers = new LinkedHashSet<>();
     Map<ByteBuffer, byte[]> revocations = new LinkedHashMap<>();
     List<Path> sources = new ArrayList<>(List.of(file));
@@ -92,9 +103,11 @@ public final class StateDirectory implements Closeable {
     if (unread != null) {
       Stream.of(unread).sorted().map(directory::resolve).forEach(sources::add);
     }
-    for (Path source : sources.stream().filter(Files::isRegularFile).toList()) {
-      try (InputStream in = Files.newInputStream(source)) {
-        Memory memory = MemoryFormat.decode(in.readNBytes(MAX_BYTES), warn);
+    for (Path source : sources) {
+      try {
+        Optional<Version> version = versionOf(source);
+        Memory memory = version.isEmpty() ? Memory.EMPTY : read(source);
+        known = source.equals(file) ? version : known;
         peers.addAll(memory.peers());
         memory
             .revocations()
@@ -111,11 +124,37 @@ public final class StateDirectory implements Closeable {
       }
     }
     Memory merged = new Memory(List.copyOf(peers), List.copyOf(revocations.values()));
+    latest = merged;
     if (sources.size() > 1) {
       // So that what was set aside may be deleted, once it has been read.
       save(merged);
     }
     return merged;
+  }
+
+  private Memory read(Path source) throws IOException {
+    try (InputStream in = Files.newInputStream(source)) {
+      return MemoryFormat.decode(in.readNBytes(MAX_BYTES), warn);
+    }
+  }
+
+  /** Empty only if there is surely no file. */
+  private static Optional<Version> versionOf(Path path) throws IOException {
+    try {
+      return Optional.of(Files.readAttributes(path, BasicFileAttributes.class))
+          .filter(BasicFileAttributes::isRegularFile)
+          .map(each -> new Version(each.fileKey(), each.lastModifiedTime(), each.size()));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  private boolean isAsKnown() {
+    try {
+      return versionOf(file).equals(known);
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private Path vacantAside() {
@@ -144,7 +183,12 @@ public final class StateDirectory implements Closeable {
       return false;
     }
     Memory memory = unsaved.getAndSet(null);
+    if (memory == null && !isAsKnown()) {
+      // Someone has deleted the file, or put another in its place.
+      memory = latest;
+    }
     if (memory != null) {
+      latest = memory;
       try {
         replace(MemoryFormat.encode(memory));
         if (retries != null) {
@@ -215,7 +259,12 @@ public final class StateDirectory implements Closeable {
       }
       out.force(false);
     }
+    if (!isAsKnown() && Files.isRegularFile(file)) {
+      Path aside = Files.move(file, vacantAside());
+      warn.accept("kept a memory that this node has not read as " + aside + ", for the next start");
+    }
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    known = versionOf(file);
     DirectorySync.force(directory);
   }
 }

@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StateDirectoryTest {
   private static final Memory MEMORY =
@@ -114,6 +116,40 @@ class StateDirectoryTest {
       try (var next = StateDirectory.open(directory, warnings::add)) {
         assertThat(next.load()).usingRecursiveComparison().isEqualTo(MEMORY);
       }
+    }
+  }
+
+  /** A loop of links stands in for a wrong owner, which would not stop root. */
+  @Test
+  void aMemoryThatWasOutOfReachAtTheStartIsNotReplacedOnceItIsInReach() throws IOException {
+    Path real = Files.createDirectories(directory.resolve("real/state"));
+    Files.write(real.resolve("memory"), MemoryFormat.encode(MEMORY));
+    Path link = Files.createSymbolicLink(directory.resolve("link"), Path.of("link"));
+    try (var state = StateDirectory.open(link.resolve("state"), warnings::add)) {
+      Memory loaded = state.load();
+      Files.delete(link);
+      Files.createSymbolicLink(link, Path.of("real"));
+      state.save(loaded);
+    }
+    try (var state = StateDirectory.open(real, warnings::add)) {
+      assertThat(state.load()).usingRecursiveComparison().isEqualTo(MEMORY);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemoryThatIsDeletedOrReplacedUnderARunningNodeIsWrittenAgain(boolean replaced)
+      throws IOException {
+    Path file = directory.resolve("memory");
+    try (var state = StateDirectory.open(directory, warnings::add)) {
+      state.save(MEMORY);
+      assertThat(state.flush()).isTrue();
+      Files.delete(file);
+      if (replaced) {
+        Files.writeString(file, "peer 10.0.3.7:1\n");
+      }
+      assertThat(state.flush()).isTrue();
+      assertThat(file).hasBinaryContent(MemoryFormat.encode(MEMORY));
     }
   }
 
