@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -48,21 +49,31 @@ final class AnnounceCommand implements Callable<Integer> {
    *
    * @param voidBefore for each name, the last generation that it had as revoked already
    * @param uncovered a sentence for each name that it still sees with a valid credential
+   * @param failures a sentence for each file that could not be read, or that the node objected to
    */
-  record Answer(Map<String, Integer> voidBefore, List<String> uncovered) {}
+  record Answer(Map<String, Integer> voidBefore, List<String> uncovered, List<String> failures) {}
+
+  private record Statement(Path file, byte[] bytes) {
+    String name() {
+      return Revocation.nameIn(bytes).orElse("");
+    }
+  }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    for (String uncovered :
-        announce(node.socket(), files, spec.commandLine().getOut()).uncovered()) {
+    Answer answer = announce(node.socket(), files, spec.commandLine().getOut());
+    for (String uncovered : answer.uncovered()) {
       spec.commandLine().getErr().println("warning: unless it is the replacement, " + uncovered);
+    }
+    if (!answer.failures().isEmpty()) {
+      throw new IOException(String.join("; ", answer.failures()));
     }
     return 0;
   }
 
   static Answer announce(Path socket, List<Path> files, PrintWriter say)
       throws IOException, InterruptedException {
-    AtomicReference<String> objection = new AtomicReference<>();
+    AtomicReference<@Nullable String> objection = new AtomicReference<>();
     try (Client client =
         NodeOption.connect(
             socket,
@@ -78,20 +89,35 @@ final class AnnounceCommand implements Callable<Integer> {
         throw new IOException(
             client.node() + " is itself revoked, and can tell nobody: announce at another node");
       }
-      // Peers hang up on a node once they have its own revocation, so that one goes last.
-      List<Path> own = new ArrayList<>();
+      // One file that fails must not keep the others from the node.
+      List<String> failures = new ArrayList<>();
+      List<Statement> statements = new ArrayList<>();
       for (Path file : files) {
-        if (nameIn(file).equals(client.node())) {
-          own.add(file);
-        } else {
-          handOver(client, file, objection, say);
+        try {
+          statements.add(new Statement(file, CredentialFiles.loadRevocation(file)));
+        } catch (IOException e) {
+          failures.add(String.valueOf(e.getMessage()));
         }
       }
-      if (own.size() < files.size()) {
+      // Peers hang up on a node once they have its own revocation, so that one goes last.
+      List<Statement> own = new ArrayList<>();
+      int taken = 0;
+      for (Statement statement : statements) {
+        if (statement.name().equals(client.node())) {
+          own.add(statement);
+        } else if (handOver(client, statement, objection, say, failures)) {
+          taken++;
+        }
+      }
+      // What the disk refused is in force all the same.
+      if (taken > 0
+          || !NodeOption.await(client.status()).revokedUpTo().equals(before.revokedUpTo())) {
         say.println(spread(client));
       }
-      for (Path file : own) {
-        handOver(client, file, objection, say);
+      for (Statement statement : own) {
+        if (!handOver(client, statement, objection, say, failures)) {
+          continue;
+        }
         say.println(
             NodeOption.await(client.status()).selfRevoked()
                 ? "no peer will confirm that to a revoked node: announce it at another node too"
@@ -100,8 +126,8 @@ final class AnnounceCommand implements Callable<Integer> {
       List<String> uncovered = new ArrayList<>();
       Status after = NodeOption.await(client.status());
       Map<String, Integer> reissued = after.reissued();
-      for (Path file : files) {
-        String name = nameIn(file);
+      for (Statement statement : statements) {
+        String name = statement.name();
         if (reissued.containsKey(name)) {
           uncovered.add(
               "%s of generation %d is NOT shut out: run `harrow ca revoke CA_DIR %1$s --generation %2$d`"
@@ -113,24 +139,27 @@ final class AnnounceCommand implements Callable<Integer> {
                   .formatted(client.node(), name, last));
         }
       }
-      return new Answer(before.revokedUpTo(), uncovered);
+      return new Answer(before.revokedUpTo(), uncovered, failures);
     }
   }
 
-  private static void handOver(
-      Client client, Path file, AtomicReference<String> objection, PrintWriter say)
+  private static boolean handOver(
+      Client client,
+      Statement statement,
+      AtomicReference<@Nullable String> objection,
+      PrintWriter say,
+      List<String> failures)
       throws IOException, InterruptedException {
-    client.revoke(CredentialFiles.loadRevocation(file));
+    client.revoke(statement.bytes());
     // A node answers in order, so any objection comes before the status.
     NodeOption.await(client.status());
-    if (objection.get() != null) {
-      throw new IOException(client.node() + " did not take " + file + ": " + objection.get());
+    String reason = objection.getAndSet(null);
+    if (reason == null) {
+      say.println(client.node() + " has taken " + statement.file());
+    } else {
+      failures.add(client.node() + " did not take " + statement.file() + ": " + reason);
     }
-    say.println(client.node() + " has taken " + file);
-  }
-
-  private static String nameIn(Path file) throws IOException {
-    return Revocation.nameIn(CredentialFiles.loadRevocation(file)).orElse("");
+    return reason == null;
   }
 
   /** Waits until every peer has confirmed, or until those that can have had the time. */

@@ -89,8 +89,12 @@ final class RevokeCommand implements Callable<Integer> {
       AnnounceCommand.Answer answer = AnnounceCommand.announce(socket, files, say);
       List<String> uncovered = new ArrayList<>(answer.uncovered());
       uncovered.addAll(revoked.outrunBy(answer.voidBefore()));
+      List<String> failures = new ArrayList<>(answer.failures());
       if (!uncovered.isEmpty()) {
-        throw new IOException(directory + " is an old copy: " + String.join("; ", uncovered));
+        failures.add(directory + " is an old copy: " + String.join("; ", uncovered));
+      }
+      if (!failures.isEmpty()) {
+        throw new IOException(String.join("; ", failures));
       }
     }
     return 0;

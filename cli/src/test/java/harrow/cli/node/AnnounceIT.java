@@ -98,6 +98,23 @@ class AnnounceIT {
     }
   }
 
+  @Test
+  void aFileThatFailsDoesNotKeepTheOthersFromTheNode() throws Exception {
+    Path obstacle = ana.state.resolve("memory.new/obstacle");
+    Files.createDirectories(obstacle);
+    ana.start();
+    Ended unsaved = revoke("ben", "thief");
+    assertThat(unsaved.status()).isOne();
+    assertThat(unsaved.output())
+        .contains("ben.revocation: it is in force", "thief.revocation: it is in force");
+
+    Files.delete(obstacle);
+    Ended damaged =
+        harrow("ca", "announce", directory + "/absent", directory + "/thief.revocation");
+    assertThat(damaged.status()).isOne();
+    assertThat(damaged.output()).contains("absent", "has taken " + directory + "/thief");
+  }
+
   private Ended revoke(String... words) throws Exception {
     List<String> line =
         new ArrayList<>(List.of("ca", "revoke", directory + "/ca", "--out=" + directory));
