@@ -1,11 +1,15 @@
 package harrow.cli.ca;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.CertificateAuthority.Entry;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.Revocation;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,6 +94,7 @@ final class RevokeCommand implements Callable<Integer> {
       List<String> uncovered = new ArrayList<>(answer.uncovered());
       uncovered.addAll(revoked.outrunBy(answer.voidBefore()));
       List<String> failures = new ArrayList<>(answer.failures());
+      failures.addAll(doubts(revoked, answer.voidBefore()));
       if (!uncovered.isEmpty()) {
         failures.add(directory + " is an old copy: " + String.join("; ", uncovered));
       }
@@ -100,21 +105,47 @@ final class RevokeCommand implements Callable<Integer> {
     return 0;
   }
 
+  /**
+   * An old copy signs the very statement that the node has, so after one run its ledger no longer
+   * shows what it lacked. Only a node to which a statement was news shows that it was this copy's.
+   */
+  private List<String> doubts(Revoked revoked, Map<String, Integer> voidAtNode) throws IOException {
+    List<String> doubts = new ArrayList<>();
+    for (Revocation statement : revoked.statements()) {
+      String name = statement.name();
+      int last = voidAtNode.getOrDefault(name, -1);
+      if (last < statement.generation()) {
+        Files.deleteIfExists(unannounced(name));
+      } else if (revoked.ledgerHad(name, last) && Files.exists(unannounced(name))) {
+        doubts.add(
+            "nothing new was voided, and if %s is an old copy a replacement is NOT shut out: to be sure, run `harrow ca revoke CA_DIR %s --generation %d`"
+                .formatted(directory, name, last + 1));
+      }
+    }
+    return doubts;
+  }
+
+  private Path unannounced(String name) {
+    return directory.resolve(".unannounced." + name);
+  }
+
   private record Revoked(Map<String, Entry> ledgerBefore, List<Revocation> statements) {
     /** A node that had a revocation which the ledger lacked shows what else the ledger may lack. */
     List<String> outrunBy(Map<String, Integer> voidAtNode) {
       List<String> advice = new ArrayList<>();
       for (Revocation statement : statements) {
-        String name = statement.name();
-        int last = voidAtNode.getOrDefault(name, -1);
-        if (last >= statement.generation()
-            && !new Entry(last, true).equals(ledgerBefore.get(name))) {
+        int last = voidAtNode.getOrDefault(statement.name(), -1);
+        if (last >= statement.generation() && !ledgerHad(statement.name(), last)) {
           advice.add(
               "%s was revoked after it was made, and a replacement is NOT shut out: run `harrow ca revoke CA_DIR %1$s --generation %2$d`"
-                  .formatted(name, last + 1));
+                  .formatted(statement.name(), last + 1));
         }
       }
       return advice;
+    }
+
+    boolean ledgerHad(String name, int generation) {
+      return new Entry(generation, true).equals(ledgerBefore.get(name));
     }
   }
 
@@ -135,8 +166,14 @@ final class RevokeCommand implements Callable<Integer> {
       for (Path file : credentials) {
         revocations.add(ca.revoke(CredentialFiles.loadCredential(file, ca.authority())));
       }
+      Revoked revoked = new Revoked(before, revocations);
+      for (Revocation statement : revocations) {
+        if (!revoked.ledgerHad(statement.name(), statement.generation())) {
+          Files.write(unannounced(statement.name()), new byte[0], CREATE, WRITE);
+        }
+      }
       open.saveLedger();
-      return new Revoked(before, revocations);
+      return revoked;
     }
   }
 }

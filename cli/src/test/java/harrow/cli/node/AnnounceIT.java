@@ -79,6 +79,21 @@ class AnnounceIT {
   }
 
   @Test
+  void andSoItDoesAtASecondTry() throws Exception {
+    ana.start();
+    Path ledger = directory.resolve("ca/ledger");
+    String backup = Files.readString(ledger);
+    assertThat(revoke("ben").status()).isZero();
+    Files.writeString(ledger, backup);
+    machine.run(
+        "", machine.launcher, "ca", "revoke", directory + "/ca", "ben", "--out=" + directory);
+
+    Ended missed = revoke("ben");
+    assertThat(missed.status()).isOne();
+    assertThat(missed.output()).contains("old copy", "ben --generation 100");
+  }
+
+  @Test
   void aNodesOwnRevocationGoesLastAndAfterItNoOtherIsTaken() throws Exception {
     try (Line atAna = ana.start().connect().join();
         Line atBen = ben.start().connect().join()) {
