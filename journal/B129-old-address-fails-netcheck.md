@@ -5,10 +5,11 @@ answer" for the old address, and exited 1.
 
 **Cause.** A node remembers addresses without names, dials them when it starts, and lists one that never answers for good.
 
-**Fix.** Open, and not attempted. Without the name, that address cannot be told from the address of a peer that is cut off, and to
-hide it would call a broken network well. The state directory would have to keep names. Meanwhile, name the peers: `harrow
-netcheck ana cho`.
+**Fix.** `memory` has a new kind of line, which says who was last at an address. The status leaves out a silent address whose device has since
+been met at another, unless it is a `--peer`. It is still dialled. An older build warns of those lines as damaged, and ignores them. An address
+that was saved before this has no name, and is listed as before.
 
-**Test.** `field.StatusTest.theOldAddressOfAPeerThatHasMovedIsNotListedAfterARestart`, which is expected to fail.
+**Test.** `field.StatusTest.theOldAddressOfAPeerThatHasMovedIsNotListedAfterARestart`, and the test after it. The first used to begin with a
+nameless address, which nothing could tell from that of a peer that is cut off. It now has the peer move.
 
 **Found by.** A tester.

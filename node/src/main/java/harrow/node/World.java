@@ -72,6 +72,6 @@ record World(
   public void remember(Memory memory) {
     List<Address> peers =
         Stream.concat(memory.peers().stream(), seeds.stream()).distinct().toList();
-    state.save(new Memory(peers, memory.revocations()));
+    state.save(new Memory(peers, memory.revocations(), memory.names()));
   }
 }

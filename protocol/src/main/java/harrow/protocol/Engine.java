@@ -305,12 +305,23 @@ public final class Engine implements Protocol {
     return new Status(
         new Status.Site(station.contact().site(), (long) uplink.capacity(), uplink.isLimited()),
         groups.stream().map(Group::status).toList(),
-        links.status(),
+        links.status().stream().filter(peer -> !hasMoved(peer)).toList(),
         station.revocations.names(),
         station.revocations.generations(),
         reissued(),
         revocations.informed(),
         station.counters.snapshot());
+  }
+
+  /** Whether it is only the remembered address of a peer that has since been met at another. */
+  private boolean hasMoved(Status.Peer peer) {
+    return peer.name().isEmpty()
+        && peer.reach() == Status.Reach.NO_ANSWER
+        && !settings.seeds.contains(peer.address())
+        && memory.names().get(peer.address()) instanceof String name
+        && links.find(name) instanceof Link link
+        && link.credential() != null
+        && !link.contact().address().equals(peer.address());
   }
 
   /** A replacement, or else a device that an authority with an old ledger failed to revoke. */
@@ -372,14 +383,24 @@ public final class Engine implements Protocol {
     peers.addAll(memory.peers());
     settings.seeds.forEach(peers::remove);
     directory
-        .reserveAddresses()
+        .reserves()
+        .map(Contact::address)
         .filter(address -> !settings.seeds.contains(address))
         .takeWhile(_ -> peers.size() < PEERS_WANTED)
         .forEach(peers::add);
-    Memory latest =
-        new Memory(
-            peers.stream().limit(PEERS_REMEMBERED).toList(), station.revocations.statements());
-    if (!memory.peers().containsAll(latest.peers()) || !station.revocations.isSaved()) {
+    List<Address> kept = peers.stream().limit(PEERS_REMEMBERED).toList();
+    Map<Address, String> names = new HashMap<>(memory.names());
+    directory.reserves().forEach(contact -> names.putIfAbsent(contact.address(), contact.name()));
+    links.all().stream()
+        .filter(Link::isLively)
+        .forEach(link -> names.put(link.contact().address(), link.name()));
+    names
+        .keySet()
+        .removeIf(address -> !kept.contains(address) && !settings.seeds.contains(address));
+    Memory latest = new Memory(kept, station.revocations.statements(), names);
+    if (!memory.peers().containsAll(kept)
+        || !memory.names().equals(names)
+        || !station.revocations.isSaved()) {
       memory = latest;
       station.revocations.saved();
       station.effects.remember(latest);

@@ -7,12 +7,15 @@ import harrow.protocol.api.Address;
 import harrow.protocol.api.Memory;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** One fact to a line, so that damage costs only the lines that it touches. */
 public final class MemoryFormat {
   private static final String PEER = "peer ";
+  private static final String NAME = "name ";
   private static final String REVOCATION = "revocation ";
 
   private MemoryFormat() {}
@@ -24,6 +27,9 @@ public final class MemoryFormat {
     }
     for (Address peer : memory.peers()) {
       text.append(PEER).append(peer).append('\n');
+      if (memory.names().get(peer) instanceof String name) {
+        text.append(NAME).append(peer).append(' ').append(name).append('\n');
+      }
     }
     return text.toString().getBytes(US_ASCII);
   }
@@ -32,11 +38,16 @@ public final class MemoryFormat {
   public static Memory decode(byte[] bytes, Consumer<String> warn) {
     List<Address> peers = new ArrayList<>();
     List<byte[]> revocations = new ArrayList<>();
+    Map<Address, String> names = new HashMap<>();
     int damaged = 0;
     for (String line : (Iterable<String>) new String(bytes, US_ASCII).lines()::iterator) {
       try {
         if (line.startsWith(PEER)) {
           peers.add(Addresses.parse(line.substring(PEER.length())));
+        } else if (line.startsWith(NAME)
+            && line.split(" ", -1) instanceof String[] words
+            && words.length == 3) {
+          names.put(Addresses.parse(words[1]), words[2]);
         } else if (line.startsWith(REVOCATION)) {
           revocations.add(Base64.getDecoder().decode(line.substring(REVOCATION.length())));
         } else {
@@ -49,6 +60,6 @@ public final class MemoryFormat {
     if (damaged > 0) {
       warn.accept("ignored " + damaged + " damaged lines in the state directory");
     }
-    return new Memory(List.copyOf(peers), List.copyOf(revocations));
+    return new Memory(List.copyOf(peers), List.copyOf(revocations), names);
   }
 }

@@ -97,6 +97,7 @@ public final class StateDirectory implements Closeable {
   public synchronized Memory load() {
     Set<Address> peers = new LinkedHashSet<>();
     Map<ByteBuffer, byte[]> revocations = new LinkedHashMap<>();
+    Map<Address, String> names = new LinkedHashMap<>();
     List<Path> sources = new ArrayList<>(List.of(file));
     // Any of them may have been deleted, so their numbers can have gaps.
     String[] unread = directory.toFile().list((_, name) -> name.startsWith(UNREAD));
@@ -109,6 +110,7 @@ public final class StateDirectory implements Closeable {
         Memory memory = version.isEmpty() ? Memory.EMPTY : read(source);
         known = source.equals(file) ? version : known;
         peers.addAll(memory.peers());
+        memory.names().forEach(names::putIfAbsent);
         memory
             .revocations()
             .forEach(statement -> revocations.put(ByteBuffer.wrap(statement), statement));
@@ -123,7 +125,7 @@ public final class StateDirectory implements Closeable {
                 + e);
       }
     }
-    Memory merged = new Memory(List.copyOf(peers), List.copyOf(revocations.values()));
+    Memory merged = new Memory(List.copyOf(peers), List.copyOf(revocations.values()), names);
     latest = merged;
     if (sources.size() > 1) {
       // So that what was set aside may be deleted, once it has been read.

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -21,7 +22,8 @@ class StateDirectoryTest {
   private static final Memory MEMORY =
       new Memory(
           List.of(Addresses.parse("10.0.3.7:1"), Addresses.parse("[fd00::7]")),
-          List.of(new byte[] {1, 2, 3}));
+          List.of(new byte[] {1, 2, 3}),
+          Map.of(Addresses.parse("[fd00::7]"), "cho"));
 
   private final List<String> warnings = new ArrayList<>();
   @TempDir Path directory;

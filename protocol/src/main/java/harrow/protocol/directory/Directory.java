@@ -189,8 +189,8 @@ public final class Directory {
   }
 
   /** Of nodes that this one has been told of, and may never have met. */
-  public Stream<Address> reserveAddresses() {
-    return reserves.addresses();
+  public Stream<Contact> reserves() {
+    return reserves.contacts();
   }
 
   public void onReset(Link link) {

@@ -3,7 +3,6 @@ package harrow.protocol.directory;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.SECOND;
 
-import harrow.protocol.api.Address;
 import harrow.protocol.frame.NodeFrame.Introduction;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
@@ -108,11 +107,8 @@ final class Reserves {
     return triedUs.keySet().stream().anyMatch(contact -> contact.name().equals(link.name()));
   }
 
-  Stream<Address> addresses() {
-    return byIntroducer.values().stream()
-        .flatMap(Named::all)
-        .filter(this::mayTry)
-        .map(Contact::address);
+  Stream<Contact> contacts() {
+    return byIntroducer.values().stream().flatMap(Named::all).filter(this::mayTry);
   }
 
   private boolean mayTry(Contact contact) {
