@@ -13,10 +13,17 @@ import java.util.function.Function;
 /**
  * Shares the client's window for one priority among the groups. A group may have as many sends open
  * as are still free (Choudhury and Hahne's dynamic threshold), so one that is behind leaves room.
+ * The same goes for their bytes.
  */
 final class Lanes {
   /** For each group. Overflow refuses the newest. */
   private static final long MOST_BYTES = 32 << 20;
+
+  /** A node refuses a send once it holds 7/8 MiB for the group. This leaves room for one more. */
+  private static final long MOST_OPEN_BYTES = 768 << 10;
+
+  /** And once 7 MiB of one client's are open, whatever their groups. */
+  private static final long SHARED_OPEN_BYTES = 13 << 19;
 
   private static final int ENTRY_BYTES = 512;
 
@@ -26,11 +33,13 @@ final class Lanes {
     final Queue<Entry> waiting = new ArrayDeque<>();
     long bytes;
     int open;
+    long openBytes;
   }
 
   private final Function<Send, CompletableFuture<Outcome>> client;
   private final Map<String, Lane> byGroup = new LinkedHashMap<>();
   private int free = Client.WINDOW;
+  private long freeBytes = SHARED_OPEN_BYTES;
 
   /** The client's futures must complete later, on the event loop. */
   Lanes(Function<Send, CompletableFuture<Outcome>> client) {
@@ -52,11 +61,15 @@ final class Lanes {
   }
 
   private void advance(Lane lane) {
-    while (!lane.waiting.isEmpty() && lane.open < free) {
+    while (!lane.waiting.isEmpty()
+        && lane.open < free
+        && lane.openBytes < Math.min(freeBytes, MOST_OPEN_BYTES)) {
       Entry entry = lane.waiting.remove();
       lane.bytes -= entry.bytes();
       lane.open++;
       free--;
+      lane.openBytes += entry.bytes();
+      freeBytes -= entry.bytes();
       var _ = client.apply(entry.send()).thenAccept(outcome -> end(lane, entry, outcome));
     }
   }
@@ -64,6 +77,8 @@ final class Lanes {
   private void end(Lane lane, Entry entry, Outcome outcome) {
     lane.open--;
     free++;
+    lane.openBytes -= entry.bytes();
+    freeBytes += entry.bytes();
     if (lane.open == 0 && lane.waiting.isEmpty()) {
       byGroup.remove(entry.send().group());
     }
