@@ -47,7 +47,7 @@ final class Broker {
     unsentWills.remove(clientId);
     Session old = sessions.put(clientId, session);
     if (old != null) {
-      old.end(Disconnect.SESSION_TAKEN_OVER, "another client took its id");
+      session.follow(old);
     }
   }
 
@@ -135,6 +135,10 @@ final class Broker {
 
   List<Publication> retained(String filter) {
     return values.matching(filter);
+  }
+
+  long nowMs() {
+    return clocks.nowMs();
   }
 
   void log(String line) {

@@ -6,6 +6,8 @@ import harrow.client.Send;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -55,7 +57,7 @@ final class Outbox {
   private final Queue<Entry> waiting = new ArrayDeque<>();
   private final Queue<Entry> inFlight = new ArrayDeque<>();
   private final Set<String> busyTopics = new HashSet<>();
-  private Consumer<Boolean> hasRoom = _ -> {};
+  private final Set<Consumer<Boolean>> switches = new LinkedHashSet<>();
 
   Outbox(Groups groups, Turns turns, Values values, Runnable whenEmpty) {
     this.groups = groups;
@@ -66,8 +68,16 @@ final class Outbox {
 
   /** Takes a switch by which a full outbox stops the client's socket being read. */
   void serve(Consumer<Boolean> reading) {
-    hasRoom = reading;
-    hasRoom.accept(waiting.size() < MOST_QUEUED);
+    switches.add(reading);
+    showRoom();
+  }
+
+  void forget(Consumer<Boolean> reading) {
+    switches.remove(reading);
+  }
+
+  private void showRoom() {
+    List.copyOf(switches).forEach(reading -> reading.accept(waiting.size() < MOST_QUEUED));
   }
 
   boolean isEmpty() {
@@ -87,7 +97,7 @@ final class Outbox {
       turns.await(publication.topic(), stamped.stamp(), this::advance);
     }
     var _ = joined.thenRun(this::advance);
-    hasRoom.accept(waiting.size() < MOST_QUEUED);
+    showRoom();
   }
 
   private void advance() {
@@ -104,7 +114,7 @@ final class Outbox {
           turns.pass(next.publication.topic());
         }
       } else {
-        hasRoom.accept(waiting.size() < MOST_QUEUED);
+        showRoom();
         if (isEmpty()) {
           whenEmpty.run();
         }

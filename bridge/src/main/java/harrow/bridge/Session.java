@@ -4,11 +4,13 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
+import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttReasonCodeAndPropertiesVariableHeader;
@@ -17,12 +19,28 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
 import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One connected MQTT client. Only its {@link Outbox} is kept once it has gone. */
+/**
+ * One connected MQTT client. Only its {@link Outbox} is kept once it has gone.
+ *
+ * <p>While that is full the socket is not read, so a client that connects again may have left much
+ * in its old one. The old session then reads that first, and the new one holds its packets.
+ */
 final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   private static final int MOST_UNREAD_BYTES = 1 << 20;
+
+  /** A socket that has been read freely for this long has nothing left from before. */
+  private static final long CATCH_UP_MS = 1000;
+
+  /** More than two kernels hold, so a client that sends more is still writing. */
+  private static final long MOST_LEFT_BYTES = 16 << 20;
 
   private final Channel channel;
   private final String clientId;
@@ -31,6 +49,17 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   private final Subscriber subscriber;
   private @Nullable Publication will;
   private boolean ended;
+  private final Outbox outbox;
+  private final Consumer<Boolean> reading = this::onRoom;
+
+  /** Reading stops with the first, so it holds one read's packets and the connection's end. */
+  private final Queue<Runnable> held = new ArrayDeque<>();
+
+  private @Nullable Session predecessor;
+  private @Nullable Session successor;
+  private boolean throttled;
+  private long caughtUpAtMs = Long.MIN_VALUE;
+  private long leftBytes;
 
   Session(
       Channel channel, String clientId, MqttConnectMessage connect, Broker broker, Groups groups) {
@@ -38,9 +67,10 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     this.clientId = clientId;
     this.v5 = connect.variableHeader().version() == 5;
     this.broker = broker;
-    broker.outbox(clientId).serve(channel.config()::setAutoRead);
+    this.outbox = broker.outbox(clientId);
     this.subscriber = new Subscriber(channel, clientId, connect, broker, groups, this::end);
     this.will = willOf(connect);
+    outbox.serve(reading);
   }
 
   private static @Nullable Publication willOf(MqttConnectMessage connect) {
@@ -57,12 +87,78 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
         : null;
   }
 
+  private void onRoom(boolean room) {
+    boolean was = throttled;
+    throttled = !room || !held.isEmpty();
+    if (was && !throttled) {
+      caughtUpAtMs = broker.nowMs() + CATCH_UP_MS;
+    }
+    var _ = channel.config().setAutoRead(!throttled);
+  }
+
+  /** Takes over from the session that had this client's id. */
+  void follow(Session old) {
+    predecessor = old;
+    old.successor = this;
+    old.makeWay();
+  }
+
+  private void makeWay() {
+    boolean behind = predecessor != null || throttled || broker.nowMs() < caughtUpAtMs;
+    if (!behind || leftBytes > MOST_LEFT_BYTES) {
+      end(Disconnect.SESSION_TAKEN_OVER, "another client took its id");
+    } else if (!ended) {
+      if (channel instanceof DuplexChannel socket && !socket.isOutputShutdown()) {
+        // A client that is still there hangs up at this. Any byte would reset one that has gone.
+        var _ = socket.shutdownOutput();
+      }
+      var _ = channel.eventLoop().schedule(this::makeWay, Clocks.TICK_MS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void inTurn(Runnable event) {
+    if (predecessor == null) {
+      event.run();
+    } else {
+      held.add(event);
+      onRoom(false);
+    }
+  }
+
+  private void begin() {
+    predecessor = null;
+    while (!held.isEmpty()) {
+      held.remove().run();
+    }
+    if (!ended) {
+      outbox.serve(reading);
+    }
+  }
+
   @Override
   protected void channelRead0(ChannelHandlerContext context, MqttMessage message) {
+    var _ = ReferenceCountUtil.retain(message);
+    inTurn(() -> {
+      try {
+        read(message);
+      } finally {
+        var _ = ReferenceCountUtil.release(message);
+      }
+    });
+  }
+
+  private void read(MqttMessage message) {
     if (ended) {
       return;
     }
-    if (channel.bytesBeforeWritable() > MOST_UNREAD_BYTES) {
+    if (successor != null && message.decoderResult().isSuccess()) {
+      leftBytes += 2 + message.fixedHeader().remainingLength();
+      MqttMessageType type = message.fixedHeader().messageType();
+      if (type != MqttMessageType.PUBLISH && type != MqttMessageType.DISCONNECT) {
+        return;
+      }
+    }
+    if (successor == null && channel.bytesBeforeWritable() > MOST_UNREAD_BYTES) {
       end(Disconnect.QUOTA_EXCEEDED, "it asks, but does not read the answers");
       return;
     }
@@ -119,7 +215,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
       broker.log(
           clientId + " could not publish to " + publication.topic() + ": " + verdict.reason());
     }
-    if (publication.qos() == 0 || ended) {
+    if (publication.qos() == 0 || ended || successor != null) {
       return;
     }
     if (v5 || verdict.code() == PubAck.SUCCESS) {
@@ -142,7 +238,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   }
 
   void offer(Publication publication) {
-    if (!ended) {
+    if (!ended && successor == null) {
       subscriber.offer(publication);
     }
   }
@@ -159,6 +255,9 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
       return;
     }
     ended = true;
+    if (predecessor != null) {
+      predecessor.end(code, reason);
+    }
     broker.log("dropped " + clientId + ": " + reason);
     // Mosquitto's clients come back after a lost connection, but end for good at any DISCONNECT.
     if (v5 && code != Disconnect.SERVER_SHUTTING_DOWN) {
@@ -170,13 +269,19 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   /** Queues the will at once, ahead of anything from the client's next connection. */
   private void close() {
     ended = true;
+    outbox.forget(reading);
     broker.detach(clientId, this);
     Publication last = will;
     will = null;
     if (last != null) {
       broker.publishWill(clientId, last);
     }
+    Session next = successor;
+    successor = null;
     var _ = channel.close();
+    if (next != null) {
+      next.begin();
+    }
   }
 
   private void write(MqttMessage message) {
@@ -185,26 +290,27 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    subscriber.drain();
+    if (successor == null) {
+      subscriber.drain();
+    }
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     // While the outbox is full, it is we who are not reading.
-    if (event instanceof IdleStateEvent && channel.config().isAutoRead()) {
+    if (event instanceof IdleStateEvent && predecessor == null && channel.config().isAutoRead()) {
       end(Disconnect.KEEP_ALIVE_TIMEOUT, "silent for longer than its keep-alive");
     }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    end(
-        Disconnect.UNSPECIFIED_ERROR,
-        cause instanceof IOException ? "connection lost" : "internal error: " + cause);
+    String reason = cause instanceof IOException ? "connection lost" : "internal error: " + cause;
+    inTurn(() -> end(Disconnect.UNSPECIFIED_ERROR, reason));
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    close();
+    inTurn(this::close);
   }
 }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,7 +55,8 @@ class WireTest {
           return sent.getLast().outcome();
         }
       };
-  private final Broker broker = new Broker(log::add, groups, () -> 0);
+  private final Broker broker = new Broker(log::add, groups, () -> this.nowMs);
+  private long nowMs;
   private EmbeddedChannel channel = dial();
 
   private EmbeddedChannel dial() {
@@ -142,6 +144,34 @@ class WireTest {
       sent.get(i).outcome().complete(STABLE);
     }
     assertThat(channel.config().isAutoRead()).isTrue();
+  }
+
+  /** The old socket was not being read, so its last packets come after the new one's first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatAnOldConnectionHadWrittenGoesFirstThoughItWasNotYetRead(boolean disconnects) {
+    say("1013 00044d515454 04 0e 0000 000161 000167 000177" + "3004 000167 31".repeat(200));
+    EmbeddedChannel old = channel;
+    channel = dial();
+    say(CONNECT_3 + "3004 000167 33");
+    channel.close();
+    channel = dial();
+    say(CONNECT_3 + "3004 000167 34");
+    channel = old;
+    say("3004 000167 32" + (disconnects ? "e000" : ""));
+    for (int i = 0; i < sent.size(); i++) {
+      sent.get(i).outcome().complete(STABLE);
+    }
+    nowMs += 2000;
+    old.advanceTimeBy(2, TimeUnit.SECONDS);
+    old.runPendingTasks();
+    sent.getLast().outcome().complete(STABLE);
+
+    assertThat(
+            String.join(
+                "", sent.stream().map(s -> ((Payload.Text) s.send().payload()).text()).toList()))
+        .isEqualTo("1".repeat(200) + (disconnects ? "234" : "2w34"));
+    assertThat(old.isOpen()).isFalse();
   }
 
   /** As from `mosquitto_pub`, which has a new id each time and does not wait at QoS 0. */

@@ -1,0 +1,13 @@
+# B147: a client that connected again lost what its old connection had written
+
+**How it showed.** `mosquitto_pub -i gauge -l` wrote 5,000 lines and exited 0, and was run again. A subscriber got 297 lines, and the will.
+
+**Cause.** A full outbox stops the socket being read. A takeover closed that socket at once, with the rest and the DISCONNECT still in it.
+
+**Fix.** An old session that was behind is read to its end, or until it has been read freely for a second, or for 16 MiB. Nothing more is
+written to it. The new one is not read meanwhile. The cost: the new connection waits for that backlog, and an old client that is still there
+sees its connection end with no DISCONNECT. A bridge that is stopped still drops what it has not read.
+
+**Test.** `WireTest.whatAnOldConnectionHadWrittenGoesFirstThoughItWasNotYetRead`.
+
+**Found by.** A tester.
