@@ -123,8 +123,7 @@ public final class Bridge implements AutoCloseable {
     serve(pipeline, broker, groups, Passwords.NONE);
   }
 
-  private static void serve(
-      ChannelPipeline pipeline, Broker broker, Groups groups, Passwords passwords) {
+  static void serve(ChannelPipeline pipeline, Broker broker, Groups groups, Passwords passwords) {
     pipeline.addLast(
         new MqttDecoder(MOST_PACKET_BYTES),
         MqttEncoder.INSTANCE,

@@ -32,6 +32,7 @@ final class Broker {
   private final SequencedMap<String, Publication> unsentWills = new LinkedHashMap<>();
   private final Set<String> used = new HashSet<>();
   private final Values values;
+  private final Guesses guesses = new Guesses();
   private final Turns turns = new Turns();
   private final Repeats repeats = new Repeats();
 
@@ -135,6 +136,10 @@ final class Broker {
 
   List<Publication> retained(String filter) {
     return values.matching(filter);
+  }
+
+  Guesses guesses() {
+    return guesses;
   }
 
   long nowMs() {

@@ -27,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 /** A connection that has not yet sent CONNECT. It becomes a {@link Session}, or is turned away. */
 final class Doorway extends SimpleChannelInboundHandler<MqttMessage> {
   private static final int CONNECT_WITHIN_S = 10;
+  private static final String NO_CONNECT = "it sent no valid MQTT CONNECT";
 
   private final Broker broker;
   private final Groups groups;
@@ -67,22 +68,27 @@ final class Doorway extends SimpleChannelInboundHandler<MqttMessage> {
     } else if (fault == null && message instanceof MqttConnectMessage connect) {
       consider(context, connect);
     } else {
-      hangUp(context);
+      hangUp(context, NO_CONNECT);
     }
   }
 
   private void consider(ChannelHandlerContext context, MqttConnectMessage connect) {
     var header = connect.variableHeader();
     boolean v5 = header.version() == 5;
+    String user = connect.payload().userName();
+    var guesser = Guesses.Guesser.at(context.channel().remoteAddress(), passwords.listed(user));
     if (header.willQos() > 2
         || (header.isWillFlag() && !Topics.isName(connect.payload().willTopic()))
         || (header.isWillFlag() && !Publication.areSound(connect.payload().willProperties()))
         || (!header.isWillFlag() && (header.willQos() > 0 || header.isWillRetain()))) {
-      hangUp(context);
+      hangUp(context, NO_CONNECT);
     } else if (header.properties().getProperty(MqttProperties.AUTHENTICATION_METHOD) != null) {
       refuse(context, CONNECTION_REFUSED_BAD_AUTHENTICATION_METHOD);
-    } else if (!passwords.admit(
-        connect.payload().userName(), connect.payload().passwordInBytes())) {
+    } else if (user != null && !broker.guesses().mayTry(guesser, broker.nowMs())) {
+      // No CONNACK, which a client with the right password would take for final.
+      hangUp(context, "too many wrong passwords have come from there");
+    } else if (!passwords.admit(user, connect.payload().passwordInBytes())) {
+      broker.guesses().wasWrong(guesser, broker.nowMs());
       refuse(context, v5 ? CONNECTION_REFUSED_NOT_AUTHORIZED_5 : CONNECTION_REFUSED_NOT_AUTHORIZED);
     } else if (v5 && header.willQos() == 2) {
       refuse(context, CONNECTION_REFUSED_QOS_NOT_SUPPORTED);
@@ -135,9 +141,9 @@ final class Doorway extends SimpleChannelInboundHandler<MqttMessage> {
             .addListener(ChannelFutureListener.CLOSE);
   }
 
-  private void hangUp(ChannelHandlerContext context) {
+  private void hangUp(ChannelHandlerContext context, String why) {
     refused = true;
-    broker.log("dropped " + context.channel().remoteAddress() + ": it sent no valid MQTT CONNECT");
+    broker.log("dropped " + context.channel().remoteAddress() + ": " + why);
     var _ = context.close();
   }
 

@@ -63,6 +63,11 @@ public final class Passwords {
     return new Passwords(byUser, anonymous);
   }
 
+  /** Returns the name if the file has it, and otherwise an empty one. */
+  String listed(@Nullable String user) {
+    return user != null && byUser != null && byUser.containsKey(user) ? user : "";
+  }
+
   boolean admit(@Nullable String user, byte @Nullable [] password) {
     if (byUser == null || user == null) {
       return anonymous;

@@ -11,6 +11,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -21,6 +24,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -431,6 +435,29 @@ class WireTest {
       deliver("x".repeat(60_000));
     }
     assertThat(heard()).hasSizeLessThan(2 * 61_000).matches(".*e00.97(00)?");
+  }
+
+  @Test
+  void afterTenWrongPasswordsOneASecondIsTriedAndOtherUsersGetIn(@TempDir Path directory)
+      throws IOException {
+    Passwords passwords =
+        Passwords.read(Files.writeString(directory.resolve("p"), "a:1\nb:1"), false);
+    for (int guess = 0; guess < 10; guess++) {
+      assertThat(logIn(passwords, "61", "32")).isEqualTo("20020005");
+    }
+    assertThat(logIn(passwords, "61", "31")).isEmpty();
+    assertThat(logIn(passwords, "62", "31")).isEqualTo("20020000");
+    nowMs += 1000;
+    assertThat(logIn(passwords, "61", "32")).isEqualTo("20020005");
+    assertThat(logIn(passwords, "61", "32")).isEmpty();
+    nowMs += 1000;
+    assertThat(logIn(passwords, "61", "31")).isEqualTo("20020000");
+  }
+
+  private String logIn(Passwords passwords, String user, String password) {
+    channel = new EmbeddedChannel();
+    Bridge.serve(channel.pipeline(), broker, groups, passwords);
+    return say("1012 00044d515454 04 c2 0000 0000 0001" + user + "0001" + password);
   }
 
   @Test
