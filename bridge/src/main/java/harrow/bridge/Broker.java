@@ -64,7 +64,8 @@ final class Broker {
 
   Outbox outbox(String clientId) {
     return outboxes.computeIfAbsent(
-        clientId, _ -> new Outbox(groups, turns, values, () -> dropIdleOutbox(clientId)));
+        clientId,
+        _ -> new Outbox(groups, turns, values, clocks::nowMs, () -> dropIdleOutbox(clientId)));
   }
 
   private void dropIdleOutbox(String clientId) {

@@ -8,8 +8,10 @@ import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /** Publications on their way to one client, sent as fast as its socket and its window allow. */
 final class Inbox {
@@ -17,13 +19,14 @@ final class Inbox {
   private static final int ENTRY_BYTES = 256;
   private static final int LAST_PACKET_ID = 65_535;
 
-  private record Entry(Publication publication, int qos, boolean retain) {
+  private record Entry(Publication publication, int qos, boolean retain, long sinceMs) {
     long bytes() {
       return (long) ENTRY_BYTES + publication.packetBytes(qos);
     }
   }
 
   private final Channel channel;
+  private final LongSupplier clock;
   private final int window;
   private final int mostPacketBytes;
   private final Queue<Entry> waiting = new ArrayDeque<>();
@@ -32,8 +35,9 @@ final class Inbox {
   private int lastId;
 
   /** Takes the properties of the client's CONNECT. */
-  Inbox(Channel channel, MqttProperties limits) {
+  Inbox(Channel channel, MqttProperties limits, LongSupplier clock) {
     this.channel = channel;
+    this.clock = clock;
     this.window = limit(limits, MqttProperties.RECEIVE_MAXIMUM, LAST_PACKET_ID);
     this.mostPacketBytes = limit(limits, MqttProperties.MAXIMUM_PACKET_SIZE, Integer.MAX_VALUE);
   }
@@ -49,7 +53,9 @@ final class Inbox {
     if (publication.packetBytes(qos) > mostPacketBytes) {
       return true; // MQTT-3.1.2-25: discard it, as though it had been sent.
     }
-    Entry entry = new Entry(publication, qos, retain);
+    Entry entry =
+        new Entry(
+            publication, qos, retain, publication.expiryS().isPresent() ? clock.getAsLong() : 0);
     waiting.add(entry);
     bytes += entry.bytes();
     drain();
@@ -66,6 +72,13 @@ final class Inbox {
       Entry entry = waiting.remove();
       bytes -= entry.bytes();
       Publication publication = entry.publication();
+      if (publication.expiryS().isPresent()) {
+        Optional<Publication> left = publication.after(clock.getAsLong() - entry.sinceMs());
+        if (left.isEmpty()) {
+          continue;
+        }
+        publication = left.get();
+      }
       var _ =
           channel.writeAndFlush(
               MqttMessageBuilders.publish()

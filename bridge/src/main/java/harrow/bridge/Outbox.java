@@ -4,6 +4,7 @@ import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Send;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -13,6 +14,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ final class Outbox {
   private static final int MOST_IN_FLIGHT = 32;
   private static final int MOST_QUEUED = 128;
   private static final int RESENDS = 5;
+  private static final String EXPIRED = "it expired before it could be confirmed";
 
   /** How a publication ended; the reason is empty for success. */
   record Verdict(PubAck code, String reason) {}
@@ -53,16 +56,18 @@ final class Outbox {
   private final Groups groups;
   private final Turns turns;
   private final Values values;
+  private final LongSupplier clock;
   private final Runnable whenEmpty;
   private final Queue<Entry> waiting = new ArrayDeque<>();
   private final Queue<Entry> inFlight = new ArrayDeque<>();
   private final Set<String> busyTopics = new HashSet<>();
   private final Set<Consumer<Boolean>> switches = new LinkedHashSet<>();
 
-  Outbox(Groups groups, Turns turns, Values values, Runnable whenEmpty) {
+  Outbox(Groups groups, Turns turns, Values values, LongSupplier clock, Runnable whenEmpty) {
     this.groups = groups;
     this.turns = turns;
     this.values = values;
+    this.clock = clock;
     this.whenEmpty = whenEmpty;
   }
 
@@ -140,24 +145,44 @@ final class Outbox {
           new Verdict(passing ? PubAck.UNSPECIFIED_ERROR : PubAck.NOT_AUTHORIZED, refusal.get());
     } else if (payload.bytes().length > room) {
       entry.verdict = new Verdict(PubAck.QUOTA_EXCEEDED, "over 64 KiB with its topic: split it up");
+    } else if (!entry.publication.retain() && left(entry).isEmpty()) {
+      entry.verdict = new Verdict(PubAck.UNSPECIFIED_ERROR, EXPIRED);
     } else {
       boolean atLeastOnce = entry.publication.qos() == 1;
       if (atLeastOnce) {
         busyTopics.add(entry.publication.topic());
       }
-      Payload sent = entry.publication.retain() ? Envelope.wrap(entry.stamped) : payload;
-      send(entry, Send.of(entry.publication.group(), sent), atLeastOnce ? RESENDS : 0);
+      send(entry, atLeastOnce ? RESENDS : 0);
     }
   }
 
-  private void send(Entry entry, Send send, int resends) {
+  private Optional<Publication> left(Entry entry) {
+    return entry.publication.after(clock.getAsLong() - entry.stamp.count() / 1000);
+  }
+
+  /** A retained one goes out though it has expired, since it still replaces the value before it. */
+  private CompletableFuture<Outcome> attempt(Entry entry) {
+    String group = entry.publication.group();
+    if (entry.publication.retain()) {
+      return groups.send(Send.of(group, Envelope.wrap(entry.stamped)));
+    }
+    Optional<Publication> left = left(entry);
+    if (left.isEmpty()) {
+      return CompletableFuture.completedFuture(new Outcome.Refused(EXPIRED));
+    }
+    Send send = Send.of(group, Envelope.wrap(left.get()));
+    long holdS =
+        Math.clamp(left.get().expiryS().orElse(Long.MAX_VALUE), 1, send.hold().toSeconds());
+    return groups.send(send.holdingFor(Duration.ofSeconds(holdS)));
+  }
+
+  private void send(Entry entry, int resends) {
     var _ =
-        groups
-            .send(send)
+        attempt(entry)
             .thenCompose(outcome -> values.outcome(entry.stamp, outcome))
             .thenAccept(outcome -> {
               if (outcome instanceof Outcome.Unknown && resends > 0) {
-                send(entry, send, resends - 1);
+                send(entry, resends - 1);
               } else {
                 finish(entry, outcome);
               }

@@ -2,8 +2,11 @@ package harrow.bridge;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
 import io.netty.handler.codec.mqtt.MqttProperties.StringPair;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * An MQTT application message.
@@ -16,6 +19,28 @@ record Publication(
 
   String group() {
     return Topics.firstLevel(topic);
+  }
+
+  /** Its Message Expiry Interval. */
+  OptionalLong expiryS() {
+    return properties.getProperty(MqttProperties.PUBLICATION_EXPIRY_INTERVAL)
+            instanceof IntegerProperty expiry
+        ? OptionalLong.of(Integer.toUnsignedLong(expiry.value()))
+        : OptionalLong.empty();
+  }
+
+  /** Returns it with the time that it has left, or nothing if it has expired (MQTT-3.3.2-5, -6). */
+  Optional<Publication> after(long waitedMs) {
+    if (expiryS().isEmpty() || waitedMs < 1000) {
+      return Optional.of(this);
+    }
+    long leftS = expiryS().getAsLong() - waitedMs / 1000;
+    MqttProperties aged = new MqttProperties();
+    properties.listAll().forEach(aged::add);
+    aged.add(new IntegerProperty(MqttProperties.PUBLICATION_EXPIRY_INTERVAL, (int) leftS));
+    return leftS > 0
+        ? Optional.of(new Publication(topic, body, qos, retain, aged, origin))
+        : Optional.empty();
   }
 
   /** Whether these properties can be passed on without making a subscriber hang up. */
@@ -35,19 +60,26 @@ record Publication(
     };
   }
 
-  /** Returns the size of its MQTT 5 PUBLISH packet, or at most a few bytes more. */
+  /** Returns the size of its MQTT 5 PUBLISH packet. */
   int packetBytes(int atQos) {
-    int listed = properties.listAll().stream().mapToInt(p -> 1 + valueBytes(p.value())).sum();
+    int listed =
+        properties.listAll().stream().mapToInt(p -> propertyBytes(p.propertyId(), p.value())).sum();
     int rest = valueBytes(topic) + 2 * atQos + lengthBytes(listed) + listed + body.length;
     return 1 + lengthBytes(rest) + rest;
+  }
+
+  private static int propertyBytes(int id, Object value) {
+    if (value instanceof List<?> pairs) {
+      return pairs.stream().mapToInt(pair -> propertyBytes(id, pair)).sum();
+    }
+    return 1 + (id == MqttProperties.PAYLOAD_FORMAT_INDICATOR ? 1 : valueBytes(value));
   }
 
   private static int valueBytes(Object value) {
     return switch (value) {
       case String text -> 2 + ByteBufUtil.utf8Bytes(text);
       case byte[] bytes -> 2 + bytes.length;
-      case StringPair pair -> 1 + valueBytes(pair.key) + valueBytes(pair.value);
-      case List<?> pairs -> pairs.stream().mapToInt(Publication::valueBytes).sum();
+      case StringPair pair -> valueBytes(pair.key) + valueBytes(pair.value);
       default -> Integer.BYTES;
     };
   }

@@ -1,7 +1,5 @@
 package harrow.bridge;
 
-import io.netty.handler.codec.mqtt.MqttProperties;
-import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -68,12 +66,7 @@ final class Retained {
 
     /** Returns it with the time that it has left, or nothing if it has expired. */
     Optional<Publication> servedAt(long nowMs) {
-      if (publication.properties().getProperty(MqttProperties.PUBLICATION_EXPIRY_INTERVAL)
-          instanceof IntegerProperty expiry) {
-        long leftS = Integer.toUnsignedLong(expiry.value()) - (nowMs - sinceMs) / 1000;
-        return leftS > 0 ? Optional.of(expiringIn(leftS, publication)) : Optional.empty();
-      }
-      return Optional.of(publication);
+      return publication.after(nowMs - sinceMs).filter(left -> left.expiryS().orElse(1) > 0);
     }
 
     long bytes() {
@@ -179,12 +172,5 @@ final class Retained {
 
   private Shelf shelf(String group) {
     return byGroup.computeIfAbsent(group, _ -> new Shelf());
-  }
-
-  private static Publication expiringIn(long seconds, Publication old) {
-    MqttProperties properties = new MqttProperties();
-    old.properties().listAll().forEach(properties::add);
-    properties.add(new IntegerProperty(MqttProperties.PUBLICATION_EXPIRY_INTERVAL, (int) seconds));
-    return new Publication(old.topic(), old.body(), old.qos(), true, properties, old.origin());
   }
 }

@@ -35,6 +35,7 @@ final class Subscriber {
   private final Subscriptions subscriptions = new Subscriptions();
   private final Inbox inbox;
   private final List<String> awaitedGroups = new ArrayList<>();
+  private final List<MqttTopicSubscription> awaited = new ArrayList<>();
   // A SUBSCRIBE may wait for a join, and a later UNSUBSCRIBE must not overtake it.
   private CompletableFuture<Void> lastRequest = CompletableFuture.completedFuture(null);
 
@@ -52,7 +53,7 @@ final class Subscriber {
     this.broker = broker;
     this.groups = groups;
     this.end = end;
-    this.inbox = new Inbox(channel, connect.variableHeader().properties());
+    this.inbox = new Inbox(channel, connect.variableHeader().properties(), broker::nowMs);
   }
 
   void subscribe(MqttSubscribeMessage message) {
@@ -66,6 +67,7 @@ final class Subscriber {
       List<String> needed =
           wanted.stream().flatMap(s -> Topics.groupOf(s.topicFilter()).stream()).toList();
       awaitedGroups.addAll(needed);
+      awaited.addAll(wanted);
       var refusals = wanted.stream().map(s -> refusal(s.topicFilter())).toList();
       lastRequest =
           CompletableFuture.allOf(refusals.toArray(CompletableFuture[]::new))
@@ -73,6 +75,7 @@ final class Subscriber {
                   lastRequest,
                   () -> {
                     needed.forEach(awaitedGroups::remove);
+                    wanted.forEach(awaited::remove);
                     grant(
                         header.messageId(), wanted, refusals.stream().map(r -> r.join()).toList());
                   });
@@ -177,7 +180,9 @@ final class Subscriber {
   }
 
   boolean shunsOwn(String topic) {
-    return subscriptions.matching(topic).stream().anyMatch(MqttSubscriptionOption::isNoLocal);
+    return subscriptions.matching(topic).stream().anyMatch(MqttSubscriptionOption::isNoLocal)
+        || awaited.stream()
+            .anyMatch(s -> s.option().isNoLocal() && Topics.matches(s.topicFilter(), topic));
   }
 
   boolean needs(String group) {

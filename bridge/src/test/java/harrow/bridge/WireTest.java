@@ -376,6 +376,46 @@ class WireTest {
   }
 
   @Test
+  void noLocalHoldsForAPublicationThatFollowsItsSubscribeAtOnce() {
+    joins.put("g", new CompletableFuture<>());
+    say(CONNECT_5 + "8207 0001 00 000167 04" + "3005 000167 00 31");
+    joins.get("g").complete(Optional.empty());
+    heard();
+    deliver(((Payload.Text) sent.getFirst().send().payload()).text());
+    assertThat(heard()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"14, 20", "13, 0"})
+  void aPacketIsSentIfItJustFitsTheClientsMaximum(String most, int bytes) {
+    say("1013 00044d515454 05 02 0000 05 27000000" + most + "000161" + "8207 0001 00 000167 00");
+    deliver("{\"mqtt\":\"g\",\"text\":\"1\",\"format\":1,\"user\":[[\"a\",\"\"],[\"\",\"\"]]}");
+    assertThat(heard()).hasSize(2 * bytes);
+  }
+
+  @Test
+  void aMessageAgesWhileItWaitsForItsSubscriber() {
+    say("1011 00044d515454 05 02 0000 03210001 000161" + "8207 0001 00 000167 01");
+    for (int expiryS : List.of(9, 2, 9)) {
+      deliver("{\"mqtt\":\"g\",\"text\":\"1\",\"expiry_s\":" + expiryS + "}");
+    }
+    heard();
+    nowMs += 6000;
+    assertThat(say("4002 0001")).endsWith("05" + "0200000003" + "31");
+  }
+
+  @Test
+  void andWhileItWaitsForItsGroup() {
+    joins.put("g", new CompletableFuture<>());
+    say(CONNECT_5 + "320b 000167 0001 05 0200000002" + "320b 000167 0002 05 0200000009");
+    nowMs += 6000;
+    joins.get("g").complete(Optional.empty());
+    assertThat(heard()).matches("400.000180(00)?");
+    assertThat(sent.getFirst().send().payload().toString()).contains("\"expiry_s\":3");
+    assertThat(sent.getFirst().send().hold()).hasSeconds(3);
+  }
+
+  @Test
   void theDigestOfABridgeFromBeforeStampsIsNoPublication() {
     say(CONNECT_3 + "8206 0001 000167 00");
     deliver("{\"mqtt\":\"g\",\"retained_digest\":\"d\",\"bridge\":\"b\"}");
