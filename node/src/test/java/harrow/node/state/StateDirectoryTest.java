@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.node.udp.Addresses;
 import harrow.protocol.api.Memory;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -153,6 +154,24 @@ class StateDirectoryTest {
       assertThat(state.flush()).isTrue();
       assertThat(file).hasBinaryContent(MemoryFormat.encode(MEMORY));
     }
+  }
+
+  @Test
+  void aMemoryOfNearlyEighteenMebibytesIsReadWhole() throws IOException {
+    List<byte[]> revocations = new ArrayList<>();
+    for (int i = 0; i < 109_000; i++) {
+      revocations.add(ByteBuffer.allocate(120).putInt(i).array());
+    }
+    try (var state = StateDirectory.open(directory, warnings::add)) {
+      state.save(new Memory(MEMORY.peers(), revocations));
+    }
+    assertThat(Files.size(directory.resolve("memory"))).isBetween(17L << 20, 18L << 20);
+    try (var state = StateDirectory.open(directory, warnings::add)) {
+      Memory loaded = state.load();
+      assertThat(loaded.revocations().size()).isEqualTo(revocations.size());
+      assertThat(loaded.peers()).isEqualTo(MEMORY.peers());
+    }
+    assertThat(warnings).isEmpty();
   }
 
   /** Has the disk refuse one save, and then mends it. */
