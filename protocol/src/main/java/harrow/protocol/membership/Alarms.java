@@ -52,8 +52,8 @@ final class Alarms {
     return owed ? news : null;
   }
 
-  boolean nameAnyOf(BitSet members) {
-    return isLive() && lost.intersects(members);
+  BitSet named() {
+    return isLive() ? lost : new BitSet();
   }
 
   void clear() {

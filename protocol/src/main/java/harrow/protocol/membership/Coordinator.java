@@ -137,7 +137,9 @@ final class Coordinator {
         if (isLost(view, unheard, summary)) {
           return Cause.LOSS;
         }
-        if (size < staying) {
+        // A member that is moving is counted twice, so the size alone does not show that all are
+        // in.
+        if (size < staying || isSeeking(unheard, summary)) {
           return null;
         }
       }
@@ -168,13 +170,17 @@ final class Coordinator {
     return agenda.due(installedUs + EARLIEST_RENEWAL_US + spreadUs) ? Cause.AGE : null;
   }
 
+  private boolean isSeeking(BitSet unheard, Report summary) {
+    return (muster.isPending() || summary.found().intersects(unheard))
+        && !agenda.due(unheardSinceUs + Promised.SPLIT_US / 2);
+  }
+
   private boolean isLost(View view, BitSet unheard, Report summary) {
-    if ((muster.isPending() || summary.found().intersects(unheard))
-        && !agenda.due(unheardSinceUs + Promised.SPLIT_US / 2)) {
+    if (isSeeking(unheard, summary)) {
       return false;
     }
     // A root that lacks the sequencer has looked for it in vain, whoever had the verdict.
-    if (alarms.nameAnyOf(unheard) || unheard.get(view.sequencer())) {
+    if (alarms.named().intersects(unheard) || unheard.get(view.sequencer())) {
       return true;
     }
     boolean calm = summary.need() == Need.NONE;

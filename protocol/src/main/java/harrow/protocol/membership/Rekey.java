@@ -52,6 +52,9 @@ final class Rekey {
     /** Whether to put off the answer, as for someone who is about to attach. */
     boolean awaitsArrivals();
 
+    /** Whether a member has come back into the tree where the call had already been answered. */
+    boolean hasLatecomers();
+
     /** Whether the way to the root may be gone. */
     boolean doubtsItsWay();
 
@@ -227,7 +230,7 @@ final class Rekey {
       abandonRollCall();
     } else if (phase instanceof Collecting(Attempt attempt)
         && current.isReadyToAnswer(host.awaitsArrivals())) {
-      if (caller == null && !calledAgain && leavesOutAChild(current)) {
+      if (caller == null && !calledAgain && (leavesOutAChild(current) || host.hasLatecomers())) {
         call(current.cause());
         calledAgain = true;
         return;
@@ -411,6 +414,13 @@ final class Rekey {
 
   boolean isCollecting() {
     return phase instanceof Collecting;
+  }
+
+  /** The roll call that this member has called and has yet to decide. */
+  @Nullable RollCall ownCall() {
+    return phase instanceof Collecting(Attempt(RollCall current, _)) && current.caller() == null
+        ? current
+        : null;
   }
 
   /** Whether a view may have been decided of which this member has yet to hear. */

@@ -17,6 +17,7 @@ import harrow.protocol.keytree.Fold;
 import harrow.protocol.keytree.Step;
 import harrow.protocol.keytree.ViewKey;
 import harrow.protocol.link.Link;
+import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Delta;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
@@ -25,6 +26,7 @@ import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Writer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -131,6 +133,13 @@ final class RollCall {
   void onDecline(Link child) {
     excuse(child);
     declined.add(child);
+  }
+
+  /** The members of that view who have answered, or hang below a child that still may. */
+  BitSet accountedFor(View view) {
+    BitSet places = view.followers().coveredBy(link -> awaited.contains(link) && !link.isSuspect());
+    places.or(view.roster().placesOf(tally.members()));
+    return places;
   }
 
   /** The children that have declined, and have not answered by another branch either. */

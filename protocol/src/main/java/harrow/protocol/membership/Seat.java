@@ -59,6 +59,11 @@ final class Seat implements Rekey.Host {
   /** Children that were lost after they had answered, and so will be listed all the same (V4). */
   private final Set<Link> lostOnceFolded = new HashSet<>();
 
+  /**
+   * At a root: those who were in the tree when it called the roll, and have not been missed yet.
+   */
+  private BitSet called = new BitSet();
+
   private @Nullable Member me;
   private boolean leaving;
 
@@ -339,9 +344,17 @@ final class Seat implements Rekey.Host {
 
   @Override
   public boolean awaitsArrivals() {
+    if (rekey.ownCall() != null && views.current() instanceof View view) {
+      muster(view);
+    }
     return leaving
         || offers.awaitsGuests()
         || (tree.isRoot() ? muster.isPending() : muster.awaitsNeighbours());
+  }
+
+  @Override
+  public boolean hasLatecomers() {
+    return muster.hasLatecomers();
   }
 
   @Override
@@ -431,6 +444,7 @@ final class Seat implements Rekey.Host {
     if (tree.isRoot() && !rekey.isUnderWay()) {
       Cause cause = coordinator.poll(views.current(), reporter.summary(), scout.expected());
       if (cause != null) {
+        called = (BitSet) reporter.summary().covered().clone();
         rekey.call(cause);
         rekey.advance();
       }
@@ -452,12 +466,27 @@ final class Seat implements Rekey.Host {
         suspects
             ? view.followers().coveredBy(link -> !link.isSuspect())
             : view.followers().covered();
+    if (rekey.ownCall() instanceof RollCall call) {
+      accounted = call.accountedFor(view);
+      missDropouts(accounted);
+    }
     if (!views.departed().isEmpty()) {
       accounted = (BitSet) accounted.clone();
       accounted.or(views.departed());
     }
     boolean leads = tree.isRoot() && !rekey.isUnderWay();
     muster.poll(accounted, leads && (!view.isSequencer() || coordinator.isShort()));
+  }
+
+  /** V5: nothing is known against a member that has moved away from under the call. */
+  private void missDropouts(BitSet accounted) {
+    BitSet dropouts = (BitSet) called.clone();
+    dropouts.andNot(accounted);
+    dropouts.andNot(alarms.named());
+    if (!dropouts.isEmpty()) {
+      called.andNot(dropouts);
+      muster.miss(dropouts);
+    }
   }
 
   /** Whether messages that come now may let a view change go on. */

@@ -34,10 +34,12 @@ final class Tally {
     size += members.size();
   }
 
+  List<Member> members() {
+    return byView.values().stream().flatMap(count -> count.members.stream()).toList();
+  }
+
   boolean includes(String name) {
-    return byView.values().stream()
-        .flatMap(count -> count.members.stream())
-        .anyMatch(member -> member.name().equals(name));
+    return members().stream().anyMatch(member -> member.name().equals(name));
   }
 
   int size() {
@@ -62,14 +64,6 @@ final class Tally {
       parties.add(new Party(count.holding, Delta.between(bases, count.members)));
     }
     return parties;
-  }
-
-  List<Member> members() {
-    List<Member> all = new ArrayList<>(size);
-    for (Count count : byView.values()) {
-      all.addAll(count.members);
-    }
-    return all;
   }
 
   /** Fails if a node has answered twice, as one can that moves or restarts during the call. */

@@ -70,8 +70,7 @@ public final class Muster {
    * yet to speak for anybody in this view stands for its site.
    */
   public void miss(Link child, BitSet places) {
-    lost.or(places);
-    troubleUs = agenda.nowUs();
+    miss(places);
     int place = roster.indexOf(child.name());
     if (place >= 0 && child.isFar() && places.isEmpty()) {
       lost.or(placesInSite(roster.get(place)));
@@ -82,6 +81,12 @@ public final class Muster {
       passedOn.set(place);
       askChildren(place, child);
     }
+  }
+
+  /** These were in the tree when the roll was called, and have moved where it does not reach. */
+  public void miss(BitSet places) {
+    lost.or(places);
+    troubleUs = agenda.nowUs();
   }
 
   /** A way round that takes two of the longest round trips is not waited for. */
@@ -109,13 +114,23 @@ public final class Muster {
     }
   }
 
-  /** A member that has been invited may reply that it is in this tree already. */
+  /** A member that has been invited may reply that it is in this tree already, and then lose it. */
   public void onHello(Link from, Hello hello) {
-    if (sweep != null && hello.place().sure() && hello.place().root() == tree.place().root()) {
-      for (Sweep.Target target : sweep.targets()) {
-        target.foundUs = target.link == from && target.foundUs != NEVER ? LONG_AGO : target.foundUs;
+    boolean inside = hello.place().sure() && hello.place().root() == tree.place().root();
+    for (Sweep.Target target : sweep == null ? List.<Sweep.Target>of() : sweep.targets()) {
+      if (target.link == from && target.foundUs != NEVER && inside != isInside(target)) {
+        target.foundUs = inside ? LONG_AGO : NEVER;
       }
     }
+  }
+
+  private static boolean isInside(Sweep.Target target) {
+    return target.foundUs == LONG_AGO;
+  }
+
+  /** Whether a member that is not accounted for says that it is in this tree. */
+  public boolean hasLatecomers() {
+    return sweep != null && sweep.targets().stream().anyMatch(Muster::isInside);
   }
 
   /** That node says that it is not in the group. */

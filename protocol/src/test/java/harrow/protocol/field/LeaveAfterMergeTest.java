@@ -5,7 +5,6 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Test;
 /** With no fault, a root leaves just after other sites have joined it over a long path. */
 class LeaveAfterMergeTest {
   @Test
-  @OpenBug(id = "B139", failsWith = "left the others out")
   void itsSiteMateIsNotLeftAlone() {
     assertThat(IntStream.rangeClosed(1, 150).filter(LeaveAfterMergeTest::isLeftAlone))
         .as("the seeds under which its next view left the others out")

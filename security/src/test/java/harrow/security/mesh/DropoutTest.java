@@ -1,0 +1,36 @@
+package harrow.security.mesh;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Event;
+import harrow.protocol.frame.TreeFrame.Hello;
+import harrow.protocol.frame.TreeFrame.Place;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * B139: a member moves to a leaver, which it takes for the way to the root, as the roll is called.
+ */
+class DropoutTest {
+  private static final long ONE_WAY_US = 150 * MS;
+
+  @Test
+  void theRootWaitsForIt() {
+    Mesh mesh = new Mesh(1, ONE_WAY_US);
+    List<Host> hosts = new ArrayList<>(mesh.sites(4, 1, 20 * SECOND));
+    Host root = hosts.getFirst();
+    Host leaver = hosts.removeLast();
+    root.forgetEvents();
+
+    leaver.leave(GROUP);
+    mesh.runFor(ONE_WAY_US);
+    new Implant(hosts.getLast()).hear(leaver, new Hello(GROUP, new Place(List.of(0L), true), true));
+
+    mesh.awaitView(5 * SECOND, hosts);
+    assertThat(root.all(Event.View.class)).hasSize(1);
+  }
+}
