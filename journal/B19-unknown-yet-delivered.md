@@ -2,12 +2,12 @@
 
 **How it showed.** In about one random schedule of 3,000.
 
-**Cause.** That member answered the roll call, and was cut off before its install. It then met another side, which held the message. `moved_with` speaks of members that install the view, and this one never does.
+**Cause.** That member answered the roll call, and was cut off before its install. It then met another side, which held the message. The sender said `unknown` as it installed, when it could not yet know who else would: the last frame of any exchange can be lost.
 
-**Fix.** None; `docs/client-api.md` now says it outright. The sender cannot know, when it installs, who else will: the last frame of any exchange can be lost.
-So the only remedy is at the member, which would have to deliver nothing more of a view once it has answered a roll call whose end it does not hear. It would then miss messages after every abandoned roll call, and could not move together with those who have them.
-That would lose messages that are delivered today, to keep a promise stricter than the one that is made. It was reasoned through, and not built.
+**Fix.** The sender keeps `unknown` back until everybody is known to have installed the next view, or until a later view has been announced, which names only those who did. So nobody whom the latest `moved_with` names delivers the message.
+The member still delivers it, on the other side, as the contract allows: it cannot tell this case from one in which no view was made, and would lose messages in every abandoned roll call. An earlier `view` may therefore have named it. A sender that leaves first gets the outcome at once.
+*Cost:* `unknown` comes a round trip through the tree later, as `partial` does.
 
-**Test.** `UnknownYetDeliveredTest`: the member never installs the sender's view, and the case that it delivers nothing is expected to fail.
+**Test.** `UnknownYetDeliveredTest`. It replaces a test that expected the member to deliver nothing.
 
 **Found by** review.

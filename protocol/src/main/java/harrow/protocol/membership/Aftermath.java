@@ -42,13 +42,16 @@ final class Aftermath {
     roster = ended.roster();
     pending = ended.pending();
     me = ended.me();
-    ended.pending().abandonUnordered();
   }
 
   /** The members at these places had delivered that many when they answered. */
   void onAnswers(BitSet places, long floor) {
     movers = places;
     settle(floor, places);
+  }
+
+  List<Member> movers() {
+    return roster.select(movers);
   }
 
   /** From now on this member proves that it has reached the cut, and wants the others' proofs. */
@@ -104,6 +107,11 @@ final class Aftermath {
 
   private void end(BitSet witnesses) {
     settle(Long.MAX_VALUE, witnesses);
+    if (pending != null) {
+      // Not sooner: one that `moved_with` names might miss its install, and deliver these
+      // elsewhere.
+      pending.abandonUnordered();
+    }
     pending = null;
     roster = Roster.EMPTY;
   }

@@ -181,6 +181,7 @@ final class Views {
     Member me = next.roster().get(next.me());
     List<Member> movers = old == null ? List.of(me) : next.roster().select(origin.movers());
 
+    Aftermath earlier = aftermath;
     BitSet stopped = old == null ? new BitSet() : leave(old, next, origin, proofs);
     BitSet leavers = (BitSet) departed.clone();
     leavers.or(origin.holding().departed());
@@ -208,6 +209,10 @@ final class Views {
             next.keyId(),
             next.audit(),
             cause.name().toLowerCase(Locale.ROOT)));
+    if (earlier != null && aftermath != null) {
+      // Whoever comes with us from the old view had installed it.
+      earlier.end(aftermath.movers(), proofs);
+    }
     next.throttle(throttled);
     next.resume();
     return new Succession(old, next, stopped, leavers);
@@ -225,10 +230,6 @@ final class Views {
       movers = proved.places();
       floor = proved.delivered();
       stopped = proved.departed();
-    }
-    if (aftermath != null) {
-      // Whoever comes with us from the old view had installed it.
-      aftermath.end(old.roster().select(movers), proofs);
     }
     old.spreadNoFurtherThan(claimed.cut());
     old.retire();

@@ -9,7 +9,6 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.StreamFrame.Ordered;
-import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -24,41 +23,40 @@ class UnknownYetDeliveredTest {
   private final Host named = hosts.get(2);
 
   @Test
-  void itNeverInstallsTheViewWhoseTransitionalSetNamesIt() {
-    Event.View sendersView = play();
-
-    assertThat(named.all(Event.View.class))
-        .map(Event.View::view)
-        .doesNotContain(sendersView.view());
-  }
-
-  @Test
-  @OpenBug(id = "B19", failsWith = "named in moved_with")
-  void itDoesNotDeliverTheMessage() {
-    play();
-
-    assertThat(named.heard()).as("delivered by one that is named in moved_with").isEmpty();
-  }
-
-  private Event.View play() {
+  void itIsNotNamedInMovedWithWhenTheOutcomeComes() {
     mesh.runFor(SECOND);
     Implant inNamed = new Implant(named);
     inNamed.tamper((_, frame) ->
         frame instanceof Ordered || frame instanceof Install ? List.of() : List.of(frame));
     new Implant(sender).tamper((_, frame) -> frame instanceof Ordered ? List.of() : List.of(frame));
+    sender.forgetEvents();
     sender.send(GROUP, "evacuate");
     mesh.runFor(50 * MS);
     sequencer.freeze(true);
-    mesh.await(5 * SECOND, "an outcome", () -> !sender.results().isEmpty());
-    Event.View sendersView = sender.all(Event.View.class).getLast();
-    assertThat(sender.results()).singleElement().isInstanceOf(Result.Unknown.class);
-    assertThat(sendersView.movedWith()).anyMatch(label -> label.startsWith(named + "/"));
+    mesh.await(5 * SECOND, "a view", () -> !sender.all(Event.View.class).isEmpty());
+    assertThat(sender.view(GROUP).movedWith()).anyMatch(label -> label.startsWith(named + "/"));
+
+    assertThat(sender.results()).as("an outcome while it is named").isEmpty();
 
     mesh.runFor(50 * MS);
     mesh.split(List.of(sender));
     inNamed.tamper((_, frame) -> List.of(frame));
     sequencer.freeze(false);
     mesh.awaitView(10 * SECOND, List.of(sequencer, named));
-    return sendersView;
+    mesh.await(5 * SECOND, "an outcome", () -> !sender.results().isEmpty());
+
+    assertThat(named.heard()).containsExactly(sender + ": evacuate");
+    assertThat(sender.results()).singleElement().isInstanceOf(Result.Unknown.class);
+    assertThat(latestViewAtTheOutcome().movedWith())
+        .noneMatch(label -> label.startsWith(named + "/"));
+  }
+
+  private Event.View latestViewAtTheOutcome() {
+    return sender.all(Event.class).stream()
+        .takeWhile(event -> !(event instanceof Event.Outcome))
+        .filter(Event.View.class::isInstance)
+        .map(Event.View.class::cast)
+        .toList()
+        .getLast();
   }
 }
