@@ -4,8 +4,11 @@
 
 **Cause.** `Departure` takes the word of whichever run of that device holds the link. A link has one queue for all its groups' messages.
 
-**Fix.** None yet. Take the word only from the run that the view lists. Share a link's queue among its groups.
+**Fix.** A leaver takes the word only of the run that its view lists, and a member takes a `Gone` only for the run that sent it (R4).
+*Cost:* if another member crashes and restarts during a leave, that leave ends unconfirmed after 5 s. A new run cannot show that the old one is dead.
 
-**Test.** `OpenHolesTest.aCopiedKeyCannotConfirmALeaveForTheOriginal`, expected to fail. No test shows the delay.
+The delay is open: share a link's queue among its groups.
+
+**Test.** `CopiedKeyTest`. A case of `ManyLeavesTest` expected a restarted node's word to confirm a leave, and now loses the leaver's word in a reset instead. No test shows the delay.
 
 **Found by** review.

@@ -65,7 +65,7 @@ final class Departure {
   }
 
   void receive(Link from, Frame.ForGroup frame) {
-    int index = last.placeOfDevice(from);
+    int index = last.placeOf(from);
     if (index >= 0 && frame instanceof Released released) {
       if (released.view() == gone.view()) {
         onStopped(from, index);
@@ -83,6 +83,9 @@ final class Departure {
       if (unasked.get(index)) {
         ask(from);
       }
+    } else if (frame instanceof Released) {
+      // Its node may have restarted. But it may as well be a copy, beside one that still sends.
+      carriers.remove(from);
     } else {
       Group.turnAway(from, frame);
     }
@@ -97,7 +100,7 @@ final class Departure {
     carriers.remove(member);
   }
 
-  /** Our word may have been lost with it, as when that member's node has restarted. */
+  /** Our word may have been lost with it. */
   void onReset(Link link) {
     int index = roster.indexOf(link.name());
     if (index >= 0 && !link.isDown()) {

@@ -22,24 +22,26 @@ final class Farewells {
   /** Far more than can leave in the life of one attempt. Overflow forgets the oldest. */
   private static final int LEAVERS_REMEMBERED = 1024;
 
-  /** A membership that has ended, by its device's own word. */
-  private record Ended(String name, long generation, long incarnation) {
+  /** A membership that has ended, by the word of that run. A copy of its key is another (R4). */
+  private record Ended(Credential credential, long run, long incarnation) {
     int placeIn(Roster roster) {
-      int place = roster.indexOf(name);
+      int place = roster.indexOf(credential.name());
       return place >= 0
-              && roster.get(place).generation() == generation
+              && roster.get(place).isProvedBy(credential, run)
               && roster.get(place).incarnation() == incarnation
           ? place
           : -1;
     }
   }
 
+  private record Leaver(Ended membership, Gone gone) {}
+
   private final Views views;
 
   /** An attempt that one of these answered may come to us long after we have seen it off. */
   private final LinkedHashSet<Ended> ended = new LinkedHashSet<>();
 
-  private final Map<Link, Gone> leavers = new LinkedHashMap<>();
+  private final Map<Link, Leaver> leavers = new LinkedHashMap<>();
 
   /**
    * A view that has ended here.
@@ -77,12 +79,13 @@ final class Farewells {
 
   void onGone(Link from, Gone gone) {
     if (from.credential() instanceof Credential proved) {
-      ended.add(new Ended(from.name(), proved.generation(), gone.incarnation()));
+      Ended membership = new Ended(proved, from.run(), gone.incarnation());
+      ended.add(membership);
       if (ended.size() > LEAVERS_REMEMBERED) {
         ended.removeFirst();
       }
+      leavers.put(from, new Leaver(membership, gone));
     }
-    leavers.put(from, gone);
     onWordOfLeavers(from, gone.view(), gone.others());
     review();
   }
@@ -112,8 +115,8 @@ final class Farewells {
   /** Whether that peer, which the view lists, is known to have left. */
   boolean hasLeft(Link peer, View view) {
     int place = view.placeOf(peer);
-    Gone gone = leavers.get(peer);
-    return (gone != null && view.roster().get(place).incarnation() == gone.incarnation())
+    Leaver leaver = leavers.get(peer);
+    return (leaver != null && leaver.membership.placeIn(view.roster()) == place)
         || (view == views.current() && views.departed().get(place));
   }
 
@@ -202,14 +205,13 @@ final class Farewells {
     leavers
         .entrySet()
         .removeIf(leaver -> {
-          Gone gone = leaver.getValue();
-          int index = view.placeOfDevice(leaver.getKey());
-          if (index >= 0 && view.roster().get(index).incarnation() == gone.incarnation()) {
+          int index = leaver.getValue().membership.placeIn(view.roster());
+          if (index >= 0) {
             listed.set(index);
             return false;
           }
           if (open) {
-            release(gone).sendTo(leaver.getKey());
+            release(leaver.getValue().gone).sendTo(leaver.getKey());
           }
           return open;
         });

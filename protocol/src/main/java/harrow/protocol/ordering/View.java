@@ -433,13 +433,6 @@ public final class View {
         : -1;
   }
 
-  /** The same for any run of that device: a leave still counts once the leaver has restarted. */
-  public int placeOfDevice(Link link) {
-    int place = roster.indexOf(link.name());
-    Credential proved = link.credential();
-    return place < 0 || proved == null || roster.get(place).holds(proved) ? place : -1;
-  }
-
   public Log log() {
     return log;
   }

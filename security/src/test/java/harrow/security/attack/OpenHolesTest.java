@@ -8,8 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
-import harrow.protocol.frame.LeaveFrame.Gone;
-import harrow.protocol.frame.LeaveFrame.Released;
 import harrow.protocol.frame.NodeFrame.UplinkNews;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Cause;
@@ -24,7 +22,6 @@ import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
 import harrow.testing.OpenBug;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -126,38 +123,6 @@ class OpenHolesTest {
 
     assertThat(stable && siege.root().heard().isEmpty())
         .as("stable, and a listed member never heard it")
-        .isFalse();
-  }
-
-  @Test
-  @OpenBug(id = "B52", failsWith = "confirmed, and then the original sealed")
-  void aCopiedKeyCannotConfirmALeaveForTheOriginal() {
-    Mesh mesh = new Mesh(7);
-    List<Host> members = mesh.group("ana", "bo");
-    Host original = members.getFirst();
-    Host leaver = members.getLast();
-    mesh.runFor(5 * SECOND);
-    long lastView = new Implant(original).view(GROUP).id();
-    Implant copy = new Implant(mesh.start(original.identity(), ""));
-    copy.tamper((_, frame) -> {
-      if (frame instanceof Gone gone) {
-        copy.say(leaver, new Released(GROUP, gone.view(), new BitSet()));
-      }
-      return List.of();
-    });
-
-    original.freeze(true);
-    leaver.leave(GROUP);
-    copy.say(leaver, new Released(GROUP, lastView, new BitSet()));
-    mesh.await(6 * SECOND, "the leave ends", () -> !leaver.isIn(GROUP));
-    mesh.split(List.of(original));
-    original.freeze(false);
-    original.send(GROUP, "not for the leaver");
-
-    assertThat(
-            leaver.all(Event.Left.class).getFirst().confirmed()
-                && original.count(Counter.MESSAGES_SENT) > 0)
-        .as("confirmed, and then the original sealed under the leaver's key")
         .isFalse();
   }
 

@@ -6,6 +6,7 @@ import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Event;
+import harrow.protocol.link.Links;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -30,13 +31,13 @@ class ManyLeavesTest {
   }
 
   @Test
-  void aLeaverAsksAgainWhenTheOtherHasRestarted() {
+  void aLeaverAsksAgainWhenItsWordIsLostInAReset() {
     Mesh mesh = new Mesh(1);
     List<Host> hosts = mesh.group("ana", "bo");
     Host leaver = hosts.getLast();
     mesh.runFor(SECOND);
 
-    hosts.getFirst().restart(hosts.getFirst().disk());
+    Fields.get(hosts.getFirst().engine(), Links.class).to(leaver.contact()).abandon();
     leaver.leave(GROUP);
     mesh.await(6 * SECOND, "the leave ends", () -> !leaver.isIn(GROUP));
 
