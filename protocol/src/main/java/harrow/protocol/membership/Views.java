@@ -185,8 +185,6 @@ final class Views {
     BitSet stopped = old == null ? new BitSet() : leave(old, next, origin, proofs);
     BitSet leavers = (BitSet) departed.clone();
     leavers.or(origin.holding().departed());
-    forgetRetired();
-    retired = old == null ? null : old.witness();
     previous = old;
     current = next;
     open = true;
@@ -213,6 +211,8 @@ final class Views {
       // Whoever comes with us from the old view had installed it.
       earlier.end(aftermath.movers(), proofs);
     }
+    forgetRetired();
+    retired = old == null ? null : old.witness();
     next.throttle(throttled);
     next.resume();
     return new Succession(old, next, stopped, leavers);
