@@ -235,13 +235,12 @@ final class Reconciliation {
   }
 
   /**
-   * A stopping bridge's value has taken the place of another. Its clients move to other bridges at
-   * once, and what they publish there must outlast the wills and the backlog that they left here.
+   * A value that has waited, as behind a backlog, has taken the place of another. If it is this
+   * bridge's, and the other was published later, that one is restored.
    */
   void giveWay(Value fresh, Value old) {
     Stamp before = new Stamp(clocks.self(), old.sinceMs() * 1000 - 1);
-    if (old.round().equals(round())
-        && before.covers(fresh.lineage().stamp())
+    if (before.covers(fresh.lineage().stamp())
         && !old.lineage().stamp().author().equals(clocks.self())) {
       undo(before, old);
     }

@@ -14,8 +14,8 @@ import java.util.function.Consumer;
 
 /**
  * Decides which retained value this bridge serves on each topic. A value that is delivered in the
- * view in which it was published replaces the one before it. Any other must win by its lineage or
- * its age, in a {@link Reconciliation}.
+ * view in which it was published replaces the one before it, unless its bridge knows it to be
+ * older. Any other must win by its lineage or its age, in a {@link Reconciliation}.
  */
 final class Values {
   /** In place of a round, marks a value that could not go out. */
@@ -149,7 +149,10 @@ final class Values {
     Value next = held.map(value::replacing).orElse(value);
     retained.keep(late.on(value.topic()).map(next::replacing).orElse(next));
     late.remove(value.topic());
-    if (stopping && held.isPresent()) {
+    // A stopping bridge's clients move to others at once, so its wills give way however brief the
+    // wait.
+    boolean waited = stopping || clocks.nowMs() - value.sinceMs() > Clocks.PRECISION_MS;
+    if (waited && held.isPresent() && !value.round().equals(KEPT)) {
       round(value.publication().group()).ifPresent(round -> round.giveWay(value, held.get()));
     }
   }

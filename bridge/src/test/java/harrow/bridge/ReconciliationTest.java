@@ -372,6 +372,26 @@ class ReconciliationTest {
     assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("gone"));
   }
 
+  /** They wait through a pause and a heal, or only behind a backlog. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void valuesThatWaitedDoNotBeatOneThatWasPublishedLaterInTheSameView(boolean acrossAView) {
+    List<Payload> held = List.of(ana.publishes("half"), ana.publishes("open"));
+    nowMs += 8000;
+    if (acrossAView) {
+      view(ana, ben);
+      deliverAll(ana, ben);
+    }
+    deliver(ben.publishes("shut"), ana, ben);
+    for (Payload payload : held) {
+      deliver(payload, ana, ben);
+      deliverAll(ana, ben);
+    }
+    assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("shut"));
+    heal();
+    assertThat(all).allMatch(peer -> peer.serves("shut"));
+  }
+
   /** Rounds are cut short, and bridges come late into views. */
   @Test
   void afterAnyHistoryOfSplitsTheLastValueWinsEverywhere() {

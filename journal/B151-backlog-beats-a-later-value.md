@@ -1,0 +1,14 @@
+# B151: retained values that waited behind a backlog replaced a later one
+
+**How it showed.** Fifty readings waited at a paused node. Just after the heal another bridge published `shut`, and then all retained `open 49`.
+A will behind a backlog could do the same with no fault at all.
+
+**Cause.** Within a view the order of delivery decided, unless the bridge was stopping (B122).
+
+**Fix.** [B127](B127-round-cut-short.md)'s mends the first case. For the second, any bridge now gives way as a stopping one does, if its value has
+waited over a second. Subscribers hear the late value and then the right one. It costs one message for each time. If that bridge or the view
+ends within that round trip, the late value stays.
+
+**Test.** `ReconciliationTest.valuesThatWaitedDoNotBeatOneThatWasPublishedLaterInTheSameView`.
+
+**Found by.** A tester.
