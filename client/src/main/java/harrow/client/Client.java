@@ -208,7 +208,7 @@ public final class Client implements AutoCloseable {
     }
     try {
       listener.accept(event);
-    } catch (RuntimeException | Error e) {
+    } catch (Throwable e) {
       // A listener's bug is reported, but must not strand the futures that this thread completes.
       reader.getUncaughtExceptionHandler().uncaughtException(reader, e);
     }

@@ -249,6 +249,25 @@ class ClientTest {
   }
 
   @Test
+  void norDoesOneThatThrowsACheckedExceptionAsKotlinsMay() throws Exception {
+    listener =
+        _ -> {
+          listener = _ -> {};
+          ClientTest.<RuntimeException>raise(
+              new Exception("a listener's bug, which this test provokes"));
+        };
+    var outcome = client.send(Send.text("g", "x"));
+    say("{'event':'rekeying','group':'g'}");
+    answer("'result':'stable'");
+    assertThat(outcome.get()).isInstanceOf(Outcome.Stable.class);
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T extends Throwable> void raise(Throwable thrown) throws T {
+    throw (T) thrown;
+  }
+
+  @Test
   void aLineThatCannotBeReadEndsTheConnectionAndItsSends() throws Exception {
     var outcome = client.send(Send.text("g", "x"));
     say("{'event':'message','group':'g','data':'not base64!'}");
