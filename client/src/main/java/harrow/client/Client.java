@@ -149,7 +149,10 @@ public final class Client implements AutoCloseable {
     CompletableFuture<Outcome> outcome =
         bytes > Payload.MAX_BYTES
             ? refused(bytes + " bytes is over the limit of " + Payload.MAX_BYTES + ": split it up")
-            : attempt(send.withPayload(payload));
+            : send.resends() == 0 && Repeats.isMarked(payload)
+                ? refused(
+                    "receivers would take its beginning for a resend's mark: send it with resends")
+                : attempt(send.withPayload(payload));
     // A copy, so that a caller who cancels it cannot skip the release.
     return outcome.whenComplete((_, _) -> window(send).release()).copy();
   }

@@ -29,8 +29,7 @@ public final class Repeats {
   /** Returns the message without its mark, or nothing if it has been here before. */
   public Optional<Event.Message> admit(Event.Message message) {
     byte[] bytes = message.payload().bytes();
-    Matcher mark =
-        MARK.matcher(new String(bytes, 0, Math.min(bytes.length, MARK_BYTES), ISO_8859_1));
+    Matcher mark = markOf(bytes);
     if (!mark.matches()) {
       return Optional.of(message);
     }
@@ -48,6 +47,14 @@ public final class Repeats {
         };
     return Optional.of(
         new Event.Message(message.group(), message.view(), message.seq(), message.from(), bare));
+  }
+
+  static boolean isMarked(Payload payload) {
+    return markOf(payload.bytes()).matches();
+  }
+
+  private static Matcher markOf(byte[] bytes) {
+    return MARK.matcher(new String(bytes, 0, Math.min(bytes.length, MARK_BYTES), ISO_8859_1));
   }
 
   static Payload mark(Payload payload) {

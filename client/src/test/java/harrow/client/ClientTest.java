@@ -162,6 +162,16 @@ class ClientTest {
   }
 
   @Test
+  void aPayloadThatBeginsLikeAMarkIsRefusedUnlessItGetsOneOfItsOwn() throws Exception {
+    String text = "[once 123e4567-e89b-12d3-a456-426614174000] x";
+    assertThat(client.send(Send.text("g", text)).getNow(null)).isInstanceOf(Outcome.Refused.class);
+
+    var _ = client.send(Send.text("g", text).resending(1));
+    String sent = answer("'result':'stable'").get("text").asText();
+    assertThat(new Repeats().admit(from("a/1", sent))).contains(from("a/1", text));
+  }
+
+  @Test
   void aLostNodeEndsOpenSendsAndTheMembershipThenRejoins() throws Exception {
     var outcome = client.send(Send.text("g", "x"));
     request();
