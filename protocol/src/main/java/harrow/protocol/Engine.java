@@ -47,6 +47,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's protocol: its links, its directory and its groups, and the traffic between them. */
@@ -226,6 +227,13 @@ public final class Engine implements Protocol {
   public void probe(long nowUs, Address address) {
     moveTo(nowUs);
     probes.request(address);
+    // A member that has moved is named in the view by where it is now.
+    if (links.at(address) instanceof Link link && !link.isLively()) {
+      groups.stream()
+          .flatMap(group -> group.members().stream())
+          .filter(member -> member.name().equals(link.name()))
+          .forEach(member -> links.to(member.contact()));
+    }
   }
 
   @Override
@@ -305,7 +313,9 @@ public final class Engine implements Protocol {
     return new Status(
         new Status.Site(station.contact().site(), (long) uplink.capacity(), uplink.isLimited()),
         groups.stream().map(Group::status).toList(),
-        links.status().stream().filter(peer -> !hasMoved(peer)).toList(),
+        Stream.concat(
+                links.status().stream().filter(peer -> !hasMoved(peer)), probes.aliases().stream())
+            .toList(),
         station.revocations.names(),
         station.revocations.generations(),
         reissued(),

@@ -81,7 +81,7 @@ public final class Links {
   private final Map<Address, Link> byAddress = new HashMap<>();
   private final List<Link> active = new ArrayList<>();
 
-  private final Strangers strangers = new Strangers();
+  final Strangers strangers = new Strangers();
 
   /** The handshakes that searches may begin. */
   private final TokenBucket dials = new TokenBucket(96, 125);
@@ -179,6 +179,13 @@ public final class Links {
   public void checkAlias(Address address) {
     if (at(address) instanceof Link link && !link.contact().address().equals(address)) {
       sessions.dialAlias(station.nowUs(), address, link.contact().address());
+    }
+  }
+
+  /** The next probe of that address is then a dial, which shows whether the peer still has it. */
+  void forgetAlias(Address address) {
+    if (at(address) instanceof Link link && !link.contact().address().equals(address)) {
+      byAddress.remove(address);
     }
   }
 

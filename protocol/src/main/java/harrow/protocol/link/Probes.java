@@ -6,6 +6,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static java.util.Comparator.comparingLong;
 
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Status;
 import harrow.protocol.congestion.Budget;
 import harrow.protocol.congestion.UplinkController;
 import harrow.protocol.station.Agenda;
@@ -34,6 +35,7 @@ public final class Probes {
 
   private static final class Target {
     final Address address;
+    boolean wasListed;
     long untilUs;
     long askedUs = LONG_AGO;
     long measuredUs = LONG_AGO;
@@ -67,9 +69,33 @@ public final class Probes {
       if (links.at(address) instanceof Link link) {
         link.forgetPacketSize();
       }
+      targets.computeIfAbsent(address, Target::new).wasListed = links.strangers.has(address);
+      links.forgetAlias(address);
     }
     targets.computeIfAbsent(address, Target::new).untilUs = agenda.nowUs() + DURATION_US;
     agenda.soon();
+  }
+
+  /** Each peer that has answered a running probe from another address, under the one probed. */
+  public List<Status.Peer> aliases() {
+    List<Status.Peer> aliases = new ArrayList<>();
+    for (Address address : targets.keySet()) {
+      if (links.at(address) instanceof Link link
+          && !link.contact().address().equals(address)
+          && !link.isRevoked()) {
+        Status.Peer peer = link.status();
+        aliases.add(
+            new Status.Peer(
+                peer.name(),
+                peer.site(),
+                address,
+                peer.reach(),
+                peer.roundTripUs(),
+                peer.packetBytes(),
+                peer.grants()));
+      }
+    }
+    return aliases;
   }
 
   public void poll() {
@@ -78,6 +104,10 @@ public final class Probes {
     }
     roundUs = agenda.nowUs();
     agenda.wakeAt(roundUs + ROUND_US);
+    // A mistyped address must not stay in the status.
+    targets.values().stream()
+        .filter(target -> target.untilUs < roundUs && !target.wasListed)
+        .forEach(target -> links.strangers.remove(target.address));
     targets.values().removeIf(target -> target.untilUs < roundUs);
     UplinkController uplink = links.budget().controller;
     long quantum = (long) (SHARE * Math.min(uplink.rate(), uplink.capacity()) * ROUND_US / SECOND);

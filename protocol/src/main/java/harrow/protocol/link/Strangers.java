@@ -33,6 +33,10 @@ final class Strangers {
     note(address, new Heard(why, nowUs + MEMORY_US));
   }
 
+  boolean has(Address address) {
+    return byAddress.containsKey(address);
+  }
+
   void remove(Address address) {
     byAddress.remove(address);
   }

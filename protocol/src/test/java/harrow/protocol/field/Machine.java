@@ -107,6 +107,11 @@ final class Machine implements Effects {
     addresses.add(field.newAddress(site));
   }
 
+  /** It loses the older of two addresses. */
+  void undock() {
+    addresses.removeFirst();
+  }
+
   /** It has a new address in place of the old, as from DHCP. */
   void move() {
     addresses.clear();

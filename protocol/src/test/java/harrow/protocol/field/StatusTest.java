@@ -3,9 +3,14 @@ package harrow.protocol.field;
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.protocol.api.Address;
 import harrow.protocol.api.Status;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node says of devices that are revoked. */
 class StatusTest {
@@ -62,6 +67,71 @@ class StatusTest {
   @Test
   void butThatOfOneThatIsGoneIs() {
     assertThat(reachesAfterARestart(false)).contains("NO_ANSWER");
+  }
+
+  @Test
+  void aSilentAddressThatWasOnlyProbedIsListedOnlyWhileItIs() {
+    Machine ana = field.add("ana", "here").start();
+    ana.engine().probe(field.nowUs(), field.newAddress("here"));
+    field.run(3 * SECOND);
+    assertThat(reaches(ana)).containsExactly("NO_ANSWER");
+    field.run(2 * SECOND);
+    assertThat(reaches(ana)).isEmpty();
+  }
+
+  @Test
+  void aPeersSecondAddressAnswersAProbeForAsLongAsThePeerHasIt() {
+    Machine ben = field.add("ben", "here").start();
+    Address other = ben.address();
+    ben.dock();
+    Machine ana = field.add("ana", "here").start(ben);
+    field.run(SECOND);
+    assertThat(probed(ana, other))
+        .filteredOn(peer -> peer.address().equals(other))
+        .map(peer -> peer.name() + " " + peer.reach())
+        .containsExactly("ben UP");
+
+    ben.undock();
+    assertThat(probed(ana, other))
+        .filteredOn(peer -> peer.address().equals(other))
+        .map(Status.Peer::reach)
+        .containsExactly(Status.Reach.NO_ANSWER);
+  }
+
+  /** Whichever is the hub, so that in some case the group itself has no need of the link. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void aMemberThatHasMovedIsProbedWhereItsViewSaysItIs(int turn) {
+    List<Machine> all =
+        new ArrayList<>(
+            Stream.of("ana", "ben", "cho").map(name -> field.add(name, "here")).toList());
+    Machine hub = all.remove(turn % 3).start();
+    Machine asker = all.remove(turn / 3).start(hub);
+    Machine mover = all.getFirst().start(hub);
+    Address old = mover.address();
+    List<Machine> three = List.of(hub, asker, mover);
+    three.forEach(machine -> machine.join(Field.GROUP));
+    field.run(10 * SECOND);
+    probed(asker, old);
+    three.forEach(machine -> machine.deaf = true);
+    three.forEach(Machine::move);
+    field.run(6 * SECOND);
+    three.forEach(machine -> machine.deaf = false);
+    probed(asker, hub.address());
+    probed(mover, hub.address());
+    field.run(15 * SECOND);
+    assertThat(probed(asker, old))
+        .filteredOn(peer -> peer.name().equals(mover.name))
+        .map(Status.Peer::reach)
+        .containsExactly(Status.Reach.UP);
+  }
+
+  private List<Status.Peer> probed(Machine machine, Address address) {
+    machine.engine().probe(field.nowUs(), address);
+    field.run(3 * SECOND);
+    List<Status.Peer> peers = machine.status().peers();
+    field.run(3 * SECOND);
+    return peers;
   }
 
   private List<String> reachesAfterARestart(boolean comesBack) {
