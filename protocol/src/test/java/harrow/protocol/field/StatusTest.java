@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Status;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -57,6 +58,22 @@ class StatusTest {
 
     ana.revoke(lost);
     assertThat(ana.status().groups().getFirst().missing()).isEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B154", failsWith = "missing at the newcomer")
+  void aMemberThatJoinsDuringASplitIsToldWhoIsMissing() {
+    List<Machine> rest = field.group(1, 3);
+    Machine lost = rest.removeLast();
+    lost.kill();
+    rest.forEach(Machine::send);
+    field.run(10 * SECOND);
+    Machine newcomer = field.add("newcomer", "here").start(rest.getFirst()).join(Field.GROUP);
+    field.run(10 * SECOND);
+    assertThat(newcomer.status().groups().getFirst().members()).hasSize(3);
+    assertThat(newcomer.status().groups().getFirst().missing())
+        .as("missing at the newcomer")
+        .containsExactly(lost.name);
   }
 
   @Test
