@@ -21,11 +21,18 @@ RULES = (
     *(deadlines.deadlines, deadlines.steady, deadlines.leaves_end, deadlines.stall_is_brief),
     *(conduct.socket_manners, conduct.ends_have_causes, conduct.away_is_not_slow, conduct.leaves_no_trace),
 )
+# What is left goes by the order of the record's lines alone, so a slow machine cannot break it.
+TIMED = (
+    *(naming.names_have_causes, outcomes.no_false_witness, holding.hold_ms, places.sites_are_found),
+    *(overload.overload_is_refused, overload.priority_goes_first, conduct.away_is_not_slow),
+    *(deadlines.deadlines, deadlines.steady, deadlines.leaves_end, deadlines.stall_is_brief),
+)
+UNTIMED = tuple(rule for rule in RULES if rule not in TIMED)
 
 
-def judge(history):
+def judge(history, rules=RULES):
     """Yields each rule's name, its violations, and the counts of what it judged."""
-    for rule in RULES:
+    for rule in rules:
         seen = Counter()
         yield rule.__name__, list(rule(history, seen)), seen
 
@@ -37,12 +44,12 @@ def lateness_near(history, t):
     return f"meanwhile the recorder ran up to {lag} ms late, and a node's thread waited {starved} ms between two looks"
 
 
-def report(path):
+def report(path, rules):
     """Returns the number of violations."""
     gc.disable()  # millions of objects, all live until the end
     with open(path, encoding="utf-8") as file:
         history = History(map(json.loads, file))
-    results = list(judge(history))
+    results = list(judge(history, rules))
     wanted = {line for _, violations, _ in results for each in violations[:SHOWN] for line in each.lines}
     with open(path, encoding="utf-8") as file:
         quoted = {number: line.rstrip() for number, line in enumerate(file, 1) if number in wanted}

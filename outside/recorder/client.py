@@ -2,9 +2,11 @@
 
 import asyncio
 import json
-from collections import defaultdict
+from collections import defaultdict, namedtuple
 
 from .record import condense
+
+OpenView = namedtuple("OpenView", "id names")
 
 
 class Client(asyncio.Protocol):
@@ -15,6 +17,8 @@ class Client(asyncio.Protocol):
         self.joined = set()
         self.open_sends = set()
         self.views = defaultdict(list)
+        self.open_views = {}
+        self.statuses_owed = 0
         self.on_confirmed_leave = lambda group: None
         self.stalled = False
         self.closed = False
@@ -50,7 +54,13 @@ class Client(asyncio.Protocol):
             self.open_sends.discard(event.get("ref"))
         elif event["event"] == "view":
             self.views[event["group"]].append(event["view"])
-        elif event["event"] == "left" and event["confirmed"]:
+            names = frozenset(member.partition("/")[0] for member in event["members"])
+            self.open_views[event["group"]] = OpenView(event["view"], names)
+        elif event["event"] in ("rekeying", "left"):
+            self.open_views.pop(event["group"], None)
+        elif event["event"] == "status":
+            self.statuses_owed -= 1
+        if event["event"] == "left" and event["confirmed"]:
             self.on_confirmed_leave(event["group"])
         if event["event"] == "left" and event["reason"] == "slow" and event["group"] in self.joined:
             self.join(event["group"])
@@ -58,6 +68,7 @@ class Client(asyncio.Protocol):
     def request(self, op, **fields):
         if self.closed:
             return
+        self.statuses_owed += op == "status"
         body = {"op": op, **fields}
         line = json.dumps(body, ensure_ascii=False).encode() + b"\n"
         self._record.add("out", client=self.name, body=condense(body) if op == "send" else body)

@@ -12,6 +12,7 @@ from .network import PORT, Network
 from .node import Node
 from .overload import Overload
 from .record import Record
+from .tour import Tour
 from .traffic import Traffic
 
 SITES = 4
@@ -97,17 +98,21 @@ async def play(harrow, given):
             node.clients[0].request("join", group=group)
 
     traffic = Traffic(record, Random(random.random()), nodes, groups, given.rate, given.mixed)
+    tour = Tour(record, random, nodes, network)
     async with asyncio.TaskGroup() as running:
         background = [running.create_task(traffic.flow()), running.create_task(observe(record, nodes))]
-        await asyncio.sleep(HEAL_S)
-        for node in nodes.values():
-            node.copy_disk()
-        overload = Overload(record, traffic, given.uplink)
-        faults = Faults(record, random, nodes, network, traffic, overload, (victim, statement))
-        await faults.play(given.seconds, given.only)
+        if given.untimed:
+            await tour.play()
+        else:
+            await asyncio.sleep(HEAL_S)
+            for node in nodes.values():
+                node.copy_disk()
+            overload = Overload(record, traffic, given.uplink)
+            faults = Faults(record, random, nodes, network, traffic, overload, (victim, statement))
+            await faults.play(given.seconds, given.only)
         for task in background:
             task.cancel()
-    await drain(record, nodes)
+    await (tour.read_to_the_end() if given.untimed else drain(record, nodes))
 
     for node in nodes.values():
         node.search_disk()

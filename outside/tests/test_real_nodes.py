@@ -1,0 +1,18 @@
+"""A short check of real nodes, by the rules that need no clock."""
+
+import subprocess
+import sys
+import unittest
+from pathlib import Path
+
+CHECK = Path(__file__).resolve().parent.parent / "check"
+OPTIONS = "--untimed --nodes 12 --rate 60 --mixed".split()
+MUST_HAVE_JUDGED = "one_key moved_with key_audit one_order one_outcome stable_is_saved sender_order".split()
+
+
+class RealNodes(unittest.TestCase):
+    def test_a_tour_of_the_faults_breaks_no_rule(self):
+        run = subprocess.run([sys.executable, CHECK, *OPTIONS], capture_output=True, text=True, check=False)
+        self.assertEqual(run.returncode, 0, run.stdout + run.stderr)
+        for rule in MUST_HAVE_JUDGED:
+            self.assertRegex(run.stdout, rf"ok +{rule} +[a-z ]+: [1-9]")
