@@ -109,9 +109,14 @@ class CommandsIT {
 
   @Test
   void statusShowsTheSiteThatTheNodesFoundAndTheirUplink() {
-    String site = field.ana.run("harrow status | grep -o 'in site ~[0-9a-v]*'").out().strip();
+    String site = "harrow status | grep -o 'in site ~[0-9a-v]*' || true";
 
-    field.ben.run("until harrow status | grep -F '" + site + "'; do sleep 0.1; done");
+    Job.until(
+        () -> {
+          String atAna = field.ana.run(site).out();
+          return !atAna.isEmpty() && atAna.equals(field.ben.run(site).out());
+        },
+        () -> "one site at ana and ben");
     assertThat(field.ben.run("harrow status").out())
         .containsPattern("uplink is thought to carry at least [1-9][0-9.]* [kM]bit/s");
   }

@@ -16,6 +16,8 @@ class ReaddressingIT {
       for (Laptop mover : field.laptops()) {
         readdress(mover);
         field.laptops().forEach(laptop -> laptop.sees(3));
+        // The view may be the old one, so only a message shows that the mover is heard and hears.
+        mover.run("until harrow pub ops --min-members 3 here | grep 'reached all 3'; do :; done");
       }
 
       // With no third to bring them together, each must know where the other now is.

@@ -6,9 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.Entropy;
+import harrow.testing.Ports;
 import java.io.IOException;
-import java.net.DatagramSocket;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,9 +42,7 @@ final class Machine implements AutoCloseable {
       home = directory.resolve(name);
       socket = home.resolve("sock");
       state = home.resolve("state");
-      try (DatagramSocket probe = new DatagramSocket(0)) {
-        listen = "127.0.0.1:" + probe.getLocalPort();
-      }
+      listen = "127.0.0.1:" + Ports.claim();
       CredentialFiles.saveIdentity(home, ca.issue(name, List.of("ops*"), Entropy.system()));
       with("credentials", home).with("listen", listen).with("state", state).with("socket", socket);
     }
@@ -99,9 +96,7 @@ final class Machine implements AutoCloseable {
   }
 
   static String freeTcpAddress() throws IOException {
-    try (ServerSocket probe = new ServerSocket(0)) {
-      return "127.0.0.1:" + probe.getLocalPort();
-    }
+    return "127.0.0.1:" + Ports.claim();
   }
 
   CertificateAuthority ca() {

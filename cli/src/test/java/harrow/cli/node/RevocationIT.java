@@ -94,9 +94,11 @@ class RevocationIT {
         System.out.printf(
             "a key without the device %d ms after the heal%n",
             (System.nanoTime() - healedNs) / 1_000_000);
-        assertThat(atAna.await("view").path("members").toString())
-            .contains("bo/")
-            .doesNotContain("thief");
+        String members;
+        do {
+          members = atAna.await("view").path("members").toString();
+          assertThat(members).doesNotContain("thief");
+        } while (!members.contains("bo/"));
       }
 
       bo.kill();

@@ -10,10 +10,10 @@ import harrow.protocol.api.Address;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
+import harrow.testing.Ports;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -30,7 +30,7 @@ class MetricsServerTest implements Effects {
   @Test
   void scrapesThatHangUpGiveTheirPlacesBack() throws Exception {
     MetricsServer.Reading reading = new MetricsServer.Reading(engine().status(0), 0, 0);
-    int port = freePort();
+    int port = Ports.claim();
     try (Closeable _ =
         MetricsServer.start(
             Address.v4(0x7f000001, port),
@@ -60,12 +60,6 @@ class MetricsServerTest implements Effects {
     String request = "GET /metrics HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n";
     socket.getOutputStream().write(request.getBytes(UTF_8));
     return socket;
-  }
-
-  private static int freePort() throws IOException {
-    try (ServerSocket free = new ServerSocket(0, 1, LOOPBACK)) {
-      return free.getLocalPort();
-    }
   }
 
   private Engine engine() {
