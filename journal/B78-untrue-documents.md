@@ -6,7 +6,10 @@
 
 **Fix.** The README promises the deadlines again, and lists the failures as known issues. Each stale page or figure says which code it is from.
 
-Still open: nothing was measured again. `docs/client-api.md` still gives two limits to priorities (B67), and counts `hold_ms` from when a request is read. `SECURITY.md` still describes B48 to B52 as what a granted device can do.
+`client-api.md` again promises priorities and `hold_ms` in full, `protocol.md` the deadlines however much is offered, and the README that new members read nothing earlier. `SECURITY.md` sets what a hostile device can still do against the promise that it breaks.
+What had been written in as limits is now B67 and B156.
+
+Still open: most figures were not measured again.
 
 **Test.** None.
 

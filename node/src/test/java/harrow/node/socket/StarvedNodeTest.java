@@ -14,6 +14,7 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Send;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
@@ -125,6 +126,21 @@ class StarvedNodeTest {
     assertThat(refusalsIn(100)).isBetween(1L, 1000L);
     cycle(10 * STARVED_US);
     assertThat(refusalsIn(2)).isPositive();
+  }
+
+  @Test
+  @OpenBug(id = "B156", failsWith = "refusals within a second")
+  void aStarvedOneOwesItsRefusalsAllTheSame() throws IOException {
+    starve();
+    String send =
+        "{\"op\":\"send\",\"group\":\"other\",\"ref\":\"\",\"text\":\"\",\"hold_ms\":0}\n";
+    write(send.repeat(1000));
+    long refusals = 0;
+    for (int i = 0; i < 5; i++) {
+      cycle(STARVED_US);
+      refusals += read(ALL).lines().filter(line -> line.contains("refused")).count();
+    }
+    assertThat(refusals).as("refusals within a second").isEqualTo(1000);
   }
 
   /**
