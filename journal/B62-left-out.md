@@ -9,8 +9,14 @@ And when a head crashed before its first report, nobody looked for its site.
 Of the same 100 networks, 10 still leave somebody out (with B63 to B65).
 *Cost:* a roll call more where a member has declined in vain, and a wait for the orphans of a head.
 
-**Still open:** a head that is cut off from all but its own site takes the site with it for one view, since its members accept no invitation that adds a far link. No fix was tried. Most of the rest is not traced.
+Four more were mended later (T7, T9). A head that was cut off from all but its site took the site with it, since no member took an invitation that added a far link: now one from above the doubt is taken, and the head follows.
+Only far children were asked to look for a silent peer, and never for a parent: now the best near child is too. A member finished a roll call under a stand-in root although the rest of its view had invited it: now it gives that call up.
+And one that attached below a member that had answered was simply left out: now the root is told, and calls again once.
+Sixteen members, thirty seeds each, runs with a short view before and after: a head cut off, 30 and 0; the root left with one member at 20 ms, 24 and 0; two ways in five cut at 280 ms, 16 and 0; halves that meet in one member at 600 ms, 28 and 9.
+*Cost:* a few probes from a deputy at each suspicion, a check up the tree for each invitation, and several far links into one site until its head is back.
 
-**Test.** `NobodyLeftOutTest`, whose last case is expected to fail. The three networks that showed the mechanisms now leave nobody out on the simulator.
+**Still open:** where the only way round is found after the other side has answered, as in those nine; and a merge that draws off part of a view.
+
+**Test.** `NobodyLeftOutTest`, whose last case is expected to fail.
 
 **Found by** review.

@@ -128,6 +128,7 @@ final class Rekey {
     // A backup that calls has had its verdict, so we need not wait for ours.
     if (fresh && tree.isBackup(from) && host.doubtsItsWay()) {
       tree.promote();
+      tree.tellChildren();
     }
     if (fresh && tree.isParent(from)) {
       begin(call, from);

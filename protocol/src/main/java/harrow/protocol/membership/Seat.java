@@ -146,7 +146,10 @@ final class Seat implements Rekey.Host {
           twins.onHello(from, hello, open);
         }
       }
-      case TreeFrame.Sighted sighted -> offers.onSighted(sighted);
+      case TreeFrame.Sighted sighted -> {
+        offers.onSighted(sighted);
+        muster.onSighted(sighted);
+      }
       case TreeFrame.Absent _ -> {
         holdSendsFor(from);
         // V14: this is all that a joiner says if it leaves between its answer and its first view.
@@ -165,6 +168,9 @@ final class Seat implements Rekey.Host {
         offers.withdraw(from);
         tree.addChild(from);
         rekey.childAdded(from);
+        if (rekey.awaitsInstall() && views.current() instanceof View view && view.lists(from)) {
+          offers.reportLatecomer(from);
+        }
       }
       case TreeFrame.Detach _ -> dropChild(from);
       case TreeFrame.Check _ -> {
@@ -432,11 +438,14 @@ final class Seat implements Rekey.Host {
     if (!rekey.isUnderWay() && tree.outranksItsRoot() && tree.parentLink() instanceof Link parent) {
       letGo(parent);
     }
-    selector.poll(views.open() == null ? 0 : views.id(), rekey.isUnderWay());
+    selector.poll(views.open() == null ? 0 : views.id(), rekey.isUnderWay(), rekey.isCollecting());
     if (view != null) {
       muster(view);
     }
     rekey.advance();
+    if (rekey.awaitsInstall()) {
+      offers.reportGuests();
+    }
     scout.poll();
     if (views.open() instanceof View open) {
       greeter.poll(open.roster());

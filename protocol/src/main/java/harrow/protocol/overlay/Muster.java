@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Seek;
+import harrow.protocol.frame.TreeFrame.Sighted;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Member;
@@ -15,12 +16,13 @@ import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Accounts for the members of the view that have dropped out of the tree, so that a roll call does
- * not leave behind one that is alive (T7). It probes them, and has the far children probe them too,
+ * not leave behind one that is alive (T7). It probes them, and has its children probe them too,
  * which is SWIM's indirect probe. Whoever answers is invited in, and waited for.
  */
 public final class Muster {
@@ -41,11 +43,17 @@ public final class Muster {
   private final BitSet absent = new BitSet();
   private final BitSet passedOn = new BitSet();
 
+  /** Those whom another member has met, too late for its answer to a call. */
+  private final BitSet sighted = new BitSet();
+
+  private BitSet lastAccounted = new BitSet();
+
   /** This member has taken over as its site's head, and the others may not know it yet. */
   private boolean gathersSite;
 
   private long troubleUs = LONG_AGO;
   private long helpDueUs = LONG_AGO;
+  private @Nullable Link soughtParent;
   private @Nullable Sweep sweep;
   private BitSet found = new BitSet();
 
@@ -62,6 +70,7 @@ public final class Muster {
     roster = newRoster;
     shape = newShape;
     absent.clear();
+    sighted.clear();
     standDown();
   }
 
@@ -79,7 +88,42 @@ public final class Muster {
     }
     if (place >= 0 && child.isFar() && !passedOn.get(place) && !absent.get(place)) {
       passedOn.set(place);
-      askChildren(place, child);
+      askChildren(place, child, true);
+    }
+  }
+
+  /** Has the far children try a far neighbour that is silent, and the best of the near ones too. */
+  private void askChildren(int place, Link silent, boolean farOnes) {
+    List<Link> helpers = new ArrayList<>();
+    for (Tree.Child child : tree.children()) {
+      if (child.link != silent && !child.link.isSuspect()) {
+        helpers.add(child.link);
+      }
+    }
+    Link deputy =
+        helpers.stream()
+            .filter(link -> !link.isFar() && roster.indexOf(link.name()) >= 0)
+            .min(Comparator.comparingInt(link -> roster.indexOf(link.name())))
+            .orElse(null);
+    helpers.removeIf(link -> link != deputy && !(farOnes && link.isFar()));
+    BitSet one = new BitSet();
+    one.set(place);
+    helpers.forEach(new Seek(tree.group(), view, one)::sendTo);
+    helpers.stream()
+        .filter(link -> link.isFar() || helpers.size() == 1)
+        .mapToLong(Link::longRttUs)
+        .min()
+        .ifPresent(quickestUs -> awaitHelp(quickestUs + silent.longRttUs()));
+  }
+
+  /** A head may be the only one of its site that has lost the way out. */
+  private void seekParent() {
+    Link parent = tree.parentLink();
+    if (parent == null || !parent.isFar() || !offers.isInDoubt(parent)) {
+      soughtParent = null;
+    } else if (parent != soughtParent && roster.indexOf(parent.name()) >= 0) {
+      soughtParent = parent;
+      askChildren(roster.indexOf(parent.name()), parent, false);
     }
   }
 
@@ -90,21 +134,9 @@ public final class Muster {
   }
 
   /** A way round that takes two of the longest round trips is not waited for. */
-  private void askChildren(int place, Link child) {
-    BitSet one = new BitSet();
-    one.set(place);
-    long quickestUs = NEVER;
-    for (Tree.Child helper : tree.children()) {
-      if (helper.link.isFar() && helper.link != child && !helper.link.isSuspect()) {
-        new Seek(tree.group(), view, one).sendTo(helper.link);
-        quickestUs = Math.min(quickestUs, helper.link.longRttUs());
-      }
-    }
-    if (quickestUs != NEVER) {
-      long waitUs =
-          Math.min(quickestUs + child.longRttUs(), Promised.LONGEST_RTT_US + Promised.FADE_US / 2);
-      helpDueUs = Math.max(helpDueUs, agenda.nowUs() + waitUs + Sweep.WAVE_US);
-    }
+  private void awaitHelp(long roundTripUs) {
+    long waitUs = Math.min(roundTripUs, Promised.LONGEST_RTT_US + Promised.FADE_US / 2);
+    helpDueUs = Math.max(helpDueUs, agenda.nowUs() + waitUs + Sweep.WAVE_US);
   }
 
   public void onSeek(Link from, Seek seek) {
@@ -117,7 +149,12 @@ public final class Muster {
   /** A member that has been invited may reply that it is in this tree already, and then lose it. */
   public void onHello(Link from, Hello hello) {
     boolean inside = hello.place().sure() && hello.place().root() == tree.place().root();
+    boolean underWorseRoot =
+        hello.place().sure() && tree.place().sure() && hello.place().root() > tree.place().root();
     for (Sweep.Target target : sweep == null ? List.<Sweep.Target>of() : sweep.targets()) {
+      if (target.link == from && target.foundUs != NEVER && underWorseRoot) {
+        offers.invite(from);
+      }
       if (target.link == from && target.foundUs != NEVER && inside != isInside(target)) {
         target.foundUs = inside ? LONG_AGO : NEVER;
       }
@@ -128,9 +165,17 @@ public final class Muster {
     return target.foundUs == LONG_AGO;
   }
 
-  /** Whether a member that is not accounted for says that it is in this tree. */
+  /** Whether a member that is not accounted for is said to be in this tree, or on its way. */
   public boolean hasLatecomers() {
-    return sweep != null && sweep.targets().stream().anyMatch(Muster::isInside);
+    return (sweep != null && sweep.targets().stream().anyMatch(Muster::isInside))
+        || sighted.stream().anyMatch(place -> !lastAccounted.get(place) && !absent.get(place));
+  }
+
+  public void onSighted(Sighted sighting) {
+    int place = roster.indexOf(sighting.contact().name());
+    if (place >= 0 && tree.isRoot()) {
+      sighted.set(place);
+    }
   }
 
   /** That node says that it is not in the group. */
@@ -151,6 +196,8 @@ public final class Muster {
     if (shape == null) {
       return;
     }
+    seekParent();
+    lastAccounted = accounted;
     BitSet wanted = wantsAll || selector.findsNobody() ? roster.everyone() : new BitSet();
     if (selector.headsItsSite()) {
       gathersSite = true;
@@ -237,8 +284,10 @@ public final class Muster {
         && (!found.isEmpty() || sweep.isPending(tree.roundTripUs()) || !agenda.due(helpDueUs));
   }
 
-  /** Below the root: whether a member of this site is on its way here. */
+  /** Below the root: whether a member of this site, or one that the parent seeks, is on its way. */
   public boolean awaitsNeighbours() {
-    return shape != null && !found.isEmpty() && found.intersects(placesInSite(shape.me()));
+    return shape != null
+        && !found.isEmpty()
+        && (found.intersects(asked) || found.intersects(placesInSite(shape.me())));
   }
 }

@@ -32,8 +32,20 @@ record Offer(Link link, Place place, boolean invites, long atUs) {
     return place.surestRoot();
   }
 
+  boolean isFirmInvitation() {
+    return invites && place.sure();
+  }
+
   long rank() {
     return place.path().getLast();
+  }
+
+  /**
+   * Whether it comes from above the doubtful part of that way. Any other member's route may be as
+   * stale, and stale routes that were passed on for such a reason would feed each other.
+   */
+  boolean bypasses(Place way) {
+    return !way.sure() && place.sure() && way.depthOf(rank()) >= 0;
   }
 
   /** Whether hanging from it would bring a member of that rank under a better root, loop-free. */

@@ -78,13 +78,17 @@ public final class Offers {
       if (inviters.size() < MAX_OFFERS) {
         inviters.add(offer);
       }
-      if (offer.root() > tree.place().root()) {
-        check(parent);
-      }
+      check(parent);
+    } else if (hello.invites() && tree.isRoot() && doubtsItsWayHere(hello.place())) {
+      invitePressingly(from);
     } else if (offer.root() > tree.place().surestRoot()
         || (hello.invites() && offer.root() == tree.place().root())) {
       greet(from);
     }
+  }
+
+  private boolean doubtsItsWayHere(Place theirs) {
+    return !theirs.sure() && theirs.root() == tree.rank();
   }
 
   public void onCheck(Tree.Child from) {
@@ -116,6 +120,17 @@ public final class Offers {
     answerInviters(Agenda.NEVER);
     reviewGuests();
     return !guests.isEmpty();
+  }
+
+  /** This member has answered a call, too soon for that one. The root may yet call again (V5). */
+  public void reportLatecomer(Link link) {
+    if (tree.parentLink() instanceof Link parent) {
+      passUp(new Sighted(tree.group(), link.contact(), tree.place().root()), parent);
+    }
+  }
+
+  public void reportGuests() {
+    guests.keySet().forEach(this::reportLatecomer);
   }
 
   private void reviewGuests() {
@@ -211,13 +226,17 @@ public final class Offers {
 
   void poll(boolean inRollCall) {
     if (!byLink.isEmpty() || !inviters.isEmpty() || !guests.isEmpty()) {
-      // An invitation comes in troubled times, and its sender may soon lose the root too.
+      // An invitation comes in troubled times, and its sender may soon lose the root too, unless
+      // it is the root.
       long unsureUs = agenda.nowUs() - Promised.FADE_US - tree.roundTripUs();
       long staleUs = staleUs();
       byLink
           .values()
           .removeIf(offer ->
-              offer.atUs() < (offer.invites() && offer.place().sure() ? unsureUs : staleUs)
+              offer.atUs()
+                      < (offer.isFirmInvitation() && offer.rank() != offer.root()
+                          ? unsureUs
+                          : staleUs)
                   || tree.edge(offer.link()) != null
                   || offer.link().isRevoked()
                   || (offer.link().credential() != null && !offer.link().mayJoin(tree.group())));
@@ -266,7 +285,8 @@ public final class Offers {
 
   /**
    * An invitation that shortens the way to the root, and adds no far link to the tree. While our
-   * own way is in doubt, so does one from a member that outranks all who may be left of it.
+   * own way is in doubt, so does one from a member that outranks all who may be left of it. One
+   * from above the doubt may add a far link: our head may have no other way out than through us.
    */
   @Nullable Offer shortcut(Tree.Edge parent) {
     for (Offer offer : byLink.values()) {
@@ -277,7 +297,9 @@ public final class Offers {
                   && offer.root() == parent.place.root()
                   && place.path().size() < parent.place.path().size()
               : offer.suits(tree.rank()) && offer.root() < parent.place.surestRoot();
-      if (shorter && offer.invites() && (parent.link.isFar() || !offer.link().isFar())) {
+      if (shorter
+          && offer.invites()
+          && (offer.bypasses(parent.place) || parent.link.isFar() || !offer.link().isFar())) {
         return offer;
       }
     }

@@ -35,6 +35,12 @@ public final class ParentSelector {
   /** How many of those whom a search would try first are dialled beforehand. */
   private static final int STANDBYS = 2;
 
+  /**
+   * A neighbour that answers within this time is preferred to a sure way. A later move would be to
+   * a member that may have answered the roll call meanwhile.
+   */
+  private static final long SETTLING_US = 4 * Sweep.WAVE_US;
+
   private final Agenda agenda;
   private final Links links;
   private final Tree tree;
@@ -75,10 +81,19 @@ public final class ParentSelector {
     offers.withdraw(link);
   }
 
-  /** The view is the one that is open here, or 0. A move would lose a roll call under way. */
-  public void poll(long view, boolean inRollCall) {
+  /**
+   * The view is the one that is open here, or 0. A move would lose a roll call under way.
+   *
+   * @param unanswered whether this member has been called, and has yet to answer
+   */
+  public void poll(long view, boolean inRollCall, boolean unanswered) {
     offers.poll(inRollCall);
     Tree.Edge parent = tree.parent();
+    if (unanswered && offers.betterTree() instanceof Offer offer && isFromTheRest(offer)) {
+      tree.attach(offer);
+      moveToBackup(parent);
+      return;
+    }
     if (inRollCall && tree.backup() != null) {
       return;
     }
@@ -90,16 +105,35 @@ public final class ParentSelector {
       ruledOut.clear();
       if (search != null) {
         search = null;
+        if (tree.backup() instanceof Tree.Edge backup
+            && backup.place.surestRoot() < tree.place().root()
+            && backup.place.sure()
+            && !backup.link.isSuspect()) {
+          // The parent has settled for a worse root than the search has found.
+          moveToBackup(parent);
+          return;
+        }
         tree.dropBackup();
       }
       if (!inRollCall && parent != null && offers.shortcut(parent) instanceof Offer shortcut) {
         // Whoever invites us is waiting, and its roll call may have passed our parent by.
         tree.attach(shortcut);
         tree.promote();
+        if (shortcut.bypasses(parent.place)) {
+          offers.invitePressingly(parent.link);
+        }
       } else if (!inRollCall && !merge(parent) && parent != null) {
         improve(parent, parent.view == view ? view : 0);
       }
     }
+  }
+
+  /** The rest of our view can be reached after all, so a roll call without it is better lost. */
+  private boolean isFromTheRest(Offer offer) {
+    return offer.isFirmInvitation()
+        && shape != null
+        && shape.placeOf(offer.link().name()) >= 0
+        && offers.isTwoWay(offer);
   }
 
   /** Whether a search has gone past the local network with no better member in it. */
@@ -136,6 +170,9 @@ public final class ParentSelector {
       }
     }
     all.removeIf(offer -> tree.edge(offer.link()) != null || ruledOut.contains(offer.link()));
+    if (taken != null && taken.place().sure() && agenda.nowUs() - taken.atUs() > SETTLING_US) {
+      all.removeIf(offer -> !offer.place().sure() && offer.root() >= taken.root());
+    }
     Offer best = all.stream().min(Offer.orderFor(tree.rank())).orElse(null);
     if (best != null && (taken == null || Offer.orderFor(tree.rank()).compare(best, taken) < 0)) {
       tree.attach(best);
@@ -220,7 +257,10 @@ public final class ParentSelector {
       }
     } else if (view != 0 && shape != null && tree.place().root() == shape.root().rank()) {
       preferNeighbour(shape);
-      if (ideal != null && !ideal.name().equals(parent.link.name())) {
+      // Hung from its own subtree, a member would report that subtree's old needs as news.
+      if (ideal != null
+          && !ideal.name().equals(parent.link.name())
+          && !tree.mayHaveBelow(view, shape.placeOf(ideal.name()))) {
         approach(ideal);
       }
       dialStandbys(shape);

@@ -108,11 +108,15 @@ public final class Tree {
   private boolean rerouted;
   private long route;
 
+  /** What the last poll had to say of the view. */
+  private Lead told;
+
   public Tree(Station station, String group, long rank) {
     this.station = station;
     this.group = group;
     this.rank = rank;
     place = new Place(List.of(rank), true);
+    told = new Lead(group, place, 0, false, 0, 0, 0);
   }
 
   /** A member's rank changes with its site, and may be the best of its view. */
@@ -233,14 +237,31 @@ public final class Tree {
     boolean changed = rerouted;
     route += changed ? 1 : 0;
     rerouted = false;
+    told = new Lead(group, place, view, open, held, route, (int) span.us());
+    tellChildren();
+    return changed;
+  }
+
+  /** Tells the children of a move at once, so that they do not take a call for the old root's. */
+  public void tellChildren() {
     for (Child child : children) {
       if (!child.led && !child.link.isFlooded()) {
         child.led = true;
-        child.toldView = view;
-        new Lead(group, place, view, open, held, route, (int) span.us()).sendTo(child.link);
+        child.toldView = told.view();
+        new Lead(group, place, told.view(), told.open(), told.held(), route, (int) span.us())
+            .sendTo(child.link);
       }
     }
-    return changed;
+  }
+
+  /** Whether the member at that place of that view hangs below this one, or may. */
+  boolean mayHaveBelow(long view, int place) {
+    return children.stream()
+        .anyMatch(child ->
+            !(child.report instanceof Report report)
+                || report.view() != view
+                || report.covered().cardinality() < report.size()
+                || report.covered().get(place));
   }
 
   /** Whether nothing on the way to the root is in doubt. */

@@ -82,6 +82,11 @@ public final class Shape {
     return roster.members().subList(0, me);
   }
 
+  /** Its place in the roster, or -1. */
+  public int placeOf(String name) {
+    return roster.indexOf(name);
+  }
+
   public Member me() {
     return roster.get(me);
   }

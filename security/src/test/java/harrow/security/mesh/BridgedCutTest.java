@@ -5,7 +5,6 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,9 +18,7 @@ class BridgedCutTest {
    */
   private static final int SEEDS = 30;
 
-  /** About one in five is late. Which ones they are moves with any change to the protocol. */
   @Test
-  @OpenBug(id = "B93", failsWith = "seeds that took over 5 s")
   void theGroupIsOneInHalfTheDeadline() {
     List<Integer> late = new ArrayList<>();
     for (int seed = 1; seed <= SEEDS; seed++) {

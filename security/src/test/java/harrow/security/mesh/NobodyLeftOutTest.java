@@ -15,6 +15,8 @@ import harrow.protocol.frame.TreeFrame.Report;
 import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,9 +80,8 @@ class NobodyLeftOutTest {
     assertInEveryView(mesh, hosts);
   }
 
-  /** Its site still hears it, and takes no invitation that would add a far link to the tree. */
+  /** Its site still hears it, and is its only way to the root. */
   @Test
-  @OpenBug(id = "B62", failsWith = "could not find the following element")
   void aHeadIsCutOffFromAllButItsSite() {
     Mesh mesh = new Mesh(1, 10 * MS);
     List<Host> hosts = mesh.sites(3, EACH, 10 * SECOND);
@@ -92,6 +93,60 @@ class NobodyLeftOutTest {
         .forEach(host -> mesh.sever(host, site.getFirst()));
 
     assertInEveryView(mesh, hosts);
+  }
+
+  /** Whichever end notices first, no member's view lacks anyone. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void aHeadIsCutOffAtAnyMoment(int seed) {
+    assertNoShortView(seed, 10 * MS, (one, other) -> one == EACH && other / EACH != 1);
+    assertNoShortView(seed, 140 * MS, (one, other) -> one == EACH && other / EACH != 1);
+  }
+
+  /** It has no far child left to ask, and the heads have yet to notice. */
+  @ParameterizedTest
+  @ValueSource(ints = {12, 16, 17, 24})
+  void theRootIsCutOffFromAllButItsSite(int seed) {
+    assertNoShortView(seed, 10 * MS, (one, other) -> one == 0 && other >= EACH);
+    assertNoShortView(seed, 140 * MS, (one, other) -> one == 0 && other >= EACH);
+  }
+
+  /** Members attach to others that have answered, and some are called by a root in its stead. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 7, 8, 9, 13, 14})
+  void twoWaysInFiveAreCut(int seed) {
+    Random dice = new Random(seed);
+    assertNoShortView(seed, 140 * MS, (one, other) -> other < one && dice.nextInt(100) < 40);
+  }
+
+  /** The others have a view of their own before the root has found the one that still hears it. */
+  @Test
+  @OpenBug(id = "B62", failsWith = "but these elements did not|but this element did not")
+  void theRootIsLeftWithOneMemberOnLongWays() {
+    for (int member = 1; member < 4 * EACH; member++) {
+      int kept = member;
+      assertNoShortView(member, 300 * MS, (one, other) -> one == 0 && other != 0 && other != kept);
+    }
+  }
+
+  private static void assertNoShortView(int seed, long delayUs, BiPredicate<Integer, Integer> cut) {
+    Mesh mesh = new Mesh(seed, delayUs);
+    List<Host> hosts = mesh.sites(4, EACH, 20 * SECOND);
+    mesh.runFor(40 * SECOND - mesh.nowUs() + new Random(seed * 7919L).nextInt(1000) * MS);
+    hosts.forEach(Host::forgetEvents);
+
+    for (int one = 0; one < hosts.size(); one++) {
+      for (int other = 0; other < hosts.size(); other++) {
+        if (cut.test(one, other)) {
+          mesh.sever(hosts.get(one), hosts.get(other));
+        }
+      }
+    }
+    mesh.runFor(10 * SECOND);
+
+    assertThat(hosts.stream().flatMap(host -> host.all(Event.View.class).stream()))
+        .allMatch(view -> view.members().size() == hosts.size());
+    mesh.awaitAllHeard(10 * SECOND, hosts);
   }
 
   private static void assertInEveryView(Mesh mesh, List<Host> stayers) {
