@@ -4,9 +4,12 @@
 
 **Cause.** A link keeps the number and spacing of probes that it learned in bad times. And nothing dates a route, so orphans try one stale route after another.
 
-**Fix.** None yet. The review's trials, which were not kept, spaced probes closer on a watched link (5.9 s became 3.9 s) and had only three far children invite orphans (14 late seeds of 15 became none). The whole cure for routes is a sequence number from the root, as in Babel.
-Both were tried again after B62 to B65. With three helpers `hunt-804126` was still late under five draws of six, and the closer probes changed no result, so neither was kept.
+**Fix.** While no far peer at all has been heard for 1.5 s, loss is not the cause, and a verdict needs only the probes that the promised loss asks for (L9). `hunt-1021119` was late under 3 draws of 40, and is under none.
+A way to the root that was heard of while the member's own was sure is not kept, nor is an invitation once the member has replied that all is well, unless it is the root's (T9). `hunt-804126` was late under 10 draws of 10, and is under 3 of 20. *Cost:* none measured.
 
-**Test.** `scenarios/known-failures/hunt-804126.toml`, expected to fail, and so are `regressions/hunt-1058164` and `hunt-342-shrunk`, where the verdict is given on a link that has, or just had, a round trip of 2 s. The late verdict (`regressions/hunt-1021119.toml`) showed under 3 draws of 40, and none of the tests' ten.
+**Still open:** a lead that was sure when it was sent can still be passed on after the root is gone, and a link that has just had a round trip of 2 s is timed by that. The whole cure for routes is a sequence number from the root, as in Babel.
+Tried in vain: three helpers in place of all; closer probes; counting an orphan's new place as unsure until its new parent leads it (2 late draws of 10, against 1).
+
+**Test.** `WatchTest` and `StaleRouteTest`. `scenarios/known-failures/hunt-804126.toml` is expected to fail, and so are `regressions/hunt-1058164` and `hunt-342-shrunk`, where the verdict is given on a link that has, or just had, a round trip of 2 s.
 
 **Found by** review.

@@ -439,6 +439,9 @@ public final class Link {
       probeWanted |= path.seemsNear();
     }
     watch.detector.onHeard(nowUs);
+    if (isFar()) {
+      links.uplink.onHeard(nowUs);
+    }
     if (header.probe() || header.epoch() < stream.epoch) {
       sender.acknowledgeAtOnce();
     }

@@ -2,12 +2,16 @@ package harrow.protocol.link;
 
 import harrow.protocol.congestion.Budget;
 import harrow.protocol.liveness.NetworkHealth;
+import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 
 /** What all of a node's far links share, because they all leave its site by the same way. */
 final class Uplink {
   /** Second copies are worth sending for so long after the last loss. */
   private static final long LOSS_MEMORY_US = 6 * Promised.HEAL_US;
+
+  /** Longer than any outage that is ridden out (L9). */
+  private static final long BLACKOUT_US = 3 * Promised.FADE_US;
 
   /** What a handshake costs each way, with the packets that follow it. */
   static final int DIAL_BYTES = 500;
@@ -33,6 +37,7 @@ final class Uplink {
   private int busyLinks;
   private int silentLinks;
   private long lostUs;
+  private long heardUs = Agenda.LONG_AGO;
   private long roundTripUs = Promised.LONGEST_RTT_US / 2;
 
   Uplink(long nowUs) {
@@ -61,6 +66,16 @@ final class Uplink {
   /** The best guess for a path that has yet to be measured. */
   long roundTripUs() {
     return roundTripUs;
+  }
+
+  /** A packet has come from beyond the site. */
+  void onHeard(long nowUs) {
+    heardUs = nowUs;
+  }
+
+  /** L9: loss takes some packets, so it does not explain why no far peer at all is heard. */
+  int probes(long nowUs) {
+    return nowUs - heardUs > BLACKOUT_US ? health.probesInBlackout() : health.probes();
   }
 
   void onLoss(long nowUs) {

@@ -137,7 +137,7 @@ final class Watch {
         ackDelayUs,
         on ? toleranceUs : UNWATCHED_PATIENCE * toleranceUs,
         spacingUs,
-        health().probes(),
+        path.isFar() ? uplink.probes(agenda.nowUs()) : nearHealth.probes(),
         Math.max(heartbeatUs, inFlight ? ackDelayUs : 3 * ackDelayUs));
   }
 

@@ -61,6 +61,15 @@ public final class NetworkHealth {
 
   /** How many probes must time out. Each can be lost either way. */
   public int probes() {
+    return probesAt(loss);
+  }
+
+  /** The same for a silence that no more loss than the promises allow can have a part in. */
+  public int probesInBlackout() {
+    return probesAt(Math.min(loss, Promised.WORST_LOSS));
+  }
+
+  private static int probesAt(double loss) {
     int probes = 0;
     for (double odds = 1; odds > FALSE_VERDICT && probes < MAX_PROBES; probes++) {
       odds *= 2 * Math.max(0, loss);

@@ -67,7 +67,12 @@ public final class Offers {
 
   public void onHello(Link from, Hello hello) {
     Offer offer = new Offer(from, hello.place(), hello.invites(), agenda.nowUs());
-    add(offer);
+    if (hello.invites() || !tree.place().sure() || offer.root() != tree.place().root()) {
+      add(offer);
+    } else {
+      // Should we lose this root, a way to it from before that is as likely to be gone.
+      withdraw(from);
+    }
     if (offer.root() <= tree.place().root()) {
       guests.remove(from);
     }
@@ -160,6 +165,9 @@ public final class Offers {
           invitePressingly(inviter.link());
         } else {
           greet(inviter.link());
+          if (inviter.root() == tree.place().root() && inviter.rank() != inviter.root()) {
+            withdraw(inviter.link());
+          }
         }
       }
     }

@@ -27,9 +27,25 @@ class WatchTest {
         .isGreaterThan(Pressure.MAX_LEVEL * Promised.FADE_US);
   }
 
+  /** B66: heavy loss had asked for twelve probes, and a congested uplink spaces them widely. */
+  @Test
+  void lossDoesNotPutOffTheVerdictWhenNobodyAtAllIsHeard() {
+    Uplink lossy = new Uplink(0);
+    for (int packet = 0; packet < 1000; packet++) {
+      lossy.health.onPacket(packet % 2);
+    }
+    assertThat(verdictUs(0, OLD_US, lossy)).isEqualTo(verdictUs(0, OLD_US));
+
+    lossy.onHeard(OLD_US + Promised.SPLIT_US);
+    assertThat(verdictUs(0, OLD_US, lossy)).isGreaterThan(verdictUs(0, OLD_US));
+  }
+
   private static long verdictUs(int pressure, long ageUs) {
+    return verdictUs(pressure, ageUs, new Uplink(0));
+  }
+
+  private static long verdictUs(int pressure, long ageUs, Uplink uplink) {
     Agenda agenda = new Agenda(0);
-    Uplink uplink = new Uplink(0);
     Path path = new Path(uplink);
     path.onHandshake(0, RTT_US, LONG_AGO, false);
     Watch watch = new Watch(agenda, path, uplink, new NetworkHealth());
