@@ -18,7 +18,12 @@ final class DialAllowance {
   }
 
   boolean take(long nowUs) {
-    long costUs = (long) (Agenda.SECOND * parts * Uplink.DIAL_BYTES / budget.knownRate());
+    return take(nowUs, 1);
+  }
+
+  /** The same, where so many nodes share that part. */
+  boolean take(long nowUs, int nodes) {
+    long costUs = (long) (Agenda.SECOND * parts * nodes * Uplink.DIAL_BYTES / budget.knownRate());
     long paidUs = Math.max(paidUpUs, nowUs) + costUs;
     boolean allowed = paidUs - nowUs <= Math.max(BURST * costUs, Agenda.SECOND);
     paidUpUs = allowed ? paidUs : paidUpUs;

@@ -218,6 +218,21 @@ public final class Link {
     }
   }
 
+  /**
+   * The same, for one of many that so many nodes of this site are trying. Returns whether it has
+   * been probed, now or lately.
+   */
+  public boolean probeInTurn(int nodes) {
+    if (agenda.nowUs() - probedUs < Promised.SPLIT_US / 4) {
+      return true;
+    }
+    boolean affordable = !isFar() || links.uplink.mayCanvass(agenda.nowUs(), nodes);
+    if (affordable) {
+      probe();
+    }
+    return affordable;
+  }
+
   /** Whether a probe asked for at that time or later was answered, so that both directions work. */
   public boolean hasAnswered(long sinceUs) {
     return !down && confirmedUs >= sinceUs - SAME_PROBE_US;

@@ -34,6 +34,13 @@ final class Uplink {
   /** For all that goes to bystanders, in place of the budget (L15). */
   final Share bystanders = new Share(budget);
 
+  /**
+   * For trying every missing member (T8), while the uplink has other work and while it has none.
+   */
+  private final DialAllowance busyCanvass = new DialAllowance(budget, 4);
+
+  private final DialAllowance idleCanvass = new DialAllowance(budget, 1);
+
   private int busyLinks;
   private int silentLinks;
   private long lostUs;
@@ -76,6 +83,12 @@ final class Uplink {
   /** L9: loss takes some packets, so it does not explain why no far peer at all is heard. */
   int probes(long nowUs) {
     return nowUs - heardUs > BLACKOUT_US ? health.probesInBlackout() : health.probes();
+  }
+
+  /** Whether one of so many nodes of this site may try one more of those that they miss. */
+  boolean mayCanvass(long nowUs, int nodes) {
+    boolean idle = nowUs - heardUs > Promised.SPLIT_US / 2;
+    return budget.hasSpare() && (idle ? idleCanvass : busyCanvass).take(nowUs, nodes);
   }
 
   void onLoss(long nowUs) {

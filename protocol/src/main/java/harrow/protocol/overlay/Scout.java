@@ -22,7 +22,7 @@ import java.util.Set;
 /**
  * Looks for members that earlier views have lost, so that a heal is noticed (T8). The root tries
  * the best of them often, and the rest in turn. Other members try one at random now and then, in
- * case only they can reach across.
+ * case only they can reach across, and those of the smaller side try all ({@link Canvass}).
  */
 public final class Scout {
   /** Overflow forgets those missing longest; the directory can still find them. */
@@ -52,6 +52,7 @@ public final class Scout {
   private final Links links;
   private final Tree tree;
   private final Offers offers;
+  private final Canvass canvass;
   private final LinkedHashMap<String, Member> missing = new LinkedHashMap<>();
   private final Set<String> absent = new HashSet<>();
 
@@ -73,6 +74,7 @@ public final class Scout {
     this.links = links;
     this.tree = tree;
     this.offers = offers;
+    canvass = new Canvass(station);
   }
 
   /** A view was installed, without the members that were lost. */
@@ -91,7 +93,13 @@ public final class Scout {
     }
     absent.retainAll(missing.keySet());
     root = shape.root().rank();
-    targets = missing.isEmpty() ? List.of() : chooseTargets(roster, shape);
+    List<Member> sought =
+        missing.values().stream()
+            .filter(member -> !absent.contains(member.name()))
+            .sorted()
+            .toList();
+    targets = sought.isEmpty() ? List.of() : chooseTargets(roster, shape, sought);
+    canvass.update(roster, shape.me(), sought);
     inRound = targets.size();
     turn = 0;
     asked.clear();
@@ -100,12 +108,9 @@ public final class Scout {
   }
 
   /** If only whole sites are missing, heads try heads. But anyone may be the way across. */
-  private List<Member> chooseTargets(Roster roster, Shape shape) {
+  private List<Member> chooseTargets(Roster roster, Shape shape, List<Member> sought) {
     Set<String> sites = new HashSet<>();
     roster.members().forEach(member -> sites.add(member.contact().site()));
-    List<Member> sought = new ArrayList<>(missing.values());
-    sought.removeIf(member -> absent.contains(member.name()));
-    Collections.sort(sought);
     boolean wholeSites =
         sought.stream().noneMatch(member -> sites.contains(member.contact().site()));
     int place = roster.indexOf(shape.me());
@@ -113,9 +118,6 @@ public final class Scout {
     boolean headsOnly = wholeSites && head;
     scouts = headsOnly ? sites.size() : roster.size();
     longShot = wholeSites && !head;
-    if (sought.isEmpty()) {
-      return List.of();
-    }
     // A site's head may be gone for good, so its deputy is tried as well.
     List<Member> all =
         new ArrayList<>(
@@ -136,6 +138,9 @@ public final class Scout {
     }
     // Links are shared, so this may be the answer to another group's probe.
     boolean ours = asked.remove(link.name());
+    if (ours) {
+      canvass.rest();
+    }
     if (member.rank() < root && link.run() == member.origin().run() && (ours || tree.isRoot())) {
       // Whatever its root is, it is better than ours, so a greeting would only cost a round trip.
       offers.add(Offer.ofRank(link, member.rank(), station.nowUs()));
@@ -149,6 +154,7 @@ public final class Scout {
   public void onAbsent(Link link) {
     if (missing.containsKey(link.name()) && absent.add(link.name())) {
       targets = targets.stream().filter(member -> !member.name().equals(link.name())).toList();
+      canvass.drop(link.name());
     }
   }
 
@@ -157,6 +163,7 @@ public final class Scout {
     if (targets.isEmpty() || tree.place().root() < root) {
       return;
     }
+    canvass.poll((member, inSite) -> ask(member).probeInTurn(inSite));
     long gapUs =
         Math.clamp((station.nowUs() - changedUs) / ROUNDS_IN_AGE, ROUND_US, LONGEST_ROUND_US);
     gapUs = tree.isRoot() ? gapUs : gapUs + SECOND;
@@ -206,6 +213,7 @@ public final class Scout {
     absent.clear();
     asked.clear();
     targets = List.of();
+    canvass.stop();
   }
 
   /** How many members may yet come back. */

@@ -1,0 +1,86 @@
+package harrow.protocol.field;
+
+import static harrow.protocol.field.Field.GROUP;
+import static harrow.protocol.field.Field.MINUTE;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.station.Promised.HEAL_US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.testing.OpenBug;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** T8: two sides heal through a single pair of members, whichever they are (B61). */
+class OnePairTest {
+  @ParameterizedTest
+  @CsvSource({"10, 10, 1", "9, 11, 1", "4, 16, 1", "1, 19, 1", "10, 10, 2", "8, 12, 4"})
+  void aGroupOfTwentyIsInTime(int east, int west, int sitesEach) {
+    for (int seed = 1; seed <= 5; seed++) {
+      new Sides(seed, east, west, sitesEach).healWithin(HEAL_US);
+    }
+  }
+
+  /** A second for every twenty pairs, and five for the merge. */
+  @Test
+  void aLargerOneTakesABoundedTime() {
+    for (int seed = 1; seed <= 3; seed++) {
+      new Sides(seed, 15, 25, 1).healWithin(15 * 25 * SECOND / 20 + HEAL_US / 2);
+    }
+  }
+
+  @Test
+  @OpenBug(id = "B61", failsWith = "not within .* one view")
+  void butIsLate() {
+    for (int seed = 1; seed <= 10; seed++) {
+      new Sides(seed, 15, 25, 1).healWithin(HEAL_US);
+    }
+  }
+
+  @Test
+  void theTriesLeaveMostOfAThinUplinkFree() {
+    Sides sides = new Sides(1, 10, 10, 2);
+    long before = sides.bytesSent();
+    sides.field.run(MINUTE);
+
+    long perSiteAndSecond = (sides.bytesSent() - before) / 2 / 60;
+    assertThat(perSiteAndSecond).as("local traffic included").isLessThan(4000);
+  }
+
+  private static final class Sides {
+    final Field field;
+    final Random dice;
+    final List<Machine> east = new ArrayList<>();
+    final List<Machine> west = new ArrayList<>();
+
+    Sides(int seed, int inEast, int inWest, int sitesEach) {
+      field = new Field(seed);
+      dice = new Random(seed * 7919L);
+      for (int i = 0; i < inEast + inWest; i++) {
+        Machine member = field.add("n" + i, (i < inEast ? "east-" : "west-") + i % sitesEach);
+        (i == 0 ? member.start() : member.start(field.machines.getFirst())).join(GROUP);
+        (i < inEast ? east : west).add(member);
+      }
+      field.run(30 * SECOND);
+      field.awaitView(0, field.machines);
+      field.cut((one, other) -> east.contains(one) && west.contains(other));
+      field.run(10 * SECOND + dice.nextLong(MINUTE));
+      field.awaitView(0, east);
+    }
+
+    void healWithin(long withinUs) {
+      Machine here = east.get(dice.nextInt(east.size()));
+      Machine there = west.get(dice.nextInt(west.size()));
+      field.cut((one, other) ->
+          east.contains(one) && west.contains(other) && (one != here || other != there));
+      field.awaitView(withinUs, field.machines);
+    }
+
+    long bytesSent() {
+      return east.stream().mapToLong(node -> node.status().counters().get("bytes_sent")).sum();
+    }
+  }
+}
