@@ -28,6 +28,9 @@ final class Neighbours {
   private static final long FIRST_RETRY_US = SECOND;
   private static final long LAST_RETRY_US = 4 * SECOND;
 
+  /** The rest of a heal's time is for the directory, the greeting and the merge. */
+  private static final long UNMET_ROUND_US = 4 * SECOND;
+
   private final Station station;
   private final Links links;
   private final List<Address> addresses;
@@ -39,6 +42,8 @@ final class Neighbours {
   private int turn;
   private long localUs = LONG_AGO;
   private int localTurn;
+  private long unmetUs = LONG_AGO;
+  private int unmetTurn;
 
   Neighbours(Station station, Links links, List<Address> addresses) {
     this.station = station;
@@ -63,6 +68,24 @@ final class Neighbours {
     if (station.nowUs() - localUs >= FIRST_RETRY_US) {
       localUs = station.nowUs();
       tryNextLocal();
+    }
+    if (dialUs == NEVER && station.nowUs() >= unmetUs) {
+      tryNextUnmet();
+    }
+  }
+
+  /** A far peer that has never answered may be the only way to a side that misses nobody (T10). */
+  private void tryNextUnmet() {
+    List<Address> unmet =
+        addresses.stream()
+            .filter(address -> links.at(address) == null && isUnreached(address))
+            .filter(address -> !station.isOnLocalNetwork(address))
+            .toList();
+    unmetUs = station.nowUs() + UNMET_ROUND_US / Math.max(1, unmet.size());
+    if (!unmet.isEmpty() && links.mayCanvass()) {
+      unmetTurn = (unmetTurn + 1) % unmet.size();
+      links.probe(unmet.get(unmetTurn));
+      station.agenda.wakeAt(unmetUs);
     }
   }
 

@@ -175,6 +175,11 @@ public final class Links {
     }
   }
 
+  /** Whether the uplink can afford one more dial in turn, if all of this site make as many. */
+  public boolean mayCanvass() {
+    return uplink.mayCanvass(station.nowUs(), nearbyBut(null).size() + 1);
+  }
+
   /** S16: nothing proves that a peer is at an address that it answered for. Another may be. */
   public void checkAlias(Address address) {
     if (at(address) instanceof Link link && !link.contact().address().equals(address)) {

@@ -2,12 +2,14 @@ package harrow.protocol.field;
 
 import static harrow.protocol.field.Field.GROUP;
 import static harrow.protocol.field.Field.MINUTE;
+import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.station.Promised.HEAL_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +59,32 @@ class StrangersTest {
     field.cut((one, other) -> one == laptop && other != called);
 
     field.awaitView(HEAL_US, field.machines);
+  }
+
+  /** Only one member was given a peer in the other team, among others that never answer. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 6, 9, 12, 15, 18, 21})
+  void soDoTwoTeamsAtDifferentSites(int laterS) {
+    List<Machine> home = field.group(1, 3);
+    List<Machine> away = new ArrayList<>();
+    List<Machine> peers = new ArrayList<>(List.of(home.getLast()));
+    for (int i = 0; i < 4; i++) {
+      away.add(field.add("away" + i, "site-1"));
+      peers.add(field.add("off" + i, "site-2"));
+    }
+    away.sort(Comparator.comparingLong(Machine::rank));
+    Machine caller = away.getLast();
+    field.cut((one, other) -> away.contains(one) && home.contains(other));
+    away.forEach(node ->
+        (node == caller ? node.start(peers.toArray(Machine[]::new)) : node.start(caller))
+            .join(GROUP));
+    field.run(MINUTE + laterS * SECOND);
+    field.awaitView(0, away);
+
+    field.cut((one, other) ->
+        away.contains(one) && home.contains(other) && (one != caller || other != home.getLast()));
+
+    field.awaitView(HEAL_US, Stream.concat(home.stream(), away.stream()).toList());
   }
 
   @Test
