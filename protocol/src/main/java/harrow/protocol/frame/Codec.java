@@ -1,6 +1,5 @@
 package harrow.protocol.frame;
 
-import harrow.protocol.api.Priority;
 import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
 import harrow.protocol.frame.NodeFrame.Beacon;
@@ -113,7 +112,7 @@ public final class Codec {
   /** Throws {@link MalformedException}. */
   public static Frame decode(Reader in) {
     return switch (in.u8()) {
-      case 0 -> new Submit(in.id(), in.oneOf(Priority.values()), Entry.readAll(in));
+      case 0 -> new Submit(in.id(), Entry.readAll(in));
       case 1 -> Ordered.read(in);
       case 2 -> new Ack(in.id(), in.number(), in.number());
       case 3 -> new Preamble(in.address(), in.blob());

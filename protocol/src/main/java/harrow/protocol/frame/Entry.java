@@ -1,6 +1,7 @@
 package harrow.protocol.frame;
 
 import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
 import harrow.protocol.keytree.Witness;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.wire.MalformedException;
@@ -9,10 +10,13 @@ import harrow.protocol.wire.Writer;
 import java.util.List;
 
 /**
- * One sealed message. Its sender's place in the view and its number among that sender's messages,
- * from 1, are also its nonce.
+ * One sealed message. Each sender has a lane for each priority, and counts that lane's entries from
+ * 1. The lane and the counter are also its nonce.
  */
-public record Entry(int sender, long counter, byte[] sealed) {
+public record Entry(int sender, Priority priority, long counter, byte[] sealed) {
+  private static final Priority[] PRIORITIES = Priority.values();
+  public static final int LANES_EACH = PRIORITIES.length;
+
   /** Room for a tag, a signature and a credential. */
   private static final int MAX_SEALED_BYTES = Payload.MAX_BYTES + 2048;
 
@@ -23,9 +27,25 @@ public record Entry(int sender, long counter, byte[] sealed) {
 
   private static final int MAX_IN_FRAME = 4096;
 
+  public Entry(int sender, long counter, byte[] sealed) {
+    this(sender, Priority.NORMAL, counter, sealed);
+  }
+
+  public static int lane(int sender, Priority priority) {
+    return sender * LANES_EACH + priority.ordinal();
+  }
+
+  public int lane() {
+    return lane(sender, priority);
+  }
+
+  public Entry with(byte[] bytes) {
+    return new Entry(sender, priority, counter, bytes);
+  }
+
   /** Says nothing, and is there only to be acknowledged (O13). No sealed message is empty. */
   public static Entry marker(int sender, long counter) {
-    return new Entry(sender, counter, new byte[0]);
+    return new Entry(sender, Priority.URGENT, counter, new byte[0]);
   }
 
   public boolean isMarker() {
@@ -46,7 +66,7 @@ public record Entry(int sender, long counter, byte[] sealed) {
   }
 
   void write(Writer out) {
-    out.number(sender).number(counter).blob(sealed);
+    out.number(lane()).number(counter).blob(sealed);
   }
 
   static List<Entry> readAll(Reader in) {
@@ -59,7 +79,9 @@ public record Entry(int sender, long counter, byte[] sealed) {
   }
 
   private static Entry read(Reader in, int maxBytes) {
-    Entry entry = new Entry(in.upTo(Roster.MAX_MEMBERS), in.number(), in.blob());
+    int lane = in.upTo(Roster.MAX_MEMBERS * LANES_EACH);
+    Entry entry =
+        new Entry(lane / LANES_EACH, PRIORITIES[lane % LANES_EACH], in.number(), in.blob());
     MalformedException.require(entry.sealed.length <= maxBytes, "message too long");
     return entry;
   }

@@ -2,7 +2,6 @@ package harrow.protocol.frame;
 
 import static harrow.protocol.wire.MalformedException.require;
 
-import harrow.protocol.api.Priority;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.roster.Roster;
@@ -26,10 +25,10 @@ public sealed interface StreamFrame extends Frame {
   }
 
   /** Up to the sequencer. */
-  record Submit(long view, Priority priority, List<Entry> entries) implements StreamFrame {
+  record Submit(long view, List<Entry> entries) implements StreamFrame {
     @Override
     public void write(Writer out) {
-      out.id(view).number(Codec.codeOf(priority)).list(entries, Entry::write);
+      out.id(view).list(entries, Entry::write);
     }
   }
 

@@ -4,7 +4,9 @@ import harrow.crypto.Aead;
 import harrow.crypto.Secret;
 import harrow.protocol.api.Audit;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +20,9 @@ public final class ViewKey {
   private final Aead cipher;
   private final Witness witness;
   private final Audit.@Nullable Place place;
-  private long sealed;
+
+  /** The last counter of each lane that this member has sealed in. */
+  private final Map<Integer, Long> counters = new HashMap<>();
 
   /** A key without a place in the tree has no audit. */
   ViewKey(Secret key, Audit.@Nullable Place place) {
@@ -41,22 +45,23 @@ public final class ViewKey {
   }
 
   /** The counter that the next {@link #seal} will use. Callers cannot choose it. */
-  public long nextCounter() {
-    return sealed + 1;
+  public long nextCounter(int lane) {
+    return counters.getOrDefault(lane, 0L) + 1;
   }
 
   /** Uses up the next counter without sealing anything, and returns it. */
-  public long skipCounter() {
-    return ++sealed;
+  public long skipCounter(int lane) {
+    return counters.merge(lane, 1L, Long::sum);
   }
 
-  public byte[] seal(int myPlace, byte[] plain) {
-    return seal(myPlace, ++sealed, plain);
+  /** The lane must be one that no other member seals in. */
+  public byte[] seal(int lane, byte[] plain) {
+    return seal(lane, skipCounter(lane), plain);
   }
 
-  private byte[] seal(int myPlace, long counter, byte[] plain) {
+  private byte[] seal(int lane, long counter, byte[] plain) {
     byte[] out = new byte[plain.length + Aead.TAG_BYTES];
-    cipher.seal(myPlace, counter, NOTHING, 0, 0, plain, 0, plain.length, out, 0);
+    cipher.seal(lane, counter, NOTHING, 0, 0, plain, 0, plain.length, out, 0);
     return out;
   }
 
@@ -67,12 +72,12 @@ public final class ViewKey {
         : new Audit(place, cipher.origin(), ByteBuffer.wrap(seal(myPlace, 0, NOTHING)).getLong());
   }
 
-  public Optional<byte[]> open(int sender, long counter, byte[] in) {
+  public Optional<byte[]> open(int lane, long counter, byte[] in) {
     if (in.length < Aead.TAG_BYTES) {
       return Optional.empty();
     }
     byte[] plain = new byte[in.length - Aead.TAG_BYTES];
-    boolean authentic = cipher.open(sender, counter, NOTHING, 0, 0, in, 0, in.length, plain, 0);
+    boolean authentic = cipher.open(lane, counter, NOTHING, 0, 0, in, 0, in.length, plain, 0);
     return authentic ? Optional.of(plain) : Optional.empty();
   }
 

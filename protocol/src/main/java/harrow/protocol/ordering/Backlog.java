@@ -13,7 +13,7 @@ import java.util.TreeMap;
  * each one's messages leave once and by their counters, however repeats and late copies mix (O2).
  */
 final class Backlog {
-  private final Map<Integer, TreeMap<Long, Entry>> bySender = new HashMap<>();
+  private final Map<Integer, TreeMap<Long, Entry>> byLane = new HashMap<>();
 
   /** A sender's messages are in here once for each of them. */
   private final ArrayDeque<TreeMap<Long, Entry>> turns = new ArrayDeque<>(0);
@@ -26,7 +26,7 @@ final class Backlog {
       displaceNewest(entry, maxWeight);
       return;
     }
-    TreeMap<Long, Entry> queue = bySender.computeIfAbsent(entry.sender(), _ -> new TreeMap<>());
+    TreeMap<Long, Entry> queue = byLane.computeIfAbsent(entry.lane(), _ -> new TreeMap<>());
     if (queue.putIfAbsent(entry.counter(), entry) == null) {
       turns.add(queue);
       weight += entry.weight();
@@ -34,7 +34,7 @@ final class Backlog {
   }
 
   private void displaceNewest(Entry entry, int maxWeight) {
-    TreeMap<Long, Entry> queue = bySender.get(entry.sender());
+    TreeMap<Long, Entry> queue = byLane.get(entry.lane());
     if (queue == null || queue.containsKey(entry.counter())) {
       return;
     }
@@ -53,7 +53,7 @@ final class Backlog {
       TreeMap<Long, Entry> queue = turns.remove();
       Entry entry = queue.pollFirstEntry().getValue();
       if (queue.isEmpty()) {
-        bySender.remove(entry.sender());
+        byLane.remove(entry.lane());
       }
       weight -= entry.weight();
       batch.add(entry);

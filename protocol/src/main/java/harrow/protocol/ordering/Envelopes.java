@@ -3,6 +3,7 @@ package harrow.protocol.ordering;
 import harrow.crypto.Credential;
 import harrow.crypto.Identity;
 import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.keytree.ViewKey;
 import harrow.protocol.roster.Member;
@@ -10,13 +11,15 @@ import harrow.protocol.roster.Roster;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Seals and opens one view's messages. If any member asks for it, each also bears its sender's
- * signature, and a sender's first bears its credential (O7).
+ * signature, and the first of each lane bears its credential (O7).
  */
 final class Envelopes {
   private static final String LABEL = "harrow message";
@@ -28,8 +31,8 @@ final class Envelopes {
   private final int me;
   private final boolean signed;
   private final long[] lastOpened;
+  private final Set<Priority> introduced = EnumSet.noneOf(Priority.class);
   private final Map<Integer, Credential> credentials = new HashMap<>();
-  private boolean sentCredential;
 
   Envelopes(Identity identity, String group, ViewKey key, Roster roster, int me) {
     this.identity = identity;
@@ -42,44 +45,44 @@ final class Envelopes {
       anyWants |= member.wantsSignatures();
     }
     signed = anyWants;
-    lastOpened = new long[roster.size()];
+    lastOpened = new long[roster.size() * Entry.LANES_EACH];
   }
 
   boolean areSigned() {
     return signed;
   }
 
-  Entry seal(Payload payload) {
-    long counter = key.nextCounter();
+  Entry seal(Priority priority, Payload payload) {
+    int lane = Entry.lane(me, priority);
+    long counter = key.nextCounter(lane);
     Writer plain = new Writer(payload.bytes().length + 1).flag(payload.text());
     if (signed) {
-      if (!sentCredential) {
-        sentCredential = true;
+      if (introduced.add(priority)) {
         plain.blob(identity.credential().encode());
       }
-      plain.blob(identity.sign(LABEL, statement(me, counter, payload)));
+      plain.blob(identity.sign(LABEL, statement(lane, counter, payload)));
     }
-    return new Entry(me, counter, key.seal(me, plain.raw(payload.bytes()).toBytes()));
+    return new Entry(me, priority, counter, key.seal(lane, plain.raw(payload.bytes()).toBytes()));
   }
 
   /** It takes a counter, so that it is repeated and numbered as a message is (O2). */
   Entry marker() {
-    return Entry.marker(me, key.skipCounter());
+    return Entry.marker(me, key.skipCounter(Entry.lane(me, Priority.URGENT)));
   }
 
   /** Empty for a forgery or a repeat. Given one order, every member comes to the same verdict. */
   Optional<Payload> open(Entry entry) {
-    int sender = entry.sender();
-    if (sender >= roster.size() || entry.counter() <= lastOpened[sender]) {
+    int lane = entry.lane();
+    if (lane >= lastOpened.length || entry.counter() <= lastOpened[lane]) {
       return Optional.empty();
     }
-    Optional<byte[]> plain = key.open(sender, entry.counter(), entry.sealed());
+    Optional<byte[]> plain = key.open(lane, entry.counter(), entry.sealed());
     if (plain.isEmpty()) {
       return Optional.empty();
     }
     try {
       Payload payload = read(entry, new Reader(plain.get()));
-      lastOpened[sender] = entry.counter();
+      lastOpened[lane] = entry.counter();
       return Optional.of(payload);
     } catch (MalformedException e) {
       return Optional.empty();
@@ -88,7 +91,7 @@ final class Envelopes {
 
   private Payload read(Entry entry, Reader in) {
     boolean text = in.flag();
-    if (signed && lastOpened[entry.sender()] == 0) {
+    if (signed && lastOpened[entry.lane()] == 0) {
       identity
           .authority()
           .check(in.blob())
@@ -104,16 +107,16 @@ final class Envelopes {
       MalformedException.require(
           credential != null
               && credential.verify(
-                  LABEL, statement(entry.sender(), entry.counter(), payload), signature),
+                  LABEL, statement(entry.lane(), entry.counter(), payload), signature),
           "not signed by its sender");
     }
     return payload;
   }
 
-  private byte[] statement(int sender, long counter, Payload payload) {
+  private byte[] statement(int lane, long counter, Payload payload) {
     return new Writer(64 + payload.bytes().length)
         .raw(key.commitment())
-        .number(sender)
+        .number(lane)
         .number(counter)
         .flag(payload.text())
         .raw(payload.bytes())

@@ -9,8 +9,11 @@ import harrow.protocol.frame.Entry;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Map;
+import java.util.function.Consumer;
 
 /** This member's messages in one view that have gone out and have no outcome yet (O6). */
 public final class Pending {
@@ -26,7 +29,15 @@ public final class Pending {
   private static final long STUCK_US = Promised.HEAL_US;
   private static final int MAX_DOUBLINGS = 2;
 
-  private record Unordered(long token, Priority priority, Entry entry, long sentUs) {}
+  private record Unordered(long token, Entry entry, long sentUs) {}
+
+  /** The messages of one priority that have yet to be numbered. */
+  private static final class Lane {
+    final ArrayDeque<Unordered> unordered = new ArrayDeque<>(2);
+    int weight;
+    long progressUs;
+    int repeats;
+  }
 
   private record Ordered(long token, int weight, long position, long seq) {}
 
@@ -36,12 +47,11 @@ public final class Pending {
   private final Admission admission;
   private final Log log;
   private final int window;
-  private final ArrayDeque<Unordered> unordered = new ArrayDeque<>(2);
+  private final Map<Priority, Lane> lanes = new EnumMap<>(Priority.class);
   private final ArrayDeque<Ordered> ordered = new ArrayDeque<>(2);
   private int weight;
   private int unorderedWeight;
-  private long progressUs;
-  private int repeats;
+  private int messages;
 
   Pending(View.Context context, String view, Log log, int members) {
     this.log = log;
@@ -56,74 +66,86 @@ public final class Pending {
   boolean hasRoom(Priority priority) {
     // What has been numbered earns as much again, so that a busy sender is not held to its share.
     int earned = log.weight() < ROOMY_LOG ? weight - unorderedWeight : 0;
-    int reserve = priority == Priority.URGENT ? MIN_WINDOW : 0;
-    return weight < MAX_WINDOW + reserve && unorderedWeight < window + earned + reserve;
+    return (weight < MAX_WINDOW && unorderedWeight < window + earned)
+        || (priority == Priority.URGENT && lane(priority).weight < MIN_WINDOW);
   }
 
-  /** Whether admission lets one more out. Only those of no lower priority are in its way. */
+  private Lane lane(Priority priority) {
+    return lanes.computeIfAbsent(priority, _ -> new Lane());
+  }
+
+  /** Whether admission lets one more out. */
   boolean isAdmitted(Priority priority) {
-    long sinceUs = NEVER;
-    int unnumbered = unorderedWeight;
-    for (Unordered message : unordered) {
-      if (message.priority.compareTo(priority) <= 0) {
-        sinceUs = message.sentUs;
-        break;
-      }
-      unnumbered -= message.entry.weight();
-    }
-    return admission.admits(priority, sinceUs, unnumbered, weight - unorderedWeight);
+    Lane lane = lane(priority);
+    long sinceUs = lane.unordered.isEmpty() ? NEVER : lane.unordered.element().sentUs;
+    return admission.admits(priority, sinceUs, lane.weight, weight - unorderedWeight);
   }
 
-  void add(long token, Priority priority, Entry entry) {
-    if (unordered.isEmpty()) {
-      progressUs = station.nowUs();
+  void add(long token, Entry entry) {
+    Lane lane = lane(entry.priority());
+    if (lane.unordered.isEmpty()) {
+      lane.progressUs = station.nowUs();
     }
-    unordered.add(new Unordered(token, priority, entry, station.nowUs()));
+    lane.unordered.add(new Unordered(token, entry, station.nowUs()));
+    lane.weight += entry.weight();
     weight += entry.weight();
     unorderedWeight += entry.weight();
+    messages += entry.isMarker() ? 0 : 1;
   }
 
   /** How long a send is likely to be held by overload, behind so many others. */
   long expectedWaitUs(Priority priority, int ahead) {
-    return admission.expectedWaitUs(
-        priority, ahead / Math.max(1, unordered.size() + ordered.size()));
+    return admission.expectedWaitUs(priority, ahead / Math.max(1, messages));
   }
 
   /** A marker is repeated until it is numbered, and has no outcome. */
   void addMarker(Entry marker) {
-    add(0, Priority.URGENT, marker);
+    add(0, marker);
   }
 
-  void ordered(long counter, long position, long seq) {
-    Unordered first = unordered.peek();
-    if (first != null && first.entry.counter() == counter) {
-      unordered.remove();
-      repeats = 0;
-      admission.onNumbered(first.priority, station.nowUs() - first.sentUs);
-      unorderedWeight -= first.entry.weight();
-      if (first.entry.isMarker()) {
-        weight -= first.entry.weight();
+  /** An entry in our name has that place in the order. Any member could have made it. */
+  void ordered(Entry entry, long position, long seq) {
+    Lane lane = lane(entry.priority());
+    Unordered first = lane.unordered.peek();
+    if (first != null
+        && first.entry.counter() == entry.counter()
+        && Arrays.equals(first.entry.sealed(), entry.sealed())) {
+      lane.unordered.remove();
+      lane.repeats = 0;
+      lane.progressUs = station.nowUs();
+      lane.weight -= entry.weight();
+      admission.onNumbered(entry.priority(), station.nowUs() - first.sentUs);
+      unorderedWeight -= entry.weight();
+      if (entry.isMarker()) {
+        weight -= entry.weight();
       } else {
-        ordered.add(new Ordered(first.token, first.entry.weight(), position, seq));
+        ordered.add(new Ordered(first.token, entry.weight(), position, seq));
       }
-      progressUs = station.nowUs();
     }
-  }
-
-  void forEachUnordered(BiConsumer<Priority, Entry> visit) {
-    unordered.forEach(message -> visit.accept(message.priority, message.entry));
   }
 
   /**
-   * True once each time that nothing of ours has come back for too long. Only a full queue on the
-   * way drops a message unseen, and ours may as well be waiting in one, so it backs off.
+   * O2: submits again what has not been numbered, in every lane or only in those that are stuck.
    */
-  boolean isStuck() {
-    if (unordered.isEmpty() || !station.agenda.due(progressUs + (STUCK_US << repeats))) {
+  void repeat(boolean all, Consumer<Entry> submit) {
+    for (Lane lane : lanes.values()) {
+      if (all || isStuck(lane)) {
+        lane.unordered.forEach(message -> submit.accept(message.entry));
+      }
+    }
+  }
+
+  /**
+   * True once each time that nothing of it has come back for too long. Only a full queue on the way
+   * drops a message unseen, and ours may as well be waiting in one, so it backs off.
+   */
+  private boolean isStuck(Lane lane) {
+    if (lane.unordered.isEmpty()
+        || !station.agenda.due(lane.progressUs + (STUCK_US << lane.repeats))) {
       return false;
     }
-    progressUs = station.nowUs();
-    repeats = Math.min(repeats + 1, MAX_DOUBLINGS);
+    lane.progressUs = station.nowUs();
+    lane.repeats = Math.min(lane.repeats + 1, MAX_DOUBLINGS);
     return true;
   }
 
@@ -146,19 +168,24 @@ public final class Pending {
 
   /** The view is over here, and what has not come back never will. */
   public void abandonUnordered() {
-    while (!unordered.isEmpty()) {
-      Unordered lost = unordered.remove();
-      if (!lost.entry.isMarker()) {
-        end(lost.token, new Result.Unknown(view));
+    for (Lane lane : lanes.values()) {
+      for (Unordered lost : lane.unordered) {
+        if (!lost.entry.isMarker()) {
+          end(lost.token, new Result.Unknown(view));
+        }
       }
     }
+    lanes.clear();
+    weight -= unorderedWeight;
+    unorderedWeight = 0;
   }
 
   public boolean isEmpty() {
-    return unordered.isEmpty() && ordered.isEmpty();
+    return weight == 0;
   }
 
   private void end(long token, Result result) {
+    messages--;
     station.effects.emit(new Event.Outcome(group, token, result));
   }
 }

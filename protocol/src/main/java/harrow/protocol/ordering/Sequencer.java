@@ -1,6 +1,7 @@
 package harrow.protocol.ordering;
 
 import static harrow.protocol.station.Agenda.SECOND;
+import static java.util.Objects.requireNonNull;
 
 import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
@@ -16,8 +17,8 @@ import java.util.Map;
  * numbered must reach everyone before the next view, so the backlog is bounded in time: a bound in
  * bytes would be too small for a fast network or take a thin one minutes to flush.
  *
- * <p>Messages that wait here are numbered by priority, and each sender's by their counters. So an
- * urgent message takes its sender's earlier ones with it.
+ * <p>Messages that wait here are numbered by priority, and each lane's by their counters. The lanes
+ * of one priority take turns.
  */
 final class Sequencer {
   /** Longer than a verdict takes, so that a cut alone does not stop the numbering. */
@@ -35,43 +36,53 @@ final class Sequencer {
   /** Overflow is dropped, and its senders try again. */
   static final int MAX_WAITING_WEIGHT = 5 << 20;
 
-  private record Waiting(Entry entry, Priority priority) {}
+  /** Urgent messages have this much room, however many others wait. */
+  private static final int URGENT_WEIGHT = 256 << 10;
 
-  private record Id(int sender, long counter) {}
+  private record Id(int lane, long counter) {}
 
   private final Log log;
 
-  /** For each sender: its last counter with none missing before it, and its last one numbered. */
+  /** For each lane: its last counter with none missing before it, and its last one numbered. */
   private final long[] lastInLine;
 
   private final long[] lastNumbered;
-  private final Map<Id, Waiting> waiting = new HashMap<>();
-  private final Map<Priority, ArrayDeque<Waiting>> lines = new EnumMap<>(Priority.class);
+  private final Map<Id, Entry> waiting = new HashMap<>();
+
+  /** The lanes whose next entry is here. */
+  private final Map<Priority, ArrayDeque<Integer>> turns = new EnumMap<>(Priority.class);
+
+  private final Map<Priority, Integer> weights = new EnumMap<>(Priority.class);
   private final Rate stableRate;
-  private int waitingWeight;
 
   Sequencer(Log log, int members, long nowUs) {
     this.log = log;
-    lastInLine = new long[members];
-    lastNumbered = new long[members];
+    lastInLine = new long[members * Entry.LANES_EACH];
+    lastNumbered = new long[members * Entry.LANES_EACH];
     stableRate = new Rate(nowUs);
   }
 
-  void submit(Priority priority, Entry entry) {
-    int sender = entry.sender();
-    if (sender >= lastInLine.length || entry.counter() <= lastInLine[sender]) {
+  static int reserve(Entry entry) {
+    return entry.priority() == Priority.URGENT ? URGENT_WEIGHT : 0;
+  }
+
+  void submit(Entry entry) {
+    int lane = entry.lane();
+    if (lane >= lastInLine.length || entry.counter() <= lastInLine[lane]) {
       return;
     }
     // Those that came early must leave room for the one that they wait for.
-    boolean next = entry.counter() == lastInLine[sender] + 1;
-    if (waitingWeight < (next ? MAX_WAITING_WEIGHT : MAX_BACKLOG_WEIGHT)
-        && waiting.putIfAbsent(new Id(sender, entry.counter()), new Waiting(entry, priority))
-            == null) {
-      waitingWeight += entry.weight();
+    boolean next = entry.counter() == lastInLine[lane] + 1;
+    boolean fits =
+        waitingWeight() < (next ? MAX_WAITING_WEIGHT : MAX_BACKLOG_WEIGHT)
+            || weights.getOrDefault(entry.priority(), 0) < reserve(entry);
+    if (fits && waiting.putIfAbsent(new Id(lane, entry.counter()), entry) == null) {
+      weights.merge(entry.priority(), entry.weight(), Integer::sum);
     }
-    while (waiting.get(new Id(sender, lastInLine[sender] + 1)) instanceof Waiting early) {
-      lastInLine[sender]++;
-      lines.computeIfAbsent(early.priority, _ -> new ArrayDeque<>()).add(early);
+    while (waiting.containsKey(new Id(lane, lastInLine[lane] + 1))) {
+      if (lastInLine[lane]++ == lastNumbered[lane]) {
+        turns.computeIfAbsent(entry.priority(), _ -> new ArrayDeque<>()).add(lane);
+      }
     }
   }
 
@@ -84,17 +95,17 @@ final class Sequencer {
             MIN_BACKLOG_WEIGHT,
             MAX_BACKLOG_WEIGHT);
     long before = log.carried();
-    for (ArrayDeque<Waiting> line : lines.values()) {
-      while (!line.isEmpty()) {
-        Entry turn = line.element().entry;
-        int sender = turn.sender();
-        if (lastNumbered[sender] >= turn.counter()) {
-          line.remove();
-        } else if (log.carried() - before >= appetite || log.weight() >= room) {
+    for (ArrayDeque<Integer> lanes : turns.values()) {
+      while (!lanes.isEmpty()) {
+        if (log.carried() - before >= appetite || log.weight() >= room) {
           return true;
-        } else if (waiting.remove(new Id(sender, ++lastNumbered[sender])) instanceof Waiting next) {
-          waitingWeight -= next.entry.weight();
-          log.append(next.entry);
+        }
+        int lane = lanes.remove();
+        Entry next = requireNonNull(waiting.remove(new Id(lane, ++lastNumbered[lane])));
+        weights.merge(next.priority(), -next.weight(), Integer::sum);
+        log.append(next);
+        if (lastNumbered[lane] < lastInLine[lane]) {
+          lanes.add(lane);
         }
       }
     }
@@ -103,17 +114,21 @@ final class Sequencer {
 
   /** Drops those that wait for an earlier one, which could otherwise keep it out for ever. */
   void dropEarly() {
-    for (Iterator<Waiting> each = waiting.values().iterator(); each.hasNext(); ) {
-      Entry entry = each.next().entry;
-      if (entry.counter() > lastInLine[entry.sender()]) {
+    for (Iterator<Entry> each = waiting.values().iterator(); each.hasNext(); ) {
+      Entry entry = each.next();
+      if (entry.counter() > lastInLine[entry.lane()]) {
         each.remove();
-        waitingWeight -= entry.weight();
+        weights.merge(entry.priority(), -entry.weight(), Integer::sum);
       }
     }
   }
 
   int waitingWeight() {
-    return waitingWeight;
+    int sum = 0;
+    for (int weight : weights.values()) {
+      sum += weight;
+    }
+    return sum;
   }
 
   /** A new view starts at the pace of the old. */

@@ -25,7 +25,7 @@ public final class Tails {
     for (Entry entry : entries) {
       byte[] tag = witness.tag(KIND, header(first + tagged.size(), entry), entry.sealed());
       byte[] both = new Writer(entry.weight()).raw(entry.sealed()).raw(tag).toBytes();
-      tagged.add(new Entry(entry.sender(), entry.counter(), both));
+      tagged.add(entry.with(both));
     }
     return tagged;
   }
@@ -40,12 +40,12 @@ public final class Tails {
       MalformedException.require(
           witness.isTrue(tag, KIND, header(first + entries.size(), entry), sealed),
           "a tail that no member of its view has served");
-      entries.add(new Entry(entry.sender(), entry.counter(), sealed));
+      entries.add(entry.with(sealed));
     }
     return entries;
   }
 
   private static byte[] header(long position, Entry entry) {
-    return new Writer(24).id(position).id(entry.sender()).id(entry.counter()).toBytes();
+    return new Writer(24).id(position).id(entry.lane()).id(entry.counter()).toBytes();
   }
 }

@@ -15,10 +15,10 @@ final class Upward {
   private int weight;
 
   /** Overflow is dropped. A burst by many senders can cause it. */
-  void add(Priority priority, Entry entry) {
-    Backlog queue = queues.computeIfAbsent(priority, _ -> new Backlog());
+  void add(Entry entry) {
+    Backlog queue = queues.computeIfAbsent(entry.priority(), _ -> new Backlog());
     int others = weight - queue.weight();
-    queue.add(entry, Sequencer.MAX_WAITING_WEIGHT - others);
+    queue.add(entry, Math.max(Sequencer.MAX_WAITING_WEIGHT - others, Sequencer.reserve(entry)));
     weight = others + queue.weight();
   }
 
@@ -37,7 +37,7 @@ final class Upward {
           && (priority == Priority.URGENT ? !parent.isFlooded() : parent.room() > 0)) {
         List<Entry> batch = queue.takeBatch();
         weight -= Entry.weightOf(batch);
-        new Submit(view, priority, batch).sendTo(parent);
+        new Submit(view, batch).sendTo(parent);
       }
     });
     return weight > 0;

@@ -7,7 +7,6 @@ import harrow.protocol.api.Audit;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
-import harrow.protocol.api.Priority;
 import harrow.protocol.api.Send;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame;
@@ -100,8 +99,7 @@ public final class View {
       case StreamFrame.Unreachable news -> spreader.onUnreachable(from, news);
       case StreamFrame.Ack ack -> followers.acknowledge(from, ack);
       case StreamFrame.Submit _ when shedding -> {}
-      case StreamFrame.Submit submit ->
-          submit.entries().forEach(entry -> submit(submit.priority(), entry));
+      case StreamFrame.Submit submit -> submit.entries().forEach(this::submit);
     }
   }
 
@@ -154,10 +152,10 @@ public final class View {
   }
 
   void send(Send send) {
-    Entry entry = envelopes.seal(send.payload());
+    Entry entry = envelopes.seal(send.priority(), send.payload());
     station.counters.count(Counter.MESSAGES_SENT);
-    pending.add(send.token(), send.priority(), entry);
-    submit(send.priority(), entry);
+    pending.add(send.token(), entry);
+    submit(entry);
   }
 
   /** O13: a member may have departed. Nothing more is sealed unless all prove to be there. */
@@ -173,7 +171,7 @@ public final class View {
     Entry marker = envelopes.marker();
     hold.onMarkerSent(marker.counter());
     pending.addMarker(marker);
-    submit(Priority.URGENT, marker);
+    submit(marker);
   }
 
   /** O2: the way to the sequencer has changed, so what was on it may be lost. */
@@ -181,11 +179,11 @@ public final class View {
     resubmitting = true;
   }
 
-  private void submit(Priority priority, Entry entry) {
+  private void submit(Entry entry) {
     if (numbering != null) {
-      numbering.submit(priority, entry);
+      numbering.submit(entry);
     } else if (!isSequencer()) {
-      upward.add(priority, entry);
+      upward.add(entry);
     }
   }
 
@@ -196,10 +194,8 @@ public final class View {
    */
   public void poll(@Nullable Link parent, long roundTripUs) {
     admission.setRoundTrip(roundTripUs);
-    if (resubmitting || pending.isStuck()) {
-      resubmitting = false;
-      pending.forEachUnordered(this::submit);
-    }
+    pending.repeat(resubmitting, this::submit);
+    resubmitting = false;
     if (hold.needsMarker() && !ending) {
       sendMarker();
     }
@@ -317,7 +313,7 @@ public final class View {
     Entry entry = log.get(++delivered);
     if (entry.isMarker()) {
       if (entry.sender() == me) {
-        pending.ordered(entry.counter(), delivered, seq);
+        pending.ordered(entry, delivered, seq);
         hold.onMarkerOrdered(entry.counter(), delivered);
       }
       return;
@@ -332,7 +328,7 @@ public final class View {
         new Event.Message(
             group, label, ++seq, roster.get(entry.sender()).toString(), payload.get()));
     if (entry.sender() == me) {
-      pending.ordered(entry.counter(), delivered, seq);
+      pending.ordered(entry, delivered, seq);
     }
   }
 

@@ -14,7 +14,7 @@ class ViewKeyTest {
 
   @Test
   void aMessageOpensOnlyUnderItsViewSenderAndCounter() {
-    long counter = sender.nextCounter();
+    long counter = sender.nextCounter(0);
     byte[] sealed = sender.seal(0, PLAIN);
     assertThat(receiver.open(0, counter, sealed)).contains(PLAIN);
     assertThat(receiver.open(1, counter, sealed)).isEmpty();

@@ -4,7 +4,6 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame.Submit;
 import java.util.List;
@@ -88,8 +87,7 @@ class UpwardTest {
   }
 
   private void add(int sender, long first, long last) {
-    LongStream.rangeClosed(first, last)
-        .forEach(n -> upward.add(Priority.NORMAL, new Entry(sender, n, SEALED)));
+    LongStream.rangeClosed(first, last).forEach(n -> upward.add(new Entry(sender, n, SEALED)));
   }
 
   /** Sends everything, and returns how many of the mover's messages a sequencer would number. */
@@ -102,7 +100,7 @@ class UpwardTest {
     sequencer.assume(Integer.MAX_VALUE);
     heard().stream()
         .filter(entry -> entry.sender() == MOVER)
-        .forEach(entry -> sequencer.submit(Priority.NORMAL, entry));
+        .forEach(entry -> sequencer.submit(entry));
     sequencer.poll(0, 0, Long.MAX_VALUE);
     return log.end();
   }

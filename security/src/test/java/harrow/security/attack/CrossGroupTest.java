@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.crypto.Secret;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
-import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Entry;
@@ -109,7 +108,7 @@ class CrossGroupTest {
   void aFrameOverTheLimitIsNeverQueued() {
     Entry largest = new Entry(0, 1, new byte[Link.MAX_FRAME_BYTES]);
 
-    inRelay.say(root, new Submit(0, Priority.NORMAL, List.of(largest)));
+    inRelay.say(root, new Submit(0, List.of(largest)));
 
     assertThat(relay.count(Counter.FRAMES_REJECTED)).isOne();
   }
@@ -152,8 +151,7 @@ class CrossGroupTest {
   /** Most of the flood is left out, and the queues are filled as it would have filled them. */
   private void flood(Host victim, Host from, int count, IntFunction<Frame> frames) {
     Implant inVictim = new Implant(victim);
-    byte[] filler =
-        Codec.encode(new Submit(0, Priority.NORMAL, List.of(new Entry(0, 1, new byte[16 << 10]))));
+    byte[] filler = Codec.encode(new Submit(0, List.of(new Entry(0, 1, new byte[16 << 10]))));
     for (Host member : members) {
       for (int i = 0; member != victim && i < QUEUE_BYTES / filler.length; i++) {
         inVictim.say(member, filler);

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
-import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.NodeFrame;
@@ -70,9 +69,7 @@ class ExhaustionTest {
         List<Entry> junk = List.of(new Entry(view.me(), n, new byte[Payload.MAX_BYTES]));
         inside.hear(
             liar,
-            fromTheSequencer
-                ? new Ordered(view.id(), n, -1, junk)
-                : new Submit(view.id(), Priority.NORMAL, junk));
+            fromTheSequencer ? new Ordered(view.id(), n, -1, junk) : new Submit(view.id(), junk));
         mesh.runFor(MS / 2);
       }
     }

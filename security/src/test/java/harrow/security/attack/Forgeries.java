@@ -3,7 +3,6 @@ package harrow.security.attack;
 import static harrow.security.mesh.Mesh.GROUP;
 
 import harrow.crypto.Secret;
-import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame.Gone;
@@ -116,7 +115,7 @@ final class Forgeries {
             new Proved(GROUP, view, List.of(new Proof(view, new byte[24]))),
             new Twin(GROUP, "ana", 1, 2, 0),
             new Alarm(GROUP, view, all),
-            new Submit(view, Priority.NORMAL, forged),
+            new Submit(view, forged),
             run,
             new Shared(run, all),
             new Unreachable(view, all),

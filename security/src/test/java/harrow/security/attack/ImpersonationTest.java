@@ -114,7 +114,7 @@ class ImpersonationTest {
     byte[] statement =
         new Writer(64)
             .raw(Implant.key(view).commitment())
-            .number(place)
+            .number(Entry.lane(place, Priority.NORMAL))
             .number(1)
             .flag(true)
             .raw(text)
@@ -143,7 +143,7 @@ class ImpersonationTest {
   private void submitAsVictim(long counter, byte[] plain) {
     View view = hand.view(GROUP);
     Entry entry = Implant.seal(view, view.roster().indexOf(victim.name()), counter, plain);
-    hand.say(root, new Submit(view.id(), Priority.NORMAL, List.of(entry)));
+    hand.say(root, new Submit(view.id(), List.of(entry)));
     mesh.runFor(SECOND);
   }
 

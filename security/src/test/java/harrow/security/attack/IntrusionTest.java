@@ -8,7 +8,6 @@ import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
-import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
@@ -198,9 +197,7 @@ class IntrusionTest {
     for (Entry forged : List.of(siege.underOldKey, Siege.forgeryUnder(siege.view))) {
       for (long id : List.of(siege.oldView.id(), siege.view.id())) {
         siege.sayToAll(
-            List.of(
-                new Submit(id, Priority.NORMAL, List.of(forged)),
-                new Ordered(id, 1, 1, List.of(forged))));
+            List.of(new Submit(id, List.of(forged)), new Ordered(id, 1, 1, List.of(forged))));
       }
     }
     siege.assertUndisturbed();

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.crypto.Identity;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
-import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame.Gone;
@@ -108,9 +107,7 @@ class NamesakeTest {
     int place = view.roster().indexOf("eve");
     byte[] signed = ImpersonationTest.firstMessage(view, place, stolen, "forged".getBytes(UTF_8));
     new Implant(victim)
-        .say(
-            root,
-            new Submit(view.id(), Priority.NORMAL, List.of(Implant.seal(view, place, 1, signed))));
+        .say(root, new Submit(view.id(), List.of(Implant.seal(view, place, 1, signed))));
     mesh.runFor(SECOND);
 
     assertThat(root.heard()).isEmpty();

@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.Identity;
-import harrow.protocol.api.Priority;
 import harrow.protocol.frame.StreamFrame.Submit;
 import harrow.protocol.ordering.View;
 import harrow.security.mesh.Fields;
@@ -47,8 +46,7 @@ class ReissueTest {
     View view = new Implant(member).view(GROUP);
     int place = view.roster().indexOf("eve");
     byte[] signed = ImpersonationTest.firstMessage(view, place, earlier, "forged".getBytes(UTF_8));
-    Submit submit =
-        new Submit(view.id(), Priority.NORMAL, List.of(Implant.seal(view, place, 1, signed)));
+    Submit submit = new Submit(view.id(), List.of(Implant.seal(view, place, 1, signed)));
     new Implant(member).say(ana, submit);
     mesh.runFor(SECOND);
 

@@ -5,7 +5,6 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
 
 import harrow.protocol.api.Address;
-import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.NodeFrame;
@@ -150,7 +149,7 @@ public final class MemberFuzzer {
     if (host.status().groups().stream().anyMatch(group -> group.phase().equals("open"))) {
       View view = implant.view(GROUP);
       Entry entry = Implant.seal(view, choices.below(5), choices.below(4), choices.chunk());
-      implant.say(choices.oneOf(hosts), new Submit(view.id(), Priority.NORMAL, List.of(entry)));
+      implant.say(choices.oneOf(hosts), new Submit(view.id(), List.of(entry)));
     }
   }
 }

@@ -3,6 +3,7 @@ package harrow.security.mesh;
 import harrow.crypto.Aead;
 import harrow.crypto.Entropy;
 import harrow.protocol.Engine;
+import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
@@ -150,12 +151,22 @@ public final class Implant {
   public static Entry seal(View view, int sender, long counter, byte[] plain) {
     byte[] sealed = new byte[plain.length + Aead.TAG_BYTES];
     Fields.get(key(view), Aead.class)
-        .seal(sender, counter, plain, 0, 0, plain, 0, plain.length, sealed, 0);
+        .seal(
+            Entry.lane(sender, Priority.NORMAL),
+            counter,
+            plain,
+            0,
+            0,
+            plain,
+            0,
+            plain.length,
+            sealed,
+            0);
     return new Entry(sender, counter, sealed);
   }
 
   public static Optional<byte[]> open(View view, Entry entry) {
-    return key(view).open(entry.sender(), entry.counter(), entry.sealed());
+    return key(view).open(entry.lane(), entry.counter(), entry.sealed());
   }
 
   private Object intercept(Object proxy, Method method, Object[] arguments) throws Throwable {

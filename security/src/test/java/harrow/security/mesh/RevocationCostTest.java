@@ -9,7 +9,6 @@ import harrow.crypto.Entropy;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
-import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.NodeFrame.Compare;
 import harrow.protocol.frame.NodeFrame.Preamble;
@@ -72,7 +71,7 @@ class RevocationCostTest {
     hand.say(pair.getFirst(), new Preamble(pair.getFirst().address(), new byte[16]));
     Entry large = new Entry(0, 1, new byte[60_000]);
     for (int i = 0; i < 40; i++) {
-      hand.say(pair.getFirst(), new Submit(1, Priority.NORMAL, List.of(large)));
+      hand.say(pair.getFirst(), new Submit(1, List.of(large)));
     }
     mesh.await(10 * SECOND, "a reset", () -> pair.getFirst().count(Counter.FRAMES_REJECTED) > 0);
     mesh.runFor(10 * SECOND);

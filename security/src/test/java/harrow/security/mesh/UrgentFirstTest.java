@@ -10,7 +10,6 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
-import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -20,10 +19,8 @@ class UrgentFirstTest {
 
   private long token;
 
-  /** An urgent message cannot pass what its own node has sealed (O2), so that must be little. */
   @Test
-  @OpenBug(id = "B67", failsWith = "the first five outcomes")
-  void aFloodIsSealedOnlyAsFastAsItIsNumbered() {
+  void itPassesWhatItsOwnNodeHasSealed() {
     Mesh mesh = new Mesh(1, 50 * MS);
     Host sender = mesh.sites(2, 1, 10 * SECOND).getLast();
 
