@@ -2,12 +2,12 @@
 
 **How it showed.** Four sites of three on 128 kbit/s, with one message of 60 kB in ten seconds and three cuts. On real processes at 823493d messages waited two minutes or more in three runs of three, and one run fell into a loop of 15 needless views.
 
-**Cause.** `Flush.hasStalled` counts only whole messages as progress, and gives up after 4 s. One such message takes 3.75 s alone. So a member gives up a flush whose bytes are still arriving, and the root calls again.
+**Cause.** Everything above a link worked in whole messages, and one of these takes 3.75 s for each copy. A courier passed on nothing until it had all. A flush gave up after 4 s without a whole one, though its bytes were arriving, and the root called again.
 
-**Fix.** None yet. Count the chunks that arrive as progress. The review tried a patience of 60 s: it ended the loop, but splits still took 13.6 s and waits over a minute, so it was not kept.
-Two more trials did not help: waiting for a courier as long as its errand should take, and never repeating an errand. Under six seeds each, waits stayed over a minute, and the loop came under some.
-A trace without any fault shows why the group falls behind at all. The sequencer lets out one such message at a time, and each takes over 10 s through a courier, which passes nothing on until it has the whole.
+**Fix.** A long message is sealed in pieces of 4 KiB, which are ordered, relayed and flushed as small ones are (O15). Longer timers had been tried three times, and did not help.
+*Cost:* about 22 bytes for each piece, and the beginnings of messages in memory, which count against the ration (wire version 4). A long message that the view ends in the middle of is `unknown`.
+On such uplinks the group still carries only about what is offered here, so with the cuts the slowest waits are 25 to 95 s.
 
-**Test.** `scenarios/known-failures/large-messages.toml`, expected to fail.
+**Test.** `scenarios/regressions/large-messages.toml`, unchanged, which now keeps every promise under ten draws of ten, and `LongMessageTest`.
 
 **Found by** review.

@@ -1,5 +1,8 @@
 package harrow.protocol.ordering;
 
+import static harrow.protocol.wire.MalformedException.require;
+
+import harrow.crypto.Aead;
 import harrow.crypto.Credential;
 import harrow.crypto.Identity;
 import harrow.protocol.api.Payload;
@@ -11,18 +14,33 @@ import harrow.protocol.roster.Roster;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Seals and opens one view's messages. If any member asks for it, each also bears its sender's
  * signature, and the first of each lane bears its credential (O7).
  */
 final class Envelopes {
+  /**
+   * A longer payload goes in pieces, each an entry of its own (O15). A relay can pass on nothing of
+   * an entry before it has all, and this takes half a second on the thinnest uplink.
+   */
+  static final int PIECE_BYTES = 4 << 10;
+
   private static final String LABEL = "harrow message";
+
+  /** The bits of an entry's first byte. */
+  private static final int TEXT = 1;
+
+  private static final int UNFINISHED = 2;
+  private static final int CONTINUED = 4;
 
   private final Identity identity;
   private final String group;
@@ -31,6 +49,7 @@ final class Envelopes {
   private final int me;
   private final boolean signed;
   private final long[] lastOpened;
+  private final Pieces pieces = new Pieces();
   private final Set<Priority> introduced = EnumSet.noneOf(Priority.class);
   private final Map<Integer, Credential> credentials = new HashMap<>();
 
@@ -48,21 +67,40 @@ final class Envelopes {
     lastOpened = new long[roster.size() * Entry.LANES_EACH];
   }
 
+  static boolean seemsUnfinished(Entry entry) {
+    return entry.sealed().length == 1 + PIECE_BYTES + Aead.TAG_BYTES;
+  }
+
   boolean areSigned() {
     return signed;
   }
 
-  Entry seal(Priority priority, Payload payload) {
-    int lane = Entry.lane(me, priority);
-    long counter = key.nextCounter(lane);
-    Writer plain = new Writer(payload.bytes().length + 1).flag(payload.text());
+  /** The signature is in the last piece, and covers them all. */
+  List<Entry> seal(Priority priority, Payload payload) {
+    byte[] bytes = payload.bytes();
+    List<Entry> entries = new ArrayList<>(1);
+    int from = 0;
+    for (; bytes.length - from > PIECE_BYTES; from += PIECE_BYTES) {
+      Writer piece = new Writer(PIECE_BYTES + 1).number(UNFINISHED | (from > 0 ? CONTINUED : 0));
+      entries.add(seal(priority, piece.raw(Arrays.copyOfRange(bytes, from, from + PIECE_BYTES))));
+    }
+    Writer last = new Writer(bytes.length - from + 1);
+    last.number((payload.text() ? TEXT : 0) | (from > 0 ? CONTINUED : 0));
     if (signed) {
       if (introduced.add(priority)) {
-        plain.blob(identity.credential().encode());
+        last.blob(identity.credential().encode());
       }
-      plain.blob(identity.sign(LABEL, statement(lane, counter, payload)));
+      int lane = Entry.lane(me, priority);
+      last.blob(identity.sign(LABEL, statement(lane, key.nextCounter(lane), payload)));
     }
-    return new Entry(me, priority, counter, key.seal(lane, plain.raw(payload.bytes()).toBytes()));
+    entries.add(seal(priority, last.raw(Arrays.copyOfRange(bytes, from, bytes.length))));
+    return entries;
+  }
+
+  private Entry seal(Priority priority, Writer plain) {
+    int lane = Entry.lane(me, priority);
+    long counter = key.nextCounter(lane);
+    return new Entry(me, priority, counter, key.seal(lane, plain.toBytes()));
   }
 
   /** It takes a counter, so that it is repeated and numbered as a message is (O2). */
@@ -70,27 +108,34 @@ final class Envelopes {
     return Entry.marker(me, key.skipCounter(Entry.lane(me, Priority.URGENT)));
   }
 
-  /** Empty for a forgery or a repeat. Given one order, every member comes to the same verdict. */
-  Optional<Payload> open(Entry entry) {
+  /**
+   * The message that this entry completes, if any. Throws for a forgery or a repeat. Given one
+   * order, every member comes to the same verdict.
+   */
+  @Nullable Payload open(Entry entry) {
     int lane = entry.lane();
-    if (lane >= lastOpened.length || entry.counter() <= lastOpened[lane]) {
-      return Optional.empty();
+    require(lane < lastOpened.length && entry.counter() > lastOpened[lane], "a repeat");
+    Reader in =
+        new Reader(
+            key.open(lane, entry.counter(), entry.sealed())
+                .orElseThrow(() -> new MalformedException("not sealed in this view")));
+    int bits = in.upTo(TEXT | UNFINISHED | CONTINUED);
+    boolean continued = (bits & CONTINUED) != 0;
+    if ((bits & UNFINISHED) != 0) {
+      require(in.remaining() == PIECE_BYTES, "a short piece");
+      pieces.add(entry, continued, in.raw(PIECE_BYTES));
+      return null;
     }
-    Optional<byte[]> plain = key.open(lane, entry.counter(), entry.sealed());
-    if (plain.isEmpty()) {
-      return Optional.empty();
-    }
-    try {
-      Payload payload = read(entry, new Reader(plain.get()));
-      lastOpened[lane] = entry.counter();
-      return Optional.of(payload);
-    } catch (MalformedException e) {
-      return Optional.empty();
-    }
+    Payload payload = read(entry, (bits & TEXT) != 0, continued, in);
+    lastOpened[lane] = entry.counter();
+    return payload;
   }
 
-  private Payload read(Entry entry, Reader in) {
-    boolean text = in.flag();
+  Pieces pieces() {
+    return pieces;
+  }
+
+  private Payload read(Entry entry, boolean text, boolean continued, Reader in) {
     if (signed && lastOpened[entry.lane()] == 0) {
       identity
           .authority()
@@ -100,11 +145,10 @@ final class Envelopes {
           .ifPresent(credential -> credentials.put(entry.sender(), credential));
     }
     byte[] signature = signed ? in.blob() : null;
-    MalformedException.require(in.remaining() <= Payload.MAX_BYTES, "payload too long");
-    Payload payload = new Payload(in.raw(in.remaining()), text);
+    Payload payload = new Payload(pieces.finish(entry, continued, in.raw(in.remaining())), text);
     if (signature != null) {
       Credential credential = credentials.get(entry.sender());
-      MalformedException.require(
+      require(
           credential != null
               && credential.verify(
                   LABEL, statement(entry.lane(), entry.counter(), payload), signature),

@@ -14,6 +14,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** This member's messages in one view that have gone out and have no outcome yet (O6). */
 public final class Pending {
@@ -29,7 +30,8 @@ public final class Pending {
   private static final long STUCK_US = Promised.HEAL_US;
   private static final int MAX_DOUBLINGS = 2;
 
-  private record Unordered(long token, Entry entry, long sentUs) {}
+  /** Only the last entry of a message has its token. */
+  private record Unordered(@Nullable Long token, Entry entry, long sentUs) {}
 
   /** The messages of one priority that have yet to be numbered. */
   private static final class Lane {
@@ -39,7 +41,7 @@ public final class Pending {
     int repeats;
   }
 
-  private record Ordered(long token, int weight, long position, long seq) {}
+  private record Ordered(@Nullable Long token, int weight, long position, long seq) {}
 
   private final Station station;
   private final String group;
@@ -81,7 +83,13 @@ public final class Pending {
     return admission.admits(priority, sinceUs, lane.weight, weight - unorderedWeight);
   }
 
-  void add(long token, Entry entry) {
+  void add(long token, List<Entry> pieces) {
+    pieces.subList(0, pieces.size() - 1).forEach(piece -> enqueue(null, piece));
+    enqueue(token, pieces.getLast());
+    messages++;
+  }
+
+  private void enqueue(@Nullable Long token, Entry entry) {
     Lane lane = lane(entry.priority());
     if (lane.unordered.isEmpty()) {
       lane.progressUs = station.nowUs();
@@ -90,7 +98,6 @@ public final class Pending {
     lane.weight += entry.weight();
     weight += entry.weight();
     unorderedWeight += entry.weight();
-    messages += entry.isMarker() ? 0 : 1;
   }
 
   /** How long a send is likely to be held by overload, behind so many others. */
@@ -100,7 +107,7 @@ public final class Pending {
 
   /** A marker is repeated until it is numbered, and has no outcome. */
   void addMarker(Entry marker) {
-    add(0, marker);
+    enqueue(null, marker);
   }
 
   /** An entry in our name has that place in the order. Any member could have made it. */
@@ -114,7 +121,9 @@ public final class Pending {
       lane.repeats = 0;
       lane.progressUs = station.nowUs();
       lane.weight -= entry.weight();
-      admission.onNumbered(entry.priority(), station.nowUs() - first.sentUs);
+      if (first.token != null || entry.isMarker()) {
+        admission.onNumbered(entry.priority(), station.nowUs() - first.sentUs);
+      }
       unorderedWeight -= entry.weight();
       if (entry.isMarker()) {
         weight -= entry.weight();
@@ -169,11 +178,7 @@ public final class Pending {
   /** The view is over here, and what has not come back never will. */
   public void abandonUnordered() {
     for (Lane lane : lanes.values()) {
-      for (Unordered lost : lane.unordered) {
-        if (!lost.entry.isMarker()) {
-          end(lost.token, new Result.Unknown(view));
-        }
-      }
+      lane.unordered.forEach(lost -> end(lost.token, new Result.Unknown(view)));
     }
     lanes.clear();
     weight -= unorderedWeight;
@@ -184,8 +189,10 @@ public final class Pending {
     return weight == 0;
   }
 
-  private void end(long token, Result result) {
-    messages--;
-    station.effects.emit(new Event.Outcome(group, token, result));
+  private void end(@Nullable Long token, Result result) {
+    if (token != null) {
+      messages--;
+      station.effects.emit(new Event.Outcome(group, token, result));
+    }
   }
 }

@@ -104,8 +104,12 @@ final class Sequencer {
         Entry next = requireNonNull(waiting.remove(new Id(lane, ++lastNumbered[lane])));
         weights.merge(next.priority(), -next.weight(), Integer::sum);
         log.append(next);
-        if (lastNumbered[lane] < lastInLine[lane]) {
-          lanes.add(lane);
+        boolean more = lastNumbered[lane] < lastInLine[lane];
+        if (more && Envelopes.seemsUnfinished(next)) {
+          // Every member must keep the beginnings of messages, so there should be few at a time.
+          lanes.addFirst(lane);
+        } else if (more) {
+          lanes.addLast(lane);
         }
       }
     }

@@ -16,10 +16,10 @@ import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Station;
+import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One view's order at one member: numbers, relays, delivers and acknowledges (O1 to O6). */
@@ -152,10 +152,10 @@ public final class View {
   }
 
   void send(Send send) {
-    Entry entry = envelopes.seal(send.priority(), send.payload());
+    List<Entry> entries = envelopes.seal(send.priority(), send.payload());
     station.counters.count(Counter.MESSAGES_SENT);
-    pending.add(send.token(), entry);
-    submit(entry);
+    pending.add(send.token(), entries);
+    entries.forEach(this::submit);
   }
 
   /** O13: a member may have departed. Nothing more is sealed unless all prove to be there. */
@@ -318,15 +318,18 @@ public final class View {
       }
       return;
     }
-    Optional<Payload> payload = envelopes.open(entry);
-    if (payload.isEmpty()) {
+    Payload payload;
+    try {
+      payload = envelopes.open(entry);
+    } catch (MalformedException _) {
       station.counters.count(Counter.FRAMES_REJECTED);
       return;
     }
-    station.counters.count(Counter.MESSAGES_DELIVERED);
-    station.effects.emit(
-        new Event.Message(
-            group, label, ++seq, roster.get(entry.sender()).toString(), payload.get()));
+    if (payload != null) {
+      station.counters.count(Counter.MESSAGES_DELIVERED);
+      station.effects.emit(
+          new Event.Message(group, label, ++seq, roster.get(entry.sender()).toString(), payload));
+    }
     if (entry.sender() == me) {
       pending.ordered(entry, delivered, seq);
     }
@@ -346,6 +349,7 @@ public final class View {
   public void retire() {
     delivering = false;
     key.eraseCipher();
+    envelopes.pieces().clear();
   }
 
   public void erase() {
@@ -373,7 +377,7 @@ public final class View {
 
   /** Of those that have been numbered, which cannot be shed. */
   public long orderedWeight() {
-    return log.weight() + gaps.weight();
+    return log.weight() + gaps.weight() + envelopes.pieces().weight();
   }
 
   public long ageUs() {
