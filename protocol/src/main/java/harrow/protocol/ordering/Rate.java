@@ -11,18 +11,24 @@ final class Rate {
   private double perSecond;
   private long sampledUs;
   private long sampledTotal;
+  private long goal;
 
   Rate(long nowUs) {
     sampledUs = nowUs;
   }
 
-  void reach(long nowUs, long total) {
+  /**
+   * Each sample lasts until the total has reached what was under way when it began. A shorter one
+   * would take acknowledgements that come in a lump for speed.
+   */
+  void reach(long nowUs, long total, long underWay) {
     long elapsedUs = nowUs - sampledUs;
-    if (total > sampledTotal && elapsedUs >= SAMPLE_US) {
+    if (total > sampledTotal && total >= goal && elapsedUs >= SAMPLE_US) {
       double latest = (total - sampledTotal) * (double) SECOND / elapsedUs;
       perSecond += (latest - perSecond) * Math.min(1, elapsedUs / (double) SECOND);
       sampledUs = nowUs;
       sampledTotal = total;
+      goal = underWay;
     }
   }
 

@@ -54,6 +54,7 @@ final class Sequencer {
 
   private final Map<Priority, Integer> weights = new EnumMap<>(Priority.class);
   private final Rate stableRate;
+  private long fittedUpTo;
 
   Sequencer(Log log, int members, long nowUs) {
     this.log = log;
@@ -88,7 +89,7 @@ final class Sequencer {
 
   /** Numbers what there is room and appetite for, and returns whether more is waiting. */
   boolean poll(long nowUs, long roundTripUs, long appetite) {
-    stableRate.reach(nowUs, log.freed());
+    stableRate.reach(nowUs, log.freed(), log.carried());
     double room =
         Math.clamp(
             stableRate.perSecond() * (BACKLOG_US + BACKLOG_ROUND_TRIPS * roundTripUs) / SECOND,
@@ -97,13 +98,15 @@ final class Sequencer {
     long before = log.carried();
     for (ArrayDeque<Integer> lanes : turns.values()) {
       while (!lanes.isEmpty()) {
-        if (log.carried() - before >= appetite || log.weight() >= room) {
+        boolean fits = log.carried() - before < appetite && log.weight() < room;
+        if (!fits && !(lanes == turns.get(Priority.URGENT) && mayOverdraw())) {
           return true;
         }
         int lane = lanes.remove();
         Entry next = requireNonNull(waiting.remove(new Id(lane, ++lastNumbered[lane])));
         weights.merge(next.priority(), -next.weight(), Integer::sum);
         log.append(next);
+        fittedUpTo = fits ? log.carried() : fittedUpTo;
         boolean more = lastNumbered[lane] < lastInLine[lane];
         if (more && Envelopes.seemsUnfinished(next)) {
           // Every member must keep the beginnings of messages, so there should be few at a time.
@@ -114,6 +117,12 @@ final class Sequencer {
       }
     }
     return false;
+  }
+
+  /** A few urgent messages need not wait for the others to make room. */
+  private boolean mayOverdraw() {
+    return log.carried() - Math.max(fittedUpTo, log.freed()) < Envelopes.PIECE_BYTES
+        && log.weight() < MAX_BACKLOG_WEIGHT;
   }
 
   /** Drops those that wait for an earlier one, which could otherwise keep it out for ever. */
