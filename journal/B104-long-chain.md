@@ -2,10 +2,12 @@
 
 **How it showed.** In a convoy of 21 nodes at 200 ms a hop, each of which hears only its neighbours, the last eight had no key in 75 s, and the rest changed view every 6 s.
 
-**Cause.** A member waits for its children for less the deeper it hangs, however deep its subtree is. It answers without them, and the next roll call fails in the same way.
+**Cause.** A member waited for its children for less the deeper it hung, however deep its subtree was. It answered without them, and the next roll call failed in the same way. And each level waited only 400 ms less than the one above, so at 600 ms a hop an answer that had waited came too late as well.
 
-**Fix.** None yet, and none was tried. The patience, the life of an attempt and the root's wait for reports would all have to follow the tree's height, which nobody is told today.
+**Fix.** Reports give the height of the tree, and a roll call's patience, its life and the root's wait for reports follow that. Each level has a longest round trip less than its parent. A newcomer is believed for six levels, so a tall one comes in over several views.
+*Cost:* a byte in `Report` and in `Call` (wire version 4). A site's head waits 5.2 s for a silent child, not 5.6. A member that lies about its height can make a roll call wait for it for 53 s.
+A roll call still crosses the chain three times, so such a convoy cannot meet the deadlines: 22 hops of 600 ms take 20 s.
 
-**Test.** `ConvoyTest`, expected to fail.
+**Test.** `ConvoyTest`, at 200 and 600 ms a hop.
 
 **Found by** a tester.

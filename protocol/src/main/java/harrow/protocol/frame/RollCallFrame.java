@@ -37,14 +37,25 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
     AGE
   }
 
-  /** Down the tree. The bases name the rosters that the sender holds. */
-  record Call(String group, long attempt, Cause cause, int depth, List<Long> bases)
+  /**
+   * Down the tree.
+   *
+   * @param height of the whole tree, as its root knows it
+   * @param bases the rosters that the sender holds
+   */
+  record Call(String group, long attempt, Cause cause, int depth, int height, List<Long> bases)
       implements RollCallFrame {
+    /** Of a tree that is shallow. */
+    public Call(String group, long attempt, Cause cause, int depth, List<Long> bases) {
+      this(group, attempt, cause, depth, 0, bases);
+    }
+
     @Override
     public void write(Writer out) {
       out.id(attempt)
           .number(Codec.codeOf(cause))
           .number(depth)
+          .number(height)
           .list(bases, (base, w) -> w.id(base));
     }
 
@@ -53,6 +64,7 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           group,
           in.id(),
           in.oneOf(Cause.values()),
+          in.upTo(TreeFrame.Place.MAX_DEPTH),
           in.upTo(TreeFrame.Place.MAX_DEPTH),
           in.list(MAX_BASES, Reader::id));
     }

@@ -190,6 +190,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
    * @param departed the members known to have left politely
    * @param found members out of the tree that have answered a probe, and should be waited for
    * @param size how many members the subtree has, of any view
+   * @param height how many hops the subtree has below its top
    * @param proofs of who in the subtree has installed the view, where they are needed (V17)
    */
   record Report(
@@ -203,9 +204,10 @@ public sealed interface TreeFrame extends Frame.ForGroup {
       BitSet found,
       int size,
       Need need,
+      int height,
       List<Proof> proofs)
       implements TreeFrame {
-    /** Of a subtree that has nothing to prove. */
+    /** Of a subtree that is shallow, and has nothing to prove. */
     public Report(
         String group,
         long view,
@@ -218,7 +220,18 @@ public sealed interface TreeFrame extends Frame.ForGroup {
         int size,
         Need need) {
       this(
-          group, view, serial, held, acknowledged, covered, departed, found, size, need, List.of());
+          group,
+          view,
+          serial,
+          held,
+          acknowledged,
+          covered,
+          departed,
+          found,
+          size,
+          need,
+          0,
+          List.of());
     }
 
     /** What can be assumed of a subtree of that size while it installs that view. */
@@ -229,17 +242,40 @@ public sealed interface TreeFrame extends Frame.ForGroup {
 
     public Report acknowledging(long position) {
       return new Report(
-          group, view, serial, held, position, covered, departed, found, size, need, proofs);
+          group, view, serial, held, position, covered, departed, found, size, need, height,
+          proofs);
     }
 
     public Report with(List<Proof> others) {
       return new Report(
-          group, view, serial, held, acknowledged, covered, departed, found, size, need, others);
+          group,
+          view,
+          serial,
+          held,
+          acknowledged,
+          covered,
+          departed,
+          found,
+          size,
+          need,
+          height,
+          others);
     }
 
     public Report numbered(long number) {
       return new Report(
-          group, view, number, held, acknowledged, covered, departed, found, size, need, proofs);
+          group,
+          view,
+          number,
+          held,
+          acknowledged,
+          covered,
+          departed,
+          found,
+          size,
+          need,
+          height,
+          proofs);
     }
 
     /** Whether a later one has no news. Proofs that it no longer needs to carry are none. */
@@ -247,6 +283,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
       return view == other.view
           && size == other.size
           && need == other.need
+          && height == other.height
           && covered.equals(other.covered)
           && departed.equals(other.departed)
           && found.equals(other.found)
@@ -264,6 +301,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           .bits(found)
           .number(size)
           .number(Codec.codeOf(need))
+          .number(height)
           .list(proofs, Proof::write);
     }
 
@@ -280,6 +318,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           in.bits(max),
           in.upTo(max),
           in.oneOf(Need.values()),
+          in.upTo(Place.MAX_DEPTH),
           Proof.readAll(in));
     }
   }

@@ -187,7 +187,8 @@ final class Coordinator {
     return agenda.due(
         Math.min(
             shortSinceUs + (calm ? 2 : 1) * GRACE_US + 2 * tree.roundTripUs(),
-            unheardSinceUs + LONGEST_SILENCE_US));
+            unheardSinceUs
+                + Math.max(LONGEST_SILENCE_US, (summary.height() + 2) * tree.roundTripUs())));
   }
 
   /** Whether members have been out of the tree for a round trip, and so should be looked for. */

@@ -100,8 +100,8 @@ final class Rekey {
   }
 
   /** At the root. */
-  void call(Cause cause) {
-    begin(new Call(group, station.entropy.nextLong(), cause, 0, List.of()), null);
+  void call(Cause cause, int height) {
+    begin(new Call(group, station.entropy.nextLong(), cause, 0, height, List.of()), null);
   }
 
   void receive(Link from, RollCallFrame frame) {
@@ -232,7 +232,7 @@ final class Rekey {
     } else if (phase instanceof Collecting(Attempt attempt)
         && current.isReadyToAnswer(host.awaitsArrivals())) {
       if (caller == null && !calledAgain && (leavesOutAChild(current) || host.hasLatecomers())) {
-        call(current.cause());
+        call(current.cause(), current.height());
         calledAgain = true;
         return;
       }

@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.MS;
 
 import harrow.protocol.frame.StreamFrame.Ack;
 import harrow.protocol.frame.TreeFrame.Need;
+import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Muster;
@@ -12,6 +13,7 @@ import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sums up a member's subtree for its parents: whom it covers, what they hold, what they need. */
@@ -71,11 +73,13 @@ final class Reporter {
     View view = views.current();
     Need need = view != null && views.open() == null ? Need.FROZEN : Need.NONE;
     int size = 1;
+    int height = 0;
     BitSet found = muster.found();
     for (Tree.Child child : tree.children()) {
       Report report = child.report;
       size += report == null ? 1 : report.size();
       need = greater(need, needOf(child, view));
+      height = Math.max(height, heightOver(child, view));
       if (report != null && report.view() == views.id() && !report.found().isEmpty()) {
         found = (BitSet) found.clone();
         found.or(report.found());
@@ -83,7 +87,19 @@ final class Reporter {
     }
     size = Math.min(size, Roster.MAX_MEMBERS);
     return view == null
-        ? new Report(group, 0, 0, 0, 0, NOBODY, NOBODY, NOBODY, size, greater(need, Need.MERGE))
+        ? new Report(
+            group,
+            0,
+            0,
+            0,
+            0,
+            NOBODY,
+            NOBODY,
+            NOBODY,
+            size,
+            greater(need, Need.MERGE),
+            height,
+            List.of())
         : new Report(
             group,
             view.id(),
@@ -95,7 +111,14 @@ final class Reporter {
             found,
             size,
             need,
+            height,
             proofs.unanswered());
+  }
+
+  /** A newcomer's word must not make the group wait longer for it. A tall one comes in by parts. */
+  private static int heightOver(Tree.Child child, @Nullable View view) {
+    boolean listed = view != null && view.lists(child.link);
+    return Math.min(child.height + 1, listed ? Place.MAX_DEPTH : RollCall.USUAL_HEIGHT);
   }
 
   private Need needOf(Tree.Child child, @Nullable View view) {

@@ -1,6 +1,5 @@
 package harrow.protocol.membership;
 
-import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.wire.MalformedException.require;
 
@@ -21,6 +20,7 @@ import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Delta;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Writer;
@@ -43,8 +43,13 @@ final class RollCall {
   /** A child whose link stays up has this long to answer, less for each level, at the root. */
   private static final long PATIENCE_US = 6 * SECOND;
 
-  private static final long PATIENCE_PER_LEVEL_US = 400 * MS;
   private static final long MIN_PATIENCE_US = SECOND;
+
+  /** A child that gives up on its own children must still be in time. */
+  private static final long PATIENCE_PER_LEVEL_US = Promised.LONGEST_RTT_US * 5 / 4;
+
+  /** The levels that this patience is enough for. A taller tree is given more. */
+  static final int USUAL_HEIGHT = 6;
 
   /** Newcomers that attach later than this wait for the next attempt, so churn cannot stall one. */
   private static final long OPEN_US = SECOND;
@@ -119,7 +124,13 @@ final class RollCall {
       Link child = each.next();
       if (awaited.contains(child) && !child.isFlooded() && station.agenda.due(passOnUs)) {
         each.remove();
-        new Call(call.group(), call.attempt(), call.cause(), call.depth() + 1, idsOf(bases))
+        new Call(
+                call.group(),
+                call.attempt(),
+                call.cause(),
+                call.depth() + 1,
+                call.height(),
+                idsOf(bases))
             .sendTo(child);
       }
     }
@@ -194,9 +205,15 @@ final class RollCall {
 
   boolean isReadyToAnswer(boolean othersAreComing) {
     heldOpen = othersAreComing;
-    long patienceUs = Math.max(MIN_PATIENCE_US, PATIENCE_US - call.depth() * PATIENCE_PER_LEVEL_US);
+
     return !answered
-        && ((awaited.isEmpty() && !othersAreComing) || station.agenda.due(startUs + patienceUs));
+        && ((awaited.isEmpty() && !othersAreComing)
+            || station.agenda.due(startUs + patienceUs(call.depth())));
+  }
+
+  private long patienceUs(int depth) {
+    int levels = Math.max(0, call.height() - USUAL_HEIGHT) - depth;
+    return Math.max(MIN_PATIENCE_US, PATIENCE_US + levels * PATIENCE_PER_LEVEL_US);
   }
 
   /** Tells a caller that is still waiting for this member's answer that none will come. */
@@ -207,7 +224,7 @@ final class RollCall {
   }
 
   boolean hasExpired() {
-    return station.agenda.due(startUs + PATIENCE_US + 2 * SECOND);
+    return station.agenda.due(startUs + patienceUs(0) + 2 * SECOND);
   }
 
   void answer(Link parent, Member me, Holding mine) {
@@ -376,6 +393,10 @@ final class RollCall {
 
   long attempt() {
     return call.attempt();
+  }
+
+  int height() {
+    return call.height();
   }
 
   Cause cause() {

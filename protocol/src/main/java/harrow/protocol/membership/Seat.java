@@ -451,10 +451,11 @@ final class Seat implements Rekey.Host {
       greeter.poll(open.roster());
     }
     if (tree.isRoot() && !rekey.isUnderWay()) {
-      Cause cause = coordinator.poll(views.current(), reporter.summary(), scout.expected());
+      Report summary = reporter.summary();
+      Cause cause = coordinator.poll(views.current(), summary, scout.expected());
       if (cause != null) {
-        called = (BitSet) reporter.summary().covered().clone();
-        rekey.call(cause);
+        called = (BitSet) summary.covered().clone();
+        rekey.call(cause, summary.height());
         rekey.advance();
       }
     } else {

@@ -112,6 +112,7 @@ final class Traffic {
     // Only members' proofs are kept, or those of one that may be in the view that we await.
     child.report = view != null || rekey.awaitsInstall() ? report : report.with(List.of());
     child.answered = 0;
+    child.height = report.height();
     if (views.previous() instanceof View previous && report.view() == views.id()) {
       previous.followers().release(from);
     }

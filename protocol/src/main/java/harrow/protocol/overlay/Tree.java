@@ -77,6 +77,9 @@ public final class Tree {
     public final Link link;
     public @Nullable Report report;
 
+    /** As it last reported. It outlasts the report, since the tree outlasts a view. */
+    public int height;
+
     /** The attempt that it has answered over this edge, unless it has reported since. */
     public long answered;
 
