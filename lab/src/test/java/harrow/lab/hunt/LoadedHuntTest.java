@@ -47,6 +47,9 @@ class LoadedHuntTest {
     if (report.messages().missed() > 0 || report.messages().stable() == 0) {
       faults.add("the last messages were not confirmed");
     }
+    if (report.detail().counters().get("views_stalled") > 0) {
+      faults.add("a view stood still until the backstop ended it");
+    }
     long probeUs = run.recording().zeroUs() + Loaded.PROBE_S * 1_000_000L;
     if (!run.recording().seats().values().stream().allMatch(seats -> settled(seats, probeUs))) {
       faults.add("a group had not settled");

@@ -16,6 +16,8 @@ public enum Counter {
   LINKS_DOWN("Verdicts that a link in use is down."),
   FRAMES_REJECTED("Authenticated frames dropped as malformed, unauthorised or false."),
   VIEWS("Views installed."),
+  VIEWS_STALLED(
+      "Views that this node ended because their messages stood still for no known reason."),
   JOINS_UNFINISHED("Times that a device began to join a group here and was not seen to get in."),
   REKEY_DH("X25519 operations for group keys, abandoned attempts included."),
   REKEY_SIGNATURE_CHECKS("Signatures checked for group keys."),

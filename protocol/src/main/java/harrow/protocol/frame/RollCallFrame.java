@@ -34,7 +34,8 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
     LEAVE,
     LOSS,
     RETRY,
-    AGE
+    AGE,
+    STALL
   }
 
   /**

@@ -181,6 +181,15 @@ public sealed interface TreeFrame extends Frame.ForGroup {
     FROZEN
   }
 
+  /** How a subtree's messages are getting on (O16). The later outweighs the earlier. */
+  enum Pace {
+    FINE,
+    /** Somebody's have stood still for long. */
+    STUCK,
+    /** Some have been crossing a slow link, which may be all that the others wait for. */
+    SLOW
+  }
+
   /**
    * From child to parent, whenever anything but the counts of messages changes.
    *
@@ -204,6 +213,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
       BitSet found,
       int size,
       Need need,
+      Pace pace,
       int height,
       List<Proof> proofs)
       implements TreeFrame {
@@ -230,6 +240,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           found,
           size,
           need,
+          Pace.FINE,
           0,
           List.of());
     }
@@ -242,7 +253,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
 
     public Report acknowledging(long position) {
       return new Report(
-          group, view, serial, held, position, covered, departed, found, size, need, height,
+          group, view, serial, held, position, covered, departed, found, size, need, pace, height,
           proofs);
     }
 
@@ -258,6 +269,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           found,
           size,
           need,
+          pace,
           height,
           others);
     }
@@ -274,6 +286,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           found,
           size,
           need,
+          pace,
           height,
           proofs);
     }
@@ -283,6 +296,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
       return view == other.view
           && size == other.size
           && need == other.need
+          && pace == other.pace
           && height == other.height
           && covered.equals(other.covered)
           && departed.equals(other.departed)
@@ -301,6 +315,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           .bits(found)
           .number(size)
           .number(Codec.codeOf(need))
+          .number(Codec.codeOf(pace))
           .number(height)
           .list(proofs, Proof::write);
     }
@@ -318,6 +333,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           in.bits(max),
           in.upTo(max),
           in.oneOf(Need.values()),
+          in.oneOf(Pace.values()),
           in.upTo(Place.MAX_DEPTH),
           Proof.readAll(in));
     }

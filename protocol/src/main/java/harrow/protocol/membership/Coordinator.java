@@ -7,6 +7,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.TreeFrame.Need;
+import harrow.protocol.frame.TreeFrame.Pace;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Muster;
@@ -62,6 +63,7 @@ final class Coordinator {
   private long shortSinceUs = NEVER;
   private long unheardSinceUs = NEVER;
   private long neededSinceUs = NEVER;
+  private long stuckSinceUs = NEVER;
   private long splitUs = LONG_AGO;
   private long installedUs;
   private long grewUs;
@@ -91,6 +93,7 @@ final class Coordinator {
     unheardSinceUs = NEVER;
     shortSinceUs = NEVER;
     neededSinceUs = NEVER;
+    stuckSinceUs = NEVER;
     size = 0;
   }
 
@@ -104,6 +107,7 @@ final class Coordinator {
     }
     size = summary.size();
     neededSinceUs = summary.need() == Need.NONE ? NEVER : Math.min(neededSinceUs, agenda.nowUs());
+    stuckSinceUs = summary.pace() != Pace.STUCK ? NEVER : Math.min(stuckSinceUs, agenda.nowUs());
     Cause cause = view == null ? firstView(summary) : nextView(view, summary, expected);
     if (cause == null || !agenda.due(calledUs + RETRY_GAP_US)) {
       return null;
@@ -166,6 +170,10 @@ final class Coordinator {
   }
 
   private @Nullable Cause renewal(View view) {
+    // O16: a repeat, or the news that a link is slow, has this long to come.
+    if (agenda.due(stuckSinceUs + Promised.SPLIT_US)) {
+      return Cause.STALL;
+    }
     long spreadUs = Math.floorMod(view.id(), LATEST_RENEWAL_US - EARLIEST_RENEWAL_US);
     return agenda.due(installedUs + EARLIEST_RENEWAL_US + spreadUs) ? Cause.AGE : null;
   }

@@ -1,6 +1,7 @@
 package harrow.protocol.membership;
 
 import harrow.protocol.frame.Entry;
+import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Fetch;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Origin;
@@ -60,6 +61,9 @@ final class Flush {
   private final List<RollCall.Branch> branches;
   private final Map<Long, Source> byView = new HashMap<>();
 
+  /** O16: whatever was fed to this member may have been lost. */
+  private final boolean afterStall;
+
   private int fetchedWeight;
   private long progress;
   private long progressUs;
@@ -71,6 +75,7 @@ final class Flush {
 
     attempt = rollCall.attempt();
     caller = rollCall.caller();
+    afterStall = rollCall.cause() == Cause.STALL;
     branches = rollCall.branches();
     progressUs = agenda.nowUs();
     for (Origin origin : origins) {
@@ -118,7 +123,8 @@ final class Flush {
     }
     // The caller has seen from our answer what we lack, and sends it unasked. But it does not send
     // again what it has fed us and we have dropped.
-    boolean mustAsk = source.asked != caller || (source.view != null && source.view.hasDropped());
+    boolean mustAsk =
+        source.asked != caller || afterStall || (source.view != null && source.view.hasDropped());
     if (mustAsk && !source.fetching && source.asked != null) {
       source.fetching = true;
       new Fetch(group, attempt, view, source.log.end()).sendTo(source.asked);

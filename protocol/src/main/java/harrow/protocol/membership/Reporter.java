@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.MS;
 
 import harrow.protocol.frame.StreamFrame.Ack;
 import harrow.protocol.frame.TreeFrame.Need;
+import harrow.protocol.frame.TreeFrame.Pace;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.ordering.View;
@@ -74,12 +75,16 @@ final class Reporter {
     Need need = view != null && views.open() == null ? Need.FROZEN : Need.NONE;
     int size = 1;
     int height = 0;
+    Pace pace = view == null ? Pace.FINE : view.pace();
     BitSet found = muster.found();
     for (Tree.Child child : tree.children()) {
       Report report = child.report;
       size += report == null ? 1 : report.size();
       need = greater(need, needOf(child, view));
       height = Math.max(height, heightOver(child, view));
+      if (report != null && report.view() == views.id()) {
+        pace = greater(pace, report.pace());
+      }
       if (report != null && report.view() == views.id() && !report.found().isEmpty()) {
         found = (BitSet) found.clone();
         found.or(report.found());
@@ -98,6 +103,7 @@ final class Reporter {
             NOBODY,
             size,
             greater(need, Need.MERGE),
+            pace,
             height,
             List.of())
         : new Report(
@@ -111,6 +117,7 @@ final class Reporter {
             found,
             size,
             need,
+            pace,
             height,
             proofs.unanswered());
   }
@@ -167,7 +174,7 @@ final class Reporter {
     }
   }
 
-  private static Need greater(Need one, Need other) {
+  private static <T extends Enum<T>> T greater(T one, T other) {
     return one.compareTo(other) >= 0 ? one : other;
   }
 }

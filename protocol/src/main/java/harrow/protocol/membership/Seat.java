@@ -1,5 +1,6 @@
 package harrow.protocol.membership;
 
+import harrow.protocol.api.Counter;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame;
 import harrow.protocol.frame.RollCallFrame;
@@ -454,6 +455,7 @@ final class Seat implements Rekey.Host {
       Report summary = reporter.summary();
       Cause cause = coordinator.poll(views.current(), summary, scout.expected());
       if (cause != null) {
+        station.counters.add(Counter.VIEWS_STALLED, cause == Cause.STALL ? 1 : 0);
         called = (BitSet) summary.covered().clone();
         rekey.call(cause, summary.height());
         rekey.advance();

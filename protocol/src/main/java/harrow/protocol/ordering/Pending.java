@@ -1,5 +1,6 @@
 package harrow.protocol.ordering;
 
+import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.api.Event;
@@ -38,10 +39,11 @@ public final class Pending {
     final ArrayDeque<Unordered> unordered = new ArrayDeque<>(2);
     int weight;
     long progressUs;
+    long repeatedUs = LONG_AGO;
     int repeats;
   }
 
-  private record Ordered(@Nullable Long token, int weight, long position, long seq) {}
+  private record Ordered(@Nullable Long token, int weight, long position, long seq, long atUs) {}
 
   private final Station station;
   private final String group;
@@ -128,7 +130,7 @@ public final class Pending {
       if (entry.isMarker()) {
         weight -= entry.weight();
       } else {
-        ordered.add(new Ordered(first.token, entry.weight(), position, seq));
+        ordered.add(new Ordered(first.token, entry.weight(), position, seq, station.nowUs()));
       }
     }
   }
@@ -150,12 +152,22 @@ public final class Pending {
    */
   private boolean isStuck(Lane lane) {
     if (lane.unordered.isEmpty()
-        || !station.agenda.due(lane.progressUs + (STUCK_US << lane.repeats))) {
+        || !station.agenda.due(
+            Math.max(lane.progressUs, lane.repeatedUs) + (STUCK_US << lane.repeats))) {
       return false;
     }
-    lane.progressUs = station.nowUs();
+    lane.repeatedUs = station.nowUs();
     lane.repeats = Math.min(lane.repeats + 1, MAX_DOUBLINGS);
     return true;
+  }
+
+  /** Since when some message has been waiting for its next step, with none ahead of it. */
+  long waitingSinceUs() {
+    long sinceUs = ordered.isEmpty() ? NEVER : ordered.element().atUs;
+    for (Lane lane : lanes.values()) {
+      sinceUs = Math.min(sinceUs, lane.unordered.isEmpty() ? NEVER : lane.progressUs);
+    }
+    return sinceUs;
   }
 
   void confirmUpTo(long position) {

@@ -1,5 +1,7 @@
 package harrow.protocol.ordering;
 
+import static harrow.protocol.station.Agenda.NEVER;
+
 /**
  * Keeps a member from sealing in a view while another member may have departed from it (O13).
  *
@@ -22,6 +24,7 @@ final class SendHold {
   private long counter;
 
   private long position = UNNUMBERED;
+  private long sentUs;
 
   void impose() {
     owesMarker = true;
@@ -33,11 +36,17 @@ final class SendHold {
     return !owesMarker && counter == 0;
   }
 
+  /** Since when a marker has been under way, if one is. */
+  long sinceUs() {
+    return counter == 0 ? NEVER : sentUs;
+  }
+
   boolean needsMarker() {
     return sendIsWaiting && counter == 0;
   }
 
-  void onMarkerSent(long markersCounter) {
+  void onMarkerSent(long markersCounter, long nowUs) {
+    sentUs = nowUs;
     owesMarker = false;
     sendIsWaiting = false;
     counter = markersCounter;

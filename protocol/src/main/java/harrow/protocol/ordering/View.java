@@ -10,11 +10,13 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Send;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame;
+import harrow.protocol.frame.TreeFrame.Pace;
 import harrow.protocol.keytree.ViewKey;
 import harrow.protocol.keytree.Witness;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
@@ -29,6 +31,7 @@ public final class View {
   public record Context(Station station, Links links, String group, Admission admission) {}
 
   private final Station station;
+  private final Links links;
   private final String group;
   private final long id;
   private final String label;
@@ -46,6 +49,7 @@ public final class View {
   private final Pending pending;
   private final Upward upward = new Upward();
   private final SendHold hold = new SendHold();
+  private final Standstill standstill = new Standstill();
 
   /** Null at all members but one, and there too once it has answered a call. */
   private @Nullable Sequencer numbering;
@@ -59,6 +63,7 @@ public final class View {
   private boolean dropped;
   private boolean shedding;
   private long spreadUpTo = Long.MAX_VALUE;
+  private long pacedUpTo;
   private int fetchedWeight;
   private long delivered;
   private long acknowledgedByMe;
@@ -68,6 +73,7 @@ public final class View {
   /** It relays from the start, but delivers nothing before {@link #resume}. */
   public View(Context context, Roster roster, int me, int sequencer, ViewKey key) {
     station = context.station;
+    links = context.links;
     group = context.group;
     admission = context.admission;
     gaps = new Gaps(log);
@@ -169,7 +175,7 @@ public final class View {
 
   private void sendMarker() {
     Entry marker = envelopes.marker();
-    hold.onMarkerSent(marker.counter());
+    hold.onMarkerSent(marker.counter(), station.nowUs());
     pending.addMarker(marker);
     submit(marker);
   }
@@ -203,7 +209,7 @@ public final class View {
       parent.expect();
     }
     if (upward.send(id, paused ? null : parent)) {
-      station.agenda.soon();
+      onSlowed();
     }
     settle();
     if (numbering != null) {
@@ -216,8 +222,24 @@ public final class View {
   public void spread() {
     courier.poll();
     if (spreader.feed(spreadUpTo, stable)) {
-      station.agenda.soon();
+      onSlowed();
     }
+  }
+
+  /** More is waiting for room on a link. */
+  private void onSlowed() {
+    standstill.onSlowed(station.nowUs());
+    station.agenda.soon();
+  }
+
+  public Pace pace() {
+    boolean arriving = log.end() > pacedUpTo;
+    pacedUpTo = log.end();
+    boolean queueing = numbering != null && numbering.waitingWeight() > 0;
+    if (shedding || (arriving && (queueing || links.budget().backlogUs() > Promised.FADE_US))) {
+      standstill.onSlowed(station.nowUs());
+    }
+    return standstill.pace(station.nowUs(), Math.min(pending.waitingSinceUs(), hold.sinceUs()));
   }
 
   public void spreadNoFurtherThan(long position) {
