@@ -1,11 +1,14 @@
 # B49: a device that never finishes joining ends views
 
-**How it showed.** A granted device that begins to join and never answers ends everyone's view, until it is revoked. So does an honest joiner that keeps dying: 21 nodes on the simulator made 16 views in 80 s.
+**How it showed.** A granted device that begins to join and never answers ended everyone's view, and held the group up until it was revoked. So did an honest joiner that kept dying: 21 nodes on the simulator made 17 views in 80 s.
 
-**Cause.** A join ends the view before the joiner has shown that it will answer. [The ways that we know](unlisted-devices.md) are older than this entry.
+**Cause.** A join ends the view before the joiner has shown that it will answer, and nothing remembered that it had failed. [The ways that we know](unlisted-devices.md) are older than this entry.
 
-**Fix.** None yet. Have a joiner's answer in hand before the view is ended for it, and make one that has failed wait longer each time.
+**Fix.** Members and the root back off from a newcomer that keeps failing (V19). The dying joiner now ends one view, and that scenario has 6 or 7. A device that spoils every attempt no longer keeps honest joiners out.
+*Cost:* after a merge that a fault has broken off, the next join or heal takes 2.5 s longer. A newcomer that has kept three attempts waiting waits 4 s, and then longer.
 
-**Test.** `OpenHolesTest.aDeviceThatNeverFinishesJoiningEndsNoView` and `scenarios/known-failures/joiner-never-finishes.toml`, expected to fail.
+**Still open:** the first attempts end the view, and a hostile device can go from member to member. Having the joiner's answer in hand first was designed, and not built: one that dies just after it would then be listed, and cost two views in place of one.
+
+**Test.** `DyingJoinerTest` and `UnlistedTest`, three of whose cases had asserted that the trouble goes on. `OpenHolesTest.aDeviceThatNeverFinishesJoiningEndsNoView` and `scenarios/known-failures/joiner-never-finishes.toml` are still expected to fail.
 
 **Found by** review.

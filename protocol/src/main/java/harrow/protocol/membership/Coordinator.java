@@ -51,6 +51,12 @@ final class Coordinator {
 
   private static final int MAX_DOUBLINGS = 6;
 
+  /** V19: after a merge that brought nobody in, the next newcomer must first stay this long. */
+  private static final long PROBATION_US = Promised.SPLIT_US / 2;
+
+  /** That is forgotten once no newcomer has been about for this long. */
+  private static final long WARINESS_US = 6 * Promised.HEAL_US;
+
   private final Agenda agenda;
   private final Tree tree;
   private final Muster muster;
@@ -65,6 +71,8 @@ final class Coordinator {
   private long neededSinceUs = NEVER;
   private long stuckSinceUs = NEVER;
   private long splitUs = LONG_AGO;
+  private long waryUntilUs = LONG_AGO;
+  private boolean merging;
   private long installedUs;
   private long grewUs;
   private int size;
@@ -80,7 +88,13 @@ final class Coordinator {
     aloneUs = agenda.nowUs() + (knowsPeers ? ALONE_US : 0);
   }
 
-  void viewInstalled(boolean lostMembers) {
+  void viewInstalled(boolean lostMembers, boolean gainedMembers) {
+    if (gainedMembers) {
+      waryUntilUs = LONG_AGO;
+    } else if (merging) {
+      waryUntilUs = agenda.nowUs() + WARINESS_US;
+    }
+    merging = false;
     installedUs = agenda.nowUs();
     splitUs = lostMembers ? agenda.nowUs() : splitUs;
     calledUs = LONG_AGO;
@@ -113,6 +127,7 @@ final class Coordinator {
       return null;
     }
     calledUs = agenda.nowUs();
+    merging = cause == Cause.MERGE;
     unsettledCalls = Math.min(unsettledCalls + 1, MAX_DOUBLINGS);
     return cause;
   }
@@ -162,7 +177,9 @@ final class Coordinator {
               ? renewal(view)
               : Cause.RETRY;
       case MERGE ->
-          hasGathered(size >= staying + expected || agenda.nowUs() - splitUs < AFTER_SPLIT_US)
+          hasStayed()
+                  && hasGathered(
+                      size >= staying + expected || agenda.nowUs() - splitUs < AFTER_SPLIT_US)
               ? Cause.MERGE
               : null;
       case FROZEN -> hasGathered(true) ? Cause.RETRY : null;
@@ -202,6 +219,15 @@ final class Coordinator {
   /** Whether members have been out of the tree for a round trip, and so should be looked for. */
   boolean isShort() {
     return agenda.due(shortSinceUs + tree.roundTripUs());
+  }
+
+  /** One that keeps dying comes by another member each time, so only the root can see it (V19). */
+  private boolean hasStayed() {
+    if (agenda.nowUs() >= waryUntilUs) {
+      return true;
+    }
+    waryUntilUs = agenda.nowUs() + WARINESS_US;
+    return agenda.due(neededSinceUs + PROBATION_US);
   }
 
   /** Fragments go on talking while they gather, so waiting for more of them costs little. */

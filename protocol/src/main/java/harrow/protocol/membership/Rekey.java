@@ -68,6 +68,7 @@ final class Rekey {
   private final String group;
   private final Tree tree;
   private final Views views;
+  private final Probation probation;
   private final Host host;
 
   /** A site that is renamed during a roll call is listed as it ranked when the tree was built. */
@@ -90,7 +91,8 @@ final class Rekey {
   /** Calls can come again by a slower branch, and a second answer would put a second leaf in. */
   private final ArrayDeque<Long> taken = new ArrayDeque<>();
 
-  Rekey(Station station, String group, Tree tree, Views views, Host host) {
+  Rekey(Station station, String group, Tree tree, Views views, Probation probation, Host host) {
+    this.probation = probation;
     this.station = station;
     calledAs = station.contact();
     this.group = group;
@@ -169,7 +171,11 @@ final class Rekey {
     if (taken.size() > ATTEMPTS_REMEMBERED) {
       taken.remove();
     }
-    List<Link> children = tree.children().stream().map(child -> child.link).toList();
+    List<Link> children =
+        tree.children().stream()
+            .map(child -> child.link)
+            .filter(link -> !probation.keepsWaiting(link))
+            .toList();
     long passOnUs = station.nowUs() + (calls.take(station.nowUs()) ? 0 : SECOND / CALLS_A_SECOND);
     Attempt attempt =
         new Attempt(
@@ -198,7 +204,8 @@ final class Rekey {
   }
 
   void childAdded(Link child) {
-    if (rollCall() instanceof RollCall current) {
+    probation.onAttached(child);
+    if (rollCall() instanceof RollCall current && !probation.keepsWaiting(child)) {
       current.include(child, views.current() instanceof View view && view.lists(child));
     }
   }
@@ -311,6 +318,7 @@ final class Rekey {
       }
     }
     current.erase();
+    probation.review(current);
   }
 
   private Flushing prepare(RollCall current, Member me, RollCall.Decision decision) {
@@ -382,6 +390,7 @@ final class Rekey {
     if (rollCall() instanceof RollCall current) {
       current.withdraw();
       current.erase();
+      probation.review(current);
       phase = phase.flushing() instanceof Flushing flushing ? flushing : new Idle();
     }
   }

@@ -29,11 +29,20 @@ final class Reporter {
   private final Views views;
   private final Muster muster;
   private final ProofRelay proofs;
+  private final Probation probation;
 
   /** One count for all edges, so that no late acknowledgement can match a later report. */
   private long serial;
 
-  Reporter(Agenda agenda, String group, Tree tree, Views views, Muster muster, ProofRelay proofs) {
+  Reporter(
+      Agenda agenda,
+      String group,
+      Tree tree,
+      Views views,
+      Muster muster,
+      ProofRelay proofs,
+      Probation probation) {
+    this.probation = probation;
     this.muster = muster;
     this.proofs = proofs;
     this.agenda = agenda;
@@ -78,6 +87,9 @@ final class Reporter {
     Pace pace = view == null ? Pace.FINE : view.pace();
     BitSet found = muster.found();
     for (Tree.Child child : tree.children()) {
+      if (probation.keepsWaiting(child.link)) {
+        continue;
+      }
       Report report = child.report;
       size += report == null ? 1 : report.size();
       need = greater(need, needOf(child, view));

@@ -76,6 +76,8 @@ final class RollCall {
   private final Tally tally = new Tally();
   private final Set<Link> awaited = new LinkedHashSet<>();
   private final Set<Link> uncalled = new LinkedHashSet<>();
+  private final Set<Link> called = new LinkedHashSet<>();
+  private final Set<Link> silent = new HashSet<>();
   private final Set<Link> declined = new HashSet<>();
   private final Set<Link> left = new HashSet<>();
   private final List<Branch> branches = new ArrayList<>();
@@ -124,6 +126,7 @@ final class RollCall {
       Link child = each.next();
       if (awaited.contains(child) && !child.isFlooded() && station.agenda.due(passOnUs)) {
         each.remove();
+        called.add(child);
         new Call(
                 call.group(),
                 call.attempt(),
@@ -350,6 +353,7 @@ final class RollCall {
 
   private void close(Member me, Holding mine) {
     answered = true;
+    awaited.stream().filter(child -> !child.isSuspect()).forEach(silent::add);
     awaited.clear();
     tally.add(mine, List.of(me));
   }
@@ -357,6 +361,15 @@ final class RollCall {
   /** Those that have answered from below. */
   List<Member> answerers() {
     return tally.members();
+  }
+
+  Set<Link> called() {
+    return called;
+  }
+
+  /** Whether it was waited for to the end, though its link was up. */
+  boolean wasIgnoredBy(Link child) {
+    return silent.contains(child);
   }
 
   /** How many have answered through that child. */

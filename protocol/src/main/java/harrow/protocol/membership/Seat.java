@@ -56,6 +56,7 @@ final class Seat implements Rekey.Host {
   private final Farewells farewells;
   private final Unlisted unlisted;
   private final Twins twins;
+  private final Probation probation;
 
   /** Children that were lost after they had answered, and so will be listed all the same (V4). */
   private final Set<Link> lostOnceFolded = new HashSet<>();
@@ -86,16 +87,17 @@ final class Seat implements Rekey.Host {
     this.wantsSignatures = wantsSignatures;
     incarnation = new Incarnation(station.runKey.id(), station.nextJoin());
     tree = new Tree(station, group, Rank.of(group, station.contact()));
-    offers = new Offers(station, links, tree);
+    probation = new Probation(station.agenda, views);
+    offers = new Offers(station, links, tree, probation::keepsWaiting);
     selector = new ParentSelector(station.agenda, links, tree, offers);
     muster = new Muster(station.agenda, links, tree, offers, selector);
     scout = new Scout(station, links, tree, offers);
     greeter = new Greeter(station.agenda, links, tree, offers, scout);
-    rekey = new Rekey(station, group, tree, views, this);
+    rekey = new Rekey(station, group, tree, views, probation, this);
     farewells = new Farewells(views);
     traffic = new Traffic(station, tree, views, rekey, farewells);
     proofs = new ProofRelay(group, tree, views);
-    reporter = new Reporter(station.agenda, group, tree, views, muster, proofs);
+    reporter = new Reporter(station.agenda, group, tree, views, muster, proofs, probation);
     alarms = new Alarms(station.agenda);
     coordinator = new Coordinator(station.agenda, tree, muster, alarms, knowsPeers);
     unlisted = new Unlisted(station, group, tree, views);
@@ -224,6 +226,13 @@ final class Seat implements Rekey.Host {
     if (edge != null && !tree.led(edge, lead)) {
       offers.distrust(tree.place().root());
       letGo(from);
+    } else if (tree.isParent(from)
+        && !lead.open()
+        && views.open() instanceof View view
+        && view.id() == lead.view()
+        && view.lists(from)) {
+      // V19: the call that should follow may be kept from us.
+      views.end();
     }
   }
 
@@ -387,7 +396,7 @@ final class Seat implements Rekey.Host {
     scout.update(view.roster(), shape, lost);
     alarms.clear();
     proofs.onInstalled();
-    coordinator.viewInstalled(!lost.isEmpty());
+    coordinator.viewInstalled(!lost.isEmpty(), succession.hasNewcomers());
     farewells.onInstalled(succession);
     for (Tree.Child child : tree.children()) {
       if (child.report != null) {
@@ -396,6 +405,7 @@ final class Seat implements Rekey.Host {
     }
     unlisted.onInstalled(view.roster());
     twins.onInstalled(view.roster());
+    probation.onInstalled(view.roster());
     hasHistory = true;
     weighRosters();
     BitSet doomed = new BitSet();
@@ -439,6 +449,7 @@ final class Seat implements Rekey.Host {
     if (!rekey.isUnderWay() && tree.outranksItsRoot() && tree.parentLink() instanceof Link parent) {
       letGo(parent);
     }
+    reviewParent();
     selector.poll(views.open() == null ? 0 : views.id(), rekey.isUnderWay(), rekey.isCollecting());
     if (view != null) {
       muster(view);
@@ -464,6 +475,18 @@ final class Seat implements Rekey.Host {
       coordinator.standDown();
     }
     unlisted.poll();
+  }
+
+  /** V19: a parent that is not in the view may never call, nor let anybody else. */
+  private void reviewParent() {
+    Link parent = tree.parentLink();
+    if (probation.givesUpOn(parent, 2 * tree.place().path().size() * tree.roundTripUs())
+        && parent != null) {
+      if (probation.isSealingInDoubt()) {
+        views.end();
+      }
+      letGo(parent);
+    }
   }
 
   private void muster(View view) {

@@ -33,7 +33,11 @@ final class Views {
    *     answered from it or left
    * @param departed the members of the old view that the terms, or this member, know to have left
    */
-  record Succession(@Nullable View old, View next, BitSet stopped, BitSet departed) {}
+  record Succession(@Nullable View old, View next, BitSet stopped, BitSet departed) {
+    boolean hasNewcomers() {
+      return old == null || hasOutsiders(next.roster(), old);
+    }
+  }
 
   private final View.Context context;
   private final Station station;

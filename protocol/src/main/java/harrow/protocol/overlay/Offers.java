@@ -19,6 +19,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Trades places with members that are not neighbours, and keeps what they have lately offered. */
@@ -30,6 +31,7 @@ public final class Offers {
   private final Agenda agenda;
   private final Links links;
   private final Tree tree;
+  private final Predicate<Link> shunned;
   private final Map<Link, Offer> byLink = new LinkedHashMap<>();
 
   /**
@@ -49,7 +51,8 @@ public final class Offers {
 
   private long passedUpUs = LONG_AGO;
 
-  public Offers(Station station, Links links, Tree tree) {
+  public Offers(Station station, Links links, Tree tree, Predicate<Link> shunned) {
+    this.shunned = shunned;
     this.station = station;
     this.links = links;
     this.tree = tree;
@@ -195,6 +198,9 @@ public final class Offers {
 
   /** A repeated offer keeps its age, or a member that is often greeted would wait for ever. */
   void add(Offer offer) {
+    if (shunned.test(offer.link())) {
+      return;
+    }
     Offer former = byLink.get(offer.link());
     boolean same = former != null && former.root() == offer.root() && !offer.invites();
     byLink.put(offer.link(), same ? former : offer);

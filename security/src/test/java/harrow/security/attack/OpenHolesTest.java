@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 class OpenHolesTest {
   /** Within one site all notice the crash themselves, so the sender is at another. */
   @Test
-  @OpenBug(id = "B48", failsWith = "sealed under the key of a member that crashed")
   void aFalseRootDoesNotKeepADeadMembersKeyInUse() {
     Mesh mesh = new Mesh(1, 40 * MS);
     List<Host> all = mesh.sites(3, 4, 15 * SECOND);

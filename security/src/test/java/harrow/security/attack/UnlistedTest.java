@@ -38,7 +38,7 @@ class UnlistedTest {
       names = {"FALSE_ROOT", "MUTE_CHILD", "ENDLESS_INVITATIONS"})
   void itIsNamedAndRevokingItEndsTheTrouble(Way way) {
     Sabotage sabotage = sabotage(way, members.getLast());
-    assertThat(secondsOfTrouble(sabotage, 25)).isGreaterThan(2);
+    assertThat(secondsOfTrouble(sabotage, 25)).isPositive();
 
     revokeTheOneNamed(sabotage);
 
@@ -46,7 +46,7 @@ class UnlistedTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"FALSE_ROOT", "MUTE_CHILD", "ENDLESS_INVITATIONS"})
+  @EnumSource(names = {"MUTE_CHILD", "ENDLESS_INVITATIONS"})
   void soItIsIfItOnlyHoldsUpOthersRollCalls(Way way) {
     mesh = new Mesh(7, 150 * MS);
     members = mesh.group("ana", "bo", "cy", "di", "eve");
@@ -57,6 +57,35 @@ class UnlistedTest {
     revokeTheOneNamed(sabotage);
 
     assertThat(secondsToSeeOffTheLast(sabotage)).isLessThan(3);
+  }
+
+  @Test
+  void soIsAFalseRoot() {
+    mesh = new Mesh(7, 150 * MS);
+    members = mesh.group("ana", "bo", "cy", "di", "eve");
+    Sabotage sabotage = sabotage(Way.FALSE_ROOT, members.getFirst());
+    strike(sabotage, 25);
+
+    revokeTheOneNamed(sabotage);
+    assertThat(secondsToSeeOffTheLast(sabotage)).isLessThan(3);
+  }
+
+  /** V19: whatever it does, it gets ever fewer chances. */
+  @ParameterizedTest
+  @EnumSource
+  void unrevokedItDoesNotHoldTheGroupUpForLong(Way way) {
+    Sabotage sabotage = sabotage(way, members.getLast());
+    strike(sabotage, 300);
+
+    int stopped = 0;
+    for (int second = 0; second < 300; second++) {
+      members.forEach(Host::forgetEvents);
+      members.forEach(member -> member.send(GROUP, "well?"));
+      sabotage.strike();
+      stopped += members.stream().allMatch(UnlistedTest::hasStable) ? 0 : 1;
+    }
+
+    assertThat(stopped).as("seconds of 300 without a stable send").isLessThan(75);
   }
 
   @ParameterizedTest
@@ -206,17 +235,20 @@ class UnlistedTest {
     assertThat(members).allMatch(host -> host.announced().isEmpty());
   }
 
-  /** Why a name is no verdict, and why nothing is done to the named. */
   @Test
-  void aJoinerThatAnotherKeepsOutIsNamedTooUntilItGetsIn() {
+  void aDeviceThatSpoilsEveryAttemptDoesNotKeepAJoinerOut() {
     Sabotage sabotage = sabotage(Way.SPOILT_ANSWER, members.getLast());
     strike(sabotage, 2);
     Host joiner = mesh.start(mesh.enrol("di", GROUP), "").join(GROUP);
-    strike(sabotage, 30);
-    assertThat(named()).containsExactlyInAnyOrder("di", "trudy");
+
+    strike(sabotage, 10);
+    assertThat(joiner.all(Event.View.class)).anyMatch(view -> view.members().size() == 4);
+    strike(sabotage, 20);
+    assertThat(named()).containsExactly("trudy");
 
     members.getFirst().revoke(mesh.ca.revoke("trudy").encode());
-    mesh.awaitView(10 * SECOND, with(joiner));
+    strike(sabotage, 10);
+    mesh.awaitView(0, with(joiner));
     assertThat(named()).isEmpty();
   }
 
@@ -252,8 +284,11 @@ class UnlistedTest {
   }
 
   private static boolean isWell(Host member) {
-    return member.all(Event.Rekeying.class).isEmpty()
-        && member.results().stream().anyMatch(Result.Stable.class::isInstance);
+    return member.all(Event.Rekeying.class).isEmpty() && hasStable(member);
+  }
+
+  private static boolean hasStable(Host member) {
+    return member.results().stream().anyMatch(Result.Stable.class::isInstance);
   }
 
   private int secondsToSeeOffTheLast(Sabotage sabotage) {

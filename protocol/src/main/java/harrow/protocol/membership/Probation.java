@@ -1,0 +1,140 @@
+package harrow.protocol.membership;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.link.Link;
+import harrow.protocol.ordering.View;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Promised;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Backs off from newcomers that keep failing to join (V19). It is no verdict, since an honest one
+ * may be failing through no fault of its own. So the first waits are short enough for a heal.
+ */
+final class Probation {
+  /** So many attempts may fail before it has to wait. In a storm of merges some always do. */
+  private static final int FREE_FAILURES = 2;
+
+  private static final long FIRST_WAIT_US = SECOND;
+
+  /** One that merely dies or moves away costs no more than one that joins and leaves. */
+  private static final int DOUBLINGS_FOR_FAILURES = 2;
+
+  private static final int DOUBLINGS_FOR_SILENCES = 5;
+  private static final long MEMORY_US = 600 * SECOND;
+
+  /** Overflow forgets the one that failed longest ago. */
+  private static final int MAX_DEVICES = 64;
+
+  private static final class Record {
+    int failures;
+
+    /** How often it has kept the group waiting, though its link was up. */
+    int silences;
+
+    long failedUs = LONG_AGO;
+    long waitsSinceUs = LONG_AGO;
+
+    long waitUs() {
+      int doublings =
+          Math.min(failures - FREE_FAILURES - 1, DOUBLINGS_FOR_FAILURES)
+              + Math.clamp(silences - 1, 0, DOUBLINGS_FOR_SILENCES);
+      return failures > FREE_FAILURES ? FIRST_WAIT_US << doublings : 0;
+    }
+  }
+
+  private final Agenda agenda;
+  private final Views views;
+  private final LinkedHashMap<String, Record> records = new LinkedHashMap<>();
+
+  /** For how long this member has hung from newcomers since its last install. */
+  private long hungUs;
+
+  private long polledUs;
+
+  Probation(Agenda agenda, Views views) {
+    this.agenda = agenda;
+    this.views = views;
+  }
+
+  /** An attempt is over here. If it leads to a view, that clears those whom it lists. */
+  void review(RollCall attempt) {
+    for (Link child : attempt.called()) {
+      if (isNewcomer(child)) {
+        fail(child, attempt.wasIgnoredBy(child));
+      }
+    }
+  }
+
+  private Record fail(Link link, boolean silent) {
+    Record record = records.remove(link.name());
+    if (record == null || agenda.nowUs() - record.failedUs > MEMORY_US) {
+      record = new Record();
+    }
+    record.failures++;
+    record.silences += silent ? 1 : 0;
+    record.failedUs = record.waitsSinceUs = agenda.nowUs();
+    records.put(link.name(), record);
+    if (records.size() > MAX_DEVICES) {
+      records.pollFirstEntry();
+    }
+    return record;
+  }
+
+  /** It must stay for the whole of its wait, which one that keeps dying does not. */
+  void onAttached(Link child) {
+    if (records.get(child.name()) instanceof Record record) {
+      record.waitsSinceUs = agenda.nowUs();
+    }
+  }
+
+  /** Whether that node is not to be called, heeded or hung from just now. */
+  boolean keepsWaiting(Link link) {
+    return records.get(link.name()) instanceof Record record
+        && isNewcomer(link)
+        && !agenda.due(record.waitsSinceUs + record.waitUs());
+  }
+
+  /**
+   * Whether a parent that the view does not list has had its time to bring about one that does. So
+   * long as a member hangs from it, nobody else can call the roll.
+   *
+   * @param slackUs what a roll call takes more in a deep tree
+   */
+  boolean givesUpOn(@Nullable Link parent, long slackUs) {
+    long elapsedUs = Math.min(agenda.nowUs() - polledUs, Promised.FADE_US);
+    polledUs = agenda.nowUs();
+    if (parent == null || !isNewcomer(parent)) {
+      hungUs = Math.max(0, hungUs - elapsedUs);
+      return false;
+    }
+    hungUs += elapsedUs;
+    if (hungUs < (isSealingInDoubt() ? Promised.HEAL_US : 2 * Promised.HEAL_US + slackUs)) {
+      return false;
+    }
+    hungUs = 0;
+    // It has had the time for several attempts, and this side needs some for its own.
+    fail(parent, true).failures += FREE_FAILURES;
+    return true;
+  }
+
+  /** Whether a member may have departed, and the others go on sealing under its key. */
+  boolean isSealingInDoubt() {
+    return views.open() instanceof View view
+        && view.followers().covered().cardinality() < view.roster().size();
+  }
+
+  /** A member without a view has nothing to lose by anybody. */
+  private boolean isNewcomer(Link link) {
+    return views.current() instanceof View view && !view.lists(link);
+  }
+
+  void onInstalled(Roster roster) {
+    hungUs = 0;
+    records.keySet().removeIf(name -> roster.indexOf(name) >= 0);
+  }
+}
