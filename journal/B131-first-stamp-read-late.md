@@ -8,7 +8,9 @@ stands still. With no earlier stamp, the date is that of the reading.
 
 **Fix.** A value says how long after the beginning of its round it was published (`Occasion`), and the reader adds that to when it saw the
 round begin. In case the beginning was read late too, a bridge keeps its old readings of the others' clocks until a stamp of its own has come
-back in the new view. The earliest of these dates counts. The cost is in [B127](B127-round-cut-short.md)'s.
+back in the new view. The date by the round counts only if it is over a second
+earlier than the readings'. At first the earliest counted, and that brought B122 back: bridges see a round begin some way apart
+(`ReconciliationTest.norIfTheOtherBridgeSawTheViewAMomentLater`). The cost is in [B127](B127-round-cut-short.md)'s.
 
 A bridge that reads both the view and the value late, and has never had a stamp of that publisher, still has only the time of reading. That
 counts only if no bridge that read it in time takes part in the comparison first.

@@ -6,7 +6,6 @@ import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.function.LongSupplier;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -129,20 +128,24 @@ final class Clocks {
    */
   OptionalLong dateMs(Stamp stamp, Optional<Occasion> occasion) {
     long theirsMs = stamp.count() / 1000;
-    LongStream.Builder bounds = LongStream.builder();
-    if (stamp.author().equals(self)) {
-      bounds.add(theirsMs);
-    } else {
-      Stream.of(readings, earlier)
-          .flatMap(each -> Stream.ofNullable(each.get(stamp.author())))
-          .forEach(reading -> bounds.add(reading.dateMs(theirsMs)));
-      occasion
-          .flatMap(
-              o -> Optional.ofNullable(roundsBeganMs.get(o.roundId())).map(ms -> ms + o.afterMs()))
-          .ifPresent(bounds::add);
-    }
+    long nowMs = nowMs();
+    OptionalLong latestMs =
+        stamp.author().equals(self)
+            ? OptionalLong.of(Math.min(nowMs, theirsMs))
+            : Stream.of(readings, earlier)
+                .flatMap(each -> Stream.ofNullable(each.get(stamp.author())))
+                .mapToLong(reading -> Math.min(nowMs, reading.dateMs(theirsMs)))
+                .min();
     read(stamp);
-    return bounds.build().map(boundMs -> Math.min(boundMs, nowMs())).min();
+    if (stamp.author().equals(self)
+        || occasion.isEmpty()
+        || !(roundsBeganMs.get(occasion.get().roundId()) instanceof Long beganMs)) {
+      return latestMs;
+    }
+    // Bridges see a round begin some way apart, so this date can be a little too early.
+    long roughMs = beganMs + occasion.get().afterMs();
+    long readMs = latestMs.orElse(nowMs);
+    return OptionalLong.of(readMs - roughMs > PRECISION_MS ? roughMs : readMs);
   }
 
   private static void trim(SequencedMap<String, ?> map, int most) {

@@ -363,6 +363,23 @@ class ReconciliationTest {
   }
 
   @Test
+  void norIfTheOtherBridgeSawTheViewAMomentLater() {
+    List<Member> both = List.of(ana.me, ben.me);
+    for (Peer peer : List.of(ana, ben)) {
+      nowMs += 300;
+      peer.view = "far";
+      peer.broker.on(new Event.View("g", "far", peer.me, both, both, "key", 1));
+    }
+    deliverAll(ana, ben);
+    Payload will = ana.isStoppedWithAWill("gone");
+    nowMs -= 900;
+    deliver(ben.publishes("here"), ana, ben);
+    deliver(will, ana, ben);
+    deliverAll(ana, ben);
+    assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("here"));
+  }
+
+  @Test
   void butItReplacesWhatWasPublishedBefore() {
     heal();
     deliver(ben.publishes("here"), ana, ben);
