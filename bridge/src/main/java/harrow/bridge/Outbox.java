@@ -179,7 +179,7 @@ final class Outbox {
   private void send(Entry entry, int resends) {
     var _ =
         attempt(entry)
-            .thenCompose(outcome -> values.outcome(entry.stamp, outcome))
+            .thenCompose(outcome -> values.outcome(entry.stamped, outcome))
             .thenAccept(outcome -> {
               if (outcome instanceof Outcome.Unknown && resends > 0) {
                 send(entry, resends - 1);

@@ -27,6 +27,10 @@ final class Values {
   private final Retained retained;
   private final LateValues late = new LateValues();
   private final Map<String, Reconciliation> rounds = new HashMap<>();
+
+  /** When this bridge was last put out of each group. */
+  private final Map<String, Stamp> left = new HashMap<>();
+
   private boolean stopping;
 
   Values(Clocks clocks, Groups groups, Consumer<Publication> subscribers, Consumer<String> log) {
@@ -47,7 +51,21 @@ final class Values {
     return new Envelope.Stamped(publication, clocks.stamp(), Optional.of(occasion));
   }
 
-  CompletableFuture<Outcome> outcome(Stamp stamp, Outcome sent) {
+  /** Returns how a publication ends, given that its message has ended so. */
+  CompletableFuture<Outcome> outcome(Envelope.Stamped stamped, Outcome sent) {
+    Publication publication = stamped.publication();
+    Stamp stamp = stamped.stamp();
+    if (publication.retain()
+        && sent instanceof Outcome.Confirmed
+        && left.get(publication.group()) instanceof Stamp leftAt
+        && leftAt.covers(stamp)
+        && served(publication.topic()).filter(value -> value.lineage().covers(stamp)).isEmpty()) {
+      // A client that was put out of a group still gets its outcomes, but not the messages.
+      Lineage lineage =
+          new Lineage(stamp, stamped.occasion().map(Occasion::replaced).orElse(List.of()));
+      settle(new Value(Envelope.asCarried(publication), lineage, stamp.count() / 1000, ""));
+      round(publication.group()).ifPresent(Reconciliation::ask);
+    }
     return late.outcome(stamp, sent);
   }
 
@@ -97,6 +115,7 @@ final class Values {
   }
 
   void onLeft(String group) {
+    left.put(group, clocks.stamp());
     Optional.ofNullable(rounds.remove(group)).ifPresent(Reconciliation::end);
     for (Value own : late.owed(group)) {
       settle(own);

@@ -608,6 +608,17 @@ class ReconciliationTest {
   }
 
   @Test
+  void aValueThatIsConfirmedAfterItsBridgeWasPutOutIsRetained() {
+    EmbeddedChannel client = ana.dials("330f" + "0007" + hex("g/level") + "0001" + hex("shut"));
+    Sent open = sent.remove();
+    ana.broker.on(new Event.Left("g", Event.Left.SLOW, false));
+    open.outcome().complete(new Outcome.Stable(ana.view, ++seq, List.of()));
+    assertThat(heard(client)).isEqualTo("40020001");
+    heal();
+    assertThat(all).allMatch(peer -> peer.serves("shut"));
+  }
+
+  @Test
   void subscribersHearAValueOnceThoughItWaitedForAView() {
     EmbeddedChannel client = ben.dials("820c" + "0001" + "0007" + hex("g/level") + "00");
     Payload held = ana.publishes("shut");
