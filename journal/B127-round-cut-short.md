@@ -10,7 +10,7 @@ discarded it.
 it is compared. A value names the view in which it was published. If it is delivered in another, it is one of the `LateValues`: it is served,
 but stays out of lineages and rounds until its bridge has sent it again with its age, which that bridge does in every round until it is
 confirmed. The PUBACK waits for that. If the bridge is gone, the others date the value after 10 s by what they know of its clock. One that
-they cannot date beats only the value that its publisher's bridge had served. `Displaced` and B96's undoing are gone.
+they cannot date beats only the value that its publisher's bridge had served. A value that beats a late one is sent again ahead of the rest of its set. `Displaced` and B96's undoing are gone.
 
 It costs about 100 bytes on each retained publication. One that waits for a view, as does a bridge's first in a group that it has yet to
 join, costs a second message and a round trip before its PUBACK.

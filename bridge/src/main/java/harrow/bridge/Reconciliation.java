@@ -10,11 +10,12 @@ import harrow.client.Priority;
 import harrow.client.Send;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -52,6 +53,9 @@ final class Reconciliation {
   /** By topic, the values that this bridge brought and has not yet heard sent again. */
   private final Map<String, Value> unheard = new HashMap<>();
 
+  /** By topic, those that it has yet to send again if it is to speak, the next first. */
+  private final SequencedMap<String, Value> unsent = new LinkedHashMap<>();
+
   /** For those topics, the winner among what every bridge has heard. */
   private final Map<String, Value> rivals = new HashMap<>();
 
@@ -80,6 +84,7 @@ final class Reconciliation {
     }
     brought = retained.of(view.group());
     brought.forEach(value -> unheard.put(value.publication().topic(), value));
+    brought.forEach(value -> unsent.put(value.topic(), value));
     String ids =
         brought.stream().map(v -> v.lineage().summary()).sorted().collect(Collectors.joining(" "));
     digest = UUID.nameUUIDFromBytes(ids.getBytes(UTF_8)).toString();
@@ -188,7 +193,7 @@ final class Reconciliation {
     }
     if (differs && !resending && speaker.equals(Optional.of(clocks.self()))) {
       resending = true;
-      resend(brought.iterator());
+      resend();
     }
   }
 
@@ -199,17 +204,18 @@ final class Reconciliation {
     long patienceMs = PATIENCE_MS + Math.floorMod(clocks.self().hashCode(), PATIENCE_MS);
     if (differs && !resending && !unheard.isEmpty() && clocks.nowMs() - progressMs > patienceMs) {
       resending = true;
-      resend(List.copyOf(unheard.values()).iterator());
+      unsent.keySet().retainAll(unheard.keySet());
+      resend();
     }
   }
 
   /** One at a time, so that the sensors' own publications keep their room in the client. */
-  private void resend(Iterator<Value> rest) {
-    while (!ended && rest.hasNext()) {
-      Value value = rest.next();
+  private void resend() {
+    while (!ended && !unsent.isEmpty()) {
+      Value value = unsent.pollFirstEntry().getValue();
       Payload payload = Envelope.wrap(againOf(value));
       if (payload.bytes().length <= Payload.MAX_BYTES) {
-        send(payload, () -> resend(rest));
+        send(payload, this::resend);
         return;
       }
     }
@@ -229,6 +235,10 @@ final class Reconciliation {
     Value next = choose(topic, held, heard);
     if (unheard.size() < owed) {
       progressMs = clocks.nowMs();
+    }
+    if (!next.isCopyOf(heard) && unsent.get(topic) instanceof Value better) {
+      // Other bridges serve the loser until they have this one.
+      unsent.putFirst(topic, better);
     }
     // A late value may have been kept here since the round began.
     retained.keepIfSure(held.filter(each -> !next.knows(each)).map(next::against).orElse(next));

@@ -488,7 +488,7 @@ class ReconciliationTest {
   @Test
   void norDoesTheOtherSideGoOnServingIt() {
     publish("9.9", ana);
-    fill("g", ana);
+    fill("g", ana, 150);
     view(cho, ana);
     deliverAll(cho, ana);
     assertThat(cho.broker.retained("g/level")).isEmpty();
@@ -502,13 +502,13 @@ class ReconciliationTest {
 
   @Test
   void aGroupThatRetainsLittleLosesNothingToOneThatRetainsMuch() {
-    fill("h", ana);
+    fill("h", ana, 150);
     assertThat(ana.serves("4.2")).isTrue();
   }
 
-  private void fill(String group, Peer peer) {
+  private void fill(String group, Peer peer, int count) {
     String large = "{\"mqtt\":\"%s/%d\",\"text\":\"%s\",\"retain\":true}";
-    for (int i = 0; i < 150; i++) {
+    for (int i = 0; i < count; i++) {
       nowMs += 10;
       Payload payload = new Payload.Text(large.formatted(group, i, "x".repeat(60_000)));
       peer.broker.on(new Event.Message(group, peer.view, ++seq, peer.me, payload));
@@ -605,6 +605,22 @@ class ReconciliationTest {
     view(ana, cho);
     deliverAll(ana, cho);
     assertThat(heard(client)).isEqualTo("40020001");
+  }
+
+  @Test
+  void theValueThatBeatsALateOneDoesNotWaitBehindTheRestOfItsSet() {
+    Payload held = ana.publishes("open");
+    fill("g", cho, 100);
+    nowMs += 8000;
+    deliver(cho.publishes("shut"), cho);
+    view(ana, cho);
+    deliver(held, ana, cho);
+    for (int i = 0; i < 10; i++) {
+      deliverNext(ana, cho);
+    }
+    assertThat(ana.broker.retained("g/level"))
+        .map(kept -> new String(kept.body(), UTF_8))
+        .containsExactly("shut");
   }
 
   @Test
