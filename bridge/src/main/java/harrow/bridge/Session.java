@@ -60,6 +60,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   private boolean throttled;
   private long caughtUpAtMs = Long.MIN_VALUE;
   private long leftBytes;
+  private long packets;
 
   Session(
       Channel channel, String clientId, MqttConnectMessage connect, Broker broker, Groups groups) {
@@ -137,6 +138,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, MqttMessage message) {
+    packets++;
     var _ = ReferenceCountUtil.retain(message);
     inTurn(() -> {
       try {
@@ -297,8 +299,19 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent) {
+      // A bridge that has stood still runs its timers before it has read what came meanwhile.
+      long before = packets;
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(() -> endIfSilent(before), Clocks.TICK_MS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void endIfSilent(long packetsBefore) {
     // While the outbox is full, it is we who are not reading.
-    if (event instanceof IdleStateEvent && predecessor == null && channel.config().isAutoRead()) {
+    if (packets == packetsBefore && predecessor == null && channel.config().isAutoRead()) {
       end(Disconnect.KEEP_ALIVE_TIMEOUT, "silent for longer than its keep-alive");
     }
   }

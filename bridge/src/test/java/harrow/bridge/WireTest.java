@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -220,6 +221,21 @@ class WireTest {
     }
     channel = subscriber;
     assertThat(heard()).isEqualTo("300400016731".repeat(50) + "300400016732".repeat(50));
+  }
+
+  /** When the bridge has stood still, its timers run before it reads its sockets. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aClientIsDroppedAsSilentOnlyIfNothingOfItsWasWaitingToBeRead(boolean hasWritten) {
+    channel.freezeTime();
+    say("100d 00044d515454 04 02 0002 000161");
+    channel.pipeline().fireUserEventTriggered(IdleStateEvent.FIRST_READER_IDLE_STATE_EVENT);
+    if (hasWritten) {
+      say("c000");
+    }
+    channel.advanceTimeBy(1, TimeUnit.SECONDS);
+    channel.runPendingTasks();
+    assertThat(channel.isOpen()).isEqualTo(hasWritten);
   }
 
   @Test
