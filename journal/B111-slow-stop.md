@@ -14,5 +14,6 @@ whatever the node leaves behind cuts such a client off. As a container's first p
 
 **Test.** `StoppingTest`, and `LifecycleIT.aClientCanReadWhatWasDeliveredAfterItsNodeHasEndedAndTheNextHasStarted`. Two tests that asserted that
 a stalled client is cut short now assert that it can read everything.
+The promise check's case of a stalled client now breaks no promise.
 
 **Found by.** A tester.

@@ -17,5 +17,6 @@ join, costs a second message and a round trip before its PUBACK.
 
 **Test.** `ReconciliationTest.norIfTheRoundIsCutShort`, `aValueThatWaitedLosesThoughTheLaterOnesBridgeIsGoneAndTheRoundIsCutShort`, and the
 four tests from `aValueThatWaitedIsComparedByItsAgeThoughItsOwnBridgeIsGoneAtOnce` on.
+On real processes both first cases retain `shut`.
 
 **Found by.** A tester, who was trying to break B96's fix.

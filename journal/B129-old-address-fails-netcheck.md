@@ -11,5 +11,6 @@ that was saved before this has no name, and is listed as before.
 
 **Test.** `field.StatusTest.theOldAddressOfAPeerThatHasMovedIsNotListedAfterARestart`, and the test after it. The first used to begin with a
 nameless address, which nothing could tell from that of a peer that is cut off. It now has the peer move.
+In the first case `netcheck` now exits 0.
 
 **Found by.** A tester.

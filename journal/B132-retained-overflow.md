@@ -11,5 +11,6 @@ each lineage would only have moved the bound. The group that holds the most is t
 field in a digest, and a bridge with room to spare loses old values that another had no room for.
 
 **Test.** `ReconciliationTest.aValueThatWasDroppedForRoomDoesNotLetTheOneBeforeItBack`, and the two tests after it.
+The promise check's case of 9 MB now breaks no promise.
 
 **Found by.** Review.

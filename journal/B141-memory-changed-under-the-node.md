@@ -10,5 +10,6 @@ was on the disk.
 file is not that one, a `revoke` or the stop writes it again. It costs a `stat` or two for each save.
 
 **Test.** `StateDirectoryTest.aMemoryThatWasOutOfReachAtTheStartIsNotReplacedOnceItIsInReach`, and the test after it.
+In the first cases the revocation now outlasts the restart.
 
 **Found by.** A tester.

@@ -7,5 +7,6 @@
 **Fix.** Every file is handed over, and the command fails at the end with each objection. It costs nothing.
 
 **Test.** `AnnounceIT.aFileThatFailsDoesNotKeepTheOthersFromTheNode`.
+In the first case both devices are now shut out.
 
 **Found by.** A tester.

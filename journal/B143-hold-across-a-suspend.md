@@ -9,5 +9,6 @@ and keys age in it too. It costs a reading of the wall clock beside each of the 
 cannot be noticed.
 
 **Test.** `ClockTest`, with `PausedHoldTest` for the pause. No real suspend was possible: the first case holds a process's monotonic clock still.
+There the send is now refused.
 
 **Found by.** A tester.

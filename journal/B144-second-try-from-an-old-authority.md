@@ -9,5 +9,6 @@ it is news. While that is there, a node that knew already makes the command fail
 statement went by `announce` first, and `revoke --socket` is run for it afterwards.
 
 **Test.** `AnnounceIT.andSoItDoesAtASecondTry`.
+In the first case the second run now exits 1, and says what to run.
 
 **Found by.** A tester.

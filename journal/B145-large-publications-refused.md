@@ -8,5 +8,6 @@ could also get another group's refused.
 **Fix.** A lane bounds its open bytes below both, and the rest waits at the bridge. So a bridge sends a group at most 768 KiB in each round trip.
 
 **Test.** `LanesTest`.
+In the first case all 300 now arrive.
 
 **Found by.** A tester.

@@ -9,5 +9,6 @@ written to it. The new one is not read meanwhile. The cost: the new connection w
 sees its connection end with no DISCONNECT. A bridge that is stopped still drops what it has not read.
 
 **Test.** `WireTest.whatAnOldConnectionHadWrittenGoesFirstThoughItWasNotYetRead`.
+In the first case all 5,000 now arrive, and no will.
 
 **Found by.** A tester.

@@ -9,5 +9,6 @@ whose limit was 71. A message with an expiry of 2 s that had waited 6 s for its 
 node holds it for no longer than it has left. Its time in between, behind its group's other sends or on the network, is not taken off. It costs nothing.
 
 **Test.** `WireTest.noLocalHoldsForAPublicationThatFollowsItsSubscribeAtOnce`, and the three tests after it.
+All three first cases now give the right result.
 
 **Found by.** A tester.

@@ -10,5 +10,6 @@ waited over a second. Subscribers hear the late value and then the right one. It
 ends within that round trip, the late value stays.
 
 **Test.** `ReconciliationTest.valuesThatWaitedDoNotBeatOneThatWasPublishedLaterInTheSameView`.
+In the first case both now retain `shut`.
 
 **Found by.** A tester.

@@ -7,5 +7,6 @@
 **Fix.** All are caught and reported. It costs nothing.
 
 **Test.** `ClientTest.norDoesOneThatThrowsACheckedExceptionAsKotlinsMay`.
+In the first case a later send is now `stable`.
 
 **Found by.** A tester.

@@ -8,5 +8,6 @@
 alter it for receivers that read the socket.
 
 **Test.** `ClientTest.aPayloadThatBeginsLikeAMarkIsRefusedUnlessItGetsOneOfItsOwn`.
+In the first case `pub` now exits 1.
 
 **Found by.** A tester.

@@ -9,5 +9,6 @@ first. And a member that had moved was probed only at its old address.
 first for those 4 s. A probe of a silent member also tries the address that its view has. It costs a handshake for a second address.
 
 **Test.** `field.StatusTest.aSilentAddressThatWasOnlyProbedIsListedOnlyWhileItIs`, and the two tests after it.
+In all three first cases `netcheck` now exits 0.
 
 **Found by.** A tester.

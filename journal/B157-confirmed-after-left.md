@@ -8,5 +8,6 @@ serving `open`.
 **Fix.** A confirmed value that was not delivered here is kept by its age, and the bridge asks for a round. It costs that round.
 
 **Test.** `ReconciliationTest.aValueThatIsConfirmedAfterItsBridgeWasPutOutIsRetained`.
+In the first case `shut` is now served.
 
 **Found by.** A tester.

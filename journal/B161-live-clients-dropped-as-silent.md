@@ -8,5 +8,6 @@ not its readings.
 **Fix.** The bridge looks again 250 ms later, and drops a client only if still nothing has come. So a will is that much later.
 
 **Test.** `WireTest.aClientIsDroppedAsSilentOnlyIfNothingOfItsWasWaitingToBeRead`.
+In the first case all readings now arrive.
 
 **Found by.** A tester.
