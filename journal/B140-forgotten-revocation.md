@@ -1,11 +1,19 @@
 # B140: a node that restarts with an empty disk shares a key with a revoked device that it meets first
 
-**How it showed.** A node that knew of a revocation was restarted with an empty disk, and its only honest `--peer` was killed. It had a view with the revoked device for 0.13 s.
+**How it showed.** A node that knew of a revocation was restarted with an empty state directory, and its only honest `--peer` was killed. It had a view with the revoked device for 0.13 s. Cut off with that device for 3 s, it sent it a message.
 
-**Cause.** Inferred, and not traced: the revocation went with its disk, and the first peer that it reached was the revoked device.
+**Cause.** The state directory had the node's only copy of the statement. And a node that knew nothing took part with whoever answered first.
 
-**Fix.** None yet, and none was tried. Such a node cannot be told from a new one, and cannot know of a revocation until an honest peer tells it. To wait for one would stop two new nodes that are alone from ever talking. A short wait for its other peers would narrow the gap, and not close it.
+**Fix.** Two things narrow it. The node keeps a second copy of its revocations beside its credentials, or in systemd's cache directory, and loads both. So an emptied or old state directory loses none, whatever the network does.
+And a node that remembers no peer acts on nothing about a group until the peers that it was given have told it theirs (R6), so a revoked device gains nothing by being the nearest.
+The cost: one more file, and a first start that joins up to a second later if a given peer is off.
 
-**Test.** `ForgottenRevocationTest`, expected to fail.
+**What no design can do.** Take a node whose disk is as it was on the day of its enrolment, and a device that is its only contact. In one world the authority has revoked that device, and in another it has not.
+The authority is offline, no clock is trusted, and the device acts the same in both. So the node's disk and every packet that it gets are the same in both, and it must do the same in both.
+In the second, promise 6 wants a key within 10 s. So in the first it shares one, until any node that knows reaches it. A longer wait only moves that moment, and credentials that expire would need a clock, and would lock out a team that is cut off.
+A node that never heard, on the other side of a split, is in the same place. What remains is a node that has lost both copies, or could write only one, and whose given peers are all cut off for a second, or do not know.
+
+**Test.** `RevocationIT.itOutlastsAnEmptiedStateDirectory`, `StateDirectoryTest`, and `ForgottenRevocationTest`, whose `itSharesNoKeyWithIt` is the first world, and is expected to fail. On real processes, the promise check's episode with the 3 s cut now holds.
+The package's unit was not run under systemd.
 
 **Found by** the promise check.

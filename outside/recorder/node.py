@@ -21,6 +21,7 @@ class Node:
         self._record = record
         self._state = home / f"{name}.state"
         self._old_state = home / f"{name}.old"
+        self._spare = home / "keys" / name / "revocations"
         self._socket = home / f"{name}.sock"
         self._command = [*command, "--state", self._state, "--socket", self._socket]
         self._log = log
@@ -33,6 +34,7 @@ class Node:
     async def start(self, disk="kept"):
         if disk != "kept":
             shutil.rmtree(self._state, ignore_errors=True)
+            self._spare.unlink(missing_ok=True)
         if disk == "old":
             shutil.copytree(self._old_state, self._state)
         self._record.add("start", node=self.name, disk=disk)

@@ -42,7 +42,8 @@ public final class Node {
   public static void run(Settings settings, Log log) throws IOException {
     Clock clock = new Clock();
     try (Termination termination = new Termination();
-        StateDirectory state = StateDirectory.open(settings.state(), log::warn);
+        StateDirectory state =
+            StateDirectory.open(settings.state(), log::warn).withSpareIn(settings.spare());
         Selector selector = Selector.open();
         UdpPort udp = UdpPort.bind(settings.listen(), selector);
         Interfaces interfaces = new Interfaces(settings.listen());

@@ -33,6 +33,7 @@ import harrow.protocol.link.Probes;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.membership.Group;
 import harrow.protocol.membership.Observer;
+import harrow.protocol.revocation.Briefing;
 import harrow.protocol.revocation.RevocationExchange;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
@@ -81,6 +82,7 @@ public final class Engine implements Protocol {
   private final Station station;
   private final Links links;
   private final RevocationExchange revocations;
+  private final Briefing briefing;
   private final OwnAddress ownAddress;
   private final SiteFinder siteFinder;
   private final UplinkGossip uplinkGossip;
@@ -127,6 +129,12 @@ public final class Engine implements Protocol {
     peers.addAll(memory.peers().subList(0, Math.min(PEERS_REMEMBERED, memory.peers().size())));
     peers.remove(settings.listen);
     knowsPeers = !peers.isEmpty();
+    briefing =
+        new Briefing(
+            station.agenda,
+            links,
+            revocations,
+            memory.peers().isEmpty() ? List.copyOf(peers) : List.of());
     directory = new Directory(station, links, List.copyOf(peers), this::introduce);
     rememberedUs = nowUs - REMEMBER_GAP_US / 2;
   }
@@ -253,6 +261,7 @@ public final class Engine implements Protocol {
       }
       links.judge();
       revocations.poll();
+      briefing.poll();
       ownAddress.poll();
       directory.poll();
       uplinkGossip.poll();
@@ -433,20 +442,35 @@ public final class Engine implements Protocol {
     public void onFrame(Link link, Reader bytes) {
       if (!revocations.holdsBack(link, bytes)) {
         act(link, bytes);
+        briefing.onFrame(link);
       }
     }
 
     private void act(Link link, Reader bytes) {
       station.agenda.soon();
       try {
+        int length = bytes.remaining();
         Frame frame = Codec.decode(bytes);
         if (frame instanceof StreamFrame stream) {
           onStreamFrame(link, stream);
         } else if (frame instanceof Frame.ForGroup named) {
-          onGroupFrame(link, named);
+          MalformedException.require(link.mayJoin(named.group()), "not granted");
+          if (briefing.isUnderWay()) {
+            briefing.hold(link, length, () -> guard(() -> onGroupFrame(link, named)));
+          } else {
+            onGroupFrame(link, named);
+          }
         } else if (frame instanceof NodeFrame node) {
           onNodeFrame(link, node);
         }
+      } catch (MalformedException e) {
+        station.counters.count(Counter.FRAMES_REJECTED);
+      }
+    }
+
+    private void guard(Runnable act) {
+      try {
+        act.run();
       } catch (MalformedException e) {
         station.counters.count(Counter.FRAMES_REJECTED);
       }
@@ -470,7 +494,6 @@ public final class Engine implements Protocol {
     }
 
     private void onGroupFrame(Link link, Frame.ForGroup frame) {
-      MalformedException.require(link.mayJoin(frame.group()), "not granted");
       Group group = find(frame.group());
       if (group == null) {
         Group.turnAway(link, frame);
@@ -506,6 +529,7 @@ public final class Engine implements Protocol {
     @Override
     public void onReset(Link link) {
       revocations.onReset(link);
+      briefing.onReset(link);
       directory.onReset(link);
       groups.forEach(group -> group.onReset(link));
     }

@@ -48,9 +48,11 @@ class RevocationIT {
 
     future.kill();
     Files.delete(future.state.resolve("memory"));
+    Files.deleteIfExists(future.home.resolve("revocations"));
     future.start();
     thief.kill();
     Files.deleteIfExists(thief.state.resolve("memory"));
+    Files.deleteIfExists(thief.home.resolve("revocations"));
     try (Line atAna = ana.connect().join();
         Line atFuture = future.connect().join()) {
       atFuture.awaitMembers(2);
@@ -103,6 +105,7 @@ class RevocationIT {
 
       bo.kill();
       Files.write(memory, old);
+      Files.deleteIfExists(bo.home.resolve("revocations"));
       try (Line atBo = bo.start().connect().join()) {
         JsonNode view = atBo.await("view");
         while (!view.path("members").toString().contains("ana/")) {
@@ -111,6 +114,21 @@ class RevocationIT {
         assertThat(view.path("members")).hasSize(2);
         assertThat(atBo.status().path("revoked").toString()).contains("thief");
       }
+    }
+  }
+
+  @Test
+  void itOutlastsAnEmptiedStateDirectory() throws Exception {
+    machine = new Machine(directory);
+    Device ana = machine.device("ana").start();
+    machine.device("thief");
+    revoke("thief", ana);
+
+    ana.kill();
+    Files.delete(ana.state.resolve("memory"));
+
+    try (Line atAna = ana.start().connect()) {
+      assertThat(atAna.status().path("revoked").toString()).contains("thief");
     }
   }
 

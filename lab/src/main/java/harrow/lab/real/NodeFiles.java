@@ -34,6 +34,7 @@ public record NodeFiles(Path home) {
   void prepare(Disk disk) throws IOException {
     if (disk != Disk.KEPT) {
       delete(state());
+      Files.deleteIfExists(credentials().resolve("revocations"));
     }
     if (disk == Disk.STALE) {
       copy(home.resolve("stale"), state());

@@ -30,6 +30,13 @@ final class DefaultPaths {
         .resolve("harrow", node);
   }
 
+  /** Beside the device's key, unless that is read-only and systemd has made another place. */
+  static Path spare(Path credentials) {
+    return Files.isWritable(credentials)
+        ? credentials
+        : variable("CACHE_DIRECTORY").orElse(credentials);
+  }
+
   private static Optional<Path> socketIn(Path directory) {
     return Optional.of(directory).filter(Files::isWritable).map(found -> found.resolve(SOCKET));
   }

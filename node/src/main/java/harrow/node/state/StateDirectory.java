@@ -64,6 +64,7 @@ public final class StateDirectory implements Closeable {
   private Optional<Version> known = Optional.empty();
 
   private @Nullable Memory latest;
+  private @Nullable Spare spare;
   private @Nullable FileChannel lock;
   private @Nullable Future<?> retries;
   private boolean released;
@@ -91,6 +92,12 @@ public final class StateDirectory implements Closeable {
       throw new IOException("the state directory " + directory + " is in use by another node");
     }
     return state;
+  }
+
+  /** From now on the revocations are kept in that directory too, and loaded from both. */
+  public synchronized StateDirectory withSpareIn(Path other) {
+    spare = new Spare(other, warn);
+    return this;
   }
 
   /** A file that cannot be read is set aside, lest a save replace it, and tried at each start. */
@@ -125,11 +132,16 @@ public final class StateDirectory implements Closeable {
                 + e);
       }
     }
+    int inState = revocations.size();
+    List<byte[]> copies = spare == null ? List.of() : spare.load(MAX_BYTES);
+    copies.forEach(statement -> revocations.put(ByteBuffer.wrap(statement), statement));
     Memory merged = new Memory(List.copyOf(peers), List.copyOf(revocations.values()), names);
     latest = merged;
-    if (sources.size() > 1) {
+    if (sources.size() > 1 || revocations.size() > inState) {
       // So that what was set aside may be deleted, once it has been read.
       save(merged);
+    } else if (spare != null) {
+      spare.save(merged.revocations());
     }
     return merged;
   }
@@ -191,6 +203,9 @@ public final class StateDirectory implements Closeable {
     }
     if (memory != null) {
       latest = memory;
+      if (spare != null) {
+        spare.save(memory.revocations());
+      }
       try {
         replace(MemoryFormat.encode(memory));
         if (retries != null) {

@@ -30,6 +30,33 @@ class StateDirectoryTest {
   @TempDir Path directory;
 
   @Test
+  void revocationsFromBeforeThereWasASpareReachItAtTheNextStart(@TempDir Path spare)
+      throws IOException {
+    try (var state = StateDirectory.open(directory, warnings::add)) {
+      state.save(MEMORY);
+    }
+    for (int start = 0; start < 2; start++) {
+      try (var state = StateDirectory.open(directory, warnings::add).withSpareIn(spare)) {
+        assertThat(state.load().revocations()).containsExactlyElementsOf(MEMORY.revocations());
+      }
+      Files.delete(directory.resolve("memory"));
+    }
+    assertThat(warnings).isEmpty();
+  }
+
+  @Test
+  void aSpareThatCannotBeWrittenEarnsOneWarning() throws IOException {
+    Path nowhere = directory.resolve("nowhere");
+    try (var state = StateDirectory.open(directory, warnings::add).withSpareIn(nowhere)) {
+      for (int save = 0; save < 2; save++) {
+        state.save(MEMORY);
+        assertThat(state.flush()).isTrue();
+      }
+    }
+    assertThat(warnings).singleElement().asString().contains("do not empty it");
+  }
+
+  @Test
   void damageCostsOnlyTheLinesThatItTouches() throws IOException {
     try (var state = StateDirectory.open(directory, warnings::add)) {
       state.save(Memory.EMPTY);

@@ -118,6 +118,11 @@ public final class RevocationExchange {
     return asked.stream().filter(Link::hasSettledDigests).map(Link::name).toList();
   }
 
+  /** Whether that peer may know of revocations that this node does not. */
+  boolean awaits(Link link) {
+    return waits.containsKey(link);
+  }
+
   /** Keeps a frame for later if the peer's revocations are still awaited, and says if it did. */
   public boolean holdsBack(Link link, Reader frame) {
     Wait wait = waits.get(link);

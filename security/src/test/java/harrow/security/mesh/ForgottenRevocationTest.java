@@ -1,5 +1,6 @@
 package harrow.security.mesh;
 
+import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,9 +10,45 @@ import harrow.protocol.api.Memory;
 import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node has heard of a revocation, loses its disk, and then meets the revoked device first. */
 class ForgottenRevocationTest {
+  /** R6. The one that knows is out of reach at first, as if a dial were lost or its path long. */
+  @ParameterizedTest
+  @ValueSource(ints = {300, 900})
+  void itWaitsForTheOtherPeersThatItWasGiven(int lateMs) {
+    Mesh mesh = new Mesh(1, MS);
+    Host thief = mesh.start(mesh.enrol("thief", GROUP), "").join(GROUP);
+    Host knows = mesh.start(mesh.enrol("ana", GROUP), "", List.of()).join(GROUP);
+    knows.revoke(mesh.ca.revoke(thief.name()).encode());
+    mesh.runFor(5 * SECOND);
+
+    knows.freeze(true);
+    Host blank = mesh.start(mesh.enrol("bo", GROUP), "").join(GROUP);
+    blank.send(GROUP, "secret");
+    mesh.runFor(lateMs * MS);
+    knows.freeze(false);
+    mesh.awaitView(5 * SECOND, List.of(knows, blank));
+
+    assertThat(thief.all(Event.View.class)).allMatch(view -> view.members().size() == 1);
+    assertThat(thief.heard()).isEmpty();
+  }
+
+  @Test
+  void aPeerThatIsOffCostsItNoViewOfOne() {
+    Mesh mesh = new Mesh(1, 300 * MS);
+    List<Host> members = mesh.group("ana", "bo");
+    mesh.start(mesh.enrol("off", GROUP), "").freeze(true);
+
+    Host blank = mesh.start(mesh.enrol("cy", GROUP), "").join(GROUP);
+    mesh.awaitView(5 * SECOND, List.of(members.getFirst(), members.getLast(), blank));
+
+    assertThat(blank.all(Event.View.class)).hasSize(1);
+  }
+
+  /** No design can pass this and also let two new nodes talk while their other peers are off. */
   @Test
   @OpenBug(id = "B140", failsWith = "views with the revoked device")
   void itSharesNoKeyWithIt() {
