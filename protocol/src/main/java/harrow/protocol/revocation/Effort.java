@@ -12,7 +12,12 @@ final class Effort {
   /** About a tenth of the thinnest uplink. */
   private static final long REPEATED_STATEMENT_US = 100 * Agenda.MS;
 
+  private static final int RUNS_AT_ONCE = 4;
+  private static final long RUN_GAP_US = 60 * Agenda.SECOND;
+
   private final TokenBucket sketches = new TokenBucket(32, SKETCHES_A_SECOND);
+  private long latestRun;
+  private long runsPaidUs = Agenda.LONG_AGO;
   private long statementsSent;
   private long restUntilUs = Agenda.LONG_AGO;
   private byte[] answeredFrom = new byte[0];
@@ -24,8 +29,15 @@ final class Effort {
 
   /**
    * Whether a bystander may be answered again. News never waits, and only the authority makes any.
+   * Nor do a few new runs, each of which may have started with nothing.
    */
-  boolean hasRested(long nowUs, Revocations known) {
+  boolean hasRested(long nowUs, long run, Revocations known) {
+    if (run != latestRun && runsPaidUs - nowUs < RUNS_AT_ONCE * RUN_GAP_US) {
+      latestRun = run;
+      runsPaidUs = Math.max(runsPaidUs, nowUs) + RUN_GAP_US;
+      statementsSent = 0;
+      restUntilUs = nowUs;
+    }
     return nowUs >= restUntilUs || !Arrays.equals(answeredFrom, known.digest());
   }
 

@@ -178,7 +178,7 @@ public final class RevocationExchange {
   private boolean maySketch(Link link, boolean answers) {
     Effort effort = effortFor(link);
     long nowUs = station.nowUs();
-    boolean resting = answers && link.isBystander() && !effort.hasRested(nowUs, known);
+    boolean resting = answers && link.isBystander() && !effort.hasRested(nowUs, link.run(), known);
     if (resting || !effort.takeSketch(nowUs)) {
       station.agenda.wakeAt(nowUs + SECOND / Effort.SKETCHES_A_SECOND);
       return false;

@@ -103,6 +103,25 @@ class CostlyFramesTest {
     mesh.await(120 * SECOND, "an answer", () -> asker.status().revoked().size() == 1000);
   }
 
+  @Test
+  void aNodeThatKeepsNothingGetsItAtEachStartButNotWithoutEnd() {
+    List<byte[]> statements =
+        IntStream.range(0, 500)
+            .mapToObj(i -> mesh.ca.revoke(mesh.enrol("lost-" + i, GROUP).name()).encode())
+            .toList();
+    victim.restart(new Memory(List.of(), statements)).join(GROUP);
+    Host asker = mesh.start(mesh.enrol("bo", "medics"), "here");
+
+    List<Boolean> answered = new ArrayList<>();
+    for (int start = 0; start < 12; start++) {
+      asker.restart(Memory.EMPTY);
+      mesh.runFor(SECOND);
+      answered.add(asker.status().revoked().size() == 500);
+    }
+
+    assertThat(answered).startsWith(true, true, true, true).endsWith(false, false, false, false);
+  }
+
   /** It has had the list twice, having lost its disk. Thirteen are announced by a digest. */
   @Test
   void butNewsNeverWaitsForThat() {
