@@ -3,6 +3,7 @@ package harrow.protocol.revocation;
 import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.wire.MalformedException.require;
 
+import harrow.crypto.Revocation;
 import harrow.protocol.api.Counter;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.NodeFrame.Compare;
@@ -18,6 +19,7 @@ import harrow.protocol.wire.Reader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -223,7 +225,13 @@ public final class RevocationExchange {
     }
   }
 
-  private void answer(Link link, List<byte[]> statements) {
+  /** Our own comes last, since the peer will take no page after it. */
+  private void answer(Link link, List<byte[]> lacking) {
+    Optional<String> own = Optional.of(station.identity.name());
+    List<byte[]> statements = new ArrayList<>(lacking);
+    if (statements.size() > PAGE) {
+      statements.sort(Comparator.comparing(each -> Revocation.nameIn(each).equals(own)));
+    }
     effortFor(link).onAnswered(station.nowUs(), statements.size(), known);
     int sent = 0;
     for (; statements.size() - sent > PAGE; sent += PAGE) {
@@ -270,10 +278,13 @@ public final class RevocationExchange {
   }
 
   private void announce(List<byte[]> news, @Nullable Link source) {
+    boolean revoked =
+        known.covers(station.identity.name(), station.identity.credential().generation());
     for (Link link : links.all()) {
       if (link.isInUse() && link != source) {
-        var frame =
-            news.size() > MAX_NEWS ? preambleFor(link) : new Revoked(Revoked.Why.NEWS, news);
+        // A peer hangs up when it hears of our own, so that must not outrun what it has yet to get.
+        boolean byDigest = news.size() > MAX_NEWS || (revoked && !link.hasSettledDigests());
+        var frame = byDigest ? preambleFor(link) : new Revoked(Revoked.Why.NEWS, news);
         link.send(Codec.encode(frame), Urgency.EXPRESS);
       }
     }
