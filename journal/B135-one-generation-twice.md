@@ -4,8 +4,10 @@
 
 **Cause.** Nothing in the two tells which is the later. Such pairs were issued before B42, and an authority that is restored from an old copy can still issue them.
 
-**Fix.** None in the node. Revoking the name and issuing it again gives the device a later generation.
+**Fix.** Of two such, a node keeps the one that is granted more of the groups that it is in (L1). That costs nothing.
+It leaves a node that is in a group which only the earlier grants. There the two are alike in all that it can see, so any rule that picks one fails with their roles exchanged. Only a link for each credential would serve both, and the tree, the directory and the rosters all find links by name.
+Revoking the name and issuing it again gives the device a later generation.
 
-**Test.** `ReissueTest.norIfBothAreOfOneGeneration`, expected to fail.
+**Test.** `ReissueTest.norIfBothAreOfOneGeneration`. `norAtANodeThatIsInTheGroupsOfBoth` is expected to fail.
 
 **Found by** review.

@@ -372,7 +372,7 @@ public final class Link {
    * it answers or is given up, and after a verdict the next such handshake succeeds.
    */
   boolean refuses(Session session) {
-    if (down || peer.yieldsTo(session, line.isRetired(session.run()))) {
+    if (down || peer.yieldsTo(session, line.isRetired(session.run()), links.groups)) {
       return false;
     }
     contestedUs = contested ? contestedUs : agenda.nowUs();

@@ -89,7 +89,7 @@ public final class Links {
   /** The replies to handshakes that the budget pays for: a whole group's at once, and few after. */
   private final TokenBucket paidReplies = new TokenBucket(512, 2);
 
-  private List<String> groups = List.of();
+  List<String> groups = List.of();
   private boolean stirred;
   private long corroboratedUs = LONG_AGO;
   private long sweptUs = LONG_AGO;

@@ -70,13 +70,19 @@ final class Peer {
    * group that it could disturb. A run that has lost the link before is running beside this one, so
    * the two are ordered, lest they take it from each other for ever.
    */
-  boolean yieldsTo(Session rival, boolean returns) {
+  boolean yieldsTo(Session rival, boolean returns, List<String> groups) {
     if (credential == null || rival.address().equals(contact.address())) {
       return true;
     }
     Credential theirs = rival.credential();
     if (theirs.generation() != credential.generation()) {
       return theirs.generation() > credential.generation();
+    }
+    // Nothing says which of two such is the later, so this node keeps the one that it has use for.
+    List<String> held = groups.stream().filter(credential::grants).toList();
+    List<String> offered = groups.stream().filter(theirs::grants).toList();
+    if (!held.equals(offered)) {
+      return offered.containsAll(held);
     }
     return theirs.grantsAllOf(credential)
         && (!returns || rival.run() >= boot || !credential.grantsAllOf(theirs));

@@ -64,11 +64,23 @@ class ReissueTest {
 
   /** Such pairs come from an older Harrow, or from an authority that was restored from a copy. */
   @Test
-  @OpenBug(id = "B135", failsWith = "not within .* one view")
   void norIfBothAreOfOneGeneration() {
     Fields.<Map<?, ?>>named(mesh.ca, "ledger").remove("eve");
 
     theEarlierKeyCannotKeepTheDeviceOut(false);
+  }
+
+  /** The two are then alike in all that the node can see, and a name has one link. */
+  @Test
+  @OpenBug(id = "B135", failsWith = "not within .* one view")
+  void norAtANodeThatIsInTheGroupsOfBoth() {
+    Fields.<Map<?, ?>>named(mesh.ca, "ledger").remove("eve");
+    ana.freeze(true);
+    Host both = mesh.start(mesh.enrol("bo", GROUP, "medics"), "").join(GROUP).join("medics");
+    mesh.start(earlier, "");
+    mesh.runFor(5 * SECOND);
+
+    mesh.awaitView(120 * SECOND, List.of(both, startEve(false)));
   }
 
   private Host startEve(boolean revoked) {
