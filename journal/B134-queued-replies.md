@@ -4,8 +4,9 @@
 
 **Cause.** The bound (L16) leaves out the first 2 MiB that are queued for each member, since a group's own frames can be as much, and share their arrays.
 
-**Fix.** None yet, and none was tried. Counting them all would reset honest links. Replies would have to be counted apart, or made only as the link takes them.
+**Fix.** The small replies that a link queues while it acts on its peer's own frames, and all of its express lane, now count from the first byte. Tails and installs do not, or an honest flush could reset links. A question about revocations waits until the last answer has left.
+The cost: if blank nodes ask one node for over 16 MiB of lists at once, some of their links are reset, and they ask again.
 
-**Test.** `HoardTest.manyMembersThatLeaveRepliesQueued`, expected to fail.
+**Test.** `HoardTest.manyMembersThatLeaveRepliesQueued` and `orSmallOnes`.
 
 **Found by** review.

@@ -486,7 +486,9 @@ public final class Link {
     for (byte[] frame = taking.nextFrame();
         frame != null && taking == stream;
         frame = taking.nextFrame()) {
+      long queuedBytes = taking.controlOut.queuedBytes();
       links.listener.onFrame(this, new Reader(frame));
+      taking.countReplies(queuedBytes);
     }
   }
 
@@ -663,6 +665,16 @@ public final class Link {
   /** Of what has arrived and cannot be handed over yet. */
   long heldBytes() {
     return stream.heldBytes();
+  }
+
+  /** Of what is queued, that which the peer has asked for, and so shares with no other link. */
+  long replyBytes() {
+    return stream.replyBytes();
+  }
+
+  /** R5: whether frames about revocations are still waiting to go. */
+  public boolean hasExpressQueued() {
+    return stream.expressOut.queuedBytes() > 0;
   }
 
   /** Roughly what it will cost to send what is queued. */

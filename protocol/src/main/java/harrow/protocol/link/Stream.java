@@ -17,6 +17,8 @@ final class Stream {
   /** With this much queued, nothing is added that another node's frames could multiply (V15). */
   private static final int FLOODED_BYTES = 512 << 10;
 
+  private static final int SMALL_REPLY_BYTES = 2 << 10;
+
   final long epoch;
   final Outbound expressOut = new Outbound(Lane.EXPRESS);
   final Outbound controlOut = new Outbound(Lane.CONTROL);
@@ -37,6 +39,7 @@ final class Stream {
   private boolean hadPreamble;
   private long controlDelivered;
   private boolean overflowed;
+  private long controlReplyBytes;
 
   /** How many holds the peer has yet to end, and how many bytes had gone before the first. */
   private int holds;
@@ -134,6 +137,18 @@ final class Stream {
 
   long queuedBytes() {
     return expressOut.queuedBytes() + controlOut.queuedBytes() + messagesOut.queuedBytes();
+  }
+
+  /** A frame of the peer's has been acted on. Before it, so much was queued in the control lane. */
+  void countReplies(long queuedBefore) {
+    long added = controlOut.queuedBytes() - queuedBefore;
+    // A large one is a tail or an install. Those stop at a flooded link, and honest trees need them.
+    controlReplyBytes =
+        Math.min(controlReplyBytes, queuedBefore) + (added > 0 && added <= SMALL_REPLY_BYTES ? added : 0);
+  }
+
+  long replyBytes() {
+    return expressOut.queuedBytes() + Math.min(controlReplyBytes, controlOut.queuedBytes());
   }
 
   int inFlightBytes() {

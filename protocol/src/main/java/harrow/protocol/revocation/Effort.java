@@ -41,6 +41,10 @@ final class Effort {
     return nowUs >= restUntilUs || !Arrays.equals(answeredFrom, known.digest());
   }
 
+  boolean hasAnswered() {
+    return statementsSent > 0;
+  }
+
   /** So many have been sent, of that list. One whole list is free. */
   void onAnswered(long nowUs, int statements, Revocations known) {
     answeredFrom = known.digest();

@@ -181,7 +181,9 @@ public final class RevocationExchange {
     Effort effort = effortFor(link);
     long nowUs = station.nowUs();
     boolean resting = answers && link.isBystander() && !effort.hasRested(nowUs, link.run(), known);
-    if (resting || !effort.takeSketch(nowUs)) {
+    // An honest peer does not ask again before it has its answer.
+    boolean behind = answers && link.hasExpressQueued() && effort.hasAnswered();
+    if (resting || behind || !effort.takeSketch(nowUs)) {
       station.agenda.wakeAt(nowUs + SECOND / Effort.SKETCHES_A_SECOND);
       return false;
     }

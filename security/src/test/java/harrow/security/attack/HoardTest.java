@@ -11,14 +11,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
+import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.NodeFrame.Compare;
 import harrow.protocol.frame.NodeFrame.Preamble;
+import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Mesh;
-import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -59,7 +60,6 @@ class HoardTest {
 
   /** Each asks for the list of revocations again and again, and takes none of the answers. */
   @Test
-  @OpenBug(id = "B134", failsWith = "bytes queued on all links")
   void manyMembersThatLeaveRepliesQueued() {
     for (int i = 0; i < 1000; i++) {
       victim.revoke(mesh.ca.revoke(mesh.enrol("lost-" + i, GROUP).name()).encode());
@@ -78,6 +78,29 @@ class HoardTest {
       queued += Fields.<Long>named(lane, "queuedBytes");
     }
     assertThat(queued).as("bytes queued on all links").isLessThan(16 << 20);
+  }
+
+  /** Each draws small replies, fewer than would overflow its link, and takes none. */
+  @Test
+  void orSmallOnes() {
+    String group = "m".repeat(64);
+    for (int device = 0; device < 16; device++) {
+      Rogue rogue = new Rogue(mesh, mesh.enrol("m" + device, GROUP, group), "", victim);
+      for (int i = 0; i < 18_000; i++) {
+        rogue.chunk(CONTROL | FIRST | LAST, 0, Codec.encode(new Attach(group)));
+      }
+      rogue.flush();
+    }
+    members.forEach(Host::forgetEvents);
+    mesh.runFor(10 * MS);
+
+    long queued = 0;
+    for (Link link : Fields.<Links>named(victim.engine(), "links").all()) {
+      Object lane = Fields.named(Fields.named(link, "stream"), "controlOut");
+      queued += Fields.<Long>named(lane, "queuedBytes");
+    }
+    assertThat(queued).as("bytes queued on all links").isLessThan(17 << 20);
+    assertThat(members).flatMap(member -> member.all(Event.Rekeying.class)).isEmpty();
   }
 
   private void send(Rogue rogue, int chunks, IntUnaryOperator flags) {
