@@ -4,8 +4,12 @@
 
 **Cause.** The site and its uplink serve all of a node's groups, and the node believes any peer that is granted one of them (D6, L15).
 
-**Fix.** None yet. One vote for each link has not been tried.
+**Fix.** News of the uplink is believed only from a peer that is granted all that the node is, so no neighbour can pass a lie on either (D6).
+A queue or a loss that a peer of only some of the node's groups shows is left out while other far links report, and show none (L15).
+The cost falls on fleets with unlike grants: a node learns its uplink for itself unless a neighbour has all its grants, and may notice congestion a heartbeat later, when a second link shows it.
 
-**Test.** `OpenHolesTest.aDeviceOfAnotherGroupCannotThrottleTheSite`, expected to fail. It shows that the lie is believed. No test shows the loading of links.
+**Still open.** Two such devices bear each other out, and so does real trouble on any other link. To ask for more witnesses would leave a node with few links blind to a full uplink. The loading of a shared link is B52.
+
+**Test.** `OtherGroupTest`. Its `norTwoThatBearEachOtherOut` is expected to fail.
 
 **Found by** review.

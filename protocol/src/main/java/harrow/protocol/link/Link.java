@@ -305,10 +305,15 @@ public final class Link {
   /** The peer's credential, or this node's groups, may have changed. */
   void reviewGrants() {
     boolean was = path.bystander;
-    path.bystander = credential() instanceof Credential proved && links.isBystander(proved);
+    weighGrants();
     if (was && !path.bystander && Links.isNearby(this)) {
       links.listener.onDistance(this);
     }
+  }
+
+  private void weighGrants() {
+    path.bystander = credential() instanceof Credential proved && links.isBystander(proved);
+    path.outsider = !links.groups.stream().allMatch(this::mayJoin);
   }
 
   /** The round trip without queues, or a guess until it has been measured. */
@@ -414,7 +419,7 @@ public final class Link {
     }
     boolean moved = !proved.address().equals(contact().address());
     peer.proved(proved, session.credential(), session.run());
-    path.bystander = links.isBystander(session.credential());
+    weighGrants();
     String label = links.station.label();
     if (!label.isEmpty() && !proved.site().isEmpty()) {
       path.label(label.equals(proved.site()));

@@ -33,6 +33,9 @@ final class Path implements Outbound.Fates {
   /** L15: what such a peer shows of delay and loss concerns its own link alone. */
   boolean bystander;
 
+  /** L15: the peer is not granted all of this node's groups, so its word alone slows none. */
+  boolean outsider;
+
   private final Transit transit = new Transit();
   private final Uplink uplink;
   private PathEstimator estimator = new PathEstimator();
@@ -87,7 +90,7 @@ final class Path implements Outbound.Fates {
     classify(roundTripUs);
     if (measuresUplink() && !pressed && nowUs - roundTripUs >= resumedUs) {
       // No floor is known yet, but whatever exceeds the longest round trip is a queue.
-      controller().onQueue(nowUs, nowUs - roundTripUs, roundTripUs - Promised.LONGEST_RTT_US);
+      reportQueue(nowUs, nowUs - roundTripUs, roundTripUs - Promised.LONGEST_RTT_US);
     }
   }
 
@@ -208,6 +211,14 @@ final class Path implements Outbound.Fates {
     return timed && estimator.queueUs() > UplinkController.queueLimitUs(thinner) * 3 / 2;
   }
 
+  private void reportQueue(long nowUs, long sentUs, long queueUs) {
+    uplink.onQueues.note(
+        this, nowUs, queueUs > UplinkController.queueLimitUs(controller().capacity()));
+    if (!(outsider && uplink.onQueues.contradicts(this, nowUs))) {
+      controller().onQueue(nowUs, sentUs, queueUs);
+    }
+  }
+
   private void report(long nowUs) {
     arrivedSinceReport += arrived;
     lostSinceReport += lost;
@@ -217,10 +228,12 @@ final class Path implements Outbound.Fates {
     if (echoedUs - reportedUs >= UplinkController.REPORT_US) {
       reportedUs = echoedUs;
       if (timed) {
-        controller().onQueue(nowUs, echoedUs, estimator.queueUs());
+        reportQueue(nowUs, echoedUs, estimator.queueUs());
       }
       int settled = arrivedSinceReport + lostSinceReport;
-      if (settled > 0) {
+      // An idle link has no chunks to lose, but its heartbeat has come back.
+      uplink.onLosses.note(this, nowUs, lostSinceReport > 0);
+      if (settled > 0 && !(outsider && uplink.onLosses.contradicts(this, nowUs))) {
         controller().onLoss(nowUs, echoedUs, lostSinceReport / (double) settled);
       }
       arrivedSinceReport = lostSinceReport = 0;

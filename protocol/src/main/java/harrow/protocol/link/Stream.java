@@ -142,9 +142,11 @@ final class Stream {
   /** A frame of the peer's has been acted on. Before it, so much was queued in the control lane. */
   void countReplies(long queuedBefore) {
     long added = controlOut.queuedBytes() - queuedBefore;
-    // A large one is a tail or an install. Those stop at a flooded link, and honest trees need them.
+    // A large one is a tail or an install. Those stop at a flooded link, and honest trees need
+    // them.
     controlReplyBytes =
-        Math.min(controlReplyBytes, queuedBefore) + (added > 0 && added <= SMALL_REPLY_BYTES ? added : 0);
+        Math.min(controlReplyBytes, queuedBefore)
+            + (added > 0 && added <= SMALL_REPLY_BYTES ? added : 0);
   }
 
   long replyBytes() {

@@ -41,6 +41,9 @@ final class Uplink {
 
   private final DialAllowance idleCanvass = new DialAllowance(budget, 1);
 
+  final SecondOpinion onQueues = new SecondOpinion();
+  final SecondOpinion onLosses = new SecondOpinion();
+
   private int busyLinks;
   private int silentLinks;
   private long lostUs;

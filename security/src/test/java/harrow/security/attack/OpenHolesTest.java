@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
-import harrow.protocol.frame.NodeFrame.UplinkNews;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Party;
@@ -122,24 +121,6 @@ class OpenHolesTest {
 
     assertThat(stable && siege.root().heard().isEmpty())
         .as("stable, and a listed member never heard it")
-        .isFalse();
-  }
-
-  @Test
-  @OpenBug(id = "B118", failsWith = "throttled by a device of another group")
-  void aDeviceOfAnotherGroupCannotThrottleTheSite() {
-    Mesh mesh = new Mesh(7, MS);
-    Host victim = mesh.start(mesh.enrol("ana", GROUP, "medics"), "here").join(GROUP).join("medics");
-    Host far = mesh.start(mesh.enrol("bo", GROUP), "there").join(GROUP);
-    Host liar = mesh.start(mesh.enrol("mallory", "medics"), "here");
-    mesh.awaitView(10 * SECOND, List.of(victim, far));
-    mesh.runFor(10 * SECOND);
-
-    new Implant(liar).say(victim, new UplinkNews(1000, 0, 0));
-    mesh.runFor(100 * MS);
-
-    assertThat(victim.status().site().congested())
-        .as("throttled by a device of another group")
         .isFalse();
   }
 
