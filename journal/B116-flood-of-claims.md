@@ -4,8 +4,9 @@
 
 **Cause.** Since B37 a hub passes on only so many claims to other sites. The links that they came by take turns ([B112](B112-dropped-claims.md)), but here the false and the true come by the same link.
 
-**Fix.** None yet. The limit stays, since without it such a flood stopped a group and held revocations back. A claim would have to name the peer that first brought it, which changes the wire.
+**Fix.** A claim bears a mark for each of the last six nodes that it came through, and the queue takes turns at each of those hops (hierarchical round robin). A liar can invent marks only below its own.
+The cost: a change to the frame, of one byte and two for each hop. An enrolled device can still spoil the directory in other ways, as by posing as its root, which the threat model allows.
 
-**Test.** `ManyClaimsTest.notEvenIfTheyComeTheSameWay`, expected to fail.
+**Test.** `ManyClaimsTest.notEvenIfTheyComeTheSameWay`, whose flood now invents marks as well.
 
 **Found by** review.

@@ -121,7 +121,8 @@ public final class Directory {
       if (from == null) {
         claim.sendTo(parent);
       } else {
-        claim.passOnTo(parent, from, claim.group(), name);
+        Claim onward = claim.passedBy(from);
+        onward.passOnTo(parent, onward.way(), claim.group(), name);
       }
     } else if (!rivals.isEmpty()) {
       onReferral(null, new Referral(claim.group(), name, rivals));
@@ -137,7 +138,8 @@ public final class Directory {
     for (int i = 0; i < heard.size(); i++) {
       Heard claim = heard.get(i);
       if (claim.from != null && claim.claimant.name().equals(referral.claimant())) {
-        referral.passOnTo(claim.from, from, referral.group(), referral.claimant());
+        List<Integer> way = from == null ? List.of() : List.of(Claim.markOf(from));
+        referral.passOnTo(claim.from, way, referral.group(), referral.claimant());
         // One referral for each claim, so that none can circle while the backbone changes.
         heard.set(i, new Heard(claim.claimant, claim.rank, null, claim.atUs));
       }

@@ -117,7 +117,7 @@ public final class Codec {
       case 2 -> new Ack(in.id(), in.number(), in.number());
       case 3 -> new Preamble(in.address(), in.blob());
       case 4 -> new Beacon(in.id(), in.number(), in.flag());
-      case 5 -> new Claim(in.text(), Contact.read(in), in.flag());
+      case 5 -> Claim.read(in);
       case 6 -> new Referral(in.text(), in.text(), in.list(Referral.MAX_RIVALS, Contact::read));
       case 7 -> Hello.read(in.text(), in);
       case 8 -> new Absent(in.text());

@@ -3,10 +3,12 @@ package harrow.protocol.frame;
 import harrow.protocol.api.Address;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Urgency;
+import harrow.protocol.roster.Rank;
 import harrow.protocol.station.Contact;
+import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** Frames between any two enrolled nodes, whatever their groups (D1 to D7, R1). */
 public sealed interface NodeFrame extends Frame {
@@ -16,8 +18,8 @@ public sealed interface NodeFrame extends Frame {
   }
 
   /** Sends a hint on another node's behalf, in place of any like it that still waits (V15). */
-  default void passOnTo(Link link, @Nullable Link source, String group, String claimant) {
-    link.passOn(source, Codec.typeOf(this) + " " + group + " " + claimant, Codec.encode(this));
+  default void passOnTo(Link link, List<Integer> way, String group, String claimant) {
+    link.passOn(way, Codec.typeOf(this) + " " + group + " " + claimant, Codec.encode(this));
   }
 
   @Override
@@ -124,12 +126,39 @@ public sealed interface NodeFrame extends Frame {
     }
   }
 
-  /** Up the backbone: this node heads a tree of that group. One that insists goes all the way. */
-  record Claim(String group, Contact claimant, boolean insist) implements NodeFrame {
+  /**
+   * Up the backbone: this node heads a tree of that group. One that insists goes all the way.
+   *
+   * @param way a mark for each node that it came through before its sender, the latest first (V15)
+   */
+  record Claim(String group, Contact claimant, boolean insist, List<Integer> way)
+      implements NodeFrame {
+    private static final int MAX_WAY = 6;
+    private static final int MAX_MARK = (1 << 14) - 1;
+
+    /** The sender's own. */
+    public Claim(String group, Contact claimant, boolean insist) {
+      this(group, claimant, insist, List.of());
+    }
+
+    public Claim passedBy(Link from) {
+      Stream<Integer> longer = Stream.concat(Stream.of(markOf(from)), way.stream());
+      return new Claim(group, claimant, insist, longer.limit(MAX_WAY).toList());
+    }
+
+    public static int markOf(Link link) {
+      return (int) (Rank.ofNode(link.name()) & MAX_MARK);
+    }
+
     @Override
     public void write(Writer out) {
       claimant.write(out.text(group));
-      out.flag(insist);
+      out.flag(insist).list(way, (mark, w) -> w.number(mark));
+    }
+
+    static Claim read(Reader in) {
+      return new Claim(
+          in.text(), Contact.read(in), in.flag(), in.list(MAX_WAY, r -> r.upTo(MAX_MARK)));
     }
   }
 

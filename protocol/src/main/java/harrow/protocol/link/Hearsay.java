@@ -8,34 +8,32 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The hints that wait to be passed on to far links (V15). Each pair of source and destination has a
- * queue, and the queues take turns, so that one peer's flood does not crowd out another's hint.
+ * The hints that wait to be passed on to far links (V15). They take turns by the way that they
+ * came, at each of its hops, so that one peer's flood does not crowd out another's hint.
  */
 final class Hearsay {
-  /** Some 5,000 claims. Overflow drops the newest of the longest queue. */
+  /** Some 3,000 claims. Overflow drops the newest of the fullest way. */
   private static final int MAX_BYTES = 2 << 20;
 
-  /** About what it takes to keep a hint, beyond its own bytes. */
+  /** About what it takes to keep a hint beyond its own bytes, and each step of its way. */
   private static final int KEEPING_BYTES = 350;
+
+  private static final int STEP_BYTES = 100;
 
   /** Whoever still means a hint has repeated it by then. */
   private static final long LIFE_US = 30 * SECOND;
 
-  private record Way(@Nullable Link from, Link to) {}
-
-  private record Hint(byte[] frame, long atUs) {
+  private record Hint(byte[] frame, int steps, long atUs) {
     int weight() {
-      return frame.length + KEEPING_BYTES;
+      return frame.length + KEEPING_BYTES + steps * STEP_BYTES;
     }
   }
 
   private final Agenda agenda;
   private final Share share;
-  private final LinkedHashMap<Way, LinkedHashMap<String, Hint>> queues = new LinkedHashMap<>();
+  private final LinkedHashMap<Link, FairQueue<Hint>> queues = new LinkedHashMap<>();
   private int bytes;
 
   Hearsay(Agenda agenda, Share share) {
@@ -44,15 +42,18 @@ final class Hearsay {
   }
 
   /** A repeat takes the place in the queue of the last hint on its subject. */
-  void add(@Nullable Link from, Link to, String subject, byte[] frame) {
-    Hint hint = new Hint(frame, agenda.nowUs());
-    Hint last =
-        queues.computeIfAbsent(new Way(from, to), _ -> new LinkedHashMap<>()).put(subject, hint);
+  void add(List<Integer> way, Link to, String subject, byte[] frame) {
+    Hint hint = new Hint(frame, way.size(), agenda.nowUs());
+    // What began at a hop shares one turn there.
+    List<Object> path = new ArrayList<>(way);
+    path.add("here");
+    path.add(subject);
+    Hint last = queues.computeIfAbsent(to, _ -> new FairQueue<>()).put(path, hint);
     bytes += hint.weight() - (last == null ? 0 : last.weight());
     while (bytes > MAX_BYTES) {
-      var longest = Collections.max(queues.values(), Comparator.comparingInt(Map::size));
-      bytes -= longest.pollLastEntry().getValue().weight();
-      queues.values().removeIf(Map::isEmpty);
+      var longest = Collections.max(queues.values(), Comparator.comparingInt(FairQueue::size));
+      bytes -= longest.shed().weight();
+      queues.values().removeIf(queue -> queue.size() == 0);
     }
     poll();
   }
@@ -62,10 +63,9 @@ final class Hearsay {
     for (boolean served = true; served && !queues.isEmpty(); ) {
       served = false;
       if (agenda.due(share.openAtUs())) {
-        List<Way> inTurn = new ArrayList<>(queues.keySet());
-        for (Way way : inTurn) {
-          if (!way.to.isFlooded() && agenda.due(share.openAtUs())) {
-            serve(way);
+        for (Link to : List.copyOf(queues.keySet())) {
+          if (!to.isFlooded() && agenda.due(share.openAtUs())) {
+            serve(to);
             served = true;
           }
         }
@@ -73,16 +73,16 @@ final class Hearsay {
     }
   }
 
-  private void serve(Way way) {
-    if (queues.remove(way) instanceof LinkedHashMap<String, Hint> queue) {
-      Hint hint = queue.pollFirstEntry().getValue();
+  private void serve(Link to) {
+    if (queues.remove(to) instanceof FairQueue<Hint> queue) {
+      Hint hint = queue.take();
       bytes -= hint.weight();
-      if (!queue.isEmpty()) {
-        queues.put(way, queue);
+      if (queue.size() > 0) {
+        queues.put(to, queue);
       }
       if (agenda.nowUs() - hint.atUs < LIFE_US) {
         share.spend(agenda.nowUs(), hint.frame.length + Chunk.MAX_OVERHEAD_BYTES);
-        way.to.send(hint.frame, Urgency.ROUTINE);
+        to.send(hint.frame, Urgency.ROUTINE);
       }
     }
   }

@@ -13,6 +13,7 @@ import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Promised;
 import harrow.protocol.wire.Reader;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,10 +106,10 @@ public final class Link {
     }
   }
 
-  /** V15: passes on a hint that came by another link. If this one is far, it waits for its turn. */
-  public void passOn(@Nullable Link source, String subject, byte[] hint) {
+  /** V15: passes on a hint that came that way. If this one is far, it waits for its turn. */
+  public void passOn(List<Integer> way, String subject, byte[] hint) {
     if (isFar()) {
-      links.hearsay.add(source, this, subject, hint);
+      links.hearsay.add(way, this, subject, hint);
     } else if (!isFlooded()) {
       send(hint, Urgency.ROUTINE);
     }

@@ -46,7 +46,7 @@ final class Specimens {
     }
     return switch (kind.getSimpleName()) {
       case "boolean" -> random.nextBoolean();
-      case "int" -> 1 + random.nextInt(20);
+      case "int", "Integer" -> 1 + random.nextInt(20);
       case "long", "Long" -> random.nextLong(1L << 40);
       case "String" -> "text-" + random.nextInt(1000);
       case "byte[]" -> bytes(32);
