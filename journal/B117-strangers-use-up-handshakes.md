@@ -4,8 +4,11 @@
 
 **Cause.** Before a handshake a node knows a peer only by its address, so that is what its budgets go by (S10, S17).
 
-**Fix.** None yet, and none was tried. Diallers would have to prove something cheaply, such as knowledge of the authority's key.
+**Fix.** A dialler countersigns its cookie with the authority's public key, and those who cannot share a small budget of their own (S10). A peer that has moved is known by its session's keys, and gets its notice whatever the junk (S17).
+The cost: a change to the cookie, which now proves an address with 56 bits; a hash for each dial under load; and under attack a decryption for each packet that names a session.
 
-**Test.** `FloodTest.aStrangerDoesNotUseUpTheShareOfItsNeighbours`, in which the stranger's packet always comes just first, and `LongAbsenceTest.norIfItHasManyAddresses`. Both are expected to fail.
+**Still open.** A node that has lost its disk and was given no peer has nothing by which to tell its peers' packets from junk, so it waits for their next dial. And a revoked device holds the authority's public key.
+
+**Test.** `FloodTest.aStrangerDoesNotUseUpTheShareOfItsNeighbours` and `LongAbsenceTest.norIfItHasManyAddresses`. `norAtASeedThatComesBackWithAnEmptyDisk` is expected to fail.
 
 **Found by** review.

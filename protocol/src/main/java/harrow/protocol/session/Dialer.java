@@ -192,7 +192,13 @@ final class Dialer {
   }
 
   private void onCookie(long nowUs, Address from, Dial dial, byte[] packet) {
-    System.arraycopy(packet, ANSWER_BODY, dial.packet, Packets.INITIATION_COOKIE, COOKIE_BYTES);
+    byte[] cookie = Arrays.copyOfRange(packet, ANSWER_BODY, ANSWER_BODY + COOKIE_BYTES);
+    System.arraycopy(
+        Gate.countersign(endpoint.authority(), cookie),
+        0,
+        dial.packet,
+        Packets.INITIATION_COOKIE,
+        COOKIE_BYTES);
     dial.hasCookie = true;
     if (!dial.cookieSent) {
       dial.cookieSent = true;

@@ -1,5 +1,6 @@
 package harrow.protocol.session;
 
+import harrow.crypto.Authority;
 import harrow.crypto.Credential;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
@@ -87,5 +88,9 @@ final class Endpoint {
     counters.count(Counter.HANDSHAKES_REFUSED);
     host.refused(from, why);
     return new Verdict.Refuse(why);
+  }
+
+  Authority authority() {
+    return identity.authority();
   }
 }

@@ -11,7 +11,14 @@ final class Notices {
   /** With their headers, these take a sixteenth of the thinnest uplink at most. */
   private final TokenBucket all = new TokenBucket(64, 16);
 
+  private final TokenBucket movers = new TokenBucket(64, 16);
+
   private final LinkedHashMap<Long, TokenBucket> byMachine = new LinkedHashMap<>();
+
+  /** For peers that have shown a session's keys, which no stranger can use up. */
+  boolean takeForMover(long nowUs) {
+    return movers.take(nowUs);
+  }
 
   boolean take(long nowUs, Address to) {
     long machine = Gate.machineOf(to);

@@ -58,7 +58,7 @@ final class Responder {
 
   Responder(Endpoint endpoint) {
     this.endpoint = endpoint;
-    this.gate = new Gate(endpoint.entropy);
+    this.gate = new Gate(endpoint.authority(), endpoint.entropy);
     byte[] response =
         new byte[RESPONSE_NOISE + Noise.RESPONSE_OVERHEAD_BYTES + endpoint.hello(0).size()];
     responseBytes =

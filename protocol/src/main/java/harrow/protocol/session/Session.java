@@ -20,6 +20,8 @@ public final class Session {
 
   private static final long COUNTER_END = 1L << Integer.SIZE;
 
+  private static final long MOVE_GAP_US = 1_000_000;
+
   /** The other end, as its handshake message described it. */
   record Remote(Address address, Credential credential, Hello hello) {}
 
@@ -34,6 +36,7 @@ public final class Session {
   private final int remoteIndex;
   private final ReplayWindow window = new ReplayWindow();
   private long nextCounter;
+  private long nextMoveUs = Long.MIN_VALUE;
   private int skipped;
   private boolean closed;
   private @Nullable Object attachment;
@@ -140,6 +143,21 @@ public final class Session {
       return false;
     }
     skipped = window.mark(counter);
+    return true;
+  }
+
+  /**
+   * S17: whether a packet from another address shows that the peer has moved. It is still dropped,
+   * and may be a copy, so this is true only once in a while.
+   */
+  boolean showsMove(long nowUs, byte[] packet, int length, byte[] plain) {
+    long counter = Integer.toUnsignedLong(Packets.readInt(packet, TRANSPORT_COUNTER));
+    if (nowUs < nextMoveUs
+        || !window.fresh(counter)
+        || !keys.open(nowUs, counter, packet, length, plain)) {
+      return false;
+    }
+    nextMoveUs = nowUs + MOVE_GAP_US;
     return true;
   }
 

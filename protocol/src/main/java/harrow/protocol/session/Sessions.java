@@ -153,7 +153,10 @@ public final class Sessions {
         endpoint.table.get(Packets.readUnsignedShort(packet, Packets.TRANSPORT_INDEX));
     if (session == null || !session.address().equals(from)) {
       endpoint.counters.count(Counter.PACKETS_STRAY);
-      if (notices.take(nowUs, from)) {
+      if (notices.take(nowUs, from)
+          || (session != null
+              && session.showsMove(nowUs, packet, length, plain)
+              && notices.takeForMover(nowUs))) {
         endpoint.host.reply(from, new byte[] {Packets.NO_SESSION});
       }
       return;

@@ -38,9 +38,28 @@ class LongAbsenceTest {
   }
 
   @Test
-  @OpenBug(id = "B117", failsWith = "not within .* one view")
   void norIfItHasManyAddresses() {
     comeBackAmidJunk(100);
+  }
+
+  /** It knows neither its peers nor their keys, so it cannot tell their packets from the junk. */
+  @Test
+  @OpenBug(id = "B117", failsWith = "not within .* one view")
+  void norAtASeedThatComesBackWithAnEmptyDisk() {
+    List<Machine> members = field.group(2, 1);
+    Machine seed = members.getFirst();
+    seed.kill();
+    field.run(70 * SECOND);
+    seed.disk = Memory.EMPTY;
+    seed.start().join(GROUP);
+    byte[] junk = new byte[41];
+    junk[0] = 8;
+    for (int ms = 0; ms < 11_000; ms++) {
+      Address from = Address.v4(0x0b000001 + ms % 100, 1 + ms);
+      field.at(field.nowUs() + ms * MS, () -> seed.receive(from, junk));
+    }
+
+    field.awaitView(HEAL_US, members);
   }
 
   /** Each member gets a thousand packets a second that name no session. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
-import harrow.testing.OpenBug;
 import java.util.Collections;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -81,7 +80,6 @@ class FloodTest {
 
   /** The stranger has the other ports of Ann's address, and Ann dials for ten seconds. */
   @Test
-  @OpenBug(id = "B117", failsWith = "sessions of a dialler behind the same NAT")
   void aStrangerDoesNotUseUpTheShareOfItsNeighbours() {
     byte[] initiation = eve.dial(0, bob);
     for (int ms = 0; ms < 12_000 && ann.established.isEmpty(); ms++) {
