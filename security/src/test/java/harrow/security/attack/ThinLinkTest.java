@@ -27,6 +27,7 @@ import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
+import harrow.testing.OpenBug;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -145,6 +146,19 @@ class ThinLinkTest {
     link.runFor(60 * SECOND);
     assertAllStable(1);
     assertThat(members).flatMap(member -> member.all(Event.Rekeying.class)).isEmpty();
+  }
+
+  /** A member of the other group can have such a frame passed on, by padding an answer. */
+  @Test
+  @OpenBug(id = "B52", failsWith = "outcomes behind another group's frame")
+  void aLongFrameOfAnotherGroupHoldsNoMessageUp() {
+    Entry entry = new Entry(0, 1, new byte[16_000]);
+    new Implant(ana).say(bo, new Tail(OTHER, 0, 0, 1, Collections.nCopies(10, entry)));
+
+    ana.send(GROUP, "x");
+    link.runFor(10 * SECOND);
+
+    assertThat(ana.results()).as("outcomes behind another group's frame").isNotEmpty();
   }
 
   private void assertGroupGoesOn(Runnable strike) {
