@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,12 +19,19 @@ class BridgedCutTest {
    */
   private static final int SEEDS = 30;
 
+  /** In these the cut also comes at any point between heartbeats. About one in twenty is late. */
+  private static final int MORE_SEEDS = 120;
+
   @Test
+  @OpenBug(id = "B93", failsWith = "seeds that took over 5 s")
   void theGroupIsOneInHalfTheDeadline() {
     List<Integer> late = new ArrayList<>();
-    for (int seed = 1; seed <= SEEDS; seed++) {
+    for (int seed = 1; seed <= SEEDS + MORE_SEEDS; seed++) {
       Mesh mesh = new Mesh(seed, 140 * MS);
       List<Host> hosts = new ArrayList<>(mesh.sites(4, 4, 20 * SECOND));
+      if (seed > SEEDS) {
+        mesh.runFor(new Random(seed * 7919L).nextInt(3000) * MS);
+      }
       Collections.shuffle(hosts, new Random(seed));
 
       for (Host one : hosts.subList(1, 8)) {
@@ -34,6 +42,9 @@ class BridgedCutTest {
         late.add(seed);
       }
 
+      if (seed > SEEDS) {
+        continue;
+      }
       // A group that never noticed the cut has one view too, but it carries nothing.
       mesh.runFor(55 * SECOND);
       mesh.awaitView(0, hosts);

@@ -123,9 +123,10 @@ class NobodyLeftOutTest {
   @Test
   @OpenBug(id = "B62", failsWith = "but these elements did not|but this element did not")
   void theRootIsLeftWithOneMemberOnLongWays() {
-    for (int member = 1; member < 4 * EACH; member++) {
-      int kept = member;
-      assertNoShortView(member, 300 * MS, (one, other) -> one == 0 && other != 0 && other != kept);
+    // About one seed in twenty-five shows it, and which ones shifts with any change of timing.
+    for (int seed = 1; seed <= 200; seed++) {
+      int kept = 1 + (seed - 1) % (4 * EACH - 1);
+      assertNoShortView(seed, 300 * MS, (one, other) -> one == 0 && other != 0 && other != kept);
     }
   }
 
