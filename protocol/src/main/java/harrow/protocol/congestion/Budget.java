@@ -4,6 +4,8 @@ import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.station.Agenda.TICK_US;
 
+import harrow.protocol.station.Promised;
+
 /**
  * What a node may send through its uplink now. Every packet to a far peer is paid from it.
  *
@@ -25,6 +27,9 @@ public final class Budget {
 
   /** An uplink that has shown no limit is trusted with this much at once. */
   private static final int FIRST_BURST_BYTES = 8 << 10;
+
+  /** Of messages, with so long at its known rate. If it carries no more, that queues for a fade. */
+  private static final long TRUSTED_US = Promised.FADE_US / 2;
 
   /** Messages are queued on links for this long at most. The rest wait where they can be shed. */
   private static final long QUEUE_US = UplinkController.REPORT_US;
@@ -52,6 +57,23 @@ public final class Budget {
     return tokens > 0 || !controller.isLimited();
   }
 
+  /**
+   * Whether more waits than an uplink that has shown no limit is trusted with. All at once it could
+   * fill a deep queue, whose sudden delay would pass for a cut.
+   */
+  public boolean hasBurst() {
+    return excessBytes() + queuedBytes > 0;
+  }
+
+  /** Whether more of that may go. It goes at the known rate, which is slow start. */
+  public boolean allowsBurst() {
+    return controller.isLimited() ? tokens > 0 : excessBytes() < 0;
+  }
+
+  private double excessBytes() {
+    return virtualBytes - knownRate() * TRUSTED_US / SECOND;
+  }
+
   /** Pays for a packet, whether or not it was allowed. */
   public void spend(int bytes) {
     tokens -= controller.isLimited() ? bytes : 0;
@@ -61,6 +83,9 @@ public final class Budget {
   /** Something has had to wait. Returns until when. */
   public long onRefused(long nowUs) {
     controller.onSaturated(nowUs);
+    if (!controller.isLimited()) {
+      return nowUs + 1 + (long) (excessBytes() * SECOND / knownRate());
+    }
     return nowUs + 1 + (long) (-tokens * SECOND / controller.rate());
   }
 

@@ -100,6 +100,9 @@ public final class Link {
     stream.add(frame, urgency);
     if (drawsOnBudget()) {
       links.uplink.budget.addQueued(frame.length);
+      if (urgency == Urgency.URGENT) {
+        links.uplink.onUrgent(agenda.nowUs());
+      }
     }
     if (urgency == Urgency.URGENT || urgency == Urgency.EXPRESS) {
       agenda.urgent();

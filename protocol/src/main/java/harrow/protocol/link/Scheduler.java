@@ -40,7 +40,7 @@ final class Scheduler {
         silent += link.isOverdue() ? 1 : 0;
       }
       while (link.need() != Sender.Need.NOTHING) {
-        if (link.isFar() && budget.controller.isLimited()) {
+        if (link.isFar() && (budget.controller.isLimited() || startsSlowly(link))) {
           (link.isBystander() ? bystanders : waiting).add(link);
           break;
         }
@@ -48,7 +48,7 @@ final class Scheduler {
       }
     }
     uplink.count(busy, silent);
-    while (!waiting.isEmpty() && budget.allows()) {
+    while (!waiting.isEmpty() && budget.allowsBurst()) {
       serveOneOf(waiting);
     }
     while (!bystanders.isEmpty() && agenda.due(uplink.bystanders.openAtUs())) {
@@ -67,6 +67,14 @@ final class Scheduler {
       agenda.wakeAt(budget.onRefused(agenda.nowUs()));
     }
     waiting.clear();
+  }
+
+  /** L11. Not just after a roll call: a new parent must catch its children up by the deadline. */
+  private boolean startsSlowly(Link link) {
+    return budget.hasBurst()
+        && link.drawsOnBudget()
+        && link.need() == Sender.Need.MESSAGES
+        && uplink.isCalm(agenda.nowUs());
   }
 
   private void serveOneOf(List<Link> links) {

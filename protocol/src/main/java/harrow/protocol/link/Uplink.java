@@ -47,6 +47,7 @@ final class Uplink {
   private int busyLinks;
   private int silentLinks;
   private long lostUs;
+  private long urgentUs = Agenda.LONG_AGO;
   private long heardUs = Agenda.LONG_AGO;
   private long roundTripUs = Promised.LONGEST_RTT_US / 2;
 
@@ -92,6 +93,16 @@ final class Uplink {
   boolean mayCanvass(long nowUs, int nodes) {
     boolean idle = nowUs - heardUs > Promised.SPLIT_US / 2;
     return budget.hasSpare() && (idle ? idleCanvass : busyCanvass).take(nowUs, nodes);
+  }
+
+  /** A frame of a view change has been queued for a far peer. */
+  void onUrgent(long nowUs) {
+    urgentUs = nowUs;
+  }
+
+  /** Whether no view change can still have a deadline to meet. */
+  boolean isCalm(long nowUs) {
+    return nowUs - urgentUs > Promised.SPLIT_US;
   }
 
   void onLoss(long nowUs) {

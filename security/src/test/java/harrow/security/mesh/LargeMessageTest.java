@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
-import harrow.testing.OpenBug;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +25,6 @@ class LargeMessageTest {
   private record Queued(long dueUs, Mesh.Datagram datagram) {}
 
   @Test
-  @OpenBug(id = "B94", failsWith = "seeds whose view ended")
   void aLargeMessageFromEachSiteEndsNoView() {
     assertThat(IntStream.rangeClosed(1, 3).filter(seed -> endsTheView(seed, 64 << 10)))
         .as("seeds whose view ended")
