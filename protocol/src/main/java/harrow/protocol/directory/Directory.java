@@ -118,10 +118,11 @@ public final class Directory {
     Link parent = backbone.parent();
     // A first claim stops at the first rival, which spreads the load of a cold start.
     if (parent != null && parent != from && (claim.insist() || rivals.isEmpty())) {
-      if (from == null) {
+      // Claims fall due together and in one order, so a full link would drop the same ones each time.
+      if (from == null && !parent.isFlooded()) {
         claim.sendTo(parent);
       } else {
-        Claim onward = claim.passedBy(from);
+        Claim onward = from == null ? claim : claim.passedBy(from);
         onward.passOnTo(parent, onward.way(), claim.group(), name);
       }
     } else if (!rivals.isEmpty()) {

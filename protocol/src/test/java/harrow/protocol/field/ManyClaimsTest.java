@@ -36,6 +36,26 @@ class ManyClaimsTest {
     field.awaitView(HEAL_US, pair);
   }
 
+  /** B159: no hub near them queues their claims. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5})
+  void soDoesItWhereTheHubIsFar(int seed) {
+    Field other = new Field(seed);
+    Machine hub = other.add("hub", "site-0").start();
+    List<Machine> two = List.of(other.add("ana", "site-1"), other.add("ben", "site-2"));
+    two.forEach(member -> member.start(hub));
+    other.run(8 * SECOND);
+
+    for (Machine member : two) {
+      for (int i = 0; i < 200; i++) {
+        member.join(member + "-team-" + i);
+      }
+      member.join(GROUP);
+    }
+
+    other.awaitView(HEAL_US, two);
+  }
+
   @Test
   void anOutsidersClaimsDoNotCrowdOutAMembers() {
     flood(field.add("mal", "site-0", "medics").start(north), north);
