@@ -16,6 +16,7 @@ import harrow.protocol.station.Contact;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -118,7 +119,8 @@ public final class Directory {
     Link parent = backbone.parent();
     // A first claim stops at the first rival, which spreads the load of a cold start.
     if (parent != null && parent != from && (claim.insist() || rivals.isEmpty())) {
-      // Claims fall due together and in one order, so a full link would drop the same ones each time.
+      // Claims fall due together and in one order, so a full link would drop the same ones each
+      // time.
       if (from == null && !parent.isFlooded()) {
         claim.sendTo(parent);
       } else {
@@ -127,6 +129,13 @@ public final class Directory {
       }
     } else if (!rivals.isEmpty()) {
       onReferral(null, new Referral(claim.group(), name, rivals));
+      if (claim.insist()) {
+        // The claimant may be unable to reach the best, whose members may reach it (T11).
+        Contact best =
+            Collections.min(
+                rivals, Comparator.comparingLong(rival -> Rank.of(claim.group(), rival)));
+        onReferral(null, new Referral(claim.group(), best.name(), List.of(claim.claimant())));
+      }
     }
   }
 

@@ -17,6 +17,7 @@ import harrow.protocol.overlay.Greeter;
 import harrow.protocol.overlay.Muster;
 import harrow.protocol.overlay.Offers;
 import harrow.protocol.overlay.ParentSelector;
+import harrow.protocol.overlay.Rivals;
 import harrow.protocol.overlay.Scout;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Incarnation;
@@ -47,6 +48,7 @@ final class Seat implements Rekey.Host {
   private final Muster muster;
   private final Scout scout;
   private final Greeter greeter;
+  private final Rivals rivals;
   private final Rekey rekey;
   private final Traffic traffic;
   private final ProofRelay proofs;
@@ -93,6 +95,7 @@ final class Seat implements Rekey.Host {
     muster = new Muster(station.agenda, links, tree, offers, selector);
     scout = new Scout(station, links, tree, offers);
     greeter = new Greeter(station.agenda, links, tree, offers, scout);
+    rivals = new Rivals(station, links, tree, offers, scout);
     rekey = new Rekey(station, group, tree, views, probation, this);
     farewells = new Farewells(views);
     traffic = new Traffic(station, tree, views, rekey, farewells);
@@ -145,10 +148,14 @@ final class Seat implements Rekey.Host {
       case TreeFrame.Hello hello -> {
         offers.onHello(from, hello);
         muster.onHello(from, hello);
+        rivals.onHeard(from);
         if (views.open() instanceof View open) {
           twins.onHello(from, hello, open);
         }
       }
+      case TreeFrame.Sighted sighted
+          when tree.isParent(from) && views.current() instanceof View view ->
+          rivals.onSighted(sighted.contact(), view.roster());
       case TreeFrame.Sighted sighted -> {
         offers.onSighted(sighted);
         muster.onSighted(sighted);
@@ -161,6 +168,7 @@ final class Seat implements Rekey.Host {
         part(from);
         scout.onAbsent(from);
         greeter.onAbsent(from);
+        rivals.onHeard(from);
       }
       // It would take our path for a loop and let go, having ended the view in passing (T4).
       case TreeFrame.Attach _
@@ -335,6 +343,7 @@ final class Seat implements Rekey.Host {
       offers.greet(link);
     }
     scout.onAnswer(link);
+    rivals.onAnswer(link);
   }
 
   void onRival(String name) {
@@ -343,6 +352,7 @@ final class Seat implements Rekey.Host {
 
   void greet(Link link) {
     offers.greet(link);
+    rivals.onReferral(link.contact());
   }
 
   /** R2: a revoked member has departed from the moment that we learn of it. */
@@ -461,6 +471,7 @@ final class Seat implements Rekey.Host {
     scout.poll();
     if (views.open() instanceof View open) {
       greeter.poll(open.roster());
+      rivals.poll(open.roster());
     }
     if (tree.isRoot() && !rekey.isUnderWay()) {
       Report summary = reporter.summary();

@@ -123,6 +123,10 @@ final class Machine implements Effects {
     return this;
   }
 
+  void leave(String group) {
+    engine().leave(clockUs(), group, "asked");
+  }
+
   void send() {
     sendsNotStable++;
     Payload payload = new Payload(new byte[200], false);
