@@ -15,8 +15,11 @@ And one that attached below a member that had answered was simply left out: now 
 Sixteen members, thirty seeds each, runs with a short view before and after: a head cut off, 30 and 0; the root left with one member at 20 ms, 24 and 0; two ways in five cut at 280 ms, 16 and 0; halves that meet in one member at 600 ms, 28 and 9.
 *Cost:* a few probes from a deputy at each suspicion, a check up the tree for each invitation, and several far links into one site until its head is back.
 
+Three more showed in random networks at 600 ms. A member that had just taken over presumed everybody lost, and so did not look for one that moved away from under its call. A member crossed to a better tree alone while its root was moving there, and the call passed it by.
+And a root in the old one's stead finished its roll call although the old one had greeted it. Three networks with eight such views now have none.
+
 **Still open:** where the only way round is found after the other side has answered, as in those nine; and a merge that draws off part of a view.
 
-**Test.** `NobodyLeftOutTest`, whose last case is expected to fail.
+**Test.** `NobodyLeftOutTest`, of which the case of long ways is expected to fail, and `DropoutTest`.
 
 **Found by** review.

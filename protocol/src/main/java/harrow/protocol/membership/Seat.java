@@ -68,6 +68,9 @@ final class Seat implements Rekey.Host {
    */
   private BitSet called = new BitSet();
 
+  /** Of the alarms, those that were raised or presumed before then say nothing of them. */
+  private BitSet namedAtCall = new BitSet();
+
   private @Nullable Member me;
   private boolean leaving;
 
@@ -479,6 +482,7 @@ final class Seat implements Rekey.Host {
       if (cause != null) {
         station.counters.add(Counter.VIEWS_STALLED, cause == Cause.STALL ? 1 : 0);
         called = (BitSet) summary.covered().clone();
+        namedAtCall = (BitSet) alarms.named().clone();
         rekey.call(cause, summary.height());
         rekey.advance();
       }
@@ -528,7 +532,9 @@ final class Seat implements Rekey.Host {
   private void missDropouts(BitSet accounted) {
     BitSet dropouts = (BitSet) called.clone();
     dropouts.andNot(accounted);
-    dropouts.andNot(alarms.named());
+    BitSet namedSince = (BitSet) alarms.named().clone();
+    namedSince.andNot(namedAtCall);
+    dropouts.andNot(namedSince);
     if (!dropouts.isEmpty()) {
       called.andNot(dropouts);
       muster.miss(dropouts);

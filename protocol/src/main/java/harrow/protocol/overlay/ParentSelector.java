@@ -130,7 +130,8 @@ public final class ParentSelector {
 
   /** The rest of our view can be reached after all, so a roll call without it is better lost. */
   private boolean isFromTheRest(Offer offer) {
-    return offer.isFirmInvitation()
+    boolean fromRootToRoot = tree.isRoot() && offer.place().sure() && offer.rank() == offer.root();
+    return (offer.isFirmInvitation() || fromRootToRoot)
         && shape != null
         && shape.placeOf(offer.link().name()) >= 0
         && offers.isTwoWay(offer);
@@ -229,7 +230,10 @@ public final class ParentSelector {
       return false;
     }
     long rootsTurnUs = Promised.FADE_US + 2 * tree.roundTripUs();
-    if (parent != null && !offer.invites() && !agenda.due(offer.atUs() + rootsTurnUs)) {
+    // Under an unsure parent the root may be moving already, and be called without us.
+    if (parent != null
+        && !offer.invites()
+        && (!parent.place.sure() || !agenda.due(offer.atUs() + rootsTurnUs))) {
       offers.passUp(offer, parent.link);
     } else if (offers.isTwoWay(offer)) {
       tree.attach(offer);

@@ -33,4 +33,23 @@ class DropoutTest {
     mesh.awaitView(5 * SECOND, hosts);
     assertThat(root.all(Event.View.class)).hasSize(1);
   }
+
+  /** B62: one that has lost its parent presumes everybody lost, but for those that it has seen. */
+  @Test
+  void soDoesOneThatHasJustTakenOver() {
+    Mesh mesh = new Mesh(1, ONE_WAY_US);
+    List<Host> hosts = new ArrayList<>(mesh.sites(4, 1, 20 * SECOND));
+    Host leaver = hosts.removeLast();
+    leaver.leave(GROUP);
+    mesh.runFor(20 * SECOND);
+    hosts.removeFirst().freeze(true);
+    Host root = hosts.getFirst();
+    root.forgetEvents();
+
+    mesh.await(5 * SECOND, "a call", () -> root.view(GROUP) == null);
+    new Implant(hosts.getLast()).hear(leaver, new Hello(GROUP, new Place(List.of(0L), true), true));
+
+    mesh.awaitView(5 * SECOND, hosts);
+    assertThat(root.all(Event.View.class)).hasSize(1);
+  }
 }

@@ -7,11 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Event;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.TreeFrame.Attach;
+import harrow.protocol.frame.TreeFrame.Check;
 import harrow.protocol.frame.TreeFrame.Detach;
 import harrow.protocol.frame.TreeFrame.Hello;
+import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
+import harrow.protocol.frame.TreeFrame.Sighted;
 import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,6 +132,46 @@ class NobodyLeftOutTest {
       int kept = 1 + (seed - 1) % (4 * EACH - 1);
       assertNoShortView(seed, 300 * MS, (one, other) -> one == 0 && other != 0 && other != kept);
     }
+  }
+
+  /** Its root is on the move, and would be listed in a merged view without it. */
+  @Test
+  void aMemberDoesNotCrossAloneWhileItsWayIsUnsure() {
+    Mesh mesh = new Mesh(1, 10 * MS);
+    List<Host> hosts = mesh.sites(1, 3, 10 * SECOND);
+    List<Frame> heard = new ArrayList<>();
+    new Implant(hosts.get(1)).record(heard, _ -> true);
+    new Implant(hosts.getFirst()).record(new ArrayList<>(), frame -> !(frame instanceof Sighted));
+    Implant member = new Implant(hosts.getLast());
+    member.rewrite(
+        Lead.class, lead -> Fields.with(lead, "place", new Place(lead.place().path(), false)));
+    member.say(hosts.getFirst(), new Check(GROUP));
+    mesh.runFor(100 * MS);
+
+    member.hear(hosts.get(1), new Hello(GROUP, new Place(List.of(0L), true), false));
+    mesh.runFor(3 * SECOND);
+
+    assertThat(heard).doesNotContain(new Attach(GROUP));
+  }
+
+  /** The cut heals while a root in its stead is waiting for an answer. */
+  @Test
+  void aRollCallIsGivenUpWhenTheOldRootGreets() {
+    Mesh mesh = new Mesh(1, 10 * MS);
+    List<Host> hosts = mesh.sites(3, 1, 10 * SECOND);
+    Host next = hosts.get(1);
+    Implant hand = new Implant(next);
+    hand.record(new ArrayList<>(), frame -> !(frame instanceof Answer));
+    next.forgetEvents();
+    mesh.split(hosts.subList(0, 1));
+    mesh.runFor(4 * SECOND);
+    hand.tamper((_, frame) -> List.of(frame));
+
+    mesh.heal();
+    mesh.sever(hosts.getFirst(), hosts.getLast());
+
+    mesh.awaitView(10 * SECOND, hosts);
+    assertThat(next.all(Event.View.class)).hasSize(1);
   }
 
   private static void assertNoShortView(int seed, long delayUs, BiPredicate<Integer, Integer> cut) {
