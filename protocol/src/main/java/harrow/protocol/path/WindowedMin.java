@@ -1,5 +1,6 @@
 package harrow.protocol.path;
 
+import static harrow.protocol.path.PathEstimator.JITTER_US;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
 
@@ -18,7 +19,14 @@ final class WindowedMin {
   private long openedUs = LONG_AGO;
   private int samples = BUCKET_SAMPLES;
 
+  /** The least before a steep fall that nothing has borne out yet, and the samples since. */
+  private long formerUs = NEVER;
+
+  private long fellUs;
+  private int samplesAsBefore;
+
   void add(long nowUs, long delayUs) {
+    reviewFall(nowUs, delayUs);
     if (nowUs - openedUs > BUCKET_US && samples >= BUCKET_SAMPLES) {
       olderUs = newerUs;
       newerUs = NEVER;
@@ -29,10 +37,29 @@ final class WindowedMin {
     newerUs = Math.min(newerUs, delayUs);
   }
 
+  /**
+   * The packets that are under way as a route changes can be the only ones to see the short one,
+   * and in one direction. All that follow would then seem to have queued.
+   */
+  private void reviewFall(long nowUs, long delayUs) {
+    if (formerUs == NEVER) {
+      formerUs = delayUs < us() - 2 * JITTER_US ? us() : NEVER;
+      fellUs = nowUs;
+      samplesAsBefore = 0;
+    } else if (nowUs - fellUs > Promised.LONGEST_RTT_US) {
+      if (Math.abs(delayUs - formerUs) > 2 * JITTER_US) {
+        formerUs = NEVER;
+      } else if (++samplesAsBefore == BUCKET_SAMPLES) {
+        raise(formerUs - us());
+      }
+    }
+  }
+
   /** The path is another one, on which the least so far is that much more. */
   void raise(long byUs) {
     newerUs = us() + byUs;
     olderUs = NEVER;
+    formerUs = NEVER;
   }
 
   long us() {
