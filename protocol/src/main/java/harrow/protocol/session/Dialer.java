@@ -53,6 +53,7 @@ final class Dialer {
     boolean hasCookie;
     boolean cookieSent;
     boolean followed;
+    boolean hinted;
 
     /** The address that the host asked for, which is another if this dial follows an answer. */
     Address asked;
@@ -91,6 +92,11 @@ final class Dialer {
   }
 
   void dial(long nowUs, Address to, @Nullable Address known) {
+    dial(nowUs, to, known, false);
+  }
+
+  /** An address that only a forgeable answer has named gets a bare header first (S9). */
+  private void dial(long nowUs, Address to, @Nullable Address known, boolean hinted) {
     Dial dial = dials.get(to);
     if (dial == null) {
       if (dials.size() == MAX_DIALS) {
@@ -113,6 +119,7 @@ final class Dialer {
     dial.cookieSent = false;
     dial.followed = false;
     dial.known = known;
+    dial.hinted = hinted;
     send(nowUs, to, dial);
   }
 
@@ -160,7 +167,7 @@ final class Dialer {
       return;
     }
     answered.followed = true;
-    dial(nowUs, from, null);
+    dial(nowUs, from, null, true);
     if (dials.get(from) instanceof Dial following) {
       following.asked = answered.to;
     }
@@ -249,7 +256,7 @@ final class Dialer {
   private void send(long nowUs, Address to, Dial dial) {
     Packets.writeInt(dial.packet, Packets.INITIATION_STAMP, dial.stamp(nowUs));
     List<byte[]> datagrams = Pieces.Kind.INITIATION.cut(dial.packet);
-    if (datagrams.size() > 1 && !dial.hasCookie) {
+    if ((datagrams.size() > 1 || dial.hinted) && !dial.hasCookie) {
       // No piece would be kept without a cookie, and a bare header is enough to ask for one.
       datagrams = List.of(Pieces.Kind.INITIATION.header(dial.packet));
     }

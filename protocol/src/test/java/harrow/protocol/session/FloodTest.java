@@ -101,6 +101,18 @@ class FloodTest {
     assertThat(ann.established).as("sessions of a dialler behind the same NAT").isNotEmpty();
   }
 
+  /** S16: whoever saw the initiation can echo it, from any address. */
+  @Test
+  void aForgedAnswerFromElsewhereDrawsOnlyABareHeader() {
+    byte[] initiation = ann.dial(0, bob);
+    byte[] forged = new byte[Packets.ANSWER_BODY + Packets.COOKIE_BYTES];
+    forged[0] = Packets.COOKIE;
+    System.arraycopy(
+        initiation, Packets.INITIATION_NOISE, forged, Packets.ANSWER_ECHO, Packets.ECHO_BYTES);
+
+    assertThat(ann.hear(0, eve, forged).take()).hasSize(Pieces.Kind.INITIATION.headerBytes);
+  }
+
   @Test
   void aResponseLongerThanItsInitiationWaitsForACookieFromThatAddressAndTime() {
     Device big =

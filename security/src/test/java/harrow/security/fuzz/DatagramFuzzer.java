@@ -14,6 +14,7 @@ import java.util.List;
  */
 public final class DatagramFuzzer {
   private static final int INPUTS_FOR_EACH_NODE = 20_000;
+  private static final int BARE_HEADER_BYTES = 29;
   private static DatagramFuzzer current = new DatagramFuzzer();
 
   private final Mesh mesh = new Mesh(1);
@@ -43,7 +44,10 @@ public final class DatagramFuzzer {
       answerBytes = 0;
       victim.engine().receive(mesh.nowUs() + inputs * 10 * MS, sender, input, input.length);
       // A cookie that echoes the dial is answered, once, by repeating the dial (S11).
-      if (answerBytes > input.length && !sender.equals(silent.address())) {
+      // A cookie or a refusal that echoes it from elsewhere is shorter than the bare header (S16).
+      boolean terse = input.length > 0 && (input[0] == 3 || input[0] == 4);
+      if (answerBytes > Math.max(input.length, terse ? BARE_HEADER_BYTES : 0)
+          && !sender.equals(silent.address())) {
         throw new AssertionError(answerBytes + " bytes in answer to " + input.length);
       }
     }
