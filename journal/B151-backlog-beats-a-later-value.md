@@ -7,9 +7,11 @@ A will behind a backlog could do the same with no fault at all.
 
 **Fix.** [B127](B127-round-cut-short.md)'s mends the first case. For the second, any bridge now gives way as a stopping one does, if its value has
 waited over a second. Subscribers hear the late value and then the right one. It costs one message for each time. If that bridge or the view
-ends within that round trip, the late value stays.
+ends within that round trip, the late value stays. At first an undoing was dropped if another value had come between, so a second backlog
+still won, and of two displaced values the earlier could stay. Now a later undoing replaces an earlier one, and the bridge of a value that came
+between gives way in its turn.
 
-**Test.** `ReconciliationTest.valuesThatWaitedDoNotBeatOneThatWasPublishedLaterInTheSameView`.
+**Test.** `ReconciliationTest.valuesThatWaitedDoNotBeatOneThatWasPublishedLaterInTheSameView`, and the two tests after it.
 In the first case both now retain `shut`.
 
 **Found by.** A tester.

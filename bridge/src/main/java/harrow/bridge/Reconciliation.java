@@ -38,6 +38,9 @@ final class Reconciliation {
   /** Matches no digest or value, since their ages count from a moment that this bridge missed. */
   private static final long MISSED = -1;
 
+  /** In place of a round, marks a value that was restored, and up to which stamp. */
+  private static final String RESTORED = "restored ";
+
   /** A speaker sends a value each round trip. Each bridge adds up to as much, so one goes first. */
   private static final long PATIENCE_MS = 10_000;
 
@@ -270,17 +273,38 @@ final class Reconciliation {
 
   void onUndo(Envelope.Undo undo) {
     String topic = undo.by().publication().topic();
-    Optional<Value> held = retained.on(topic).filter(v -> undo.upTo().covers(v.lineage().stamp()));
-    if (undo.by().round() != round || held.isEmpty()) {
+    if (undo.by().round() != round || !(retained.on(topic).orElse(null) instanceof Value held)) {
       return;
     }
-    unheard.remove(topic);
-    rivals.remove(topic);
-    Value by = valueOf(undo.by());
+    Value told = valueOf(undo.by());
     // More of that bridge's values may still be on their way.
-    Lineage lineage =
-        by.lineage().replacing(new Lineage(undo.upTo(), held.get().lineage().replaced()));
-    retained.keep(new Value(by.publication(), lineage, by.sinceMs(), by.round()));
+    Lineage lineage = told.lineage().replacing(new Lineage(undo.upTo(), List.of()));
+    Value by = new Value(told.publication(), lineage, told.sinceMs(), RESTORED + undo.upTo());
+    if (held.isCopyOf(by)) {
+      retained.keep(held.replacing(by));
+    } else if (givesWay(held, undo)) {
+      unheard.remove(topic);
+      rivals.remove(topic);
+      retained.keep(by);
+    } else {
+      // Another value has come between. It may have waited too, which only its own bridge knows.
+      Stamp before = new Stamp(clocks.self(), (by.sinceMs() - Clocks.PRECISION_MS) * 1000);
+      if (before.covers(held.lineage().stamp())) {
+        undo(before, by);
+      }
+    }
+  }
+
+  /**
+   * Whether one bridge's clock, and so every bridge, shows that it is older than what is restored.
+   */
+  private static boolean givesWay(Value held, Envelope.Undo undo) {
+    Stamp stamp = held.lineage().stamp();
+    return undo.upTo().covers(stamp)
+        || undo.by().lineage().stamp().covers(stamp)
+        || (held.round().startsWith(RESTORED)
+            && !stamp.covers(undo.by().lineage().stamp())
+            && undo.upTo().covers(Stamp.parse(held.round().substring(RESTORED.length()))));
   }
 
   private Envelope.Again againOf(Value value) {

@@ -409,6 +409,47 @@ class ReconciliationTest {
     assertThat(all).allMatch(peer -> peer.serves("shut"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ofTwoValuesThatABacklogDisplacedTheLaterIsRestored(boolean sameBridge) {
+    heal();
+    List<Payload> backlog = List.of(ben.publishes("old1"), ben.publishes("old2"));
+    nowMs += 5000;
+    deliver(ana.publishes("open"), ana, ben, cho);
+    nowMs -= 800;
+    Payload shut = (sameBridge ? ana : cho).publishes("shut");
+    for (Payload payload : List.of(backlog.get(0), shut, backlog.get(1))) {
+      deliver(payload, ana, ben, cho);
+    }
+    deliverAll(ana, ben, cho);
+    assertThat(all).allMatch(peer -> peer.serves("shut"));
+  }
+
+  @Test
+  void howeverTheBacklogsOfThreeBridgesInterleaveTheLastValueWins() {
+    Random random = new Random(1);
+    heal();
+    for (int last = 1009; last < 9000; last += 10) {
+      List<Queue<Payload>> backlogs =
+          List.of(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>());
+      for (int value = last - 9; value <= last; value++) {
+        int at = random.nextInt(3);
+        backlogs.get(at).add(all.get(at).publishes("" + value));
+        nowMs += 1000;
+      }
+      while (!sent.isEmpty() || !backlogs.stream().allMatch(Queue::isEmpty)) {
+        int at = random.nextInt(4);
+        if (at == 3 && !sent.isEmpty()) {
+          deliverNext(ana, ben, cho);
+        } else if (at < 3 && !backlogs.get(at).isEmpty()) {
+          deliver(backlogs.get(at).remove(), ana, ben, cho);
+        }
+      }
+      String expected = "" + last;
+      assertThat(all).as(expected).allMatch(peer -> peer.serves(expected));
+    }
+  }
+
   /** Rounds are cut short, and bridges come late into views. */
   @Test
   void afterAnyHistoryOfSplitsTheLastValueWinsEverywhere() {
