@@ -4,7 +4,7 @@
 
 **Cause.** B112's fix queued only the claims that a node passes on. Its own were dropped while the link to a far backbone parent was flooded (V15), and they fall due in one poll and in one order.
 
-**Fix.** Those that find the link flooded wait in the same queue. *Cost:* none.
+**Fix.** Those that find the link flooded wait in the same queue. On real processes the last group had one view after 1.4 s. *Cost:* none.
 
 **Test.** `ManyClaimsTest`.
 
