@@ -6,7 +6,10 @@ import static harrow.security.mesh.Mesh.GROUP;
 import harrow.protocol.api.Address;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Mesh;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Datagrams before decryption, to a node that has one session and one unanswered dial. None may
@@ -22,13 +25,24 @@ public final class DatagramFuzzer {
   private final Host peer = mesh.start(mesh.enrol("peer", GROUP), "");
   private final Host victim = mesh.start(mesh.enrol("victim", GROUP), "");
   private final List<Address> senders = List.of(silent.address(), peer.address(), Address.v4(9, 9));
+
+  /**
+   * The echo of the bare header that each address was last sent. Returning it proves the address.
+   */
+  private final Map<Address, Long> followed = new HashMap<>();
+
   private int inputs;
   private long answerBytes;
 
   private DatagramFuzzer() {
     silent.freeze(true);
     mesh.runFor(100 * MS);
-    mesh.eavesdrop(datagram -> answerBytes += datagram.bytes().length);
+    mesh.eavesdrop(datagram -> {
+      answerBytes += datagram.bytes().length;
+      if (datagram.bytes().length == BARE_HEADER_BYTES && datagram.bytes()[0] == 5) {
+        followed.put(datagram.to(), ByteBuffer.wrap(datagram.bytes()).getLong(21));
+      }
+    });
     mesh.split(List.of(victim));
   }
 
@@ -43,6 +57,11 @@ public final class DatagramFuzzer {
     for (Address sender : senders) {
       answerBytes = 0;
       victim.engine().receive(mesh.nowUs() + inputs * 10 * MS, sender, input, input.length);
+      if (input.length == 25
+          && input[0] == 3
+          && Long.valueOf(ByteBuffer.wrap(input).getLong(1)).equals(followed.get(sender))) {
+        continue;
+      }
       // A cookie that echoes the dial is answered, once, by repeating the dial (S11).
       // A cookie or a refusal that echoes it from elsewhere is shorter than the bare header (S16).
       boolean terse = input.length > 0 && (input[0] == 3 || input[0] == 4);
