@@ -8,7 +8,7 @@ long a slow reader looks like one that has stopped.
 
 **Fix.** A wait of 4 s was tried first, and a steady reader lost a third of its messages. The socket's own buffer is capped at about 400 kB
 on most machines. So 3 s after the signal the node writes each remaining backlog to a file in memory, and leaves that and the socket to a `cat`
-(`Heir`). The node ends, and the client reads at any pace, or days later. The cost: three small processes and the backlog's memory stay until it
+(`Heir`), in a session of its own: at first a terminal's hang-up killed it. The node ends, and the client reads at any pace, or days later. The cost: three small processes and the backlog's memory stay until it
 has, requests after those 3 s get no answer, and the service needs `KillMode=process`, which was not tried under systemd. A supervisor that kills
 whatever the node leaves behind cuts such a client off. As a container's first process, with no shell, or beyond 128 MiB, the node waits as before.
 

@@ -29,11 +29,12 @@ final class Heir {
 
   private static final String SHELL = "/bin/sh";
   private static final String PATH = "PATH=/usr/bin:/bin";
+  private static final int POSIX_SPAWN_SETSID = 0x80;
   private static final int F_SETFL = 4;
   private static final int O_NONBLOCK = 0x800;
 
-  /** More than any C library's posix_spawn_file_actions_t. */
-  private static final int ACTIONS_BYTES = 256;
+  /** More than any C library's posix_spawn_file_actions_t or posix_spawnattr_t. */
+  private static final int OPAQUE_BYTES = 512;
 
   private Heir() {}
 
@@ -64,10 +65,14 @@ final class Heir {
 
   private static boolean spawn(Arena arena, int backlog, int socket) {
     MemorySegment spawn = function("posix_spawn");
-    long actions = arena.allocate(ACTIONS_BYTES, Long.BYTES).address();
+    long actions = arena.allocate(OPAQUE_BYTES, Long.BYTES).address();
     call("posix_spawn_file_actions_init", actions, 0, 0);
     int failed = call("posix_spawn_file_actions_adddup2", actions, backlog, 0);
     failed |= call("posix_spawn_file_actions_adddup2", actions, socket, 1);
+    // In the node's session, the end of a terminal's command would hang up on it.
+    long attributes = arena.allocate(OPAQUE_BYTES, Long.BYTES).address();
+    failed |= call("posix_spawnattr_init", attributes, 0, 0);
+    failed |= call("posix_spawnattr_setflags", attributes, POSIX_SPAWN_SETSID, 0);
     // It must keep no port, no other client's socket, and not the log's pipe.
     for (String name :
         Objects.requireNonNullElse(new File("/proc/self/fd").list(), new String[0])) {
@@ -83,7 +88,7 @@ final class Heir {
               arena.allocate(JAVA_INT).address(),
               arena.allocateFrom(SHELL).address(),
               actions,
-              0,
+              attributes,
               strings(arena, "sh", "-c", SCRIPT, "harrow-backlog"),
               strings(arena, PATH));
     }

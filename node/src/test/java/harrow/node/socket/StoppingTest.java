@@ -12,11 +12,13 @@ import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
 import java.io.IOException;
+import java.net.SocketException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -157,9 +159,32 @@ class StoppingTest {
     assertAllCanBeRead();
   }
 
+  /** When a terminal's own command ends, the rest of its process group gets SIGHUP. */
+  @Test
+  void theHeirIsInASessionOfItsOwn() throws IOException {
+    stop();
+    while (!clients.hasStopped()) {
+      cycle();
+    }
+    List<String> sessions = new ArrayList<>();
+    for (String pid : ProcessHandle.current().children().map(child -> "" + child.pid()).toList()) {
+      try {
+        String[] stat = Files.readString(Path.of("/proc", pid, "stat")).split(" ", -1);
+        sessions.add(stat[1] + " leads: " + stat[5].equals(pid));
+      } catch (IOException _) {
+        // Another test's child has just ended.
+      }
+    }
+    assertThat(sessions).anyMatch(each -> each.endsWith("leads: true"));
+  }
+
   private void assertAllCanBeRead() throws IOException {
     client.configureBlocking(true);
-    while (read(1 << 16)) {}
+    try {
+      while (read(1 << 16)) {}
+    } catch (SocketException _) {
+      // A socket that is closed with requests unread ends in a reset, after all that it holds.
+    }
     List<String> lines = heard.toString().lines().toList();
     assertThat(lines)
         .filteredOn(line -> line.contains("\"message\""))
