@@ -12,6 +12,10 @@ back in the new view. The date by the round counts only if it is over a second
 earlier than the readings'. At first the earliest counted, and that brought B122 back: bridges see a round begin some way apart
 (`ReconciliationTest.norIfTheOtherBridgeSawTheViewAMomentLater`). The cost is in [B127](B127-round-cut-short.md)'s.
 
+The view that a bridge joins may be an old and quiet one, which at first dated its values too early by that view's age. It now counts as a round
+that was missed, and the first value or digest in it makes the bridge ask for another
+(`aBridgeThatStartsInAQuietViewDoesNotTakeThatForItsBeginning`). Until then its values have no date by the round.
+
 A bridge that reads both the view and the value late, and has never had a stamp of that publisher, still has only the time of reading. That
 counts only if no bridge that read it in time takes part in the comparison first.
 

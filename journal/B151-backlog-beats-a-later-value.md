@@ -9,9 +9,9 @@ A will behind a backlog could do the same with no fault at all.
 waited over a second. Subscribers hear the late value and then the right one. It costs one message for each time. If that bridge or the view
 ends within that round trip, the late value stays. At first an undoing was dropped if another value had come between, so a second backlog
 still won, and of two displaced values the earlier could stay. Now a later undoing replaces an earlier one, and the bridge of a value that came
-between gives way in its turn.
+between gives way in its turn. An undoing also counts in another round, and a bridge gives way to a late value once it has its age.
 
-**Test.** `ReconciliationTest.valuesThatWaitedDoNotBeatOneThatWasPublishedLaterInTheSameView`, and the two tests after it.
+**Test.** `ReconciliationTest.valuesThatWaitedDoNotBeatOneThatWasPublishedLaterInTheSameView`, and the five tests after it.
 In the first case both now retain `shut`.
 
 **Found by.** A tester.

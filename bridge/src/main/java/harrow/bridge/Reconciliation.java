@@ -94,10 +94,12 @@ final class Reconciliation {
   }
 
   /** Begins with a view, or where this bridge came into it. */
-  static Reconciliation in(Event.View view, Clocks clocks, Retained retained, Groups groups) {
+  static Reconciliation in(
+      Event.View view, boolean joining, Clocks clocks, Retained retained, Groups groups) {
     boolean whole = view.nextSeq() == 1;
+    // The view that a bridge joins may be an old one in which nothing has been said.
     Reconciliation first =
-        new Reconciliation(view, whole ? FIRST : MISSED, clocks, retained, groups);
+        new Reconciliation(view, whole && !joining ? FIRST : MISSED, clocks, retained, groups);
     if (!whole) {
       // What it missed may have replaced its values, and the others may lack some of them.
       first.ask();
@@ -112,6 +114,12 @@ final class Reconciliation {
     if (!asked) {
       asked = true;
       send(Envelope.wrap(view.group(), new Envelope.Ask(clocks.stamp())), () -> {});
+    }
+  }
+
+  void askIfMissed() {
+    if (round == MISSED) {
+      ask();
     }
   }
 
@@ -178,9 +186,7 @@ final class Reconciliation {
   void onDigest(Envelope.Digest heard) {
     // Its stamp shows how that bridge's clock stands, before it has published anything.
     clocks.read(heard.stamp());
-    if (round == MISSED) {
-      ask();
-    }
+    askIfMissed();
     if (heard.round() != round) {
       return;
     }
@@ -225,9 +231,7 @@ final class Reconciliation {
   }
 
   void onAgain(Envelope.Again again) {
-    if (round == MISSED) {
-      ask();
-    }
+    askIfMissed();
     if (again.round() != round) {
       return;
     }
@@ -261,7 +265,7 @@ final class Reconciliation {
 
   private void undo(Stamp upTo, Value by) {
     Payload payload = Envelope.wrap(new Envelope.Undo(upTo, againOf(by)));
-    if (round != MISSED && payload.bytes().length <= Payload.MAX_BYTES) {
+    if (payload.bytes().length <= Payload.MAX_BYTES) {
       undoing++;
       send(payload, () -> undoing--);
     }
@@ -273,10 +277,17 @@ final class Reconciliation {
 
   void onUndo(Envelope.Undo undo) {
     String topic = undo.by().publication().topic();
-    if (undo.by().round() != round || !(retained.on(topic).orElse(null) instanceof Value held)) {
+    if (!(retained.on(topic).orElse(null) instanceof Value held)) {
       return;
     }
-    Value told = valueOf(undo.by());
+    // Its age means nothing in another round, but the stamps say how much younger it is.
+    boolean dated = round != MISSED && undo.by().round() == round;
+    Stamp stamp = held.lineage().stamp();
+    long laterMs = undo.upTo().covers(stamp) ? (undo.upTo().count() - stamp.count()) / 1000 : 0;
+    Value told =
+        dated
+            ? valueOf(undo.by())
+            : valueOf(undo.by()).dated(Math.min(clocks.nowMs(), held.sinceMs() + laterMs));
     // More of that bridge's values may still be on their way.
     Lineage lineage = told.lineage().replacing(new Lineage(undo.upTo(), List.of()));
     Value by = new Value(told.publication(), lineage, told.sinceMs(), RESTORED + undo.upTo());
@@ -288,10 +299,14 @@ final class Reconciliation {
       retained.keep(by);
     } else {
       // Another value has come between. It may have waited too, which only its own bridge knows.
-      Stamp before = new Stamp(clocks.self(), (by.sinceMs() - Clocks.PRECISION_MS) * 1000);
-      if (before.covers(held.lineage().stamp())) {
-        undo(before, by);
-      }
+      undoIfOlder(held, by);
+    }
+  }
+
+  private void undoIfOlder(Value held, Value other) {
+    Stamp before = new Stamp(clocks.self(), (other.sinceMs() - Clocks.PRECISION_MS) * 1000);
+    if (before.covers(held.lineage().stamp())) {
+      undo(before, other);
     }
   }
 
@@ -318,9 +333,18 @@ final class Reconciliation {
   }
 
   private Value choose(String topic, Optional<Value> held, Value heard) {
+    // A copy from before an undoing still says that it replaced what was restored.
+    if (held.filter(value -> value.round().startsWith(RESTORED) && value.knows(heard))
+        .isPresent()) {
+      unheard.remove(topic);
+      return held.get().replacing(heard);
+    }
     if (held.isPresent() && held.get().round().equals(round())) {
       unheard.remove(topic);
       Value fresh = held.get();
+      if (!fresh.knows(heard)) {
+        undoIfOlder(fresh, heard);
+      }
       return heard.hasReplaced(fresh) ? heard.replacing(fresh) : fresh.replacing(heard);
     }
     Value own = unheard.get(topic);

@@ -109,9 +109,10 @@ final class Values {
   }
 
   void onView(Event.View view) {
+    boolean joining = round(view.group()).isEmpty();
     round(view.group()).ifPresent(Reconciliation::end);
     clocks.onView();
-    begin(view.group(), Reconciliation.in(view, clocks, retained, groups));
+    begin(view.group(), Reconciliation.in(view, joining, clocks, retained, groups));
   }
 
   void onLeft(String group) {
@@ -136,6 +137,7 @@ final class Values {
       case Envelope.Stamped stamped when !stamped.publication().retain() ->
           subscribers.accept(stamped.publication());
       case Envelope.Stamped(Publication publication, Stamp stamp, Optional<Occasion> occasion) -> {
+        current.ifPresent(Reconciliation::askIfMissed);
         OptionalLong dateMs = clocks.dateMs(stamp, occasion);
         long sinceMs = dateMs.orElse(clocks.nowMs());
         if (current.isEmpty() || occasion.stream().allMatch(o -> o.view().equals(message.view()))) {
@@ -165,8 +167,7 @@ final class Values {
       return;
     }
     Optional<Value> held = retained.on(value.topic());
-    Value next = held.map(value::replacing).orElse(value);
-    retained.keep(late.on(value.topic()).map(next::replacing).orElse(next));
+    retained.keep(held.map(value::replacing).orElse(value));
     late.remove(value.topic());
     // A stopping bridge's clients move to others at once, so its wills give way however brief the
     // wait.

@@ -450,6 +450,55 @@ class ReconciliationTest {
     }
   }
 
+  /** Nothing has been said in the view, so its next number is still 1. */
+  @Test
+  void aBridgeThatStartsInAQuietViewDoesNotTakeThatForItsBeginning() {
+    Peer dev = new Peer("dev", 0);
+    view(ana, ben);
+    sent.clear();
+    nowMs += 60_000;
+    deliver(cho.publishes("open"), cho);
+    nowMs += 10_000;
+    dev.view = ana.view;
+    dev.broker.on(
+        new Event.View("g", ana.view, ben.me, List.of(ana.me, ben.me), List.of(), "key", 1));
+    deliver(dev.publishes("shut"), ana, ben, dev);
+    deliverAll(ana, ben, dev);
+    heal();
+    assertThat(all).allMatch(peer -> peer.serves("shut"));
+  }
+
+  @Test
+  void aBridgeThatOnceStoodStillStillTakesAnUndoing() {
+    Peer dev = new Peer("dev", 0);
+    view(dev);
+    dev.broker.tick();
+    nowMs += 2000;
+    dev.broker.tick();
+    view(ana, ben, dev);
+    sent.clear();
+    Payload held = ana.publishes("open");
+    nowMs += 5000;
+    deliver(ben.publishes("shut"), ana, ben, dev);
+    deliver(held, ana, ben, dev);
+    deliverAll(ana, ben, dev);
+    assertThat(List.of(ana, ben, dev)).allMatch(peer -> peer.serves("shut"));
+  }
+
+  @Test
+  void aBacklogDoesNotBeatTheLaterValueByWhichABridgeJoins() {
+    Peer dev = new Peer("dev", 0);
+    Payload held = ana.publishes("open");
+    nowMs += 5000;
+    Payload shut = dev.publishes("shut");
+    comeLate(dev, ana);
+    deliverNext(ana, ben, dev);
+    deliver(shut, ana, ben, dev);
+    deliver(held, ana, ben, dev);
+    deliverAll(ana, ben, dev);
+    assertThat(List.of(ana, ben, dev)).allMatch(peer -> peer.serves("shut"));
+  }
+
   /** Rounds are cut short, and bridges come late into views. */
   @Test
   void afterAnyHistoryOfSplitsTheLastValueWinsEverywhere() {
@@ -568,6 +617,7 @@ class ReconciliationTest {
   @Test
   void aValueThatWasReadLateLosesThoughItBoreItsBridgesFirstStampOfAll() {
     Peer dev = new Peer("dev", 12_345);
+    view(dev);
     view(dev, ben);
     sent.clear();
     Event.Message open = deliver(dev.publishes("open"), dev);
@@ -616,6 +666,7 @@ class ReconciliationTest {
   @ValueSource(booleans = {false, true})
   void aValueThatWaitedIsComparedByItsAgeThoughItsOwnBridgeIsGoneAtOnce(boolean isLater) {
     Peer dev = new Peer("dev", 12_345);
+    view(dev);
     view(dev, ben);
     sent.clear();
     deliver(cho.publishes("cho1"), cho);
