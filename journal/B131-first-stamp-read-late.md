@@ -16,8 +16,9 @@ The view that a bridge joins may be an old and quiet one, which at first dated i
 that was missed, and the first value or digest in it makes the bridge ask for another
 (`aBridgeThatStartsInAQuietViewDoesNotTakeThatForItsBeginning`). Until then its values have no date by the round.
 
-A bridge that reads both the view and the value late, and has never had a stamp of that publisher, still has only the time of reading. That
-counts only if no bridge that read it in time takes part in the comparison first.
+**Still open.** A bridge that has no stamp of a publisher, and shares no round with its value, has only the time of reading. That happens if it
+reads the view late too, or has only just joined while the value waited in a backlog. Untried: a value could say how long it had waited when it
+was sent. `ReconciliationTest.norIfItsValueIsTheFirstThatThisBridgeHearsOfItsAuthor` is expected to fail.
 
 **Test.** `ReconciliationTest.aValueThatWasReadLateLosesThoughItBoreItsBridgesFirstStampInTheView`, `…FirstStampOfAll`, and the two tests
 after that.

@@ -8,6 +8,7 @@ import harrow.client.Member;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Send;
+import harrow.testing.OpenBug;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -497,6 +498,22 @@ class ReconciliationTest {
     deliver(held, ana, ben, dev);
     deliverAll(ana, ben, dev);
     assertThat(List.of(ana, ben, dev)).allMatch(peer -> peer.serves("shut"));
+  }
+
+  /** Dev has no reading of Ana's clock yet, and has shared no round with her value. */
+  @Test
+  @OpenBug(id = "B131", failsWith = "the later value is served")
+  void norIfItsValueIsTheFirstThatThisBridgeHearsOfItsAuthor() {
+    Peer dev = new Peer("dev", 0);
+    Payload held = ana.publishes("open");
+    nowMs += 5000;
+    Payload shut = dev.publishes("shut");
+    nowMs += 500;
+    comeLate(dev, ana);
+    deliver(held, ana, ben, dev);
+    deliver(shut, ana, ben, dev);
+    deliverAll(ana, ben, dev);
+    assertThat(ben.serves("shut")).as("the later value is served").isTrue();
   }
 
   /** Rounds are cut short, and bridges come late into views. */
