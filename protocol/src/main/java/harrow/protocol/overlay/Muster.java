@@ -17,7 +17,9 @@ import harrow.protocol.station.Promised;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +43,9 @@ public final class Muster {
 
   private final BitSet asked = new BitSet();
   private final BitSet absent = new BitSet();
-  private final BitSet passedOn = new BitSet();
+
+  /** The silent children that the others have been asked to try, which is done once. */
+  private final Set<Link> passedOn = new HashSet<>();
 
   /** Those whom another member has met, too late for its answer to a call. */
   private final BitSet sighted = new BitSet();
@@ -70,6 +74,7 @@ public final class Muster {
     roster = newRoster;
     shape = newShape;
     absent.clear();
+    passedOn.clear();
     sighted.clear();
     standDown();
   }
@@ -86,8 +91,7 @@ public final class Muster {
     } else if (place >= 0) {
       lost.set(place);
     }
-    if (place >= 0 && child.isFar() && !passedOn.get(place) && !absent.get(place)) {
-      passedOn.set(place);
+    if (place >= 0 && child.isFar() && !absent.get(place) && passedOn.add(child)) {
       askChildren(place, child, true);
     }
   }
@@ -262,11 +266,12 @@ public final class Muster {
   }
 
   private void standDown() {
+    passedOn.removeIf(child -> !child.isSuspect());
     gathersSite = false;
     if (sweep != null || !lost.isEmpty() || !asked.isEmpty()) {
       lost.clear();
       asked.clear();
-      passedOn.clear();
+
       helpDueUs = LONG_AGO;
       sweep = null;
       found = new BitSet();
