@@ -8,6 +8,8 @@
 *Cost:* about 22 bytes for each piece, and the beginnings of messages in memory, which count against the ration (wire version 4). A long message that the view ends in the middle of is `unknown`.
 On such uplinks the group still carries only about what is offered here, so with the cuts the slowest waits are 25 to 95 s.
 
+A tester then found that a sender of whole multiples of 4 KiB kept the sequencer's turn, since its messages look like pieces of one. A turn now ends after sixteen (`SequencerTest`).
+
 **Test.** `scenarios/regressions/large-messages.toml`, unchanged, which now keeps every promise under ten draws of ten, and `LongMessageTest`.
 
 **Found by** review.

@@ -3,6 +3,7 @@ package harrow.protocol.ordering;
 import static harrow.protocol.station.Agenda.SECOND;
 import static java.util.Objects.requireNonNull;
 
+import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.station.Promised;
@@ -39,6 +40,8 @@ final class Sequencer {
   /** Urgent messages have this much room, however many others wait. */
   private static final int URGENT_WEIGHT = 256 << 10;
 
+  private static final int MOST_PIECES = Payload.MAX_BYTES / Envelopes.PIECE_BYTES;
+
   private record Id(int lane, long counter) {}
 
   private final Log log;
@@ -55,6 +58,7 @@ final class Sequencer {
   private final Map<Priority, Integer> weights = new EnumMap<>(Priority.class);
   private final Rate stableRate;
   private long fittedUpTo;
+  private int streak;
 
   Sequencer(Log log, int members, long nowUs) {
     this.log = log;
@@ -108,7 +112,8 @@ final class Sequencer {
         log.append(next);
         fittedUpTo = fits ? log.carried() : fittedUpTo;
         boolean more = lastNumbered[lane] < lastInLine[lane];
-        if (more && Envelopes.seemsUnfinished(next)) {
+        streak = Envelopes.seemsUnfinished(next) ? (streak + 1) % MOST_PIECES : 0;
+        if (more && streak > 0) {
           // Every member must keep the beginnings of messages, so there should be few at a time.
           lanes.addFirst(lane);
         } else if (more) {

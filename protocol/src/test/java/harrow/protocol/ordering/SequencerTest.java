@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.crypto.Aead;
 import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import java.util.stream.LongStream;
@@ -26,6 +27,19 @@ class SequencerTest {
     assertThat(log.batch(0, 20, Integer.MAX_VALUE))
         .filteredOn(entry -> entry.sender() == 1)
         .hasSize(10);
+  }
+
+  /** They look like pieces of one long message. */
+  @Test
+  void aSenderOfWholePiecesDoesNotKeepTheTurn() {
+    byte[] piece = new byte[1 + Envelopes.PIECE_BYTES + Aead.TAG_BYTES];
+    LongStream.rangeClosed(1, 100).forEach(n -> sequencer.submit(new Entry(0, n, piece)));
+    sequencer.submit(new Entry(1, 1, SEALED));
+    sequencer.assume(Integer.MAX_VALUE);
+
+    poll(0);
+
+    assertThat(log.batch(0, 17, Integer.MAX_VALUE)).anyMatch(entry -> entry.sender() == 1);
   }
 
   @Test
