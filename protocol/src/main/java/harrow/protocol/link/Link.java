@@ -276,6 +276,11 @@ public final class Link {
     return watch.isSuspect();
   }
 
+  /** O16: whether messages are taking seconds to cross it. It must be asked regularly. */
+  public boolean isBehind() {
+    return stream.isBehind(agenda.nowUs());
+  }
+
   /** Whether it has been given up, and has not answered since. */
   public boolean isDown() {
     return down;

@@ -1,5 +1,6 @@
 package harrow.protocol.link;
 
+import harrow.protocol.station.Promised;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -39,6 +40,8 @@ final class Stream {
   private boolean hadPreamble;
   private long controlDelivered;
   private boolean overflowed;
+  private long markedUs;
+  private long markedBytes;
   private long controlReplyBytes;
 
   /** How many holds the peer has yet to end, and how many bytes had gone before the first. */
@@ -183,6 +186,18 @@ final class Stream {
 
   private long addedBytes() {
     return controlOut.addedBytes() + messagesOut.addedBytes();
+  }
+
+  /** Whether a message frame that was queued some seconds ago has yet to arrive. */
+  boolean isBehind(long nowUs) {
+    if (nowUs - markedUs < Promised.DEEPEST_QUEUE_US) {
+      return false;
+    } else if (messagesOut.addedBytes() - messagesOut.unfinishedBytes() < markedBytes) {
+      return true;
+    }
+    markedUs = nowUs;
+    markedBytes = messagesOut.addedBytes();
+    return false;
   }
 
   boolean hasOverflowed() {

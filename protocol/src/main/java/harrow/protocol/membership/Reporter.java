@@ -84,7 +84,7 @@ final class Reporter {
     Need need = view != null && views.open() == null ? Need.FROZEN : Need.NONE;
     int size = 1;
     int height = 0;
-    Pace pace = view == null ? Pace.FINE : view.pace();
+    Pace pace = view == null ? Pace.FINE : view.pace(tree.neighbours());
     BitSet found = muster.found();
     for (Tree.Child child : tree.children()) {
       if (probation.keepsWaiting(child.link)) {

@@ -66,6 +66,10 @@ final class Courier {
     return link;
   }
 
+  boolean isBehind() {
+    return used.values().stream().anyMatch(Link::isBehind);
+  }
+
   /** Whatever was queued on that link is lost. */
   void onReset(Link link) {
     int place = roster.indexOf(link.name());

@@ -43,7 +43,7 @@ public final class Pending {
     int repeats;
   }
 
-  private record Ordered(@Nullable Long token, int weight, long position, long seq, long atUs) {}
+  private record Ordered(@Nullable Long token, int weight, long position, long seq) {}
 
   private final Station station;
   private final String group;
@@ -56,6 +56,11 @@ public final class Pending {
   private int weight;
   private int unorderedWeight;
   private int messages;
+
+  /** What is stable, and when that last grew or began to be waited for. */
+  private long stable;
+
+  private long advancedUs;
 
   Pending(View.Context context, String view, Log log, int members) {
     this.log = log;
@@ -130,7 +135,8 @@ public final class Pending {
       if (entry.isMarker()) {
         weight -= entry.weight();
       } else {
-        ordered.add(new Ordered(first.token, entry.weight(), position, seq, station.nowUs()));
+        advancedUs = ordered.isEmpty() ? station.nowUs() : advancedUs;
+        ordered.add(new Ordered(first.token, entry.weight(), position, seq));
       }
     }
   }
@@ -163,7 +169,7 @@ public final class Pending {
 
   /** Since when some message has been waiting for its next step, with none ahead of it. */
   long waitingSinceUs() {
-    long sinceUs = ordered.isEmpty() ? NEVER : ordered.element().atUs;
+    long sinceUs = ordered.isEmpty() ? NEVER : advancedUs;
     for (Lane lane : lanes.values()) {
       sinceUs = Math.min(sinceUs, lane.unordered.isEmpty() ? NEVER : lane.progressUs);
     }
@@ -171,6 +177,10 @@ public final class Pending {
   }
 
   void confirmUpTo(long position) {
+    if (position > stable) {
+      stable = position;
+      advancedUs = station.nowUs();
+    }
     settleUpTo(position, List.of());
   }
 

@@ -232,11 +232,15 @@ public final class View {
     station.agenda.soon();
   }
 
-  public Pace pace() {
+  public Pace pace(List<Link> edges) {
     boolean arriving = log.end() > pacedUpTo;
     pacedUpTo = log.end();
     boolean queueing = numbering != null && numbering.waitingWeight() > 0;
-    if (shedding || (arriving && (queueing || links.budget().backlogUs() > Promised.FADE_US))) {
+    boolean behind =
+        log.end() > 0 && (edges.stream().anyMatch(Link::isBehind) || courier.isBehind());
+    if (shedding
+        || behind
+        || (arriving && (queueing || links.budget().backlogUs() > Promised.FADE_US))) {
       standstill.onSlowed(station.nowUs());
     }
     return standstill.pace(station.nowUs(), Math.min(pending.waitingSinceUs(), hold.sinceUs()));

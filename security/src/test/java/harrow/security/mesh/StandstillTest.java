@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
+import harrow.protocol.api.Result;
 import harrow.protocol.frame.StreamFrame.Ack;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Submit;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,5 +39,28 @@ class StandstillTest {
     assertThat(root.all(Event.View.class)).map(Event.View::cause).containsExactly("stall");
     assertThat(root.count(Counter.VIEWS_STALLED)).isOne();
     mesh.awaitAllHeard(SECOND, hosts);
+  }
+
+  /** One member reads a backlog of numbered messages at a steady two a second. */
+  @Test
+  void oneWhoseBacklogDrainsSlowlyIsLeftAlone() {
+    hosts.forEach(Host::forgetEvents);
+    List<Ordered> held = new ArrayList<>();
+    Implant hand = new Implant(sender);
+    hand.tamper(
+        (_, frame) -> frame instanceof Ordered run && held.add(run) ? List.of() : List.of(frame));
+    for (int i = 0; i < 60; i++) {
+      root.send(GROUP, "report");
+      mesh.runFor(20 * MS);
+    }
+    mesh.runFor(SECOND);
+
+    for (Ordered run : List.copyOf(held)) {
+      hand.hear(hosts.get(hosts.size() - 2), run);
+      mesh.runFor(500 * MS);
+    }
+
+    assertThat(root.all(Event.Rekeying.class)).isEmpty();
+    assertThat(root.results()).hasSize(60).allMatch(Result.Stable.class::isInstance);
   }
 }
