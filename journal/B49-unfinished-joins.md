@@ -9,6 +9,8 @@
 
 **Still open:** the first attempts end the view, and a hostile device can go from member to member. Having the joiner's answer in hand first was designed, and not built: one that dies just after it would then be listed, and cost two views in place of one.
 
+A tester then found heals of 14 to 22 s between two honest nodes whose link had broken off five merges: the parent's wait, the root's and the child's lease added up. A link's reset now clears the parent's count and the lease, unless a member is unaccounted for (`FlappingMergeTest`).
+
 **Test.** `DyingJoinerTest` and `UnlistedTest`, three of whose cases had asserted that the trouble goes on. `OpenHolesTest.aDeviceThatNeverFinishesJoiningEndsNoView` and `scenarios/known-failures/joiner-never-finishes.toml` are still expected to fail.
 
 **Found by** review.

@@ -21,7 +21,7 @@ final class Probation {
 
   private static final long FIRST_WAIT_US = SECOND;
 
-  /** One that merely dies or moves away costs no more than one that joins and leaves. */
+  /** One that merely declines or moves away costs no more than one that joins and leaves. */
   private static final int DOUBLINGS_FOR_FAILURES = 2;
 
   private static final int DOUBLINGS_FOR_SILENCES = 5;
@@ -40,10 +40,14 @@ final class Probation {
     long waitsSinceUs = LONG_AGO;
 
     long waitUs() {
-      int doublings =
-          Math.min(failures - FREE_FAILURES - 1, DOUBLINGS_FOR_FAILURES)
-              + Math.clamp(silences - 1, 0, DOUBLINGS_FOR_SILENCES);
-      return failures > FREE_FAILURES ? FIRST_WAIT_US << doublings : 0;
+      return Math.max(
+          doubled(FIRST_WAIT_US, failures, DOUBLINGS_FOR_FAILURES),
+          doubled(FIRST_WAIT_US << DOUBLINGS_FOR_FAILURES, silences, DOUBLINGS_FOR_SILENCES));
+    }
+
+    private static long doubled(long firstUs, int count, int mostDoublings) {
+      int beyond = count - FREE_FAILURES - 1;
+      return beyond < 0 ? 0 : firstUs << Math.min(beyond, mostDoublings);
     }
   }
 
@@ -85,7 +89,15 @@ final class Probation {
     return record;
   }
 
-  /** It must stay for the whole of its wait, which one that keeps dying does not. */
+  /** A link that has failed excuses what failed with it. The root is wary enough of that (V19). */
+  void onReset(Link link, boolean parent) {
+    if (records.get(link.name()) instanceof Record record) {
+      record.failures = 0;
+    }
+    hungUs = parent && !isSealingInDoubt() ? 0 : hungUs;
+  }
+
+  /** It must stay for the whole of its wait. */
   void onAttached(Link child) {
     if (records.get(child.name()) instanceof Record record) {
       record.waitsSinceUs = agenda.nowUs();
@@ -118,7 +130,8 @@ final class Probation {
     }
     hungUs = 0;
     // It has had the time for several attempts, and this side needs some for its own.
-    fail(parent, true).failures += FREE_FAILURES;
+    Record record = fail(parent, true);
+    record.silences = Math.max(record.silences, FREE_FAILURES + 1);
     return true;
   }
 

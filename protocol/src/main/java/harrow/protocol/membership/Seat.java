@@ -258,6 +258,7 @@ final class Seat implements Rekey.Host {
   /** The link has failed, which is a verdict on whoever hung by it. */
   void onReset(Link link) {
     unlisted.onReset(link);
+    probation.onReset(link, tree.isParent(link));
     traffic.onReset(link);
     holdSendsFor(link);
     View view = newest();
