@@ -9,6 +9,7 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.StreamFrame.Ordered;
+import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,16 @@ class UnknownYetDeliveredTest {
 
   @Test
   void itIsNotNamedInMovedWithWhenTheOutcomeComes() {
+    play(() -> {});
+  }
+
+  @Test
+  @OpenBug(id = "B19", failsWith = "named in moved_with")
+  void norIfTheSenderLeavesMeanwhile() {
+    play(() -> sender.leave(GROUP));
+  }
+
+  private void play(Runnable onceCutOff) {
     mesh.runFor(SECOND);
     Implant inNamed = new Implant(named);
     inNamed.tamper((_, frame) ->
@@ -39,7 +50,9 @@ class UnknownYetDeliveredTest {
     assertThat(sender.results()).as("an outcome while it is named").isEmpty();
 
     mesh.runFor(50 * MS);
+    String sendersView = sender.view(GROUP).view();
     mesh.split(List.of(sender));
+    onceCutOff.run();
     inNamed.tamper((_, frame) -> List.of(frame));
     sequencer.freeze(false);
     mesh.awaitView(10 * SECOND, List.of(sequencer, named));
@@ -47,7 +60,9 @@ class UnknownYetDeliveredTest {
 
     assertThat(named.heard()).containsExactly(sender + ": evacuate");
     assertThat(sender.results()).singleElement().isInstanceOf(Result.Unknown.class);
+    assertThat(named.all(Event.View.class)).map(Event.View::view).doesNotContain(sendersView);
     assertThat(latestViewAtTheOutcome().movedWith())
+        .as("named in moved_with")
         .noneMatch(label -> label.startsWith(named + "/"));
   }
 
