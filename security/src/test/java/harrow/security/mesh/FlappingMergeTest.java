@@ -22,7 +22,7 @@ class FlappingMergeTest {
     for (int flap = 0; flap < flaps; flap++) {
       mesh.heal();
       root.forgetEvents();
-      mesh.await(10 * SECOND, "a call", () -> !root.all(Event.Rekeying.class).isEmpty());
+      mesh.await(5 * SECOND, "a call", () -> !root.all(Event.Rekeying.class).isEmpty());
       mesh.split(List.of(root));
       mesh.runFor(3 * SECOND);
     }
