@@ -71,11 +71,15 @@ public final class Pending {
     window = Math.clamp(GROUP_WINDOW / members, MIN_WINDOW, MAX_WINDOW);
   }
 
-  /** Whether memory allows one more. Urgent messages have some of their own. */
+  /**
+   * Whether memory allows one more. Waiting bulk takes none from the others, and urgent has some of
+   * its own.
+   */
   boolean hasRoom(Priority priority) {
     // What has been numbered earns as much again, so that a busy sender is not held to its share.
     int earned = log.weight() < ROOMY_LOG ? weight - unorderedWeight : 0;
-    return (weight < MAX_WINDOW && unorderedWeight < window + earned)
+    int passed = priority == Priority.BULK ? 0 : lane(Priority.BULK).weight;
+    return (weight - passed < MAX_WINDOW && unorderedWeight - passed < window + earned)
         || (priority == Priority.URGENT && lane(priority).weight < MIN_WINDOW);
   }
 

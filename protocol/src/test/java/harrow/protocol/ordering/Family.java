@@ -47,6 +47,10 @@ final class Family {
           entropy.nextLong());
     }
 
+    View.Context context() {
+      return new View.Context(station, links, "ops", new Admission(station.agenda));
+    }
+
     @Override
     protected void poll(Link link) {
       onPoll.accept(link);
