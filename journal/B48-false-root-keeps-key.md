@@ -8,6 +8,6 @@
 *Cost:* an honest merge that takes over 20 s is broken off and begun again, after 4 s at first. Members end their view when their parent does, and not only at the call.
 For up to 10 s the others still seal. A root that the view lists is a member, and is [B51](B51-false-stable.md)'s subject.
 
-**Test.** `OpenHolesTest.aFalseRootDoesNotKeepADeadMembersKeyInUse`, and `UnlistedTest.unrevokedItDoesNotHoldTheGroupUpForLong`.
+**Test.** `OpenHolesTest.aFalseRootDoesNotKeepADeadMembersKeyInUse`.
 
 **Found by** review.

@@ -7,10 +7,10 @@
 **Fix.** Members and the root back off from a newcomer that keeps failing (V19). The dying joiner now ends one view, and that scenario has 6 or 7. A device that spoils every attempt no longer keeps honest joiners out.
 *Cost:* after a merge that a fault has broken off, the next join or heal takes 2.5 s longer. A newcomer that has kept three attempts waiting waits 4 s, and then longer.
 
-**Still open:** the first attempts end the view, and a hostile device can go from member to member. Having the joiner's answer in hand first was designed, and not built: one that dies just after it would then be listed, and cost two views in place of one.
+**Still open:** the first attempts end the view, a false root can put off a change of view for 10 to 20 s, and a hostile device can go from member to member. Having the joiner's answer in hand first was designed, and not built: one that dies just after it would then be listed, and cost two views in place of one.
 
 A tester then found heals of 14 to 22 s between two honest nodes whose link had broken off five merges: the parent's wait, the root's and the child's lease added up. A link's reset now clears the parent's count and the lease, unless a member is unaccounted for (`FlappingMergeTest`).
 
-**Test.** `DyingJoinerTest` and `UnlistedTest`, three of whose cases had asserted that the trouble goes on. `OpenHolesTest.aDeviceThatNeverFinishesJoiningEndsNoView` and `scenarios/known-failures/joiner-never-finishes.toml` are still expected to fail.
+**Test.** `DyingJoinerTest` and `UnlistedTest`, three of whose cases had asserted that the trouble goes on. `UnlistedTest.aFalseRootDoesNotPutOffALeave`, `OpenHolesTest.aDeviceThatNeverFinishesJoiningEndsNoView` and `scenarios/known-failures/joiner-never-finishes.toml` are still expected to fail.
 
 **Found by** review.

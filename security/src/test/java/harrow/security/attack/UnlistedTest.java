@@ -20,6 +20,7 @@ import harrow.security.attack.Sabotage.Way;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -38,7 +39,7 @@ class UnlistedTest {
       names = {"FALSE_ROOT", "MUTE_CHILD", "ENDLESS_INVITATIONS"})
   void itIsNamedAndRevokingItEndsTheTrouble(Way way) {
     Sabotage sabotage = sabotage(way, members.getLast());
-    assertThat(secondsOfTrouble(sabotage, 25)).isPositive();
+    assertThat(secondsOfTrouble(sabotage, 25)).isGreaterThan(2);
 
     revokeTheOneNamed(sabotage);
 
@@ -68,6 +69,17 @@ class UnlistedTest {
 
     revokeTheOneNamed(sabotage);
     assertThat(secondsToSeeOffTheLast(sabotage)).isLessThan(3);
+  }
+
+  @Test
+  @OpenBug(id = "B49", failsWith = "seconds to see a leaver off")
+  void aFalseRootDoesNotPutOffALeave() {
+    mesh = new Mesh(7, 150 * MS);
+    members = mesh.group("ana", "bo", "cy", "di", "eve");
+    Sabotage sabotage = sabotage(Way.FALSE_ROOT, members.getFirst());
+    strike(sabotage, 3);
+
+    assertThat(secondsToSeeOffTheLast(sabotage)).as("seconds to see a leaver off").isLessThan(5);
   }
 
   /** V19: whatever it does, it gets ever fewer chances. */
