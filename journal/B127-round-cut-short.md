@@ -13,7 +13,8 @@ confirmed. The PUBACK waits for that. If the bridge is gone, the others date the
 they cannot date beats only the value that its publisher's bridge had served. A value that beats a late one is sent again ahead of the rest of its set. `Displaced` and B96's undoing are gone.
 
 It costs about 100 bytes on each retained publication. One that waits for a view, as does a bridge's first in a group that it has yet to
-join, costs a second message and a round trip before its PUBACK.
+join, costs a second message and a round trip before its PUBACK. That first one counts as a second younger, since at first it could lose to a value
+confirmed just before it (`theValueByWhichABridgeJoinsBeatsTheOneJustBeforeThoughItSeesTheViewLater`).
 
 **Test.** `ReconciliationTest.norIfTheRoundIsCutShort`, `aValueThatWaitedLosesThoughTheLaterOnesBridgeIsGoneAndTheRoundIsCutShort`, and the
 four tests from `aValueThatWaitedIsComparedByItsAgeThoughItsOwnBridgeIsGoneAtOnce` on.

@@ -144,7 +144,9 @@ final class Values {
           replace(new Value(publication, new Lineage(stamp, List.of()), sinceMs, round));
         } else {
           Lineage lineage = new Lineage(stamp, occasion.orElseThrow().replaced());
-          onLate(new Value(publication, lineage, sinceMs, ""), dateMs, current.get());
+          // A bridge that was not in the group could not name what it replaced, and ages are rough.
+          long benefitMs = occasion.orElseThrow().view().isEmpty() ? Clocks.PRECISION_MS : 0;
+          onLate(new Value(publication, lineage, sinceMs + benefitMs, ""), dateMs, current.get());
         }
       }
       case Envelope.Ask ask ->

@@ -508,12 +508,31 @@ class ReconciliationTest {
     Payload held = ana.publishes("open");
     nowMs += 5000;
     Payload shut = dev.publishes("shut");
-    nowMs += 500;
+    nowMs += 2000;
     comeLate(dev, ana);
     deliver(held, ana, ben, dev);
     deliver(shut, ana, ben, dev);
     deliverAll(ana, ben, dev);
     assertThat(ben.serves("shut")).as("the later value is served").isTrue();
+  }
+
+  @Test
+  void theValueByWhichABridgeJoinsBeatsTheOneJustBeforeThoughItSeesTheViewLater() {
+    Peer dev = new Peer("dev", 0);
+    deliver(ana.publishes("open"), ana, ben);
+    nowMs -= 950;
+    Payload shut = dev.publishes("shut");
+    view(ana, ben);
+    nowMs += 300;
+    dev.view = ana.view;
+    dev.broker.on(
+        new Event.View("g", ana.view, dev.me, List.of(ana.me, dev.me), List.of(), "key", 1));
+    deliver(shut, ana, ben, dev);
+    dev.offsetMs += 300;
+    deliverNext(ana, ben, dev);
+    deliverNext(ana, ben, dev);
+    deliverAll(ana, ben, dev);
+    assertThat(List.of(ana, ben, dev)).allMatch(peer -> peer.serves("shut"));
   }
 
   /** Rounds are cut short, and bridges come late into views. */
