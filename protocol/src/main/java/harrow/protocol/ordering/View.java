@@ -16,7 +16,6 @@ import harrow.protocol.keytree.Witness;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Roster;
-import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
@@ -31,7 +30,7 @@ public final class View {
   public record Context(Station station, Links links, String group, Admission admission) {}
 
   private final Station station;
-  private final Links links;
+
   private final String group;
   private final long id;
   private final String label;
@@ -73,7 +72,7 @@ public final class View {
   /** It relays from the start, but delivers nothing before {@link #resume}. */
   public View(Context context, Roster roster, int me, int sequencer, ViewKey key) {
     station = context.station;
-    links = context.links;
+
     group = context.group;
     admission = context.admission;
     gaps = new Gaps(log);
@@ -238,9 +237,7 @@ public final class View {
     boolean queueing = numbering != null && numbering.waitingWeight() > 0;
     boolean behind =
         log.end() > 0 && (edges.stream().anyMatch(Link::isBehind) || courier.isBehind());
-    if (shedding
-        || behind
-        || (arriving && (queueing || links.budget().backlogUs() > Promised.FADE_US))) {
+    if (shedding || behind || (arriving && queueing)) {
       standstill.onSlowed(station.nowUs());
     }
     return standstill.pace(station.nowUs(), Math.min(pending.waitingSinceUs(), hold.sinceUs()));
