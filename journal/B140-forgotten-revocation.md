@@ -5,8 +5,8 @@
 **Cause.** The state directory had the node's only copy of the statement. And a node that knew nothing took part with whoever answered first.
 
 **Fix.** Two things narrow it. The node keeps a second copy of its revocations beside its credentials, or in systemd's cache directory, and loads both. So an emptied or old state directory loses none, whatever the network does.
-And a node that remembers no peer acts on nothing about a group until the peers that it was given have told it theirs (R6), so a revoked device gains nothing by being the nearest.
-The cost: one more file, and a first start that joins up to a second later if a given peer is off.
+And a node that remembers no peer takes part in no roll call with others until the peers that it was given have told it theirs (R6), so a revoked device gains nothing by being the nearest.
+The cost: one more file, and a first start that joins up to two seconds later if a given peer is off.
 
 **What no design can do.** Take a node whose disk is as it was on the day of its enrolment, and a device that is its only contact. In one world the authority has revoked that device, and in another it has not.
 The authority is offline, no clock is trusted, and the device acts the same in both. So the node's disk and every packet that it gets are the same in both, and it must do the same in both.

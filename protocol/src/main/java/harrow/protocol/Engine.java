@@ -26,6 +26,7 @@ import harrow.protocol.directory.UplinkGossip;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.NodeFrame;
+import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
@@ -455,7 +456,7 @@ public final class Engine implements Protocol {
           onStreamFrame(link, stream);
         } else if (frame instanceof Frame.ForGroup named) {
           MalformedException.require(link.mayJoin(named.group()), "not granted");
-          if (briefing.isUnderWay()) {
+          if (named instanceof RollCallFrame && briefing.isUnderWay()) {
             briefing.hold(link, length, () -> guard(() -> onGroupFrame(link, named)));
           } else {
             onGroupFrame(link, named);

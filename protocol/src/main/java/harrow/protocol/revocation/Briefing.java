@@ -11,12 +11,13 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Keeps a node that remembers nothing out of every tree until the peers that it was given have told
- * it their revocations (R6). Otherwise a revoked device need only be the nearest.
+ * Keeps a node that remembers nothing out of every shared view until the peers that it was given
+ * have told it their revocations (R6). Otherwise a revoked device need only be the nearest. Trees
+ * form meanwhile: a neighbour that did not answer would be passed over for a far one, at a cost.
  */
 public final class Briefing {
   /** A peer that can be reached answers one of the first two dials by then. */
-  private static final long ANSWER_US = Agenda.SECOND;
+  private static final long ANSWER_US = Agenda.SECOND + Promised.LONGEST_RTT_US;
 
   /** For a handshake, a digest and one repair. A joiner that waits longer makes a view of one. */
   private static final long DIGEST_US = 3 * Promised.LONGEST_RTT_US;
@@ -58,7 +59,7 @@ public final class Briefing {
     return !awaited.isEmpty() || !held.isEmpty();
   }
 
-  /** Puts off acting on a frame about a group. */
+  /** Puts off acting on a frame of a roll call. */
   public void hold(Link from, int frameBytes, Runnable act) {
     held.add(new Held(from, frameBytes + FRAME_OVERHEAD_BYTES, act));
     heldBytes += held.getLast().bytes;
