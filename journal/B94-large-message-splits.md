@@ -8,6 +8,13 @@
 It does not apply for 5 s after a roll call, in which a new parent must catch its children up; a large message just then can still cost a second view.
 *Cost:* the first burst that a site sends is slower. The first message of 64 KiB on a fast path takes up to 1.7 s at 150 ms, not 0.3, and up to 4.2 s at 600 ms.
 
-**Test.** `LargeMessageTest`. It failed under ten seeds of ten.
+That left the receiver's queue unguarded once the sender had sent fast to any other site: one message of 60 kB split a calm group in two runs of two on real processes. So each link starts slowly too (`SlowStart`, L12), and that case now ends no view.
+Bursts followed by a leave or a hang-up lose nothing at 150 and 600 ms. But when a steady 500 kB/s begins at once on a new path of 600 ms, about 1,300 of 10,000 sends are refused because too many are held, where 126 were before slow start.
+There, too, a send with a `hold_ms` of 0 is refused just behind a first message of 20 kB.
+A start that was twice as steep ended views at 256 kbit/s, and one that grew steeper only later refused as many.
+
+**Still open.** The 5 s after a roll call of any of the node's groups. A way in of 64 kbit/s, where the view ended under two seeds of three at 150 ms. And on 128 kbit/s the promise check found one message of 64 KiB `stable` only after 18 to 30 s, and three at once still splitting the group; that was not traced.
+
+**Test.** `LargeMessageTest`. It failed under ten seeds of ten. Its `norDoesOneJustAfterAChangeOfView` is expected to fail.
 
 **Found by** the promise check.

@@ -29,7 +29,7 @@ public final class Budget {
   private static final int FIRST_BURST_BYTES = 8 << 10;
 
   /** Of messages, with so long at its known rate. If it carries no more, that queues for a fade. */
-  private static final long TRUSTED_US = Promised.FADE_US / 2;
+  static final long TRUSTED_US = Promised.FADE_US / 2;
 
   /** Messages are queued on links for this long at most. The rest wait where they can be shed. */
   private static final long QUEUE_US = UplinkController.REPORT_US;

@@ -6,6 +6,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.congestion.Budget;
 import harrow.protocol.congestion.CongestionWindow;
+import harrow.protocol.congestion.SlowStart;
 import harrow.protocol.congestion.UplinkController;
 import harrow.protocol.path.PathEstimator;
 import harrow.protocol.path.PathMtu;
@@ -29,6 +30,7 @@ final class Path implements Outbound.Fates {
 
   final PathMtu mtu = new PathMtu();
   final CongestionWindow window = new CongestionWindow();
+  final SlowStart slowStart = new SlowStart();
 
   /** L15: what such a peer shows of delay and loss concerns its own link alone. */
   boolean bystander;
@@ -227,6 +229,7 @@ final class Path implements Outbound.Fates {
     }
     if (echoedUs - reportedUs >= UplinkController.REPORT_US) {
       reportedUs = echoedUs;
+      slowStart.update(nowUs);
       if (timed) {
         reportQueue(nowUs, echoedUs, estimator.queueUs());
       }
@@ -247,6 +250,7 @@ final class Path implements Outbound.Fates {
     largeArrived += sent.inLargePacket ? 1 : 0;
     if (measuresUplink()) {
       controller().onDelivered(departedUs(sent.sentUs), sent.chunk.length());
+      slowStart.onDelivered(departedUs(sent.sentUs), sent.chunk.length());
     }
   }
 
@@ -287,7 +291,7 @@ final class Path implements Outbound.Fates {
     return !near;
   }
 
-  private boolean measuresUplink() {
+  boolean measuresUplink() {
     return isFar() && !bystander;
   }
 

@@ -105,7 +105,14 @@ final class Sender {
     if (control) {
       return express ? Need.EXPRESS : Need.CONTROL;
     }
-    return isGathering(stream) ? Need.NOTHING : Need.MESSAGES;
+    return isGathering(stream) || (startsSlowly() && !agenda.due(path.slowStart.openAtUs()))
+        ? Need.NOTHING
+        : Need.MESSAGES;
+  }
+
+  /** L12. Not just after a roll call: a new parent must catch its children up by the deadline. */
+  private boolean startsSlowly() {
+    return path.measuresUplink() && uplink.isCalm(agenda.nowUs());
   }
 
   /** The most to send in one poll: twice an even share of the window. */
@@ -193,6 +200,9 @@ final class Sender {
       }
       station.counters.add(Counter.RETRANSMISSIONS, repair ? 1 : 0);
       pack(stream, sent);
+      if (sent.urgency == Urgency.MESSAGES && startsSlowly()) {
+        path.slowStart.spend(agenda.nowUs(), sent.chunk.length(), path.peerRate());
+      }
       if (deservesRepeats(stream, sent)) {
         // The lane is in order, so whatever is lost ahead of it holds it up too.
         lane.forEachOpen(open -> stream.repeats.add(open, agenda.nowUs()));

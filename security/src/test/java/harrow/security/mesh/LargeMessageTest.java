@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
+import harrow.testing.OpenBug;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,68 @@ class LargeMessageTest {
   @Test
   void norDoesASmallOne() {
     assertThat(endsTheView(1, 100)).isFalse();
+  }
+
+  /** The thin queue is the receiver's, and the sender's uplink has shown itself fast. */
+  @Test
+  void norDoesOneFromASiteThatHasSentFastToAnother() {
+    assertThat(IntStream.rangeClosed(1, 3).filter(seed -> endsTheFieldsView(seed, 12 * SECOND)))
+        .as("seeds whose view ended")
+        .isEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B94", failsWith = "seeds whose view ended")
+  void norDoesOneJustAfterAChangeOfView() {
+    assertThat(IntStream.rangeClosed(1, 3).filter(seed -> endsTheFieldsView(seed, 0)))
+        .as("seeds whose view ended")
+        .isEmpty();
+  }
+
+  /**
+   * Only the ways into two field sites are thin. Another group of the sender's changes its view.
+   */
+  private static boolean endsTheFieldsView(int seed, long calmUs) {
+    Mesh mesh = new Mesh(seed, 40 * MS);
+    Host hq = mesh.start(mesh.enrol("hq", GROUP, "fast"), "hq").join(GROUP).join("fast");
+    Host depot = mesh.start(mesh.enrol("depot", "fast"), "depot").join("fast");
+    Host late = mesh.start(mesh.enrol("late", "fast"), "depot");
+    List<Host> field =
+        List.of("f1", "f2").stream()
+            .map(name -> mesh.start(mesh.enrol(name, GROUP), name).join(GROUP))
+            .toList();
+    Queue<Queued> queued = new PriorityQueue<>(Comparator.comparingLong(Queued::dueUs));
+    Map<Address, Long> freeUs = new HashMap<>();
+    mesh.sever(field.getFirst(), field.getLast());
+    for (Host host : field) {
+      freeUs.put(host.address(), 0L);
+      List.of(hq, depot, late).forEach(other -> mesh.sever(host, other));
+    }
+    mesh.eavesdrop(sent -> {
+      if (freeUs.get(sent.to()) instanceof Long free) {
+        if (free < mesh.nowUs() + QUEUE_US) {
+          long leavesUs =
+              Math.max(free, mesh.nowUs()) + (sent.bytes().length + 28) * SECOND / BYTES_PER_S;
+          freeUs.put(sent.to(), leavesUs);
+          queued.add(new Queued(leavesUs + 40 * MS, sent));
+        }
+      } else if (freeUs.containsKey(sent.from())) {
+        queued.add(new Queued(mesh.nowUs() + 40 * MS, sent));
+      }
+    });
+    run(mesh, queued, 20 * SECOND);
+    for (int i = 0; i < 30; i++) {
+      hq.send("fast", "x".repeat(50_000));
+    }
+    run(mesh, queued, 15 * SECOND);
+    late.join("fast");
+    run(mesh, queued, 2 * SECOND + calmUs);
+    mesh.awaitView(0, List.of(hq, field.getFirst(), field.getLast()));
+    field.forEach(Host::forgetEvents);
+    hq.send(GROUP, "x".repeat(60_000));
+    run(mesh, queued, 20 * SECOND);
+
+    return field.stream().anyMatch(host -> !host.all(Event.Rekeying.class).isEmpty());
   }
 
   private static boolean endsTheView(int seed, int bytes) {

@@ -1,0 +1,36 @@
+package harrow.protocol.congestion;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.station.Promised;
+
+/**
+ * Paces one link's messages at twice the highest rate that it has been seen to carry (L12). What
+ * our own uplink has carried to others says nothing of a thin way into this peer's site.
+ */
+public final class SlowStart {
+  private final DeliveryRate delivery = new DeliveryRate();
+  private double capacity = Promised.LEAST_UPLINK_RATE;
+  private long paidUpUs = LONG_AGO;
+
+  /** Bytes that passed the bottleneck at that time have arrived. */
+  public void onDelivered(long departedUs, int bytes) {
+    delivery.add(departedUs, bytes);
+  }
+
+  public void update(long nowUs) {
+    capacity = Math.max(capacity, delivery.peak(nowUs, capacity));
+  }
+
+  /** The way into a site is taken to be no thinner than its way out, which the peer tells. */
+  public void spend(long nowUs, int bytes, double peerRate) {
+    double rate = Math.max(2 * capacity, peerRate);
+    paidUpUs = Math.max(paidUpUs, nowUs) + (long) (bytes * SECOND / rate);
+  }
+
+  /** From when more may be sent. */
+  public long openAtUs() {
+    return paidUpUs - Budget.TRUSTED_US;
+  }
+}
