@@ -41,6 +41,13 @@ final class Twins {
   private final LinkedHashMap<Long, Twin> barred = new LinkedHashMap<>();
   private Set<Twin> lastFound = Set.of();
   private long unlistedSinceUs = Agenda.NEVER;
+  private List<Member> listed = List.of();
+
+  /** The last view under another root. One that crosses may make a view of its own on the way. */
+  private List<Member> listedBefore = List.of();
+
+  /** Those that did not come along when another run of the root's name became the root. */
+  private List<Member> leftBehind = List.of();
 
   Twins(Station station, String group, Tree tree, Offers offers) {
     this.offers = offers;
@@ -110,6 +117,7 @@ final class Twins {
     if (station.nowUs() - unlistedSinceUs < Promised.SPLIT_US / 2) {
       return;
     }
+    reportLeftBehind(root);
     if (!isTwinOfAncestor(from, view)) {
       offers.onSighted(new Sighted(group, from.contact(), root));
     } else if (tree.parentLink() instanceof Link parent && !from.isFlooded()) {
@@ -117,9 +125,44 @@ final class Twins {
     }
   }
 
+  private void noteLeftBehind(Roster roster) {
+    Member root = roster.get(0);
+    if (!listed.isEmpty() && listed.getFirst().origin().run() != root.origin().run()) {
+      leftBehind =
+          isHeadedBy(listed, root.name())
+              ? listed
+              : isHeadedBy(listedBefore, root.name())
+                      && listedBefore.getFirst().origin().run() != root.origin().run()
+                  ? listedBefore
+                  : List.of();
+      listedBefore = listed;
+    }
+    listed = roster.members();
+    leftBehind = leftBehind.stream().filter(each -> roster.indexOf(each.name()) < 0).toList();
+    // From afar it waits for a sign of a twin, since a root that restarts looks the same.
+    if (tree.parentLink() instanceof Link parent && !parent.isFar()) {
+      reportLeftBehind(root.rank());
+    }
+  }
+
+  private static boolean isHeadedBy(List<Member> members, String name) {
+    return !members.isEmpty() && members.getFirst().name().equals(name);
+  }
+
+  /** All at once: otherwise each that crosses makes a view, and the next waits afresh. */
+  private void reportLeftBehind(long root) {
+    for (Member member : leftBehind) {
+      if (tree.parentLink() instanceof Link parent && !parent.isFlooded()) {
+        new Sighted(group, member.contact(), root).sendTo(parent);
+      }
+    }
+    leftBehind = List.of();
+  }
+
   /** A bar lasts while the views list the other. */
   void onInstalled(Roster roster) {
     unlistedSinceUs = Agenda.NEVER;
+    noteLeftBehind(roster);
     barred
         .values()
         .removeIf(twin -> {

@@ -6,6 +6,7 @@ import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.Identity;
+import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
 import harrow.protocol.station.Promised;
 import harrow.testing.OpenBug;
@@ -78,6 +79,24 @@ class TwinTest {
     assertThat(old.view(GROUP).members()).as("the old one's view").hasSize(1);
   }
 
+  /** The members cross to it a few at a time, and each crossing makes a view on both sides. */
+  @ParameterizedTest
+  @CsvSource({"1, 12", "2, 12", "3, 12", "1, 20", "2, 20", "3, 20"})
+  void aReplacementForTheRootOfALargerGroupHasThemAllInTime(int seed, int size) {
+    Mesh mesh = new Mesh(seed, MS);
+    List<Host> others = new ArrayList<>(mesh.sites(1, size, 12 * SECOND));
+    Host old = others.removeFirst();
+
+    Host replacement =
+        mesh.start(
+                mesh.enrol(old.name(), GROUP),
+                old.contact().site(),
+                List.of(others.getLast().address()))
+            .join(GROUP);
+
+    mesh.awaitView(Promised.HEAL_US, with(others, replacement));
+  }
+
   @Test
   void aRestartAtAnotherAddressIsNoTwin() {
     Mesh mesh = new Mesh(1, 20 * MS);
@@ -90,6 +109,30 @@ class TwinTest {
     }
 
     assertThat(others).flatMap(Host::twins).isEmpty();
+  }
+
+  /** A dial that is refused is never proved, so a recording looks like a running device. */
+  @Test
+  @OpenBug(id = "B91", failsWith = "warnings of twins")
+  void aReplayOfAnEarlierRunIsNoTwin() {
+    Mesh mesh = new Mesh(1, MS);
+    Host ana = mesh.start(mesh.enrol("ana", GROUP), "").join(GROUP);
+    List<Mesh.Datagram> recorded = new ArrayList<>();
+    Host earlier = mesh.start(mesh.enrol("bo", GROUP), "").join(GROUP);
+    mesh.eavesdrop(recorded::add);
+    mesh.awaitView(Promised.HEAL_US, List.of(ana, earlier));
+    earlier.freeze(true);
+    Host later = mesh.start(mesh.enrol("bo", GROUP), "").join(GROUP);
+    mesh.awaitView(Promised.HEAL_US, List.of(ana, later));
+    mesh.runFor(Promised.HEAL_US);
+    Address outsider = Address.v4(0x0a000063, 7400);
+
+    List.copyOf(recorded).stream()
+        .filter(sent -> sent.from().equals(earlier.address()))
+        .forEach(sent -> mesh.inject(new Mesh.Datagram(outsider, sent.to(), sent.bytes())));
+    mesh.runFor(Promised.SPLIT_US);
+
+    assertThat(ana.twins()).as("warnings of twins").isEmpty();
   }
 
   /** The directory knows a root by its name, and so takes their two claims for one. */
