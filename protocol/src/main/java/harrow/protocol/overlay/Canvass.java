@@ -28,6 +28,8 @@ final class Canvass {
 
   private final Station station;
   private List<Member> targets = List.of();
+  private int missed;
+  private int side;
   private int inSite;
   private int turn;
   private long gapUs;
@@ -40,7 +42,10 @@ final class Canvass {
   /** The turn outlasts a view, or in a busy group the last would never be tried. */
   void update(Roster roster, Member me, List<Member> sought) {
     boolean begins = targets.isEmpty();
-    targets = roster.size() <= sought.size() ? sought : List.of();
+    // Those who have joined since miss nobody, and could make each side think itself the larger.
+    side = sought.size() == missed ? Math.min(side, roster.size()) : roster.size();
+    missed = sought.size();
+    targets = side <= missed ? sought : List.of();
     if (targets.isEmpty()) {
       return;
     }

@@ -41,6 +41,28 @@ class OnePairTest {
   }
 
   @Test
+  void aNewcomerOnEachSideChangesNothing() {
+    for (int seed = 1; seed <= 10; seed++) {
+      Sides sides = new Sides(seed, 5, 5, 1);
+      Machine here = sides.east.getLast();
+      Machine there = sides.west.getLast();
+      sides.addTo(sides.east, "east-0");
+      sides.addTo(sides.west, "west-0");
+      sides.healThrough(here, there, HEAL_US);
+    }
+  }
+
+  /** It misses nobody (B154), and the larger side leaves the tries to it. */
+  @Test
+  @OpenBug(id = "B61", failsWith = "not within .* one view")
+  void theWayAcrossMayBeANewcomerOfTheSmallerSide() {
+    for (int seed = 1; seed <= 10; seed++) {
+      Sides sides = new Sides(seed, 4, 8, 1);
+      sides.healThrough(sides.addTo(sides.east, "east-0"), sides.west.getLast(), HEAL_US);
+    }
+  }
+
+  @Test
   void theTriesLeaveMostOfAThinUplinkFree() {
     Sides sides = new Sides(1, 10, 10, 2);
     long before = sides.bytesSent();
@@ -74,6 +96,19 @@ class OnePairTest {
     void healWithin(long withinUs) {
       Machine here = east.get(dice.nextInt(east.size()));
       Machine there = west.get(dice.nextInt(west.size()));
+      healThrough(here, there, withinUs);
+    }
+
+    Machine addTo(List<Machine> side, String site) {
+      Machine member = field.add("n" + field.machines.size(), site);
+      side.add(member);
+      member.start(side.getFirst()).join(GROUP);
+      field.run(15 * SECOND);
+      field.awaitView(0, side);
+      return member;
+    }
+
+    void healThrough(Machine here, Machine there, long withinUs) {
       field.cut((one, other) ->
           east.contains(one) && west.contains(other) && (one != here || other != there));
       field.awaitView(withinUs, field.machines);
