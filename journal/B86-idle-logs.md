@@ -4,7 +4,7 @@
 
 **Cause.** A child that awaits no message of its own learned what is stable only from later messages. So it kept whatever was in flight when the group fell silent, and that counted against its ration.
 
-**Fix.** A child is told what is stable once that frees 16 KiB of its log. This replaces the 2 s timer for couriers' children. *Cost:* at most one small note for each child and 16 KiB.
+**Fix.** A child is told what is stable once that frees 16 KiB of its log. This replaces the 2 s timer for couriers' children. *Cost:* at most two small notes for each child and 16 KiB. The second is for the end of a burst, whose last pieces were otherwise kept or not as the timing fell.
 
 **Test.** `IdleLogTest`. On real processes all 1,440 sends were `stable`, with no needless view.
 

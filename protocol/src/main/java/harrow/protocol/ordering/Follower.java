@@ -37,6 +37,9 @@ final class Follower {
 
   long toldFreed;
 
+  /** The same weight when it was last told that all was stable. */
+  long emptiedFreed;
+
   /** As a courier: its errands that are not yet stable, and when it should be done with them. */
   final ArrayDeque<Errand> errands = new ArrayDeque<>(0);
 

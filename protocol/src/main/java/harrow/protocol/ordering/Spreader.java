@@ -233,7 +233,9 @@ final class Spreader {
 
   /** News of stability goes alone only where someone awaits it, or it frees memory. */
   private void tell(Follower follower) {
-    boolean untrimmed = log.freed() - follower.toldFreed > TRIM_WEIGHT;
+    // The end of a burst is told too, however little of it is left.
+    long since = log.weight() == 0 ? follower.emptiedFreed : follower.toldFreed;
+    boolean untrimmed = log.freed() - since > TRIM_WEIGHT;
     if (follower.toldStable < (untrimmed ? stable : Math.min(stable, follower.awaited))) {
       new Ordered(view, 0, stable, List.of()).postTo(follower.link);
       noteTold(follower);
@@ -243,5 +245,6 @@ final class Spreader {
   private void noteTold(Follower follower) {
     follower.toldStable = stable;
     follower.toldFreed = log.freed();
+    follower.emptiedFreed = log.weight() == 0 ? log.freed() : follower.emptiedFreed;
   }
 }
