@@ -10,11 +10,11 @@ It does not apply for 5 s after a roll call, in which a new parent must catch it
 
 That left the receiver's queue unguarded once the sender had sent fast to any other site: one message of 60 kB split a calm group in two runs of two on real processes. So each link starts slowly too (`SlowStart`, L12), and that case now ends no view.
 Bursts followed by a leave or a hang-up lose nothing at 150 and 600 ms. But when a steady 500 kB/s begins at once on a new path of 600 ms, about 1,300 of 10,000 sends are refused because too many are held, where 126 were before slow start.
-There, too, a send with a `hold_ms` of 0 is refused just behind a first message of 20 kB.
+There, too, a first burst of 50 kB is late enough to look like overload, and a send with a `hold_ms` of 0 was refused behind the next 20 kB. On the simulator a first megabyte at 40 ms takes 1.7 s, not 0.9.
 A start that was twice as steep ended views at 256 kbit/s, and one that grew steeper only later refused as many.
 
-**Still open.** The 5 s after a roll call of any of the node's groups. A way in of 64 kbit/s, where the view ended under two seeds of three at 150 ms. And on 128 kbit/s the promise check found one message of 64 KiB `stable` only after 18 to 30 s, and three at once still splitting the group; that was not traced.
+**Still open.** Several nodes of a site that each send their first large message at once. To divide every start among a site's nodes would slow all sites, and was not tried. The 5 s after a roll call of any of the node's groups. A way in of 64 kbit/s, where the view ended under two seeds of three at 150 ms. And on 128 kbit/s the promise check found one message of 64 KiB `stable` only after 18 to 30 s, and three at once still splitting the group; that was not traced.
 
-**Test.** `LargeMessageTest`. It failed under ten seeds of ten. Its `norDoesOneJustAfterAChangeOfView` is expected to fail.
+**Test.** `LargeMessageTest`. It failed under ten seeds of ten. Its `norDoesOneJustAfterAChangeOfView` and `evenIfNoneOfThemHasMetTheLimitYet` are expected to fail.
 
 **Found by** the promise check.

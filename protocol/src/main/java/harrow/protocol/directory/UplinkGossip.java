@@ -79,6 +79,8 @@ public final class UplinkGossip {
       controller.adopt(station.nowUs(), capacity, station.nowUs() - news.calmUs());
       congestedUs = Math.max(congestedUs, station.nowUs() - news.calmUs());
       flood(from);
+    } else if (from.speaksForSite() && !isBelieved(from) && news.calmUs() < FOR_EVER_US) {
+      links.budget().warn(station.nowUs() - news.calmUs(), 1 + links.nearbyBut(null).size());
     }
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
 import harrow.testing.OpenBug;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Three sites of two, 150 ms apart, whose uplinks carry 128 kbit/s outwards and queue for 2 s. */
@@ -49,6 +51,21 @@ class LargeMessageTest {
   @OpenBug(id = "B94", failsWith = "seeds whose view ended")
   void norDoesOneJustAfterAChangeOfView() {
     assertThat(IntStream.rangeClosed(1, 3).filter(seed -> endsTheFieldsView(seed, 0)))
+        .as("seeds whose view ended")
+        .isEmpty();
+  }
+
+  @Test
+  void norDoesOneFromEachOfSixNeighboursWithUnlikeGrants() {
+    assertThat(IntStream.rangeClosed(1, 2).filter(seed -> endsATeamsView(seed, true)))
+        .as("seeds whose view ended")
+        .isEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B94", failsWith = "seeds whose view ended")
+  void evenIfNoneOfThemHasMetTheLimitYet() {
+    assertThat(IntStream.rangeClosed(1, 2).filter(seed -> endsATeamsView(seed, false)))
         .as("seeds whose view ended")
         .isEmpty();
   }
@@ -101,15 +118,53 @@ class LargeMessageTest {
 
   private static boolean endsTheView(int seed, int bytes) {
     Mesh mesh = new Mesh(seed, MS);
-    Map<Address, String> sites = new HashMap<>();
     List<Host> hosts =
         IntStream.range(0, 6)
             .mapToObj(i -> mesh.start(mesh.enrol("n" + i, GROUP), "site-" + i / 2).join(GROUP))
             .toList();
+    Queue<Queued> queued = throttle(mesh, hosts);
+    run(mesh, queued, 50 * SECOND);
+    mesh.awaitView(0, hosts);
+    hosts.forEach(Host::forgetEvents);
+    List.of(0, 2, 4).forEach(i -> hosts.get(i).send(GROUP, "x".repeat(bytes)));
+    run(mesh, queued, 20 * SECOND);
+
+    return hosts.stream().anyMatch(host -> !host.all(Event.Rekeying.class).isEmpty());
+  }
+
+  /** Each is granted a group of its own, and so believes no neighbour's news of the uplink (D6). */
+  private static boolean endsATeamsView(int seed, boolean oneFirst) {
+    Mesh mesh = new Mesh(seed, MS);
+    Host hq = mesh.start(mesh.enrol("hq", "*"), "hq").join(GROUP);
+    List<Host> field = new ArrayList<>();
+    for (int i = 0; i < 6; i++) {
+      String team = "n" + i;
+      field.add(mesh.start(mesh.enrol(team, GROUP, team), "field").join(GROUP).join(team));
+      hq.join(team);
+    }
+    List<Host> hosts = Stream.concat(Stream.of(hq), field.stream()).toList();
+    Queue<Queued> queued = throttle(mesh, hosts);
+    run(mesh, queued, 150 * SECOND);
+    if (oneFirst) {
+      field.getFirst().send("n0", "x".repeat(30_000));
+      run(mesh, queued, 12 * SECOND);
+    }
+    mesh.awaitView(0, hosts);
+    hq.forgetEvents();
+    field.forEach(host -> host.send(host.name(), "x".repeat(30_000)));
+    run(mesh, queued, 30 * SECOND);
+
+    return !hq.all(Event.Rekeying.class).isEmpty();
+  }
+
+  /** Has all that leaves a site pass through its queue. */
+  private static Queue<Queued> throttle(Mesh mesh, List<Host> hosts) {
+    Map<Address, String> sites = new HashMap<>();
     hosts.forEach(host -> sites.put(host.address(), host.contact().site()));
-    for (int i = 2; i < hosts.size(); i++) {
-      Host one = hosts.get(i);
-      hosts.subList(0, i / 2 * 2).forEach(other -> mesh.sever(one, other));
+    for (Host one : hosts) {
+      hosts.stream()
+          .filter(other -> !other.contact().site().equals(one.contact().site()))
+          .forEach(other -> mesh.sever(one, other));
     }
     Queue<Queued> queued = new PriorityQueue<>(Comparator.comparingLong(Queued::dueUs));
     Map<String, Long> freeUs = new HashMap<>();
@@ -121,14 +176,7 @@ class LargeMessageTest {
         queued.add(new Queued(freeUs.get(site) + WAY_US, sent));
       }
     });
-
-    run(mesh, queued, 50 * SECOND);
-    mesh.awaitView(0, hosts);
-    hosts.forEach(Host::forgetEvents);
-    List.of(0, 2, 4).forEach(i -> hosts.get(i).send(GROUP, "x".repeat(bytes)));
-    run(mesh, queued, 20 * SECOND);
-
-    return hosts.stream().anyMatch(host -> !host.all(Event.Rekeying.class).isEmpty());
+    return queued;
   }
 
   private static void run(Mesh mesh, Queue<Queued> queued, long durationUs) {
