@@ -1,12 +1,13 @@
 # B70: Harrow congests its own uplinks
 
 **How it showed.** On the simulator at 823493d, sends waited up to 36 s on a local network of over 8 ms without labels, and up to 66 s behind queues of 50 ms. All were confirmed in the end.
+On such a local network, two bursts of 180 messages of 60 kB left 73 sends without an outcome after five minutes at 9671f14. All now have one, the last after 155 s.
 
 **Cause.** In the first case no site is found, so a site of ten takes ten copies. In the second a queue holds one packet, and the uplinks drop 20%; why the rate does not come down was not traced.
 
 **Fix.** None yet. `--site` avoids the first. Sites could be found from the gap between round trips, and not from a fixed 8 ms. That was not tried: wired sites 20 ms apart, beside a satellite site, show the same gap, and would be taken for one.
 For the short queues, messages to a peer whose uplink is limited were paced at twice its known rate. Under two seeds of `rough-dishes` the drops rose from 17 and 20% to 20 and 23%, and more sends had no outcome, so it was not kept.
 
-**Test.** `scenarios/known-failures/hunt-848920.toml` and `rough-dishes.toml`, expected to fail.
+**Test.** `scenarios/known-failures/hunt-848920.toml`, `slow-drain.toml` and `rough-dishes.toml`, expected to fail.
 
 **Found by** review.
