@@ -3,10 +3,8 @@ package harrow.cli.field;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.cli.field.Field.Laptop;
-import harrow.testing.HoldUps;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,7 +13,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three real nodes, one of them behind a hop that silently drops large packets and fragments. */
 class NarrowPathIT {
-  @AutoClose private final HoldUps holdUps = HoldUps.fromNow();
   private Field field;
 
   @BeforeEach
@@ -30,7 +27,7 @@ class NarrowPathIT {
 
   @ParameterizedTest
   @CsvSource({"1280, 1232", "576, 548"})
-  void everySendIsStableAndNetcheckShowsTheSize(int mtu, int packetBytes) throws Throwable {
+  void everySendIsStableAndNetcheckShowsTheSize(int mtu, int packetBytes) {
     field.narrow(field.ben, mtu);
     field.withNodes();
 
@@ -40,7 +37,7 @@ class NarrowPathIT {
   }
 
   @Test
-  void aPathThatShrinksInUseLosesNothingAndEndsNoView() throws Throwable {
+  void aPathThatShrinksInUseLosesNothingAndEndsNoView() {
     field.withNodes();
     netcheckShows(field.ben, 1452);
     String view = view();
@@ -58,8 +55,9 @@ class NarrowPathIT {
     netcheckShows(field.ben, 548);
 
     field.ana.run("touch enough");
+    stream.succeeds();
     areAllStable(stream, Integer.parseInt(field.ana.run("wc -l <lines").out().strip()));
-    holdUps.unlessPaused(() -> assertThat(view()).isEqualTo(view));
+    assertThat(view()).isEqualTo(view);
   }
 
   @Test
@@ -75,20 +73,17 @@ class NarrowPathIT {
   }
 
   /** From each side of the hop: 2 kB, 60 kB, and then forty short lines at once. */
-  private void everySendIsStable() throws Throwable {
+  private void everySendIsStable() {
     String lines = "(printf '%02000d\\n%060000d\\n' 0 0; seq -f %040g 40)";
     for (Laptop sender : new Laptop[] {field.ana, field.ben}) {
-      areAllStable(sender.start(lines + " | harrow pub ops --json --min-members 3"), 42);
+      areAllStable(sender.run(lines + " | harrow pub ops --json --min-members 3"), 42);
     }
   }
 
-  private void areAllStable(Job pub, int sends) throws Throwable {
-    pub.exit();
-    holdUps.unlessPaused(() ->
-        assertThat(pub.succeeds().out().lines())
-            .hasSize(sends)
-            .allSatisfy(
-                line -> assertThat(line).contains("\"result\":\"stable\"", "\"reached\":3")));
+  private static void areAllStable(Job pub, int sends) {
+    assertThat(pub.out().lines())
+        .hasSize(sends)
+        .allSatisfy(line -> assertThat(line).contains("\"result\":\"stable\"", "\"reached\":3"));
   }
 
   private void netcheckShows(Laptop peer, int packetBytes) {

@@ -45,17 +45,6 @@ record Harrow(Process process, Path log) implements AutoCloseable {
     assertThat(process.exitValue()).as(output()).isEqualTo(code);
   }
 
-  /** For a run of the lab that may have missed a deadline. It must have broken no other promise. */
-  JsonNode awaitSafeReport(Path directory) throws IOException, InterruptedException {
-    assertThat(process.waitFor(5, TimeUnit.MINUTES)).as(output()).isTrue();
-    assertThat(directory.resolve("report.json")).as(output()).exists();
-    JsonNode report = report(directory);
-    assertThat(report.at("/violations/total").asLong())
-        .as(output())
-        .isEqualTo(report.at("/violations/deadlines").asLong());
-    return report;
-  }
-
   void awaitOutput(String text) throws IOException, InterruptedException {
     while (!process.waitFor(50, TimeUnit.MILLISECONDS) && !output().contains(text)) {}
     assertThat(output()).contains(text);

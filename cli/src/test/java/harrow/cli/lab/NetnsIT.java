@@ -3,7 +3,6 @@ package harrow.cli.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import harrow.testing.HoldUps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,24 +31,17 @@ class NetnsIT {
   }
 
   @Test
-  void everyPromiseHoldsThroughEveryKindOfFault() throws Throwable {
-    try (HoldUps holdUps = HoldUps.fromNow();
-        Harrow lab = run()) {
-      JsonNode report = lab.awaitSafeReport(out);
-      allWasPlayedAndMeasured(report);
-      holdUps.unlessPaused(() -> {
-        lab.awaitExit(0);
-        assertThat(report.at("/messages/missed").asLong()).isZero();
-        assertThat(report.at("/deliveries").asLong()).isGreaterThan(5000);
-        assertThat(Harrow.events(report)).hasSize(14);
-        // A judged split passes only if the sides parted, so the cut and the crash were real.
-        assertThat(report.at("/split_ms/judged").asInt()).isEqualTo(3);
-      });
+  void everyPromiseHoldsThroughEveryKindOfFault() throws Exception {
+    try (Harrow lab = run()) {
+      lab.awaitExit(0);
     }
-  }
-
-  private void allWasPlayedAndMeasured(JsonNode report) {
+    JsonNode report = Harrow.report(out);
     assertThat(report.at("/not_applied")).isEmpty();
+    assertThat(report.at("/messages/missed").asLong()).isZero();
+    assertThat(report.at("/deliveries").asLong()).isGreaterThan(5000);
+    assertThat(Harrow.events(report)).hasSize(14);
+    // A judged split passes only if the sides parted, so the cut and the crash were real.
+    assertThat(report.at("/split_ms/judged").asInt()).isEqualTo(3);
     assertThat(report.at("/wait_ms/p50").asDouble()).as("one round trip").isGreaterThan(60);
     assertThat(report.at("/uplink/kbit_s_peak").asDouble()).isBetween(10.0, 2020.0);
     assertThat(report.at("/node/packets_per_s_mean").asDouble()).isPositive();

@@ -5,16 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import harrow.cli.node.Machine.Device;
 import harrow.node.udp.Addresses;
-import harrow.testing.HoldUps;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -32,14 +29,13 @@ class FloodIT {
   @AutoClose private Machine machine;
 
   @Test
-  void keepsItsViewAndItsMemoryAndAmplifiesNothing(@TempDir Path directory) throws Throwable {
+  void keepsItsViewAndItsMemoryAndAmplifiesNothing(@TempDir Path directory) throws Exception {
     machine = new Machine(directory);
     Device victim = machine.device("victim").start();
     Device bo = machine.device("bo").with("peer", victim.listen).start();
     Device cy = machine.device("cy").with("peer", victim.listen).start();
     Flood flood = new Flood(Addresses.toSocket(Addresses.parse(victim.listen)), recordInitiation());
-    try (HoldUps holdUps = HoldUps.fromNow();
-        Line atVictim = victim.connect().join();
+    try (Line atVictim = victim.connect().join();
         Line atBo = bo.connect().join();
         Line _ = cy.connect().join()) {
       atVictim.awaitMembers(3);
@@ -52,9 +48,11 @@ class FloodIT {
             return null;
           });
       Thread.ofPlatform().daemon().start(flooding);
-      List<JsonNode> outcomes = new ArrayList<>();
-      while (!flooding.isDone()) {
-        outcomes.add(atBo.send("still here").await("outcome"));
+      int stable = 0;
+      for (; !flooding.isDone(); stable++) {
+        JsonNode outcome = atBo.send("still here").await("outcome");
+        assertThat(outcome.path("result").asText()).isEqualTo("stable");
+        assertThat(outcome.path("view").asText()).isEqualTo(view);
         Thread.sleep(20);
       }
       flooding.get();
@@ -62,7 +60,7 @@ class FloodIT {
       JsonNode status = atVictim.status();
       System.out.printf(
           "%d packets from %d addresses in %.1f s; the node read %s; %d bytes drew %d;"
-              + " peak memory %d to %d kB; %d messages sent%n",
+              + " peak memory %d to %d kB; %d messages stable%n",
           flood.packets,
           flood.addresses,
           seconds,
@@ -71,18 +69,12 @@ class FloodIT {
           flood.answeredBytes,
           beforeKb,
           peakKb(victim),
-          outcomes.size());
+          stable);
+      assertThat(status.at("/groups/0/view").asText()).isEqualTo(view);
       assertThat(status.at("/counters/handshakes_shed").asLong()).isPositive();
       assertThat(flood.answeredBytes).isPositive();
       assertThat(flood.addressesAmplified).isZero();
       assertThat(peakKb(victim) - beforeKb).isLessThan(MAX_GROWTH_KB);
-      holdUps.unlessPaused(() -> {
-        for (JsonNode outcome : outcomes) {
-          assertThat(outcome.path("result").asText()).isEqualTo("stable");
-          assertThat(outcome.path("view").asText()).isEqualTo(view);
-        }
-        assertThat(status.at("/groups/0/view").asText()).isEqualTo(view);
-      });
     }
   }
 
