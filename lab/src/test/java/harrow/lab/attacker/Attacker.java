@@ -5,6 +5,7 @@ import harrow.lab.attacker.Operation.Derive;
 import harrow.lab.attacker.Transcript.View;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +24,8 @@ import java.util.stream.Stream;
  * such way is one that an honest node took too, or the other half of an exchange.
  */
 final class Attacker {
+  private static final int PIECE_BYTES = 4096;
+
   private record Move(Operation operation, List<Value> needs) {}
 
   private final Transcript transcript;
@@ -119,7 +122,13 @@ final class Attacker {
                   knows(message.getKey().key())
                       && Tap.endsWith(
                           transcript.ciphertexts.get(message.getKey()).result(),
-                          message.getValue().bytes()));
+                          lastPieceOf(message.getValue().bytes())));
+    }
+
+    /** O15: a message is known by its last piece, and the others are under the same key. */
+    private static byte[] lastPieceOf(byte[] payload) {
+      int from = Math.max(0, payload.length - 1) / PIECE_BYTES * PIECE_BYTES;
+      return Arrays.copyOfRange(payload, from, payload.length);
     }
 
     /** Whether it has the view's key, or that of even one message. */
