@@ -4,8 +4,19 @@
 
 **Cause.** A member that misses a view needs the whole roster with the next. A round of such installs fills the uplink for longer than a roll call may take, and the frames of an abandoned attempt are never withdrawn. So the next call waits behind them, and more members miss that view.
 
-**Fix.** None yet. Drop an abandoned attempt's queued frames, or keep a site with a thin uplink from being the root. The review tried eight base rosters in place of two, and timers that double with each attempt. Neither cured it.
+**Fix.** Five things that fed the loop are mended, as traces showed them:
 
-**Test.** `scenarios/known-failures/thin-root.toml`, expected to fail.
+- A member knows the rosters of its last four views, so one that has missed a view gets a difference and not the whole list.
+- A root calls for no merge, and no second retry, while its view is still reaching members. Their silence counts from the last that was heard.
+- After a view that never reached everybody, the next numbers 2 KiB until it has, so that its flush is short.
+- A member waits 10 s for a tail, not 4, and 16 s for an install, not 8. What fails is mostly known sooner, by a lost edge or a new call.
+- [B166](B166-seek-storm.md), which sent 36 kB of needless frames in one roll call.
+
+Before, 3 seeds of 11 had not recovered by the end. Run for 40 s longer, 15 seeds of 16 now do, and 13 keep every promise.
+*Cost:* a join just after a change of view waits for that view's reports. After two faults in quick succession, the first large burst waits a round trip. A tail that a hostile member never serves holds a view up for 10 s.
+
+**Still open.** The scenario's own seed needs about 45 s after the last restart, and seed 14 was still rekeying after 90. There the uplink is so full that calls take seconds, and members that are called while they flush give up after one (V7). Abandoned frames are still not withdrawn: in these traces they were no longer what filled the link.
+
+**Test.** `TroubledViewsTest`, for the first three. `scenarios/known-failures/thin-root.toml` is still expected to fail.
 
 **Found by** review.

@@ -12,7 +12,7 @@ import java.util.List;
 
 /** Frames of one attempt at a new view (V1 to V9). */
 public sealed interface RollCallFrame extends Frame.ForGroup {
-  int MAX_BASES = 2;
+  int MAX_BASES = 3;
 
   /**
    * How many leavers the holdings of one answer or install may name together: as many as if four

@@ -75,6 +75,11 @@ final class Coordinator {
   private boolean merging;
   private long installedUs;
   private long grewUs;
+
+  /** The most members that have been heard from in the view, and when that last grew. */
+  private int heard;
+
+  private long heardUs;
   private int size;
 
   /** Calls since a view was last installed by all its members. Each makes the next wait longer. */
@@ -95,7 +100,8 @@ final class Coordinator {
       waryUntilUs = agenda.nowUs() + WARINESS_US;
     }
     merging = false;
-    installedUs = agenda.nowUs();
+    installedUs = heardUs = agenda.nowUs();
+    heard = 0;
     splitUs = lostMembers ? agenda.nowUs() : splitUs;
     calledUs = LONG_AGO;
     standDown();
@@ -120,6 +126,10 @@ final class Coordinator {
       grewUs = agenda.nowUs();
     }
     size = summary.size();
+    if (summary.covered().cardinality() > heard) {
+      heard = summary.covered().cardinality();
+      heardUs = agenda.nowUs();
+    }
     neededSinceUs = summary.need() == Need.NONE ? NEVER : Math.min(neededSinceUs, agenda.nowUs());
     stuckSinceUs = summary.pace() != Pace.STUCK ? NEVER : Math.min(stuckSinceUs, agenda.nowUs());
     Cause cause = view == null ? firstView(summary) : nextView(view, summary, expected);
@@ -158,7 +168,7 @@ final class Coordinator {
         }
         // A member that is moving is counted twice, so the size alone does not show that all are
         // in.
-        if (size < staying || isSeeking(unheard, summary)) {
+        if (size < staying || isSeeking(unheard, summary) || isInstalling(view, summary)) {
           return null;
         }
       }
@@ -195,6 +205,17 @@ final class Coordinator {
     return agenda.due(installedUs + EARLIEST_RENEWAL_US + spreadUs) ? Cause.AGE : null;
   }
 
+  /**
+   * Whether the view is still reaching its members. A call would queue behind its installs and its
+   * flush, and make more members miss it. Only the first to be frozen out is worth that risk.
+   */
+  private boolean isInstalling(View view, Report summary) {
+    return !view.isSettled()
+        && summary.departed().isEmpty()
+        && (summary.need() == Need.MERGE || unsettledCalls > 1)
+        && !agenda.due(heardUs + Promised.SPLIT_US / 2 + 2 * tree.roundTripUs());
+  }
+
   private boolean isSeeking(BitSet unheard, Report summary) {
     return (muster.isPending() || summary.found().intersects(unheard))
         && !agenda.due(unheardSinceUs + Promised.SPLIT_US / 2);
@@ -212,7 +233,7 @@ final class Coordinator {
     return agenda.due(
         Math.min(
             shortSinceUs + (calm ? 2 : 1) * GRACE_US + 2 * tree.roundTripUs(),
-            unheardSinceUs
+            Math.max(unheardSinceUs, heardUs)
                 + Math.max(LONGEST_SILENCE_US, (summary.height() + 2) * tree.roundTripUs())));
   }
 

@@ -143,7 +143,7 @@ final class Flush {
       progress = got;
       progressUs = agenda.nowUs();
     }
-    long patienceUs = called ? 2 * Promised.FADE_US : Promised.SPLIT_US - 2 * Promised.FADE_US;
+    long patienceUs = called ? 2 * Promised.FADE_US : Promised.HEAL_US;
     return agenda.due(progressUs + patienceUs + 2 * roundTripUs);
   }
 

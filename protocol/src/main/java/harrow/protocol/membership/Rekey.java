@@ -24,6 +24,7 @@ import harrow.protocol.membership.Phase.Idle;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Roster;
 import harrow.protocol.session.TokenBucket;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
@@ -54,6 +55,8 @@ final class Rekey {
 
     /** Whether a member has come back into the tree where the call had already been answered. */
     boolean hasLatecomers();
+
+    List<Roster> pastRosters();
 
     /** Whether the way to the root may be gone. */
     boolean doubtsItsWay();
@@ -179,12 +182,20 @@ final class Rekey {
     long passOnUs = station.nowUs() + (calls.take(station.nowUs()) ? 0 : SECOND / CALLS_A_SECOND);
     Attempt attempt =
         new Attempt(
-            new RollCall(station, call, caller, views, children, passOnUs),
+            new RollCall(station, call, caller, views, bases(), children, passOnUs),
             caller == null ? null : tree.edge(caller));
     phase =
         phase instanceof Flushing flushing
             ? new CalledWhileFlushing(flushing, attempt)
             : new Collecting(attempt);
+  }
+
+  private Bases bases() {
+    List<Roster> latest = views.bases();
+    if (coming() instanceof View view) {
+      latest.add(view.roster());
+    }
+    return new Bases(latest, host.pastRosters());
   }
 
   private void onInstall(Link from, Install install) {

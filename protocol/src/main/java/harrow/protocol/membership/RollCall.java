@@ -71,7 +71,7 @@ final class RollCall {
   private final Call call;
   private final @Nullable Link caller;
   private final Views views;
-  private final List<Roster> bases;
+  private final Bases bases;
   private final Fold fold;
   private final Tally tally = new Tally();
   private final Set<Link> awaited = new LinkedHashSet<>();
@@ -94,6 +94,7 @@ final class RollCall {
       Call call,
       @Nullable Link caller,
       Views views,
+      Bases bases,
       List<Link> children,
       long passOnUs) {
     this.passOnUs = passOnUs;
@@ -101,7 +102,7 @@ final class RollCall {
     this.call = call;
     this.caller = caller;
     this.views = views;
-    bases = views.bases();
+    this.bases = bases;
     startUs = station.nowUs();
     for (Link child : children) {
       include(child, true);
@@ -133,7 +134,7 @@ final class RollCall {
                 call.cause(),
                 call.depth() + 1,
                 call.height(),
-                idsOf(bases))
+                bases.offered())
             .sendTo(child);
       }
     }
@@ -178,7 +179,7 @@ final class RollCall {
     boolean listsItself = false;
     int count = 0;
     for (Party party : answer.parties()) {
-      members.add(party.members().applyTo(bases));
+      members.add(party.members().applyTo(bases.held()));
       makeRoom(party.members(), members.getLast());
       holdings.add(party.holding());
       require(!members.getLast().isEmpty(), "a party of nobody");
@@ -201,7 +202,7 @@ final class RollCall {
             slot.getAsInt(),
             count,
             holdings,
-            shared(answer.bases()),
+            bases.among(answer.bases()),
             answer.proofs()));
     return true;
   }
@@ -227,7 +228,7 @@ final class RollCall {
   }
 
   boolean hasExpired() {
-    return station.agenda.due(startUs + patienceUs(0) + 2 * SECOND);
+    return station.agenda.due(startUs + patienceUs(0) + Promised.HEAL_US);
   }
 
   void answer(Link parent, Member me, Holding mine) {
@@ -236,8 +237,8 @@ final class RollCall {
             call.group(),
             call.attempt(),
             fold.blinded(),
-            tally.parties(shared(call.bases())),
-            idsOf(bases),
+            tally.parties(bases.among(call.bases())),
+            bases.offered(),
             views.condense(proofs()))
         .sendTo(parent);
   }
@@ -255,7 +256,7 @@ final class RollCall {
 
   /** Checks an install, and recomputes its key from our own leaf. Throws if either fails. */
   Decision accept(Install install, Member me) {
-    List<Member> members = install.members().applyTo(bases);
+    List<Member> members = install.members().applyTo(bases.held());
     listedWeight = 0;
     makeRoom(install.members(), members);
     Terms terms = new Terms(Roster.of(members), install.sequencer(), install.origins());
@@ -380,24 +381,6 @@ final class RollCall {
       }
     }
     return 0;
-  }
-
-  private List<Roster> shared(List<Long> ids) {
-    List<Roster> shared = new ArrayList<>();
-    for (Roster base : bases) {
-      if (ids.contains(base.id())) {
-        shared.add(base);
-      }
-    }
-    return shared;
-  }
-
-  private static List<Long> idsOf(List<Roster> rosters) {
-    List<Long> ids = new ArrayList<>();
-    for (Roster roster : rosters) {
-      ids.add(roster.id());
-    }
-    return ids;
   }
 
   void erase() {

@@ -388,6 +388,11 @@ final class Seat implements Rekey.Host {
   }
 
   @Override
+  public List<Roster> pastRosters() {
+    return farewells.pastRosters();
+  }
+
+  @Override
   public boolean doubtsItsWay() {
     return !tree.isSure() || (tree.parentLink() instanceof Link parent && offers.isInDoubt(parent));
   }

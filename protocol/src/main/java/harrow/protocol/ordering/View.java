@@ -61,6 +61,7 @@ public final class View {
   private boolean ending;
   private boolean dropped;
   private boolean shedding;
+  private boolean afterTrouble;
   private long spreadUpTo = Long.MAX_VALUE;
   private long pacedUpTo;
   private int fetchedWeight;
@@ -248,7 +249,12 @@ public final class View {
   }
 
   private void number(Sequencer sequencer, long roundTripUs) {
-    if (sequencer.poll(station.nowUs(), roundTripUs, spreader.appetite())) {
+    long appetite = spreader.appetite();
+    if (afterTrouble && !isSettled()) {
+      // O8: a second view in a row may fail to reach everybody, and its flush should then be short.
+      appetite = Math.min(appetite, Log.BATCH_WEIGHT - log.carried());
+    }
+    if (sequencer.poll(station.nowUs(), roundTripUs, appetite)) {
       station.agenda.soon();
     }
     settle();
@@ -268,6 +274,7 @@ public final class View {
 
   /** Starts out at the pace that the view before this one kept up. */
   public void follow(View old) {
+    afterTrouble = !old.isSettled();
     if (numbering != null) {
       numbering.assume(
           old.log.carried() * (double) SECOND / Math.max(SECOND, station.nowUs() - old.bornUs));
