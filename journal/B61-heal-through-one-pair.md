@@ -7,7 +7,7 @@
 **Fix.** On the smaller side every member tries every missing one in turn (`Canvass`, T8). Ten against ten at 80 ms, twenty seeds: 13 heals were late, some by minutes, and now the slowest takes 4.9 s. Nine against eleven at 600 ms takes up to 7 s with one site a side, and with two 5 heals of 20 took 10 to 11.2 s. On real processes two sides of seven, which had taken 14.9 s, took 3.3 s.
 *Cost:* for as long as it misses as many as it has, a side of ten sends about 4.5 kB a second more, and a lone member about 0.6. A site that hears far peers keeps that to a quarter of its uplink's known rate.
 
-One newcomer on each side then made each think itself the larger, so that neither tried. A side is now counted as it was when it lost the others.
+One newcomer on each side then made each think itself the larger, so that neither tried. A side is now counted as it was when it lost the others. On real processes three such heals took 1.1 to 5 s.
 
 **Still open:** larger groups take 5 s, and 1 s for every 20 pairs. Nothing tells which pair has healed, so each must be dialled, at about 250 bytes, within the 7 s that the merge leaves. 64 kbit/s carries 224 such dials in that time, which is 15 against 15, and nothing else. Ten against 110 would need over 300 kbit/s.
 A member that has joined or restarted during the split misses nobody (B154), so a pair with such a member on the smaller side is still found only by chance.
