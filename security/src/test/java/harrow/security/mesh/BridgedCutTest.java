@@ -23,10 +23,22 @@ class BridgedCutTest {
   private static final int MORE_SEEDS = 120;
 
   @Test
-  @OpenBug(id = "B93", failsWith = "seeds that took over 5 s")
   void theGroupIsOneInHalfTheDeadline() {
+    assertThat(lateAmong(1, SEEDS)).as("seeds that took over 5 s").isEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B93", failsWith = "seeds that took over 5 s")
+  void wheneverTheCutComes() {
+    List<Integer> late = lateAmong(SEEDS + 1, SEEDS + MORE_SEEDS);
+
+    assertThat(late).as("most are in time").hasSizeLessThan(SEEDS / 2);
+    assertThat(late).as("seeds that took over 5 s").isEmpty();
+  }
+
+  private static List<Integer> lateAmong(int first, int last) {
     List<Integer> late = new ArrayList<>();
-    for (int seed = 1; seed <= SEEDS + MORE_SEEDS; seed++) {
+    for (int seed = first; seed <= last; seed++) {
       Mesh mesh = new Mesh(seed, 140 * MS);
       List<Host> hosts = new ArrayList<>(mesh.sites(4, 4, 20 * SECOND));
       if (seed > SEEDS) {
@@ -50,8 +62,6 @@ class BridgedCutTest {
       mesh.awaitView(0, hosts);
       mesh.awaitAllHeard(30 * SECOND, hosts);
     }
-
-    assertThat(late).as("most are in time").hasSizeLessThan(SEEDS / 2);
-    assertThat(late).as("seeds that took over 5 s").isEmpty();
+    return late;
   }
 }
