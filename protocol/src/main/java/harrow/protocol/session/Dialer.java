@@ -134,7 +134,7 @@ final class Dialer {
       // Mostly the answer to a repeat, after the answer to the first has ended the dial.
       endpoint.counters.count(Counter.PACKETS_REPLAYED);
     } else if (!from.equals(dial.to)) {
-      follow(nowUs, dial, from);
+      follow(nowUs, dial, from, packet, length);
     } else if (packet[0] == Packets.COOKIE) {
       onCookie(nowUs, from, dial, packet);
     } else if (packet[0] == Packets.RESPONSE_PIECE) {
@@ -156,10 +156,12 @@ final class Dialer {
 
   /**
    * S16: a machine with two addresses may answer from the other. That is only a hint, since whoever
-   * saw the initiation could forge it, so the other address gets a handshake of its own.
+   * saw the initiation could forge it, so the other address gets a handshake of its own. Even that
+   * begins with more bytes than a cookie or a refusal has (S9), so those draw nothing.
    */
-  private void follow(long nowUs, Dial answered, Address from) {
-    if (from.equals(answered.known)) {
+  private void follow(long nowUs, Dial answered, Address from, byte[] packet, int length) {
+    boolean terse = length < Pieces.Kind.INITIATION.headerBytes;
+    if (from.equals(answered.known) || (terse && packet[0] == Packets.RESPONSE_PIECE)) {
       return;
     }
     if (answered.followed || !answered.asked.equals(answered.to)) {
@@ -167,9 +169,15 @@ final class Dialer {
       return;
     }
     answered.followed = true;
-    dial(nowUs, from, null, true);
-    if (dials.get(from) instanceof Dial following) {
-      following.asked = answered.to;
+    if (packet[0] == Packets.COOKIE) {
+      keepCookie(answered, packet);
+    } else if (packet[0] == Packets.REFUSAL) {
+      endpoint.refuse(answered.to, reasonIn(packet, length));
+    } else {
+      dial(nowUs, from, null, true);
+      if (dials.get(from) instanceof Dial following) {
+        following.asked = answered.to;
+      }
     }
   }
 
@@ -198,7 +206,8 @@ final class Dialer {
         : Reach.OTHER_AUTHORITY;
   }
 
-  private void onCookie(long nowUs, Address from, Dial dial, byte[] packet) {
+  /** Every repeat of the dial carries it from now on. */
+  private void keepCookie(Dial dial, byte[] packet) {
     byte[] cookie = Arrays.copyOfRange(packet, ANSWER_BODY, ANSWER_BODY + COOKIE_BYTES);
     System.arraycopy(
         Gate.countersign(endpoint.authority(), cookie),
@@ -207,6 +216,10 @@ final class Dialer {
         Packets.INITIATION_COOKIE,
         COOKIE_BYTES);
     dial.hasCookie = true;
+  }
+
+  private void onCookie(long nowUs, Address from, Dial dial, byte[] packet) {
+    keepCookie(dial, packet);
     if (!dial.cookieSent) {
       dial.cookieSent = true;
       send(nowUs, from, dial);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -104,13 +105,40 @@ class FloodTest {
   /** S16: whoever saw the initiation can echo it, from any address. */
   @Test
   void aForgedAnswerFromElsewhereDrawsOnlyABareHeader() {
-    byte[] initiation = ann.dial(0, bob);
-    byte[] forged = new byte[Packets.ANSWER_BODY + Packets.COOKIE_BYTES];
-    forged[0] = Packets.COOKIE;
-    System.arraycopy(
-        initiation, Packets.INITIATION_NOISE, forged, Packets.ANSWER_ECHO, Packets.ECHO_BYTES);
+    byte[] forged = bob.hear(0, ann, ann.dial(0, bob)).take();
 
     assertThat(ann.hear(0, eve, forged).take()).hasSize(Pieces.Kind.INITIATION.headerBytes);
+  }
+
+  @Test
+  void oneThatIsShorterThanTheHeaderDrawsNothing() {
+    for (byte type = Packets.RESPONSE; type <= Packets.RESPONSE_PIECE; type++) {
+      for (int length = 1; length < Pieces.Kind.INITIATION.headerBytes; length++) {
+        byte[] forged = Arrays.copyOf(bob.hear(0, ann, ann.dial(0, bob)).take(), length);
+        forged[0] = type;
+
+        assertThat(ann.hear(0, eve, forged).outbox).as("type %d of %d", type, length).isEmpty();
+      }
+    }
+  }
+
+  /** Here eve's address is the machine's other one. */
+  @Test
+  void aMachineThatAsksForACookieFromItsOtherAddressIsReachedAtTheNextRepeat() {
+    Device big =
+        devices.enrol("big", Collections.nCopies(10, "a-long-group").toArray(String[]::new));
+    for (int repeat = 0; repeat < 2; repeat++) {
+      big.hear(repeat, ann, ann.dial(repeat, big));
+      while (!big.outbox.isEmpty() && ann.established.isEmpty()) {
+        ann.hear(repeat, eve, big.take());
+        while (!ann.outbox.isEmpty()) {
+          big.hear(repeat, ann, ann.take());
+        }
+      }
+    }
+
+    assertThat(ann.established).hasSize(1);
+    assertThat(ann.established.getFirst().dialled()).isEqualTo(big.address);
   }
 
   @Test

@@ -32,10 +32,16 @@ public final class DatagramFuzzer {
   private final Map<Address, Long> followed = new HashMap<>();
 
   private int inputs;
+  private int initiationBytes;
   private long answerBytes;
 
   private DatagramFuzzer() {
     silent.freeze(true);
+    mesh.eavesdrop(datagram -> {
+      if (datagram.from().equals(victim.address()) && datagram.bytes()[0] == 1) {
+        initiationBytes = datagram.bytes().length;
+      }
+    });
     mesh.runFor(100 * MS);
     mesh.eavesdrop(datagram -> {
       answerBytes += datagram.bytes().length;
@@ -57,15 +63,12 @@ public final class DatagramFuzzer {
     for (Address sender : senders) {
       answerBytes = 0;
       victim.engine().receive(mesh.nowUs() + inputs * 10 * MS, sender, input, input.length);
-      if (input.length == 25
-          && input[0] == 3
-          && Long.valueOf(ByteBuffer.wrap(input).getLong(1)).equals(followed.get(sender))) {
-        continue;
-      }
+      boolean proves =
+          input.length == 25
+              && input[0] == 3
+              && followed.remove(sender, ByteBuffer.wrap(input).getLong(1));
       // A cookie that echoes the dial is answered, once, by repeating the dial (S11).
-      // A cookie or a refusal that echoes it from elsewhere is shorter than the bare header (S16).
-      boolean terse = input.length > 0 && (input[0] == 3 || input[0] == 4);
-      if (answerBytes > Math.max(input.length, terse ? BARE_HEADER_BYTES : 0)
+      if (answerBytes > (proves ? initiationBytes : input.length)
           && !sender.equals(silent.address())) {
         throw new AssertionError(answerBytes + " bytes in answer to " + input.length);
       }
