@@ -8,7 +8,10 @@
 written to it. The new one is not read meanwhile. The cost: the new connection waits for that backlog, and an old client that is still there
 sees its connection end with no DISCONNECT. A bridge that is stopped still drops what it has not read.
 
-**Test.** `WireTest.whatAnOldConnectionHadWrittenGoesFirstThoughItWasNotYetRead`.
-In the first case all 5,000 now arrive, and no will.
+At first only a session whose outbox had filled counted as behind. Sixty messages of 50 kB fill none, and a third of them were still lost. Now an old
+session is also read for a second after its last QoS 0 publication, which a takeover may have to wait for. If its client is still there, it then gets its DISCONNECT.
+
+**Test.** `WireTest.whatAnOldConnectionHadWrittenGoesFirstThoughItWasNotYetRead`, and the two tests after it.
+In the first case all 5,000 now arrive, and no will. So do all 180 large ones, six times of six.
 
 **Found by.** A tester.

@@ -59,6 +59,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   private @Nullable Session successor;
   private boolean throttled;
   private long caughtUpAtMs = Long.MIN_VALUE;
+  private long quietAtMs = Long.MIN_VALUE;
   private long leftBytes;
   private long packets;
 
@@ -106,10 +107,11 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
 
   private void makeWay() {
     boolean behind = predecessor != null || throttled || broker.nowMs() < caughtUpAtMs;
-    if (!behind || leftBytes > MOST_LEFT_BYTES) {
+    boolean mayHaveMore = behind || broker.nowMs() < quietAtMs;
+    if (!mayHaveMore || leftBytes > MOST_LEFT_BYTES) {
       end(Disconnect.SESSION_TAKEN_OVER, "another client took its id");
     } else if (!ended) {
-      if (channel instanceof DuplexChannel socket && !socket.isOutputShutdown()) {
+      if (behind && channel instanceof DuplexChannel socket && !socket.isOutputShutdown()) {
         // A client that is still there hangs up at this. Any byte would reset one that has gone.
         var _ = socket.shutdownOutput();
       }
@@ -188,6 +190,10 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   }
 
   private void publish(MqttPublishMessage message) {
+    if (successor == null && message.fixedHeader().qosLevel().value() == 0) {
+      // Large ones take many reads without filling the outbox, and their client awaits no answer.
+      quietAtMs = broker.nowMs() + CATCH_UP_MS;
+    }
     var header = message.variableHeader();
     int qos = message.fixedHeader().qosLevel().value();
     if (qos > 1) {

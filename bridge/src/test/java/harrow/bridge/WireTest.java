@@ -179,6 +179,39 @@ class WireTest {
     assertThat(old.isOpen()).isFalse();
   }
 
+  /** A few large messages fill no outbox, yet take many reads. */
+  @Test
+  void soDoesWhatFollowsAPublicationThatHasOnlyJustBeenRead() {
+    say("1013 00044d515454 04 0e 0000 000161 000167 000177" + "3004 000167 31");
+    EmbeddedChannel old = channel;
+    channel = dial();
+    say(CONNECT_3 + "3004 000167 33");
+    assertThat(old.isOpen()).isTrue();
+    channel = old;
+    say("3004 000167 32" + "e000");
+    assertThat(sent)
+        .map(s -> ((Payload.Text) s.send().payload()).text())
+        .containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void anOldClientThatGoesOnPublishingIsToldOfTheTakeoverAfterASecond() {
+    say(CONNECT_5 + "3005 000167 00 31");
+    EmbeddedChannel old = channel;
+    channel = dial();
+    say(CONNECT_5 + "3005 000167 00 33");
+    channel = old;
+    nowMs += 900;
+    say("3005 000167 00 32");
+    nowMs += 100;
+    old.advanceTimeBy(1, TimeUnit.SECONDS);
+    old.runPendingTasks();
+    assertThat(heard()).matches("e00.8e(00)?");
+    assertThat(sent)
+        .map(s -> ((Payload.Text) s.send().payload()).text())
+        .containsExactly("1", "2", "3");
+  }
+
   /** As from `mosquitto_pub`, which has a new id each time and does not wait at QoS 0. */
   @Test
   void publicationsThatWaitForAJoinKeepTheirOrderAcrossClients() {
