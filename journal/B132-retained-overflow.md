@@ -10,7 +10,11 @@ in a comparison, and its digest tells the other bridges, which drop theirs. So a
 each lineage would only have moved the bound. The group that holds the most is the one that loses, so a small one is spared. The cost: one more
 field in a digest, and a bridge with room to spare loses old values that another had no room for.
 
-**Test.** `ReconciliationTest.aValueThatWasDroppedForRoomDoesNotLetTheOneBeforeItBack`, and the two tests after it.
-The promise check's case of 9 MB now breaks no promise.
+At first a digest told only of what that bridge had dropped itself, so the value still came back once all of a side's bridges had been restarted, one
+at a time. Now a date that was heard of is passed on too. It is passed on a second early, or the bridges' rough ages would push it forward at each
+comparison. So each generation of bridges knows it a second less exactly.
+
+**Test.** `ReconciliationTest.aValueThatWasDroppedForRoomDoesNotLetTheOneBeforeItBack`, and the three tests after it.
+The promise check's case of 9 MB now breaks no promise. With restarts before the heal, no bridge serves the replaced value.
 
 **Found by.** Review.

@@ -58,7 +58,7 @@ final class Envelope {
   /**
    * Stands for the retained values that a bridge held when the round began.
    *
-   * @param droppedAgeMs the age then of the youngest that it has dropped for room
+   * @param droppedAgeMs the age then of the youngest that it knows was dropped for room
    */
   record Digest(long round, String digest, Stamp stamp, OptionalLong droppedAgeMs)
       implements Content {}

@@ -120,8 +120,17 @@ final class Retained {
     }
   }
 
+  /**
+   * The horizon to tell others of. One that was only heard of is told a little early, or it would
+   * creep forward each time that it is passed on.
+   */
   OptionalLong droppedMs(String group) {
-    return shelf(group).droppedMs;
+    Shelf shelf = shelf(group);
+    return shelf.horizonMs == Long.MIN_VALUE
+        ? OptionalLong.empty()
+        : OptionalLong.of(
+            Math.max(
+                shelf.droppedMs.orElse(Long.MIN_VALUE), shelf.horizonMs - Clocks.PRECISION_MS));
   }
 
   /** A bridge has dropped a value of that date, which may have replaced any that is older. */

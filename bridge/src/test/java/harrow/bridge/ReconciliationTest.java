@@ -626,6 +626,39 @@ class ReconciliationTest {
     assertThat(deliverAll(cho, ana)).as("digests alone").isEqualTo(2);
   }
 
+  /** Each new bridge has its values from the one before, and never drops any itself. */
+  @Test
+  void norDoesItComeBackOnceTheBridgeThatDroppedItIsGone() {
+    nowMs += 5000;
+    publish("9.9", ana);
+    fill("g", ana, 150);
+    Peer dev = new Peer("dev", 0);
+    view(ana, dev);
+    deliverAll(ana, dev);
+    Peer eve = new Peer("eve", 0);
+    view(dev, eve);
+    deliverAll(dev, eve);
+    view(eve, cho);
+    deliverAll(eve, cho);
+    for (Peer peer : List.of(eve, cho)) {
+      assertThat(peer.broker.retained("g/level")).isEmpty();
+      assertThat(peer.broker.retained("g/#")).hasSizeGreaterThan(130);
+    }
+  }
+
+  @Test
+  void aHorizonThatIsPassedBackDoesNotCreepForward() {
+    fill("g", ana, 150);
+    int held = ana.broker.retained("g/#").size();
+    for (int i = 0; i < 3; i++) {
+      view(ana, cho);
+      deliverAll(ana, cho);
+      cho.offsetMs -= 300;
+      deliver(cho.publishes("news"), cho);
+    }
+    assertThat(ana.broker.retained("g/#")).hasSizeGreaterThanOrEqualTo(held);
+  }
+
   @Test
   void aGroupThatRetainsLittleLosesNothingToOneThatRetainsMuch() {
     fill("h", ana, 150);
