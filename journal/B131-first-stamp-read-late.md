@@ -16,9 +16,13 @@ The view that a bridge joins may be an old and quiet one, which at first dated i
 that was missed, and the first value or digest in it makes the bridge ask for another
 (`aBridgeThatStartsInAQuietViewDoesNotTakeThatForItsBeginning`). Until then its values have no date by the round.
 
-**Still open.** A bridge that has no stamp of a publisher, and shares no round with its value, has only the time of reading. That happens if it
-reads the view late too, or has only just joined while the value waited in a backlog. Untried: a value could say how long it had waited when it
-was sent. `ReconciliationTest.norIfItsValueIsTheFirstThatThisBridgeHearsOfItsAuthor` is expected to fail.
+A value also says how long it had waited at its own bridge when it was sent, which costs one more field. So a bridge that has only just joined dates
+a backlog rightly (`norIfItWaitedAtItsBridgeAndIsTheFirstThatThisOneHearsFromThere`).
+
+**Still open.** That last attempt does not reach a wait at a node, on either side, which no bridge sees. A bridge that has no stamp of a publisher, and shares
+no round with its value, then has only the time of reading. That happens if it reads the view late too, or if either has only just joined. Taking
+a joined view for its beginning mended some of this, and was undone, as above. Three tests in `ReconciliationTest` are expected to fail:
+`norIfItsValueIsTheFirstThatThisBridgeHearsOfItsAuthor`, `andThoughThatWasItsBridgesFirstView` and `andStillBeatsAnEarlierOne`.
 
 **Test.** `ReconciliationTest.aValueThatWasReadLateLosesThoughItBoreItsBridgesFirstStampInTheView`, `…FirstStampOfAll`, and the two tests
 after that.

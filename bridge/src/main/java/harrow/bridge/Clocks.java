@@ -124,19 +124,22 @@ final class Clocks {
 
   /**
    * Reads a value's stamp, and returns when that was made, on this bridge's clock. It is empty if
-   * nothing is known but that it was no later than now.
+   * nothing is known but that it was no later than now, less its wait at its own bridge.
    */
-  OptionalLong dateMs(Stamp stamp, Optional<Occasion> occasion) {
+  OptionalLong dateMs(Stamp stamp, Optional<Occasion> occasion, long waitedMs) {
     long theirsMs = stamp.count() / 1000;
-    long nowMs = nowMs();
+    long boundMs = nowMs() - waitedMs;
     OptionalLong latestMs =
         stamp.author().equals(self)
-            ? OptionalLong.of(Math.min(nowMs, theirsMs))
+            ? OptionalLong.of(Math.min(nowMs(), theirsMs))
             : Stream.of(readings, earlier)
                 .flatMap(each -> Stream.ofNullable(each.get(stamp.author())))
-                .mapToLong(reading -> Math.min(nowMs, reading.dateMs(theirsMs)))
+                .mapToLong(reading -> Math.min(boundMs, reading.dateMs(theirsMs)))
                 .min();
-    read(stamp);
+    read(
+        stamp.author().equals(self)
+            ? stamp
+            : new Stamp(stamp.author(), stamp.count() + waitedMs * 1000));
     if (stamp.author().equals(self)
         || occasion.isEmpty()
         || !(roundsBeganMs.get(occasion.get().roundId()) instanceof Long beganMs)) {
@@ -144,7 +147,7 @@ final class Clocks {
     }
     // Bridges see a round begin some way apart, so this date can be a little too early.
     long roughMs = beganMs + occasion.get().afterMs();
-    long readMs = latestMs.orElse(nowMs);
+    long readMs = latestMs.orElse(boundMs);
     return OptionalLong.of(readMs - roughMs > PRECISION_MS ? roughMs : readMs);
   }
 

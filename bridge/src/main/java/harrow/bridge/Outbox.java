@@ -164,7 +164,7 @@ final class Outbox {
   private CompletableFuture<Outcome> attempt(Entry entry) {
     String group = entry.publication.group();
     if (entry.publication.retain()) {
-      return groups.send(Send.of(group, Envelope.wrap(entry.stamped)));
+      return groups.send(Send.of(group, Envelope.wrap(entry.stamped.sentAt(clock.getAsLong()))));
     }
     Optional<Publication> left = left(entry);
     if (left.isEmpty()) {

@@ -48,7 +48,7 @@ final class Values {
         round(publication.group())
             .map(round -> round.occasion(replaced))
             .orElseGet(() -> new Occasion("", 0, 0, replaced));
-    return new Envelope.Stamped(publication, clocks.stamp(), Optional.of(occasion));
+    return new Envelope.Stamped(publication, clocks.stamp(), Optional.of(occasion), 0);
   }
 
   /** Returns how a publication ends, given that its message has ended so. */
@@ -136,10 +136,14 @@ final class Values {
       }
       case Envelope.Stamped stamped when !stamped.publication().retain() ->
           subscribers.accept(stamped.publication());
-      case Envelope.Stamped(Publication publication, Stamp stamp, Optional<Occasion> occasion) -> {
+      case Envelope.Stamped(
+              Publication publication,
+              Stamp stamp,
+              Optional<Occasion> occasion,
+              long waitedMs) -> {
         current.ifPresent(Reconciliation::askIfMissed);
-        OptionalLong dateMs = clocks.dateMs(stamp, occasion);
-        long sinceMs = dateMs.orElse(clocks.nowMs());
+        OptionalLong dateMs = clocks.dateMs(stamp, occasion, waitedMs);
+        long sinceMs = dateMs.orElse(clocks.nowMs() - waitedMs);
         if (current.isEmpty() || occasion.stream().allMatch(o -> o.view().equals(message.view()))) {
           replace(new Value(publication, new Lineage(stamp, List.of()), sinceMs, round));
         } else {

@@ -500,15 +500,44 @@ class ReconciliationTest {
     assertThat(List.of(ana, ben, dev)).allMatch(peer -> peer.serves("shut"));
   }
 
+  /** Ana's second value waits at her bridge until the first is confirmed. */
+  @Test
+  void norIfItWaitedAtItsBridgeAndIsTheFirstThatThisOneHearsFromThere() {
+    Peer dev = new Peer("dev", 0);
+    String opening = "330f" + "0007" + hex("g/level");
+    var _ = ana.dials(opening + "0001" + hex("half") + opening + "0002" + hex("open"));
+    Sent first = sent.remove();
+    deliver(first.send().payload(), ana, ben);
+    nowMs += 5000;
+    Payload shut = dev.publishes("shut");
+    nowMs += 2000;
+    first.outcome().complete(new Outcome.Stable(ana.view, seq, List.of()));
+    Payload held = sent.remove().send().payload();
+    comeLate(dev, ana);
+    deliver(held, ana, ben, dev);
+    deliver(shut, ana, ben, dev);
+    deliverAll(ana, ben, dev);
+    assertThat(List.of(ana, ben, dev)).allMatch(peer -> peer.serves("shut"));
+  }
+
   /** Dev has no reading of Ana's clock yet, and has shared no round with her value. */
   @Test
   @OpenBug(id = "B131", failsWith = "the later value is served")
   void norIfItsValueIsTheFirstThatThisBridgeHearsOfItsAuthor() {
+    aBacklogMeetsAJoinThatTakes(2000);
+  }
+
+  @Test
+  void norIfThatJoinIsQuick() {
+    aBacklogMeetsAJoinThatTakes(500);
+  }
+
+  private void aBacklogMeetsAJoinThatTakes(long joinMs) {
     Peer dev = new Peer("dev", 0);
     Payload held = ana.publishes("open");
     nowMs += 5000;
     Payload shut = dev.publishes("shut");
-    nowMs += 2000;
+    nowMs += joinMs;
     comeLate(dev, ana);
     deliver(held, ana, ben, dev);
     deliver(shut, ana, ben, dev);
@@ -687,16 +716,30 @@ class ReconciliationTest {
   void aValueThatWasReadLateLosesThoughItBoreItsBridgesFirstStampOfAll() {
     Peer dev = new Peer("dev", 12_345);
     view(dev);
+    isReadLateAndLoses(dev);
+  }
+
+  /** Dev cannot tell how old the view is that it joins, so its value has no date by the round. */
+  @Test
+  @OpenBug(id = "B131", failsWith = "the later value is served")
+  void andThoughThatWasItsBridgesFirstView() {
+    isReadLateAndLoses(new Peer("dev", 12_345));
+  }
+
+  private void isReadLateAndLoses(Peer dev) {
     view(dev, ben);
     sent.clear();
     Event.Message open = deliver(dev.publishes("open"), dev);
+    sent.clear();
     nowMs += 8000;
     deliver(cho.publishes("shut"), cho);
     nowMs += 5000;
     ben.broker.on(open);
     view(ben, cho);
     deliverAll(ben, cho);
-    assertThat(List.of(ben, cho)).allMatch(peer -> peer.serves("shut"));
+    assertThat(List.of(ben, cho))
+        .as("the later value is served")
+        .allMatch(peer -> peer.serves("shut"));
   }
 
   /** Ben's node was paused, which his bridge cannot know. */
@@ -736,6 +779,21 @@ class ReconciliationTest {
   void aValueThatWaitedIsComparedByItsAgeThoughItsOwnBridgeIsGoneAtOnce(boolean isLater) {
     Peer dev = new Peer("dev", 12_345);
     view(dev);
+    waitsAndIsComparedWithoutItsBridge(dev, isLater);
+  }
+
+  @Test
+  void ifItWaitedInItsBridgesFirstViewItStillLosesToALaterOne() {
+    waitsAndIsComparedWithoutItsBridge(new Peer("dev", 12_345), false);
+  }
+
+  @Test
+  @OpenBug(id = "B131", failsWith = "the later value is served")
+  void andStillBeatsAnEarlierOne() {
+    waitsAndIsComparedWithoutItsBridge(new Peer("dev", 12_345), true);
+  }
+
+  private void waitsAndIsComparedWithoutItsBridge(Peer dev, boolean isLater) {
     view(dev, ben);
     sent.clear();
     deliver(cho.publishes("cho1"), cho);
@@ -750,7 +808,9 @@ class ReconciliationTest {
     sent.clear();
     view(ben, cho);
     idle(ben, cho);
-    assertThat(List.of(ben, cho)).allMatch(peer -> peer.serves(isLater ? "dev1" : "cho2"));
+    assertThat(List.of(ben, cho))
+        .as("the later value is served")
+        .allMatch(peer -> peer.serves(isLater ? "dev1" : "cho2"));
   }
 
   @Test
