@@ -44,6 +44,8 @@ final class Reconciliation {
   /** A speaker sends a value each round trip. Each bridge adds up to as much, so one goes first. */
   private static final long PATIENCE_MS = 10_000;
 
+  private record Undoing(Stamp upTo, Value by) {}
+
   private final Event.View view;
   private final long round;
   private final long beganMs;
@@ -65,8 +67,10 @@ final class Reconciliation {
   /** At most the digest, one value of the set, each late one, and an undoing for each topic. */
   private final List<Runnable> retries = new ArrayList<>();
 
+  /** Those that are not yet confirmed. The rounds of one view share them. */
+  private final List<Undoing> undoings;
+
   private long progressMs;
-  private int undoing;
   private boolean asked;
   private boolean announced;
   private Optional<String> speaker = Optional.empty();
@@ -75,7 +79,13 @@ final class Reconciliation {
   private boolean ended;
 
   private Reconciliation(
-      Event.View view, long round, Clocks clocks, Retained retained, Groups groups) {
+      Event.View view,
+      long round,
+      List<Undoing> undoings,
+      Clocks clocks,
+      Retained retained,
+      Groups groups) {
+    this.undoings = undoings;
     this.view = view;
     this.round = clocks.mayBeBehind() ? MISSED : round;
     this.clocks = clocks;
@@ -95,12 +105,24 @@ final class Reconciliation {
 
   /** Begins with a view, or where this bridge came into it. */
   static Reconciliation in(
-      Event.View view, boolean joining, Clocks clocks, Retained retained, Groups groups) {
+      Event.View view,
+      Optional<Reconciliation> last,
+      Clocks clocks,
+      Retained retained,
+      Groups groups) {
     boolean whole = view.nextSeq() == 1;
     // The view that a bridge joins may be an old one in which nothing has been said.
     Reconciliation first =
-        new Reconciliation(view, whole && !joining ? FIRST : MISSED, clocks, retained, groups);
-    if (!whole) {
+        new Reconciliation(
+            view,
+            whole && last.isPresent() ? FIRST : MISSED,
+            new ArrayList<>(),
+            clocks,
+            retained,
+            groups);
+    List<Undoing> owed = last.map(each -> List.copyOf(each.undoings)).orElse(List.of());
+    owed.forEach(each -> first.undo(each.upTo(), each.by()));
+    if (!whole || !owed.isEmpty()) {
       // What it missed may have replaced its values, and the others may lack some of them.
       first.ask();
     } else if (!first.brought.isEmpty() && view.members().size() > 1) {
@@ -136,7 +158,7 @@ final class Reconciliation {
     end();
     // Its own ask shows a bridge that it has caught up.
     clocks.read(ask.stamp());
-    Reconciliation next = new Reconciliation(view, seq, clocks, retained, groups);
+    Reconciliation next = new Reconciliation(view, seq, undoings, clocks, retained, groups);
     if (!next.brought.isEmpty()) {
       next.open();
     }
@@ -266,13 +288,20 @@ final class Reconciliation {
   private void undo(Stamp upTo, Value by) {
     Payload payload = Envelope.wrap(new Envelope.Undo(upTo, againOf(by)));
     if (payload.bytes().length <= Payload.MAX_BYTES) {
-      undoing++;
-      send(payload, () -> undoing--);
+      Undoing undoing = new Undoing(upTo, by);
+      undoings.add(undoing);
+      send(
+          Send.of(view.group(), payload).withPriority(Priority.BULK),
+          outcome -> {
+            if (outcome instanceof Outcome.Confirmed) {
+              undoings.remove(undoing);
+            }
+          });
     }
   }
 
   boolean isUndoing() {
-    return undoing > 0;
+    return !undoings.isEmpty();
   }
 
   void onUndo(Envelope.Undo undo) {

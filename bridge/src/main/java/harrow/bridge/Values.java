@@ -109,10 +109,10 @@ final class Values {
   }
 
   void onView(Event.View view) {
-    boolean joining = round(view.group()).isEmpty();
-    round(view.group()).ifPresent(Reconciliation::end);
+    Optional<Reconciliation> last = round(view.group());
+    last.ifPresent(Reconciliation::end);
     clocks.onView();
-    begin(view.group(), Reconciliation.in(view, joining, clocks, retained, groups));
+    begin(view.group(), Reconciliation.in(view, last, clocks, retained, groups));
   }
 
   void onLeft(String group) {

@@ -410,6 +410,54 @@ class ReconciliationTest {
     assertThat(all).allMatch(peer -> peer.serves("shut"));
   }
 
+  /** The next view brings Cho, with a value from between the two or after both. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIfTheViewEndsBeforeTheUndoing(boolean choIsLast) {
+    Payload held = ana.publishes("open");
+    nowMs += 4000;
+    deliver(cho.publishes("half"), cho);
+    nowMs += 4000;
+    deliver(ben.publishes("shut"), ana, ben);
+    deliver(held, ana, ben);
+    sent.remove().outcome().complete(new Outcome.Unknown());
+    if (choIsLast) {
+      nowMs += 4000;
+      deliver(cho.publishes("last"), cho);
+    }
+    heal();
+    assertThat(all).allMatch(peer -> peer.serves(choIsLast ? "last" : "shut"));
+    view(ana, ben, cho);
+    assertThat(deliverAll(ana, ben, cho)).as("digests alone").isEqualTo(3);
+  }
+
+  @Test
+  @OpenBug(id = "B151", failsWith = "the later value is served")
+  void norIfTheirBridgeIsKilledBeforeTheUndoing() {
+    Payload held = ana.publishes("open");
+    nowMs += 8000;
+    deliver(ben.publishes("shut"), ana, ben);
+    deliver(held, ana);
+    sent.clear();
+    deliver(held, ben);
+    idle(ben);
+    assertThat(ben.serves("shut")).as("the later value is served").isTrue();
+  }
+
+  /** To Ben this looks like the case above. Each freeze is too short to end the view. */
+  @Test
+  void aValueFromABridgeWhoseClockStoodStillIsNotTakenForOneThatWaited() {
+    deliver(ana.publishes("open"), ana, ben);
+    for (int freezes = 0; freezes < 5; freezes++) {
+      nowMs += 2000;
+      ana.offsetMs -= 800;
+    }
+    deliver(ben.publishes("half"), ana, ben);
+    deliver(ana.publishes("shut"), ana, ben);
+    idle(ana, ben);
+    assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("shut"));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void ofTwoValuesThatABacklogDisplacedTheLaterIsRestored(boolean sameBridge) {
@@ -426,8 +474,9 @@ class ReconciliationTest {
     assertThat(all).allMatch(peer -> peer.serves("shut"));
   }
 
-  @Test
-  void howeverTheBacklogsOfThreeBridgesInterleaveTheLastValueWins() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void howeverTheBacklogsOfThreeBridgesInterleaveTheLastValueWins(boolean viewsEnd) {
     Random random = new Random(1);
     heal();
     for (int last = 1009; last < 9000; last += 10) {
@@ -440,7 +489,10 @@ class ReconciliationTest {
       }
       while (!sent.isEmpty() || !backlogs.stream().allMatch(Queue::isEmpty)) {
         int at = random.nextInt(4);
-        if (at == 3 && !sent.isEmpty()) {
+        if (viewsEnd && random.nextInt(20) == 0) {
+          sent.clear();
+          view(ana, ben, cho);
+        } else if (at == 3 && !sent.isEmpty()) {
           deliverNext(ana, ben, cho);
         } else if (at < 3 && !backlogs.get(at).isEmpty()) {
           deliver(backlogs.get(at).remove(), ana, ben, cho);
