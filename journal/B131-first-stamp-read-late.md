@@ -19,8 +19,11 @@ that was missed, and the first value or digest in it makes the bridge ask for an
 A value also says how long it had waited at its own bridge when it was sent, which costs one more field. So a bridge that has only just joined dates
 a backlog rightly (`norIfItWaitedAtItsBridgeAndIsTheFirstThatThisOneHearsFromThere`).
 
-**Still open.** That last attempt does not reach a wait at a node, on either side, which no bridge sees. A bridge that has no stamp of a publisher, and shares
-no round with its value, then has only the time of reading. That happens if it reads the view late too, or if either has only just joined. Taking
+Bridges that had all joined a quiet view shared no round, so on real processes a first value that waited at a paused node beat one from 3 s later. A bridge that
+joins other members now asks at once, which costs one message (`bridgesThatJoinedAQuietViewCanDateEachOthersFirstValues`).
+
+**Still open.** No bridge sees a wait at a node, on either side. A bridge that has no stamp of a publisher, and shares
+no round with its value, then has only the time of reading. That happens if it reads the view late too, or if either has only just joined and its request has not come through. Taking
 a joined view for its beginning mended some of this, and was undone, as above. Three tests in `ReconciliationTest` are expected to fail:
 `norIfItsValueIsTheFirstThatThisBridgeHearsOfItsAuthor`, `andThoughThatWasItsBridgesFirstView` and `andStillBeatsAnEarlierOne`.
 

@@ -16,6 +16,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReconciliationTest {
   private record Sent(Send send, CompletableFuture<Outcome> outcome) {}
 
-  private final Queue<Sent> sent = new ArrayDeque<>();
+  private final Deque<Sent> sent = new ArrayDeque<>();
   private final Peer ana = new Peer("ana", 0);
   private final Peer ben = new Peer("ben", 1L << 36);
   private final Peer cho = new Peer("cho", -1L << 36);
@@ -42,6 +43,7 @@ class ReconciliationTest {
 
   ReconciliationTest() {
     view(ana, ben, cho);
+    sent.clear();
     publish("4.2", ana, ben, cho);
     view(ana, ben);
     view(cho);
@@ -794,6 +796,26 @@ class ReconciliationTest {
         .allMatch(peer -> peer.serves("shut"));
   }
 
+  /** Eve's node is paused, with her value in it, before she has read Dev's. */
+  @Test
+  void bridgesThatJoinedAQuietViewCanDateEachOthersFirstValues() {
+    Peer dev = new Peer("dev", 12_345);
+    Peer eve = new Peer("eve", 0);
+    view(dev, eve);
+    deliverAll(dev, eve);
+    Event.Message open = deliver(dev.publishes("open"), dev);
+    sent.clear();
+    nowMs += 3000;
+    Payload shut = eve.publishes("shut");
+    nowMs += 4000;
+    eve.broker.on(open);
+    sent.clear();
+    view(dev, eve);
+    deliver(shut, dev, eve);
+    deliverAll(dev, eve);
+    assertThat(List.of(dev, eve)).allMatch(peer -> peer.serves("shut"));
+  }
+
   /** Ben's node was paused, which his bridge cannot know. */
   @Test
   void andThoughItsViewWasReadLateToo() {
@@ -1033,7 +1055,7 @@ class ReconciliationTest {
       Bridge.serve(channel.pipeline(), broker, this);
       channel.writeInbound(Unpooled.wrappedBuffer(HexFormat.of().parseHex(connect + publish)));
       channel.finishAndReleaseAll();
-      return sent.remove().send().payload();
+      return sent.removeLast().send().payload();
     }
 
     /** Returns a client that has connected, had its CONNACK, and sent these packets. */
