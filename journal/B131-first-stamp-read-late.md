@@ -24,8 +24,9 @@ joins other members now asks at once, which costs one message (`bridgesThatJoine
 
 **Still open.** No bridge sees a wait at a node, on either side. A bridge that has no stamp of a publisher, and shares
 no round with its value, then has only the time of reading. That happens if it reads the view late too, or if either has only just joined and its request has not come through. Taking
-a joined view for its beginning mended some of this, and was undone, as above. Three tests in `ReconciliationTest` are expected to fail:
-`norIfItsValueIsTheFirstThatThisBridgeHearsOfItsAuthor`, `andThoughThatWasItsBridgesFirstView` and `andStillBeatsAnEarlierOne`.
+a joined view for its beginning mended some of this, and was undone, as above. A split makes it forget the other side's stamps, so a bridge that is paused across a heal is such a one:
+on real processes that left 5 of 696 topics wrong in one run of three. Keeping the readings through a split would misdate the values of a machine that was frozen in it. Four tests in `ReconciliationTest` are expected to fail:
+`norIfItsValueIsTheFirstThatThisBridgeHearsOfItsAuthor`, `aBridgeThatStoodStillAcrossAHealDoesNotTakeWhatItReadsThenForNew`, `andThoughThatWasItsBridgesFirstView` and `andStillBeatsAnEarlierOne`.
 
 **Test.** `ReconciliationTest.aValueThatWasReadLateLosesThoughItBoreItsBridgesFirstStampInTheView`, `…FirstStampOfAll`, and the two tests
 after that.

@@ -816,6 +816,25 @@ class ReconciliationTest {
     assertThat(List.of(dev, eve)).allMatch(peer -> peer.serves("shut"));
   }
 
+  /** Cho has forgotten Ana's clock in the split, and wakes to a client before it reads the heal. */
+  @Test
+  @OpenBug(id = "B131", failsWith = "the later value is served")
+  void aBridgeThatStoodStillAcrossAHealDoesNotTakeWhatItReadsThenForNew() {
+    deliver(cho.publishes("half"), cho);
+    cho.broker.tick();
+    view(ana);
+    Event.Message open = deliver(ana.publishes("open"), ana);
+    nowMs += 5000;
+    Payload shut = cho.publishes("shut");
+    nowMs += 10;
+    cho.broker.tick();
+    comeLate(cho, ana);
+    cho.broker.on(open);
+    deliver(shut, ana, cho);
+    deliverAll(ana, cho);
+    assertThat(ana.serves("shut")).as("the later value is served").isTrue();
+  }
+
   /** Ben's node was paused, which his bridge cannot know. */
   @Test
   void andThoughItsViewWasReadLateToo() {
