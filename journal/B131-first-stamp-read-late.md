@@ -20,7 +20,7 @@ A value also says how long it had waited at its own bridge when it was sent, whi
 a backlog rightly (`norIfItWaitedAtItsBridgeAndIsTheFirstThatThisOneHearsFromThere`).
 
 Bridges that had all joined a quiet view shared no round, so on real processes a first value that waited at a paused node beat one from 3 s later. A bridge that
-joins other members now asks at once, which costs one message (`bridgesThatJoinedAQuietViewCanDateEachOthersFirstValues`).
+joins now asks at once, which costs one message (`bridgesThatJoinedAQuietViewCanDateEachOthersFirstValues`).
 
 **Still open.** No bridge sees a wait at a node, on either side. A bridge that has no stamp of a publisher, and shares
 no round with its value, then has only the time of reading. That happens if it reads the view late too, or if either has only just joined and its request has not come through. Taking

@@ -8,6 +8,9 @@ an ask shows in every `harrow sub` and `chat`.
 **Fix.** Every bridge that comes into the middle of a view asks. It costs a round of digests, and one line in `harrow sub` and `chat`, each
 time that a bridge starts beside a node that is already in the group.
 
+A view in which nothing had been said was still taken for new, so a second bridge at a node that was alone learned nothing. Now every join asks
+(`aSecondBridgeAtANodeThatIsAloneInAQuietViewLearnsTheValues`).
+
 **Test.** `ReconciliationTest.aBridgeThatStartsInTheMiddleOfAViewLearnsTheValues`.
 
 **Found by.** Review.

@@ -123,8 +123,7 @@ final class Reconciliation {
     List<Undoing> owed = last.map(each -> List.copyOf(each.undoings)).orElse(List.of());
     owed.forEach(each -> first.undo(each.upTo(), each.by()));
     // Without a round in common, a first value that waited would be dated by its arrival.
-    boolean joinsOthers = last.isEmpty() && view.members().size() > 1;
-    if (!whole || joinsOthers || !owed.isEmpty()) {
+    if (!whole || last.isEmpty() || !owed.isEmpty()) {
       // What it missed may have replaced its values, and the others may lack some of them.
       first.ask();
     } else if (!first.brought.isEmpty() && view.members().size() > 1) {

@@ -758,6 +758,15 @@ class ReconciliationTest {
   }
 
   @Test
+  void aSecondBridgeAtANodeThatIsAloneInAQuietViewLearnsTheValues() {
+    Peer dev = new Peer("dev", 0);
+    dev.view = cho.view;
+    dev.broker.on(new Event.View("g", cho.view, cho.me, List.of(cho.me), List.of(), "key", 1));
+    deliverAll(cho, dev);
+    assertThat(dev.serves("4.2")).isTrue();
+  }
+
+  @Test
   void aBridgeThatStartsInTheMiddleOfAViewLearnsTheValues() {
     Peer dev = new Peer("dev", 0);
     comeLate(dev, ana);
