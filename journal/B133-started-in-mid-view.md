@@ -9,7 +9,7 @@ an ask shows in every `harrow sub` and `chat`.
 time that a bridge starts beside a node that is already in the group.
 
 A view in which nothing had been said was still taken for new, so a second bridge at a node that was alone learned nothing. Now every join asks
-(`aSecondBridgeAtANodeThatIsAloneInAQuietViewLearnsTheValues`).
+(`aSecondBridgeAtANodeThatIsAloneInAQuietViewLearnsTheValues`). The cost: `harrow sub` shows and counts that envelope, even in a group that retains nothing.
 
 **Test.** `ReconciliationTest.aBridgeThatStartsInTheMiddleOfAViewLearnsTheValues`.
 
