@@ -130,12 +130,8 @@ public final class Engine implements Protocol {
     peers.addAll(memory.peers().subList(0, Math.min(PEERS_REMEMBERED, memory.peers().size())));
     peers.remove(settings.listen);
     knowsPeers = !peers.isEmpty();
-    briefing =
-        new Briefing(
-            station.agenda,
-            links,
-            revocations,
-            memory.peers().isEmpty() ? List.copyOf(peers) : List.of());
+    List<Address> given = peers.stream().filter(settings.seeds::contains).toList();
+    briefing = new Briefing(station.agenda, links, revocations, given);
     directory = new Directory(station, links, List.copyOf(peers), this::introduce);
     rememberedUs = nowUs - REMEMBER_GAP_US / 2;
   }
@@ -546,6 +542,11 @@ public final class Engine implements Protocol {
       siteFinder.onDistance(link);
       uplinkGossip.onDistance(link);
       outageGossip.onDistance(link);
+    }
+
+    @Override
+    public void onDelay(Address dialled) {
+      briefing.onDelay(dialled);
     }
 
     @Override

@@ -45,6 +45,9 @@ public final class Links {
     /** The peer has proved another address than the one for which its stream was begun. */
     default void onMoved(Link link) {}
 
+    /** Something answers for that address, but the handshake needs further round trips. */
+    default void onDelay(Address dialled) {}
+
     /** The frame that goes before all others in a stream. */
     byte[] preamble(Link link);
 
@@ -434,6 +437,11 @@ public final class Links {
       if (at(address) instanceof Link link) {
         link.onDoubt();
       }
+    }
+
+    @Override
+    public void delayed(Address dialled) {
+      listener.onDelay(dialled);
     }
 
     @Override

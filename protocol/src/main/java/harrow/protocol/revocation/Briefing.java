@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Keeps a node that remembers nothing out of every shared view until the peers that it was given
+ * Keeps a node that has just started out of every shared view until the peers that it was given
  * have told it their revocations (R6). Otherwise a revoked device need only be the nearest. Trees
  * form meanwhile: a neighbour that did not answer would be passed over for a far one, at a cost.
  */
@@ -21,6 +21,9 @@ public final class Briefing {
 
   /** For a handshake, a digest and one repair. A joiner that waits longer makes a view of one. */
   private static final long DIGEST_US = 3 * Promised.LONGEST_RTT_US;
+
+  /** For a cookie, a repeat, a second address and its cookie (S9, S16), and then the digest. */
+  private static final long DELAYED_US = Agenda.SECOND + 3 * Promised.LONGEST_RTT_US + DIGEST_US;
 
   /** Before its first view a node is sent only small frames. Overflow resets the link. */
   private static final int MAX_HELD_BYTES = 1 << 20;
@@ -33,6 +36,7 @@ public final class Briefing {
   private final Links links;
   private final RevocationExchange exchange;
   private final Set<Address> awaited;
+  private final Set<Address> delayed = new HashSet<>();
   private final Set<Link> heard = new HashSet<>();
   private final long startUs;
   private final ArrayDeque<Held> held = new ArrayDeque<>();
@@ -52,6 +56,13 @@ public final class Briefing {
     if (!awaited.isEmpty()) {
       heard.add(link);
       poll();
+    }
+  }
+
+  /** A peer that has answered at all is not off, however long its handshake takes. */
+  public void onDelay(Address peer) {
+    if (awaited.contains(peer)) {
+      delayed.add(peer);
     }
   }
 
@@ -83,11 +94,15 @@ public final class Briefing {
 
   private boolean isDone(Address peer) {
     if (!(links.at(peer) instanceof Link link)) {
-      return agenda.due(startUs + ANSWER_US);
+      return hasWaited(peer, ANSWER_US);
     }
     if (exchange.awaits(link)) {
       return agenda.due(startUs + Promised.HEAL_US);
     }
-    return heard.contains(link) || link.isRevoked() || agenda.due(startUs + DIGEST_US);
+    return heard.contains(link) || link.isRevoked() || hasWaited(peer, DIGEST_US);
+  }
+
+  private boolean hasWaited(Address peer, long usualUs) {
+    return agenda.due(startUs + (delayed.contains(peer) ? DELAYED_US : usualUs));
   }
 }

@@ -174,6 +174,7 @@ final class Dialer {
     } else if (packet[0] == Packets.REFUSAL) {
       endpoint.refuse(answered.to, reasonIn(packet, length));
     } else {
+      endpoint.host.delayed(answered.to);
       dial(nowUs, from, null, true);
       if (dials.get(from) instanceof Dial following) {
         following.asked = answered.to;
@@ -216,6 +217,7 @@ final class Dialer {
         Packets.INITIATION_COOKIE,
         COOKIE_BYTES);
     dial.hasCookie = true;
+    endpoint.host.delayed(dial.asked);
   }
 
   private void onCookie(long nowUs, Address from, Dial dial, byte[] packet) {

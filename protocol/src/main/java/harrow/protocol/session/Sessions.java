@@ -53,6 +53,9 @@ public final class Sessions {
      */
     default void doubted(Address address) {}
 
+    /** A dial of that address drew a cookie, or an answer from elsewhere. It can be forged. */
+    default void delayed(Address dialled) {}
+
     /** That address still dials, long after it was answered. This too is only a hint for people. */
     default void unheard(Address address) {}
 

@@ -5,12 +5,21 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
+import harrow.security.mesh.Mesh.Datagram;
 import harrow.testing.OpenBug;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node has heard of a revocation, loses its disk, and then meets the revoked device first. */
@@ -34,6 +43,63 @@ class ForgottenRevocationTest {
 
     assertThat(thief.all(Event.View.class)).allMatch(view -> view.members().size() == 1);
     assertThat(thief.heard()).isEmpty();
+  }
+
+  @Test
+  void soDoesOneThatWasOffWithItsDiskIntact() {
+    Mesh mesh = new Mesh(1, MS);
+    Host thief = mesh.start(mesh.enrol("thief", GROUP), "").join(GROUP);
+    Host knows = mesh.start(mesh.enrol("ana", GROUP), "", List.of()).join(GROUP);
+    knows.revoke(mesh.ca.revoke(thief.name()).encode());
+    mesh.runFor(5 * SECOND);
+
+    knows.freeze(true);
+    Memory old = new Memory(List.of(Address.v4(9, 9)), List.of(), Map.of());
+    Host back = mesh.start(mesh.enrol("bo", GROUP), "").restart(old).join(GROUP);
+    back.send(GROUP, "secret");
+    mesh.runFor(600 * MS);
+    knows.freeze(false);
+    mesh.awaitView(5 * SECOND, List.of(knows, back));
+
+    assertThat(thief.heard()).isEmpty();
+  }
+
+  /** The one that knows is 600 ms away, and its handshake takes up to four round trips. */
+  @ParameterizedTest
+  @CsvSource({"10, false", "0, true", "10, true"})
+  void itWaitsForAPeerThatWantsACookieOrHasTwoAddresses(int moreGrants, boolean twoAddresses) {
+    Mesh mesh = new Mesh(1, MS);
+    Host thief = mesh.start(mesh.enrol("thief", GROUP), "").join(GROUP);
+    String[] grants =
+        Stream.concat(Stream.of(GROUP), Collections.nCopies(moreGrants, "a-long-group").stream())
+            .toArray(String[]::new);
+    Host knows = mesh.start(mesh.enrol("ana", grants), "", List.of()).join(GROUP);
+    knows.revoke(mesh.ca.revoke(thief.name()).encode());
+    mesh.runFor(5 * SECOND);
+
+    Address given = twoAddresses ? Address.v4(9, 9) : knows.address();
+    Host blank = mesh.start(mesh.enrol("bo", GROUP), "", List.of(thief.address(), given));
+    mesh.split(List.of(knows));
+    NavigableMap<Long, List<Datagram>> farWay = new TreeMap<>();
+    mesh.eavesdrop(sent -> {
+      Address to = sent.to().equals(given) ? knows.address() : sent.to();
+      if (List.of(sent.from(), to).containsAll(List.of(knows.address(), blank.address()))) {
+        farWay
+            .computeIfAbsent(mesh.nowUs() + 300 * MS, _ -> new ArrayList<>())
+            .add(new Datagram(sent.from(), to, sent.bytes()));
+      }
+    });
+    blank.join(GROUP).send(GROUP, "secret");
+    for (int ms = 0; ms < 10_000; ms++) {
+      mesh.runFor(MS);
+      while (!farWay.isEmpty() && farWay.firstKey() <= mesh.nowUs()) {
+        farWay.pollFirstEntry().getValue().forEach(mesh::inject);
+      }
+    }
+
+    assertThat(thief.all(Event.View.class)).allMatch(view -> view.members().size() == 1);
+    assertThat(thief.heard()).isEmpty();
+    mesh.awaitView(0, List.of(knows, blank));
   }
 
   @Test
