@@ -34,30 +34,11 @@ public final class Budget {
   /** Messages are queued on links for this long at most. The rest wait where they can be shed. */
   private static final long QUEUE_US = UplinkController.REPORT_US;
 
-  /** As long as a limit is remembered. */
-  private static final long WARNING_US = 120 * SECOND;
-
-  /** So a false warning costs a link three doublings at most. */
-  private static final int MAX_SHARERS = 8;
-
   public final UplinkController controller = new UplinkController();
   private double tokens;
   private double virtualBytes;
   private long queuedBytes;
-  private int sharers = 1;
-  private long warnedUs = LONG_AGO;
   private long refilledUs = LONG_AGO;
-
-  /** D6: a neighbour that is not believed has met a limit, which so many nodes would share. */
-  public void warn(long congestedUs, int nodes) {
-    warnedUs = congestedUs;
-    sharers = Math.min(nodes, MAX_SHARERS);
-  }
-
-  /** Among how many the rate that a link starts at is divided. */
-  public int sharers(long nowUs) {
-    return nowUs - warnedUs < WARNING_US && !controller.isLimited() ? sharers : 1;
-  }
 
   public void refill(long nowUs) {
     controller.update(nowUs);

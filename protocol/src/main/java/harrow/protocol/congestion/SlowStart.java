@@ -11,7 +11,7 @@ import harrow.protocol.station.Promised;
  */
 public final class SlowStart {
   private final DeliveryRate delivery = new DeliveryRate();
-  private double capacity;
+  private double capacity = Promised.LEAST_UPLINK_RATE;
   private long paidUpUs = LONG_AGO;
 
   /** Bytes that passed the bottleneck at that time have arrived. */
@@ -20,14 +20,12 @@ public final class SlowStart {
   }
 
   public void update(long nowUs) {
-    capacity =
-        Math.max(capacity, delivery.peak(nowUs, Math.max(capacity, Promised.LEAST_UPLINK_RATE)));
+    capacity = Math.max(capacity, delivery.peak(nowUs, capacity));
   }
 
   /** The way into a site is taken to be no thinner than its way out, which the peer tells. */
-  public void spend(long nowUs, int bytes, double peerRate, int sharers) {
-    double least = 2.0 * Promised.LEAST_UPLINK_RATE;
-    double rate = Math.max(2 * capacity, sharers > 1 ? least / sharers : Math.max(least, peerRate));
+  public void spend(long nowUs, int bytes, double peerRate) {
+    double rate = Math.max(2 * capacity, peerRate);
     paidUpUs = Math.max(paidUpUs, nowUs) + (long) (bytes * SECOND / rate);
   }
 

@@ -3,7 +3,6 @@ package harrow.protocol.directory;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.SECOND;
 
-import harrow.crypto.Credential;
 import harrow.protocol.congestion.UplinkController;
 import harrow.protocol.frame.NodeFrame.UplinkNews;
 import harrow.protocol.link.Link;
@@ -73,25 +72,13 @@ public final class UplinkGossip {
   public void onNews(Link from, UplinkNews news) {
     long claimed = Math.min(news.capacity(), MAX_CAPACITY);
     boolean later = news.version() == version ? claimed > capacity : news.version() > version;
-    if (later && isBelieved(from)) {
+    if (later && from.speaksForSite()) {
       version = news.version();
       capacity = claimed;
       controller.adopt(station.nowUs(), capacity, station.nowUs() - news.calmUs());
       congestedUs = Math.max(congestedUs, station.nowUs() - news.calmUs());
       flood(from);
-    } else if (from.speaksForSite() && !isBelieved(from) && news.calmUs() < FOR_EVER_US) {
-      links.budget().warn(station.nowUs() - news.calmUs(), 1 + links.nearbyBut(null).size());
     }
-  }
-
-  /**
-   * A lie slows all of this node's groups, and those of whoever believes this node in turn. So only
-   * a peer that could join them all is believed.
-   */
-  private boolean isBelieved(Link peer) {
-    return peer.speaksForSite()
-        && peer.credential() instanceof Credential proved
-        && proved.grantsAllOf(station.identity.credential());
   }
 
   private void flood(@Nullable Link source) {

@@ -201,11 +201,7 @@ final class Sender {
       station.counters.add(Counter.RETRANSMISSIONS, repair ? 1 : 0);
       pack(stream, sent);
       if (sent.urgency == Urgency.MESSAGES && startsSlowly()) {
-        path.slowStart.spend(
-            agenda.nowUs(),
-            sent.chunk.length(),
-            path.peerRate(),
-            uplink.budget.sharers(agenda.nowUs()));
+        path.slowStart.spend(agenda.nowUs(), sent.chunk.length(), path.peerRate());
       }
       if (deservesRepeats(stream, sent)) {
         // The lane is in order, so whatever is lost ahead of it holds it up too.

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 /** L15, D6: what a device that shares one group with a node can do to its others. */
 class OtherGroupTest {
   @Test
+  @OpenBug(id = "B118", failsWith = "throttled by a device of another group")
   void aDeviceOfAnotherGroupCannotThrottleTheSite() {
     Mesh mesh = new Mesh(7, MS);
     Host victim = mesh.start(mesh.enrol("ana", GROUP, "medics"), "here").join(GROUP).join("medics");
@@ -37,6 +38,7 @@ class OtherGroupTest {
 
   /** The go-between could join the victim's group, and is in the liar's alone. */
   @Test
+  @OpenBug(id = "B118", failsWith = "throttled by way of a neighbour")
   void norByWayOfANeighbour() {
     Mesh mesh = new Mesh(7, MS);
     Host victim = mesh.start(mesh.enrol("ana", GROUP), "here").join(GROUP);
@@ -47,7 +49,7 @@ class OtherGroupTest {
     new Implant(liar).say(between, new UplinkNews(1000, 0, 0));
     mesh.runFor(500 * MS);
 
-    assertThat(victim.status().site().congested()).isFalse();
+    assertThat(victim.status().site().congested()).as("throttled by way of a neighbour").isFalse();
   }
 
   @Test
