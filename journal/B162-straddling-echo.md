@@ -6,6 +6,8 @@
 
 **Fix.** A steep fall of a least delay is undone if no later sample bears it out, and four are as before. It costs nothing that was measured.
 
+A tester then found that a fall in both directions could be undone in one alone, which made a busy link crawl for 20 s. Such a fall is now believed, and its end is left to the rule for longer routes.
+
 **Test.** `RouteChangeTest`. The scenario now fails no draw of 60.
 
 **Found by** review.

@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.station.Promised;
+import java.util.List;
 
 /**
  * The delays of the path to one peer: its round-trip time as in RFC 9002, section 5, and how long
@@ -68,6 +69,10 @@ public final class PathEstimator {
     onRoundTrip(nowUs, sampleUs);
     baseOut.add(nowUs, sampleUs - backUs);
     baseBack.add(nowUs, backUs);
+    if (baseOut.hasJustFallen() && baseBack.hasJustFallen()) {
+      // Undone in one direction alone, it would hide the rise in both that marks a longer route.
+      List.of(minRtt, baseOut, baseBack).forEach(WindowedMin::believeFall);
+    }
     // A queue on one way lengthens the whole round trip. A sleep or a drift of the clocks does not.
     queueUs = Math.min(sampleUs - backUs - baseOut.us(), Math.max(0, sampleUs - minRtt.us()));
     if (isLongerRoute(nowUs, backUs - baseBack.us())) {

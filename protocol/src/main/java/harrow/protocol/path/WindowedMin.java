@@ -55,6 +55,14 @@ final class WindowedMin {
     }
   }
 
+  boolean hasJustFallen() {
+    return formerUs != NEVER;
+  }
+
+  void believeFall() {
+    formerUs = NEVER;
+  }
+
   /** The path is another one, on which the least so far is that much more. */
   void raise(long byUs) {
     newerUs = us() + byUs;

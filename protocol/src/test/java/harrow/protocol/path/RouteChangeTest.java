@@ -30,6 +30,18 @@ class RouteChangeTest {
     assertThat(estimator.queueUs()).isEqualTo(295 * MS);
   }
 
+  /** The way out then has a short queue, so only the way back is as it was. */
+  @Test
+  void aSpellThatBothWaysSawEndsAsALongerRoute() {
+    echo(10, 300, 300);
+    echo(2, 5, 5);
+
+    echo(6, 450, 300);
+    echo(10, 300, 300);
+
+    assertThat(estimator.queueUs()).isZero();
+  }
+
   private void echo(int times, long outMs, long backMs) {
     for (int i = 0; i < times; i++) {
       nowUs += 200 * MS;
