@@ -13,9 +13,11 @@
 - [B166](B166-seek-storm.md), which sent 36 kB of needless frames in one roll call.
 
 Before, 3 seeds of 11 had not recovered by the end. Run for 40 s longer, 15 seeds of 16 now do, and 13 keep every promise.
-*Cost:* a join just after a change of view waits for that view's reports. After two faults in quick succession, the first large burst waits a round trip. A tail that a hostile member never serves holds a view up for 10 s.
+*Cost:* a join just after a change of view waits for that view's reports. After two faults in quick succession, the first large burst waits a round trip. A tail that a hostile parent never serves holds its child up for 10 s.
 
 **Still open.** The scenario's own seed needs about 45 s after the last restart, and seed 14 was still rekeying after 90. There the uplink is so full that calls take seconds, and members that are called while they flush give up after one (V7). Abandoned frames are still not withdrawn: in these traces they were no longer what filled the link.
+
+A tester found that the longer wait for a tail made a split take 10.5 s, when the tail's holder died two hops below a root that needed it. A root waits 4 s again, and is now told when the way to a tail is gone (`LostTailTest`).
 
 **Test.** `TroubledViewsTest`, for the first three. `scenarios/known-failures/thin-root.toml` is still expected to fail.
 

@@ -2,6 +2,7 @@ package harrow.protocol.membership;
 
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.RollCallFrame.Cause;
+import harrow.protocol.frame.RollCallFrame.Decline;
 import harrow.protocol.frame.RollCallFrame.Fetch;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Origin;
@@ -13,9 +14,11 @@ import harrow.protocol.ordering.View;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +66,9 @@ final class Flush {
 
   /** O16: whatever was fed to this member may have been lost. */
   private final boolean afterStall;
+
+  /** The neighbours that have said that they cannot get what they were asked for. */
+  private final Set<Link> declined = new HashSet<>();
 
   private int fetchedWeight;
   private long progress;
@@ -143,14 +149,38 @@ final class Flush {
       progress = got;
       progressUs = agenda.nowUs();
     }
-    long patienceUs = called ? 2 * Promised.FADE_US : Promised.HEAL_US;
+    // Nobody can call while the root waits. Others may be behind many siblings on a thin uplink.
+    long uncalledUs = caller == null ? Promised.SPLIT_US - 2 * Promised.FADE_US : Promised.HEAL_US;
+    long patienceUs = called ? 2 * Promised.FADE_US : uncalledUs;
     return agenda.due(progressUs + patienceUs + 2 * roundTripUs);
   }
 
-  /** Whether the neighbour that was asked for that view's messages is one no more. */
+  /**
+   * Whether the neighbour that was asked for that view's messages is one no more, or lacks them.
+   */
   boolean isCutOff(long view, List<Link> neighbours) {
     Source source = byView.get(view);
-    return source == null || !neighbours.contains(source.asked);
+    return source == null || !neighbours.contains(source.asked) || declined.contains(source.asked);
+  }
+
+  void onDecline(Link from) {
+    if (byView.values().stream().anyMatch(source -> source.asked == from)) {
+      declined.add(from);
+    }
+  }
+
+  /** Tells a caller that waits for a tail from below that its way there is gone. */
+  void declineIfCutOff(List<Link> neighbours) {
+    for (Source source : byView.values()) {
+      if (caller != null
+          && source.asked != null
+          && source.served.containsKey(caller)
+          && source.end() < source.holding.cut()
+          && isCutOff(source.holding.view(), neighbours)) {
+        source.served.remove(caller);
+        new Decline(group, attempt).sendTo(caller);
+      }
+    }
   }
 
   void onFetch(Link from, Fetch fetch) {

@@ -120,6 +120,7 @@ final class Rekey {
       case Answer answer -> onAnswer(current, from, answer);
       case Install install when current != null && current.caller() == from ->
           onInstall(from, install);
+      case Decline _ when flushing != null -> flushing.onDecline(from);
       case Fetch fetch when flushing != null -> flushing.onFetch(from, fetch);
       case Tail tail when flushing != null && !sated -> flushing.onTail(from, tail);
       case Decline _, Install _, Fetch _, Tail _ -> {}
@@ -237,6 +238,7 @@ final class Rekey {
   void advance() {
     if (flush != null) {
       flush.serve();
+      flush.declineIfCutOff(tree.neighbours());
     }
     finishFlush();
     if (!(phase.attempt() instanceof Attempt(RollCall current, Tree.Edge edge))) {
