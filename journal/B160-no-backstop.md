@@ -9,6 +9,8 @@
 
 A tester then made it fire on a backlog that was draining through a downlink that had become thin. A sender now counts any growth of what is stable as a step, and a member is slow while a link of its own has seconds of messages to deliver.
 
+Another found that this was not counted in a view whose first message was the one waiting. It is now (`regressions/first-word-behind-a-burst`).
+
 **Test.** `StandstillTest` loses each kind of frame. `scenarios/regressions/bulk-behind-a-flood.toml` has a needless view if slowness is not reported. The tests of B21 and B22 want `stable` in the same view, and `LoadedHuntTest` fails if the backstop ever fires.
 
 **Found by** review.

@@ -62,6 +62,7 @@ public final class View {
   private boolean dropped;
   private boolean shedding;
   private boolean afterTrouble;
+  private boolean submitted;
   private long spreadUpTo = Long.MAX_VALUE;
   private long pacedUpTo;
   private int fetchedWeight;
@@ -186,6 +187,7 @@ public final class View {
   }
 
   private void submit(Entry entry) {
+    submitted = true;
     if (numbering != null) {
       numbering.submit(entry);
     } else if (!isSequencer()) {
@@ -237,7 +239,8 @@ public final class View {
     pacedUpTo = log.end();
     boolean queueing = numbering != null && numbering.waitingWeight() > 0;
     boolean behind =
-        log.end() > 0 && (edges.stream().anyMatch(Link::isBehind) || courier.isBehind());
+        (submitted || log.end() > 0)
+            && (edges.stream().anyMatch(Link::isBehind) || courier.isBehind());
     if (shedding || behind || (arriving && queueing)) {
       standstill.onSlowed(station.nowUs());
     }
