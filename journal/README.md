@@ -8,27 +8,20 @@ After them come the notes on how Harrow was designed and measured, which speak o
 The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 
 - [B3](B3-revoked-hub.md): revoking the device that others had as their only peer never reached them
-- [B5](B5-stop-drops-queued.md): SIGTERM threw away stable messages that a client was still reading
 - [B19](B19-unknown-yet-delivered.md): an `unknown` message was delivered by a member that `moved_with` names
-- [B27](B27-large-messages.md): a few large messages on a thin uplink stop a group for minutes
 - [B28](B28-thin-root.md): a large group whose root is on a thin uplink does not recover from ten restarts
-- [B48](B48-false-root-keeps-key.md): a false root keeps a dead member's key in use
 - [B49](B49-unfinished-joins.md): a device that never finishes joining ends views
 - [B50](B50-spoilt-answers.md): a member stalls every change of view, and the logs name honest nodes
 - [B51](B51-false-stable.md): a listed member makes `stable` false
 - [B52](B52-copied-key.md): a copied key confirms a leave, and one group delays others on a link
-- [B53](B53-strangers.md): a laptop that started out of range never merged, unless it could reach the root
 - [B61](B61-heal-through-one-pair.md): a heal through one pair of members is found by chance
 - [B62](B62-left-out.md): reachable members were left out of a view
 - [B64](B64-waiting-for-leavers.md): searches and roll calls waited for members that had left or could not come
 - [B66](B66-stale-routes.md): verdicts come late after bad times, and members chase routes to a dead root
-- [B67](B67-urgent-under-flood.md): under a flood of normal sends, most urgent ones are refused
 - [B68](B68-perishable-flood.md): a flood of perishable sends holds everything else up for a minute
 - [B70](B70-own-congestion.md): Harrow congests its own uplinks
 - [B71](B71-thin-uplinks.md): on thin uplinks the search fills the link that the roll call needs
 - [B72](B72-starved-and-frozen.md): a starved processor makes splits late, and frozen machines end views
-- [B73](B73-ended-view-counts.md): the lab takes a view that has ended for a key
-- [B74](B74-lenient-judge.md): the lab passes splits that take over 5 s
 - [B75](B75-green-by-luck.md): the regressions were green by the luck of their random numbers
 - [B76](B76-tests-that-cannot-fail.md): two tests passed with the failure detector off, and none ran the known failures
 - [B78](B78-untrue-documents.md): statements in the documents were untrue, and promises had been weakened
@@ -36,26 +29,21 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B91](B91-two-of-one-name.md): two running devices of one name stop its groups
 - [B93](B93-bridged-cut.md): one bridged cut in five is not mended within 5 s
 - [B94](B94-large-message-splits.md): one large message on a thin uplink with a deep queue splits a calm group
-- [B104](B104-long-chain.md): the tail of a long chain of links never gets a key
-- [B111](B111-slow-stop.md): a stop takes over 5 s while a client is behind
-- [B116](B116-flood-of-claims.md): a flood of claims keeps groups from meeting
 - [B117](B117-strangers-use-up-handshakes.md): a stranger uses up a node's handshakes, or its notices
 - [B118](B118-another-groups-device.md): a device of another group can stop a group that it was not granted
-- [B127](B127-round-cut-short.md): a value that waited at its node wins if the round is cut short
-- [B129](B129-old-address-fails-netcheck.md): a bare `netcheck` fails for the old address of a peer that has moved
 - [B131](B131-first-stamp-read-late.md): a value that is read late is misdated if it bears its bridge's first stamp in the view
-- [B132](B132-retained-overflow.md): over 8 MiB of retained values, a heal brings a replaced one back
-- [B133](B133-started-in-mid-view.md): a bridge that starts in the middle of a view has no retained values
-- [B134](B134-queued-replies.md): many granted devices can fill a node's memory with replies
 - [B135](B135-one-generation-twice.md): of two credentials of one generation, the earlier keeps the later out
-- [B139](B139-leave-after-merge.md): a root leaves just after a merge, and its site-mate makes a view of itself alone
 - [B140](B140-forgotten-revocation.md): a node that restarts with an empty disk shares a key with a revoked device that it meets first
+- [B151](B151-backlog-beats-a-later-value.md): retained values that waited behind a backlog replaced a later one
+- [B154](B154-newcomer-knows-no-missing.md): a member that joins during a split is not told who is missing
+- [B156](B156-starved-node.md): a starved node refuses late, and goes at a slow reader's pace
 
 ## Fixed bugs
 
 - [B1](B1-false-leave.md): a leave was confirmed, and a member then sealed under the leaver's key
 - [B2](B2-forgotten-leave.md): a member forgot a leave, and sealed in a view that listed the leaver
 - [B4](B4-revocation-after-full-disk.md): a revocation that met a full disk was never saved
+- [B5](B5-stop-drops-queued.md): SIGTERM threw away stable messages that a client was still reading
 - [B6](B6-retained-rolls-back.md): after a pause, an old retained value replaced a newer one at every bridge
 - [B7](B7-retained-forgotten.md): a running bridge erased its retained values when its node restarted
 - [B8](B8-old-connection-overtakes.md): a client's old connection and its will overwrote what it had published since
@@ -78,6 +66,7 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B24](B24-repairs-after-loss.md): a busy link crawled for a minute after a short spell of loss
 - [B25](B25-left-alone.md): a node that was cut off from a large network ran out of memory
 - [B26](B26-long-sleep.md): after a sleep of 18 to 36 minutes a laptop ended its group's view again and again
+- [B27](B27-large-messages.md): a few large messages on a thin uplink stop a group for minutes
 - [B29](B29-log-not-read.md): a node or bridge whose log was not being read stopped dead
 - [B30](B30-out-of-descriptors.md): running out of descriptors ended the node, and left the bridge dead but running
 - [B31](B31-names-and-probes.md): a client's field names filled the node's heap, and its probes had no bound
@@ -98,6 +87,8 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B45](B45-labels-on-the-wire.md): a peer's label wrote on the operator's terminal
 - [B46](B46-any-password.md): a bridge that listened beyond loopback took any password
 - [B47](B47-suites-disagree.md): the two suites judged a signature differently
+- [B48](B48-false-root-keeps-key.md): a false root keeps a dead member's key in use
+- [B53](B53-strangers.md): a laptop that started out of range never merged, unless it could reach the root
 - [B54](B54-second-address.md): a laptop that gained a second address dropped out of its group
 - [B55](B55-answer-from-elsewhere.md): a peer that answered from another of its addresses was never reached
 - [B56](B56-lost-hub.md): nodes that met through a peer that had died did not find each other
@@ -107,7 +98,10 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B60](B60-all-new-addresses.md): nodes that all got new addresses never met again, and a name was looked up only once
 - [B63](B63-mere-suspicion.md): a mere suspicion ended a view
 - [B65](B65-lost-frame.md): one lost frame of a roll call missed the deadline on a satellite link
+- [B67](B67-urgent-under-flood.md): under a flood of normal sends, most urgent ones are refused
 - [B69](B69-sleep-is-no-queue.md): after a sleep an idle link was taken for congested
+- [B73](B73-ended-view-counts.md): the lab took a view that has ended for a key
+- [B74](B74-lenient-judge.md): the lab passed splits that take over 5 s
 - [B77](B77-stray-packets.md): a plain restart was counted as an attack
 - [B79](B79-reversed-by-a-join.md): publications that waited for the bridge's join went out in reverse, so the oldest retained value won
 - [B80](B80-view-read-late.md): a bridge that was stopped across a heal took its newer retained value for the older
@@ -130,16 +124,19 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B101](B101-false-capacity.md): false news of an uplink outlasted its sender's revocation
 - [B102](B102-later-view-lists-the-leaver.md): a leave was confirmed while a later view that listed the leaver was in use
 - [B103](B103-junk-proofs.md): proofs in reports exhausted a node's heap
+- [B104](B104-long-chain.md): the tail of a long chain of links never gets a key
 - [B105](B105-check-said-ok.md): `node --check` said "ok" of settings with which the node could not start
 - [B106](B106-directory-sync.md): `ca` failed where a directory cannot be synced
 - [B107](B107-broken-pipe-translated.md): a broken pipe was an error in other languages
 - [B108](B108-own-directory-refused.md): clients refused the directory that their own node had made
 - [B109](B109-gap-in-unread.md): a memory that was set aside was never read once an earlier one was deleted
 - [B110](B110-old-authority-unseen-device.md): a revocation from a restored authority looked like success at a node that did not see the device
+- [B111](B111-slow-stop.md): a stop takes over 5 s while a client is behind
 - [B112](B112-dropped-claims.md): the last of a hundred groups never met
 - [B113](B113-forged-alias.md): one forged packet ended the dials to a peer
 - [B114](B114-news-waited.md): a bystander heard of a revocation 48 s late
 - [B115](B115-outdated-word.md): two members that both moved never met, if their hub was not granted the group
+- [B116](B116-flood-of-claims.md): a flood of claims keeps groups from meeting
 - [B119](B119-kept-will-poisons.md): a kept will carried its Will Delay Interval, and subscribers hung up
 - [B120](B120-kept-will-outlasts-its-client.md): a live gauge that reconnected while the node was away read `offline` for good
 - [B121](B121-retained-repeats.md): two publishers on one retained topic made QoS 0 messages repeat
@@ -148,11 +145,40 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B124](B124-payload-like-a-mark.md): the bridge altered or dropped a payload that began with `[once UUID] `
 - [B125](B125-aborted-scrapes.md): scrapes that hung up early put the metrics port out of service
 - [B126](B126-stop-during-a-revoke.md): SIGTERM left a `revoke` that waited for the disk unanswered
+- [B127](B127-round-cut-short.md): a value that waited at its node wins if the round is cut short
 - [B128](B128-stopping-node-keeps-its-port.md): a node that waited for a client kept the next from starting
+- [B129](B129-old-address-fails-netcheck.md): a bare `netcheck` fails for the old address of a peer that has moved
 - [B130](B130-false-move.md): any device could choose a node's address, by changing its word
+- [B132](B132-retained-overflow.md): over 8 MiB of retained values, a heal brings a replaced one back
+- [B133](B133-started-in-mid-view.md): a bridge that starts in the middle of a view has no retained values
+- [B134](B134-queued-replies.md): many granted devices can fill a node's memory with replies
 - [B136](B136-notices-used-up.md): a stranger's junk delayed a heal after a change of address
 - [B137](B137-first-word.md): a first word on an address did not replace an outdated one
 - [B138](B138-rivals-view.md): a leave was confirmed while a rival root's view that listed the leaver was in use
+- [B139](B139-leave-after-merge.md): a root leaves just after a merge, and its site-mate makes a view of itself alone
+- [B141](B141-memory-changed-under-the-node.md): revocations were lost when `memory` changed under a running node
+- [B142](B142-announce-stops-at-the-first.md): at a node with a full disk, only the first of several revocations was handed over
+- [B143](B143-hold-across-a-suspend.md): a held send outlived its `hold_ms` while the laptop was suspended
+- [B144](B144-second-try-from-an-old-authority.md): the second `ca revoke` from a restored authority exited 0
+- [B145](B145-large-publications-refused.md): the bridge's large publications were refused long before 32 MiB waited
+- [B146](B146-password-guesses.md): passwords could be guessed at the bridge as fast as it answered
+- [B147](B147-takeover-drops-unread.md): a client that connected again lost what its old connection had written
+- [B148](B148-three-of-mqtts-rules.md): No Local, Maximum Packet Size and Message Expiry each had a gap
+- [B149](B149-list-at-each-start.md): a node that kept nothing waited 47 s for the revocations at its third start
+- [B150](B150-own-revocation-first.md): a node's own revocation outran the others that it held
+- [B152](B152-listener-throws-a-checked-exception.md): a listener's checked exception ended the client for good
+- [B153](B153-payload-that-looks-marked.md): `pub` exited 0 for lines that `sub` altered or dropped
+- [B155](B155-netcheck-on-a-healthy-network.md): `netcheck` said "no answer" on a healthy network, in three ways
+- [B157](B157-confirmed-after-left.md): a retained publication got its PUBACK, and was retained nowhere
+- [B158](B158-silent-rival.md): a root gave up a rival that did not answer
+- [B159](B159-own-claims.md): a node's own claims were dropped, the same ones each time
+- [B160](B160-no-backstop.md): a view that stood still for an unknown reason stayed so for good
+- [B161](B161-live-clients-dropped-as-silent.md): a bridge that had stood still dropped live clients as silent
+- [B162](B162-straddling-echo.md): one echo that straddles a change of route makes a link crawl
+- [B164](B164-followed-answer.md): a forged answer drew a whole initiation to an unproved address
+- [B166](B166-seek-storm.md): a suspect child that is accounted for is sought at every poll
+- [B167](B167-bulk-fills-the-window.md): a node's starved bulk messages hold back its normal ones
+- [B168](B168-slow-cold-start.md): new nodes that wait for revocations form their groups late
 
 ## Design and measurements
 

@@ -34,9 +34,23 @@ On the simulator, with the same seeds for both commits. Stretch is a network's w
 The two rough networks that fail now each miss one deadline, and held at 823493d. They were not traced.
 Without any fault, 0.2 to 1.2% of leaves in a soak of leaves and joins end unconfirmed, against 0.1 to 0.3% just before B138.
 
+## Since 9671f14
+
+`relief-300` has not been timed again. The costs that were seen one by one:
+
+- **A link starts slowly** (B94). A site's first 64 KiB takes 1.2 to 1.7 s at 150 ms, not 0.3. Of a stream that begins at 500 kB/s over 600 ms, about 1,300 sends of 10,000 are refused, against 126.
+- **A long message takes more round trips on an idle long path** (B27, B94). If its sender leaves straight after it, its outcome is `partial` or `unknown` more often.
+- **A start waits for its given peers** (B140), by up to 1.65 s if one is off.
+- **After a merge that was broken off,** the next join or heal takes 2.5 s longer (B49).
+- **`unknown` comes a round trip later** (B19), and a leave during which another member restarts is not confirmed (B52).
+- **A split group dials more** (B61): about 4.5 kB/s from a side of ten.
+
+Under 20 draws each, 81 of the regression scenarios failed 73 runs of 1,620 at 8adb80f3, and 78 before these fixes, by the same judge.
+
 ## Formats
 
-- **The wire is version 3,** and does not talk to version 2; each names the other. It has a third lane (B37), tags and proofs (B36), introductions (B56), a local address in contacts (B59),
+- **The wire is version 4,** and talks to neither 2 nor 3; each names the other. Version 4 has lanes (B67), pieces (B27), more in `Report` and `Call` (B104, B160), `Twin` (B91), the way in a claim (B116) and a countersigned cookie (B117).
+  Version 3 brought a third lane (B37), tags and proofs (B36), introductions (B56), a local address in contacts (B59),
   notices of a lost session (B58), a local broadcast (B60), and more in `Gone` and `Released` (B64, B138). Upgrade all nodes together.
-- **Bridges** put other envelopes around retained values (B6). Upgrade a group's bridges together. One that listens beyond loopback needs `--password-file` or `--allow-anonymous` (B46).
-- **Credentials.** Each issue of a name is a new generation (B42). Old credentials and state directories still work.
+- **Bridges** put other envelopes around retained values (B6, B127, B131). Upgrade a group's bridges together. One that listens beyond loopback needs `--password-file` or `--allow-anonymous` (B46).
+- **Credentials.** Each issue of a name is a new generation (B42). Old credentials and state directories still work. A node keeps a second copy of the revocations beside its credentials (B140), and its service needs `KillMode=process` (B111).
