@@ -115,6 +115,10 @@ public final class Admission {
     if (!sample.isOverloaded()) {
       return 0;
     }
+    if (restUs(sample) >= MEMORY_US) {
+      // The sample is forgotten before the rest is over, and the sender then starts afresh.
+      return sample.atUs + MEMORY_US - agenda.nowUs();
+    }
     return Math.max(0, sample.atUs + restUs(sample) - agenda.nowUs()) + windows * sample.delayUs;
   }
 
