@@ -37,6 +37,8 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B151](B151-backlog-beats-a-later-value.md): retained values that waited behind a backlog replaced a later one
 - [B154](B154-newcomer-knows-no-missing.md): a member that joins during a split is not told who is missing
 - [B156](B156-starved-node.md): a starved node refuses late, and goes at a slow reader's pace
+- [B169](B169-late-more-often.md): two marginal splits are late more often than they were
+- [B170](B170-refused-after-a-flood.md): just after a flood, a plain bulk send is refused as overload
 
 ## Fixed bugs
 
