@@ -40,7 +40,7 @@ Without any fault, 0.2 to 1.2% of leaves in a soak of leaves and joins end uncon
 
 - **A link starts slowly** (B94). A site's first 64 KiB takes 1.2 to 1.7 s at 150 ms, not 0.3. Of a stream that begins at 500 kB/s over 600 ms, about 1,300 sends of 10,000 are refused, against 126.
 - **A long message takes more round trips on an idle long path** (B27, B94). If its sender leaves straight after it, its outcome is `partial` or `unknown` more often.
-- **A start waits for its given peers** (B140), by up to 1.65 s if one is off.
+- **A start waits for its given peers** (B140), by up to 1.65 s if one is off, and its groups wait with it.
 - **After a merge that was broken off,** the next join or heal takes 2.5 s longer (B49).
 - **`unknown` comes a round trip later** (B19), and a leave during which another member restarts is not confirmed (B52).
 - **A split group dials more** (B61): about 4.5 kB/s from a side of ten.
