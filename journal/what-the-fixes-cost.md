@@ -43,6 +43,7 @@ Without any fault, 0.2 to 1.2% of leaves in a soak of leaves and joins end uncon
 - **A start waits for its given peers** (B140), by up to 1.65 s if one is off, and its groups wait with it.
 - **After a merge that was broken off,** the next join or heal takes 2.5 s longer (B49).
 - **`unknown` comes a round trip later** (B19), and a leave during which another member restarts is not confirmed (B52).
+- **Two marginal splits are late more often** (B169), one of them since B62's fix.
 - **A split group dials more** (B61): about 4.5 kB/s from a side of ten.
 
 Under 20 draws each, 81 of the regression scenarios failed 73 runs of 1,620 at 8adb80f3, and 78 before these fixes, by the same judge.
