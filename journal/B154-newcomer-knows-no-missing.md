@@ -5,9 +5,10 @@ said "reached all 2 members".
 
 **Cause.** Each member works out who is missing from the views that it has had itself (`overlay.Scout`).
 
-**Fix.** Open, and not attempted. The outcome is true of the view. A newcomer would have to be told of the missing with its first one, which
-changes a frame.
+**Fix.** Its neighbours tell it, ahead of their first reports in its first view, and it passes the news on (T12). So it knows before its first outcome, at which `pub` and `chat` now ask again.
+It also seeks the missing, which mends a part of [B61](B61-heal-through-one-pair.md).
+*Cost:* a new frame (wire version 5), of about 45 bytes for each missing member, on each edge of a newcomer. A device that is gone for good is no longer forgotten as the others restart one by one: revoke it.
 
-**Test.** `field.StatusTest.aMemberThatJoinsDuringASplitIsToldWhoIsMissing`, which is expected to fail.
+**Test.** `NewcomerTest`, `NarratorTest` and `field.StatusTest.aMemberThatJoinsDuringASplitIsToldWhoIsMissing`.
 
 **Found by.** A tester.

@@ -21,6 +21,9 @@ final class Narrator {
   private final Map<String, Event.View> views = new ConcurrentHashMap<>();
   private final Map<String, List<String>> lost = new ConcurrentHashMap<>();
 
+  /** The view in which each group's missing were last asked for at an outcome. */
+  private final Map<String, String> askedIn = new ConcurrentHashMap<>();
+
   /** Takes a way to learn which names are gone from a group without having left it. */
   Narrator(Function<String, List<String>> missingFrom) {
     this.missingFrom = missingFrom;
@@ -58,17 +61,22 @@ final class Narrator {
    * are not only the missing, but also those who have come since its view. Any thread may ask.
    */
   List<String> away(String group, Outcome outcome) {
-    List<String> missing = lost.getOrDefault(group, List.of());
     Event.View latest = views.get(group);
     if (latest == null || !(outcome instanceof Outcome.Confirmed sent)) {
-      return missing;
+      return lost.getOrDefault(group, List.of());
     }
+    if (!sent.view().equals(askedIn.put(group, sent.view()))) {
+      // A newcomer is told who is missing after its first view, and before its first outcome.
+      lost.merge(group, missingFrom.apply(group), Narrator::union);
+    }
+    List<String> missing = lost.getOrDefault(group, List.of());
     List<String> reached = Words.names(sent.reached());
     List<String> present = names(latest.members(), member -> !sent.missing().contains(member));
-    return Stream.concat(missing.stream(), present.stream())
-        .filter(name -> !reached.contains(name))
-        .distinct()
-        .toList();
+    return union(missing, present).stream().filter(name -> !reached.contains(name)).toList();
+  }
+
+  private static List<String> union(List<String> some, List<String> others) {
+    return Stream.concat(some.stream(), others.stream()).distinct().toList();
   }
 
   private String change(Event.View view) {

@@ -36,6 +36,14 @@ class NarratorTest {
     assertThat(narrator.away("g", outcome)).containsExactly("c");
   }
 
+  @Test
+  void aNewcomerLearnsWhoIsMissingOnlyAfterItsView() {
+    view("a/1", "b/1");
+    missing = List.of("c");
+    Outcome outcome = new Outcome.Stable("v", 1, List.of(Member.parse("a/1"), Member.parse("b/1")));
+    assertThat(narrator.away("g", outcome)).containsExactly("c");
+  }
+
   private String view(String... names) {
     List<Member> members = Stream.of(names).map(Member::parse).toList();
     return narrator

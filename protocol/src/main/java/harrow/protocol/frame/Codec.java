@@ -30,6 +30,7 @@ import harrow.protocol.frame.TreeFrame.Check;
 import harrow.protocol.frame.TreeFrame.Detach;
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Lead;
+import harrow.protocol.frame.TreeFrame.Missing;
 import harrow.protocol.frame.TreeFrame.Proved;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.frame.TreeFrame.Seek;
@@ -84,7 +85,8 @@ public final class Codec {
           OutageNews.class,
           Introduction.class,
           Proved.class,
-          Twin.class);
+          Twin.class,
+          Missing.class);
 
   private static final Map<Class<?>, Integer> TYPES = new HashMap<>();
 
@@ -151,6 +153,7 @@ public final class Codec {
       case 32 -> new Introduction(in.list(Introduction.MAX_OTHERS, Contact::read));
       case 33 -> new Proved(in.text(), in.id(), Proof.readAll(in));
       case 34 -> Twin.read(in.text(), in);
+      case 35 -> Missing.read(in.text(), in);
       default -> throw new MalformedException("unknown frame");
     };
   }

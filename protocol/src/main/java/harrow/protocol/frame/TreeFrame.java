@@ -3,6 +3,7 @@ package harrow.protocol.frame;
 import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.protocol.link.Urgency;
+import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Contact;
@@ -360,6 +361,18 @@ public sealed interface TreeFrame extends Frame.ForGroup {
 
     static Twin read(String group, Reader in) {
       return new Twin(group, Contact.readName(in), in.id(), in.id(), in.upTo(Place.MAX_DEPTH));
+    }
+  }
+
+  /** To a neighbour that has joined during a split: earlier views have lost these (T12). */
+  record Missing(String group, List<Member> members) implements TreeFrame {
+    @Override
+    public void write(Writer out) {
+      out.list(members, Member::write);
+    }
+
+    static Missing read(String group, Reader in) {
+      return new Missing(group, in.list(Roster.MAX_MEMBERS, each -> Member.read(group, each)));
     }
   }
 

@@ -13,6 +13,7 @@ import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.ordering.View;
+import harrow.protocol.overlay.Absentees;
 import harrow.protocol.overlay.Greeter;
 import harrow.protocol.overlay.Muster;
 import harrow.protocol.overlay.Offers;
@@ -47,6 +48,7 @@ final class Seat implements Rekey.Host {
   private final ParentSelector selector;
   private final Muster muster;
   private final Scout scout;
+  private final Absentees absentees;
   private final Greeter greeter;
   private final Rivals rivals;
   private final Rekey rekey;
@@ -97,6 +99,7 @@ final class Seat implements Rekey.Host {
     selector = new ParentSelector(station.agenda, links, tree, offers);
     muster = new Muster(station.agenda, links, tree, offers, selector);
     scout = new Scout(station, links, tree, offers);
+    absentees = new Absentees(tree, scout);
     greeter = new Greeter(station.agenda, links, tree, offers, scout);
     rivals = new Rivals(station, links, tree, offers, scout);
     rekey = new Rekey(station, group, tree, views, probation, this);
@@ -201,6 +204,7 @@ final class Seat implements Rekey.Host {
           bar(twin);
         }
       }
+      case TreeFrame.Missing news -> onMissing(from, news);
       case Report report -> traffic.onReport(from, report);
       case Alarm alarm -> {
         View view = traffic.viewFor(from, alarm.view());
@@ -229,6 +233,17 @@ final class Seat implements Rekey.Host {
         part(link);
         new TreeFrame.Absent(group).sendTo(link);
       }
+    }
+  }
+
+  private void onMissing(Link from, TreeFrame.Missing news) {
+    long weight = Member.weightOf(news.members());
+    if (newest() instanceof View view
+        && view.lists(from)
+        && station.rosters.grants(weight, weight)
+        && absentees.onMissing(from, news, view.roster())) {
+      hasHistory = true;
+      weighRosters();
     }
   }
 
@@ -412,6 +427,8 @@ final class Seat implements Rekey.Host {
     offers.withdrawAll(view.roster());
     selector.reshape(shape);
     muster.reshape(view.id(), view.roster(), shape);
+    absentees.onInstalled(
+        succession.old() instanceof View old ? old.roster() : Roster.EMPTY, view.roster());
     scout.update(view.roster(), shape, lost);
     alarms.clear();
     proofs.onInstalled();
@@ -563,6 +580,9 @@ final class Seat implements Rekey.Host {
         tree.poll(views.id(), views.open() != null, view == null ? 0 : view.log().end());
     if (view != null && rerouted) {
       view.resubmit();
+    }
+    if (newest() instanceof View newest) {
+      absentees.poll(newest.roster());
     }
     traffic.pass();
     proofs.poll();

@@ -40,12 +40,13 @@ final class Canvass {
   }
 
   /** The turn outlasts a view, or in a busy group the last would never be tried. */
-  void update(Roster roster, Member me, List<Member> sought) {
+  void update(Roster roster, Member me, List<Member> sought, boolean unknownToThem) {
     boolean begins = targets.isEmpty();
-    // Those who have joined since miss nobody, and could make each side think itself the larger.
+    // Those who have joined since could make each side think itself the larger.
     side = sought.size() == missed ? Math.min(side, roster.size()) : roster.size();
     missed = sought.size();
-    targets = side <= missed ? sought : List.of();
+    boolean few = roster.size() * missed <= PAIRS_IN_ROUND;
+    targets = side <= missed || (unknownToThem && few) ? sought : List.of();
     if (targets.isEmpty()) {
       return;
     }

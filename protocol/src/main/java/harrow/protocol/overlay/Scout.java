@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for members that earlier views have lost, so that a heal is noticed (T8). The root tries
@@ -59,6 +60,12 @@ public final class Scout {
   /** By name, since a link that was never tried is forgotten, and made anew in the next round. */
   private final Set<String> asked = new HashSet<>();
 
+  private Roster roster = Roster.EMPTY;
+  private @Nullable Shape shape;
+
+  /** Whether some of the missing have never met this member, and so do not look for it. */
+  private boolean joinedSince;
+
   private List<Member> targets = List.of();
   private long root;
   private int scouts;
@@ -92,14 +99,52 @@ public final class Scout {
       missing.pollFirstEntry();
     }
     absent.retainAll(missing.keySet());
+    joinedSince &= !missing.isEmpty();
+    this.roster = roster;
+    this.shape = shape;
+    plan(shape);
+  }
+
+  /**
+   * Takes another member's word on who is missing from that roster. Returns whether it was news.
+   */
+  boolean learn(List<Member> members, Roster present) {
+    int before = missing.size();
+    for (Member member : members) {
+      if (missing.size() < MAX_MISSING - 1
+          && present.indexOf(member.name()) < 0
+          && !station.revocations.covers(member.name(), member.generation())) {
+        missing.putIfAbsent(member.name(), member);
+      }
+    }
+    if (missing.size() == before) {
+      return false;
+    }
+    joinedSince = true;
+    if (shape != null) {
+      plan(shape);
+    }
+    return true;
+  }
+
+  /** The missing that are not known to be out of the group, best first. */
+  List<Member> sought() {
+    return missing.values().stream()
+        .filter(member -> !absent.contains(member.name()))
+        .sorted()
+        .toList();
+  }
+
+  boolean misses(Member member) {
+    return missing.get(member.name()) instanceof Member lost
+        && lost.incarnation() == member.incarnation();
+  }
+
+  private void plan(Shape shape) {
     root = shape.root().rank();
-    List<Member> sought =
-        missing.values().stream()
-            .filter(member -> !absent.contains(member.name()))
-            .sorted()
-            .toList();
+    List<Member> sought = sought();
     targets = sought.isEmpty() ? List.of() : chooseTargets(roster, shape, sought);
-    canvass.update(roster, shape.me(), sought);
+    canvass.update(roster, shape.me(), sought, joinedSince);
     inRound = targets.size();
     turn = 0;
     asked.clear();

@@ -21,7 +21,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
  */
 final class Packets {
   /** Raise it with any change to what nodes say to each other (S15). */
-  static final byte VERSION = 4;
+  static final byte VERSION = 5;
 
   static final byte INITIATION = 1;
   static final byte RESPONSE = 2;

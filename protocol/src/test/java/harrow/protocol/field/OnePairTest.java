@@ -52,12 +52,19 @@ class OnePairTest {
     }
   }
 
-  /** It misses nobody (B154), and the larger side leaves the tries to it. */
+  /** The other side has never heard of it, so the tries are left to it (T12). */
   @Test
-  @OpenBug(id = "B61", failsWith = "not within .* one view")
   void theWayAcrossMayBeANewcomerOfTheSmallerSide() {
     for (int seed = 1; seed <= 10; seed++) {
       Sides sides = new Sides(seed, 4, 8, 1);
+      sides.healThrough(sides.addTo(sides.east, "east-0"), sides.west.getLast(), HEAL_US);
+    }
+  }
+
+  @Test
+  void orOfTheLarger() {
+    for (int seed = 1; seed <= 10; seed++) {
+      Sides sides = new Sides(seed, 8, 4, 1);
       sides.healThrough(sides.addTo(sides.east, "east-0"), sides.west.getLast(), HEAL_US);
     }
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Status;
-import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -61,7 +60,6 @@ class StatusTest {
   }
 
   @Test
-  @OpenBug(id = "B154", failsWith = "missing at the newcomer")
   void aMemberThatJoinsDuringASplitIsToldWhoIsMissing() {
     List<Machine> rest = field.group(1, 3);
     Machine lost = rest.removeLast();

@@ -36,6 +36,7 @@ import harrow.protocol.frame.TreeFrame.Check;
 import harrow.protocol.frame.TreeFrame.Detach;
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Lead;
+import harrow.protocol.frame.TreeFrame.Missing;
 import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Proved;
@@ -114,6 +115,7 @@ final class Forgeries {
             new Report(GROUP, view, 1, 0, 1, all, all, new BitSet(), 1, Need.FROZEN),
             new Proved(GROUP, view, List.of(new Proof(view, new byte[24]))),
             new Twin(GROUP, "ana", 1, 2, 0),
+            new Missing(GROUP, List.of()),
             new Alarm(GROUP, view, all),
             new Submit(view, forged),
             run,
