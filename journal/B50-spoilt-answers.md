@@ -4,8 +4,13 @@
 
 **Cause.** The parent accepts the answer. The fault is found only at the root, where the branch is no longer known, and the root calls the same children again.
 
-**Fix.** None yet. Find the fault where the answer is taken, log the branch, and call again without it.
+**Fix.** The root disputes the names on which an attempt has failed, and in the next, whoever bears one signs its entry (V20). A parent that gets no such voucher from a child names it, and goes on without it.
+A tail that is never served is counted against the child that owes it. In six ways of lying, with the thief one or two hops from the root, the others then have a view, their sends are `stable`, and only the thief is named. A forged later run can no longer have a member barred as its twin.
+*Cost:* a byte in each call and answer (wire version 5), and about 250 more for each run in dispute, as when honest twins meet. An honest child that cannot send its tail in two flushes in a row is left out for 4 s, and named.
 
-**Test.** `OpenHolesTest.aMemberThatSpoilsItsAnswersDoesNotStopTheGroup`, expected to fail.
+**Still open.** A liar that picks a new name each time is never asked for a voucher; the root then names the branch. To have everyone sign would cure that, but is 75 kB into the root of 300, which takes a 64 kbit/s uplink longer than a roll call may last, and honest twins would set it off.
+A listed joiner that does not exist, or a member that never acknowledges, looks just like the slow members of [B28](B28-thin-root.md), and to leave those out would split honest groups. The children of a thief stay with it: only a timeout could free them, and honest members would then leave each other.
+
+**Test.** `SpoilerTest`, of which the cases of a new lie each time and of a joiner that is not there are expected to fail. The saboteur of `UnlistedTest` now tells a new lie each time, since its old one is found out.
 
 **Found by** review.

@@ -60,6 +60,14 @@ record World(
   }
 
   @Override
+  public void spoiler(String group, String device) {
+    log.warn(
+        ("spoiler group=" + group + " device=" + device)
+            + ": changes of view fail on answers that come from this device, or from one below it."
+            + " If it names no other in its own log, and you cannot account for it, revoke it.");
+  }
+
+  @Override
   public void twin(String name) {
     log.warn(
         ("twin device=" + name)

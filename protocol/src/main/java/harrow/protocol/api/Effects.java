@@ -36,6 +36,11 @@ public interface Effects {
   /** For the operator: that device keeps taking part without coming into a view (V13). */
   default void unlisted(String group, String device) {}
 
+  /**
+   * For the operator: attempts at a view fail on answers that come from or by that device (V20).
+   */
+  default void spoiler(String group, String device) {}
+
   /** For the operator: two devices of that name are running, and one is kept out (L1, V18). */
   default void twin(String name) {}
 

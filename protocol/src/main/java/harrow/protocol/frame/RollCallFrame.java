@@ -5,6 +5,7 @@ import harrow.protocol.keytree.Step;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.roster.Delta;
 import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.BitSet;
@@ -13,6 +14,7 @@ import java.util.List;
 /** Frames of one attempt at a new view (V1 to V9). */
 public sealed interface RollCallFrame extends Frame.ForGroup {
   int MAX_BASES = 3;
+  int MAX_DISPUTED = 32;
 
   /**
    * How many leavers the holdings of one answer or install may name together: as many as if four
@@ -43,12 +45,20 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
    *
    * @param height of the whole tree, as its root knows it
    * @param bases the rosters that the sender holds
+   * @param disputed the names that no answer may list without a voucher (V20)
    */
-  record Call(String group, long attempt, Cause cause, int depth, int height, List<Long> bases)
+  record Call(
+      String group,
+      long attempt,
+      Cause cause,
+      int depth,
+      int height,
+      List<Long> bases,
+      List<String> disputed)
       implements RollCallFrame {
     /** Of a tree that is shallow. */
     public Call(String group, long attempt, Cause cause, int depth, List<Long> bases) {
-      this(group, attempt, cause, depth, 0, bases);
+      this(group, attempt, cause, depth, 0, bases, List.of());
     }
 
     @Override
@@ -57,7 +67,8 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           .number(Codec.codeOf(cause))
           .number(depth)
           .number(height)
-          .list(bases, (base, w) -> w.id(base));
+          .list(bases, (base, w) -> w.id(base))
+          .list(disputed, (name, w) -> w.text(name));
     }
 
     static Call read(String group, Reader in) {
@@ -67,7 +78,8 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           in.oneOf(Cause.values()),
           in.upTo(TreeFrame.Place.MAX_DEPTH),
           in.upTo(TreeFrame.Place.MAX_DEPTH),
-          in.list(MAX_BASES, Reader::id));
+          in.list(MAX_BASES, Reader::id),
+          in.list(MAX_DISPUTED, Contact::readName));
     }
   }
 
@@ -117,12 +129,13 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
       byte[] blinded,
       List<Party> parties,
       List<Long> bases,
-      List<Proof> proofs)
+      List<Proof> proofs,
+      List<Voucher> vouchers)
       implements RollCallFrame {
     /** Of members that come from no view. */
     public Answer(
         String group, long attempt, byte[] blinded, List<Party> parties, List<Long> bases) {
-      this(group, attempt, blinded, parties, bases, List.of());
+      this(group, attempt, blinded, parties, bases, List.of(), List.of());
     }
 
     @Override
@@ -131,7 +144,8 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           .raw(blinded)
           .list(parties, Party::write)
           .list(bases, (base, w) -> w.id(base))
-          .list(proofs, Proof::write);
+          .list(proofs, Proof::write)
+          .list(vouchers, Voucher::write);
     }
 
     static Answer read(String group, Reader in) {
@@ -141,7 +155,8 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           in.raw(Step.KEY_BYTES),
           in.list(Roster.MAX_MEMBERS, r -> new Party(Holding.read(r), Delta.read(group, r))),
           in.list(MAX_BASES, Reader::id),
-          Proof.readAll(in));
+          Proof.readAll(in),
+          Voucher.readAll(in));
     }
   }
 

@@ -31,6 +31,8 @@ final class Flush {
   /** The most that is fetched for all old views together. Overflow fails the attempt here. */
   private static final int MAX_FETCHED_WEIGHT = 8 << 20;
 
+  private static final long ROOTS_PATIENCE_US = Promised.SPLIT_US - 2 * Promised.FADE_US;
+
   /** One old view's messages. */
   private static final class Source {
     final Holding holding;
@@ -73,6 +75,7 @@ final class Flush {
   private int fetchedWeight;
   private long progress;
   private long progressUs;
+  private long tailUs;
 
   /** The view is the one that this member comes from. */
   Flush(Agenda agenda, String group, RollCall rollCall, List<Origin> origins, @Nullable View mine) {
@@ -83,7 +86,7 @@ final class Flush {
     caller = rollCall.caller();
     afterStall = rollCall.cause() == Cause.STALL;
     branches = rollCall.branches();
-    progressUs = agenda.nowUs();
+    progressUs = tailUs = agenda.nowUs();
     for (Origin origin : origins) {
       Holding holding = origin.holding();
       byView.put(
@@ -150,7 +153,7 @@ final class Flush {
       progressUs = agenda.nowUs();
     }
     // Nobody can call while the root waits. Others may be behind many siblings on a thin uplink.
-    long uncalledUs = caller == null ? Promised.SPLIT_US - 2 * Promised.FADE_US : Promised.HEAL_US;
+    long uncalledUs = caller == null ? ROOTS_PATIENCE_US : Promised.HEAL_US;
     long patienceUs = called ? 2 * Promised.FADE_US : uncalledUs;
     return agenda.due(progressUs + patienceUs + 2 * roundTripUs);
   }
@@ -161,6 +164,23 @@ final class Flush {
   boolean isCutOff(long view, List<Link> neighbours) {
     Source source = byView.get(view);
     return source == null || !neighbours.contains(source.asked) || declined.contains(source.asked);
+  }
+
+  /** V20: if nothing has come for long, the branches that have no excuse for that. */
+  List<RollCall.Branch> idleBranches() {
+    long idleUs = agenda.nowUs() - Math.max(tailUs, progressUs);
+    return branches.stream()
+        .filter(_ -> idleUs >= ROOTS_PATIENCE_US - Promised.FADE_US)
+        .filter(
+            each -> !each.link().isSuspect() && !each.link().isDown() && !each.link().isBehind())
+        .toList();
+  }
+
+  /** Whether that child was asked for a tail, and has neither sent it nor said that it cannot. */
+  boolean isOwedBy(Link child) {
+    return !declined.contains(child)
+        && byView.values().stream()
+            .anyMatch(source -> source.asked == child && source.end() < source.holding.cut());
   }
 
   void onDecline(Link from) {
@@ -195,6 +215,7 @@ final class Flush {
     Source source = byView.get(tail.view());
     if (source != null && source.asked == from && fetchedWeight < MAX_FETCHED_WEIGHT) {
       fetchedWeight += Entry.weightOf(tail.entries());
+      tailUs = tail.entries().isEmpty() ? tailUs : agenda.nowUs();
       if (source.view == null) {
         source.log.extend(tail.first(), tail.entries());
       } else {

@@ -36,6 +36,9 @@ final class Probation {
     /** How often it has kept the group waiting, though its link was up. */
     int silences;
 
+    /** It has been caught out (V20), and so waits even while the view lists it. */
+    boolean shunned;
+
     long failedUs = LONG_AGO;
     long waitsSinceUs = LONG_AGO;
 
@@ -99,7 +102,7 @@ final class Probation {
 
   /** It must stay for the whole of its wait. */
   void onAttached(Link child) {
-    if (records.get(child.name()) instanceof Record record) {
+    if (records.get(child.name()) instanceof Record record && isNewcomer(child)) {
       record.waitsSinceUs = agenda.nowUs();
     }
   }
@@ -107,7 +110,7 @@ final class Probation {
   /** Whether that node is not to be called, heeded or hung from just now. */
   boolean keepsWaiting(Link link) {
     return records.get(link.name()) instanceof Record record
-        && isNewcomer(link)
+        && (record.shunned || isNewcomer(link))
         && !agenda.due(record.waitsSinceUs + record.waitUs());
   }
 
@@ -130,9 +133,28 @@ final class Probation {
     }
     hungUs = 0;
     // It has had the time for several attempts, and this side needs some for its own.
-    Record record = fail(parent, true);
-    record.silences = Math.max(record.silences, FREE_FAILURES + 1);
+    makeWait(parent);
     return true;
+  }
+
+  /** V20. A first timeout may be bad luck, and costs only the shortest wait. */
+  void shun(Link child, boolean proved) {
+    boolean sure = proved || hasShunned(child);
+    Record record = makeWait(child);
+    record.shunned = true;
+    record.silences += sure ? DOUBLINGS_FOR_SILENCES : 0;
+  }
+
+  boolean hasShunned(Link child) {
+    return records.get(child.name()) instanceof Record record
+        && record.shunned
+        && agenda.nowUs() - record.failedUs <= MEMORY_US;
+  }
+
+  private Record makeWait(Link link) {
+    Record record = fail(link, true);
+    record.silences = Math.max(record.silences, FREE_FAILURES + 1);
+    return record;
   }
 
   /** Whether a member may have departed, and the others go on sealing under its key. */
@@ -148,6 +170,18 @@ final class Probation {
 
   void onInstalled(Roster roster) {
     hungUs = 0;
+    records.forEach((name, record) -> {
+      if (roster.indexOf(name) >= 0) {
+        record.waitsSinceUs = LONG_AGO;
+      }
+    });
+    records
+        .entrySet()
+        .removeIf(each -> roster.indexOf(each.getKey()) >= 0 && !each.getValue().shunned);
+  }
+
+  /** Every member has installed that view, which clears even those who were shunned. */
+  void onSettled(Roster roster) {
     records.keySet().removeIf(name -> roster.indexOf(name) >= 0);
   }
 }

@@ -61,8 +61,8 @@ final class Rekey {
     /** Whether the way to the root may be gone. */
     boolean doubtsItsWay();
 
-    /** At the root: these have answered, and some may share a name. */
-    void onAnswered(List<Member> members);
+    /** At the root: these have answered. Some may share a name, and those named have vouched. */
+    void onAnswered(List<Member> members, List<String> vouched);
 
     void onInstalled(Views.Succession succession);
   }
@@ -72,6 +72,7 @@ final class Rekey {
   private final Tree tree;
   private final Views views;
   private final Probation probation;
+  private final Disputes disputes;
   private final Host host;
 
   /** A site that is renamed during a roll call is listed as it ranked when the tree was built. */
@@ -82,6 +83,7 @@ final class Rekey {
   /** It outlasts the install, to serve the members that are still fetching. */
   private @Nullable Flush flush;
 
+  private boolean flushReviewed;
   private boolean sated;
   private long comingWeight;
 
@@ -96,6 +98,7 @@ final class Rekey {
 
   Rekey(Station station, String group, Tree tree, Views views, Probation probation, Host host) {
     this.probation = probation;
+    disputes = new Disputes(station, group, probation);
     this.station = station;
     calledAs = station.contact();
     this.group = group;
@@ -106,7 +109,9 @@ final class Rekey {
 
   /** At the root. */
   void call(Cause cause, int height) {
-    begin(new Call(group, station.entropy.nextLong(), cause, 0, height, List.of()), null);
+    begin(
+        new Call(group, station.entropy.nextLong(), cause, 0, height, List.of(), disputes.names()),
+        null);
   }
 
   void receive(Link from, RollCallFrame frame) {
@@ -155,7 +160,7 @@ final class Rekey {
   }
 
   private void onAnswer(@Nullable RollCall current, Link from, Answer answer) {
-    if (current == null || !current.onAnswer(from, answer)) {
+    if (current == null || !current.onAnswer(from, answer, disputes)) {
       // No install will come, and it should not wait for one.
       new Decline(group, answer.attempt()).sendTo(from);
     } else if (tree.child(from) instanceof Tree.Child child) {
@@ -169,6 +174,7 @@ final class Rekey {
     if (phase instanceof Idle && views.current() instanceof View view) {
       view.resume();
     }
+    reviewFlush();
     calledAs = station.contact();
     calledAgain = false;
     taken.add(call.attempt());
@@ -189,6 +195,14 @@ final class Rekey {
         phase instanceof Flushing flushing
             ? new CalledWhileFlushing(flushing, attempt)
             : new Collecting(attempt);
+  }
+
+  /** V20: once for each flush, when it is given up or the next call comes. */
+  private void reviewFlush() {
+    if (!flushReviewed) {
+      flushReviewed = true;
+      disputes.review(flush, tree.place().path().size() - 1, views.current());
+    }
   }
 
   private Bases bases() {
@@ -259,7 +273,8 @@ final class Rekey {
       Member me = host.me(calledAs);
       drain();
       if (caller == null) {
-        host.onAnswered(current.answerers());
+        host.onAnswered(current.answerers(), disputes.names());
+        disputes.onAnswers(current, current.offendingNames(me));
         conclude(current, me, () -> current.decide(me, views.pause()));
         finishFlush();
       } else if (!caller.isFlooded()) {
@@ -306,6 +321,7 @@ final class Rekey {
     } else if (flush.hasStalled(
             views.id(), tree.roundTripUs(), phase instanceof CalledWhileFlushing)
         || flush.isCutOff(views.id(), tree.neighbours())) {
+      reviewFlush();
       abandonFlush();
     }
   }
@@ -363,6 +379,7 @@ final class Rekey {
       parent.held = 0;
     }
     comingWeight = current.newWeight();
+    flushReviewed = false;
     flush = new Flush(station.agenda, group, current, terms.origins(), views.current());
     return new Flushing(view, origin, decision.proofs(), current.cause());
   }
@@ -417,8 +434,12 @@ final class Rekey {
 
   /** Every member has installed the view, so nobody will fetch from the old ones. */
   void settled() {
-    if (phase.flushing() == null) {
+    if (phase.flushing() == null && flush != null) {
       flush = null;
+      // Unless the flush has failed, and this is still the view before it.
+      if (views.open() instanceof View view) {
+        probation.onSettled(view.roster());
+      }
     }
   }
 

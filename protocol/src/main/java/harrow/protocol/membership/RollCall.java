@@ -59,10 +59,14 @@ final class RollCall {
       Link link,
       long run,
       int slot,
-      int size,
+      List<Member> members,
       List<Holding> holdings,
       List<Roster> bases,
-      List<Proof> proofs) {}
+      List<Proof> proofs) {
+    int size() {
+      return members.size();
+    }
+  }
 
   /** A view that has passed every check. */
   record Decision(Terms terms, ViewKey key, List<Proof> proofs) {}
@@ -73,6 +77,7 @@ final class RollCall {
   private final Views views;
   private final Bases bases;
   private final Fold fold;
+  private final Vouchers vouchers;
   private final Tally tally = new Tally();
   private final Set<Link> awaited = new LinkedHashSet<>();
   private final Set<Link> uncalled = new LinkedHashSet<>();
@@ -103,6 +108,7 @@ final class RollCall {
     this.caller = caller;
     this.views = views;
     this.bases = bases;
+    vouchers = new Vouchers(station, call);
     startUs = station.nowUs();
     for (Link child : children) {
       include(child, true);
@@ -134,7 +140,8 @@ final class RollCall {
                 call.cause(),
                 call.depth() + 1,
                 call.height(),
-                bases.offered())
+                bases.offered(),
+                call.disputed())
             .sendTo(child);
       }
     }
@@ -170,7 +177,7 @@ final class RollCall {
   }
 
   /** Returns whether the child was folded in. Throws if its answer cannot be right. */
-  boolean onAnswer(Link child, Answer answer) {
+  boolean onAnswer(Link child, Answer answer, Disputes disputes) {
     if (!awaited.remove(child)) {
       return false;
     }
@@ -190,6 +197,10 @@ final class RollCall {
     }
     require(listsItself, "a child must be listed under the name and the run that it proved");
     require(tally.hasRoomFor(holdings), "too many leavers");
+    if (!vouchers.take(holdings, members, answer.vouchers())) {
+      disputes.convict(child);
+      return false;
+    }
     OptionalInt slot = fold.add(answer.blinded());
     require(slot.isPresent(), "a key of low order, or another child's");
     for (int i = 0; i < holdings.size(); i++) {
@@ -200,7 +211,7 @@ final class RollCall {
             child,
             child.run(),
             slot.getAsInt(),
-            count,
+            members.stream().flatMap(List::stream).toList(),
             holdings,
             bases.among(answer.bases()),
             answer.proofs()));
@@ -239,7 +250,8 @@ final class RollCall {
             fold.blinded(),
             tally.parties(bases.among(call.bases())),
             bases.offered(),
-            views.condense(proofs()))
+            views.condense(proofs()),
+            vouchers.with(me, mine))
         .sendTo(parent);
   }
 
@@ -364,6 +376,30 @@ final class RollCall {
     return tally.members();
   }
 
+  /** At the root, before it decides: the names for which it would have to refuse the answers. */
+  Set<String> offendingNames(Member me) {
+    Set<String> seen = new HashSet<>(Set.of(me.name()));
+    Set<String> offending = new LinkedHashSet<>();
+    for (Member member : tally.members()) {
+      if (!seen.add(member.name())
+          || station.revocations.covers(member.name(), member.generation())) {
+        offending.add(member.name());
+      }
+    }
+    if (views.current() instanceof View view) {
+      tally.membersFrom(view.id()).stream()
+          .filter(mover -> view.roster().indexOf(mover) < 0)
+          .forEach(stranger -> offending.add(stranger.name()));
+    }
+    return offending;
+  }
+
+  Stream<Link> childrenListing(Set<String> names) {
+    return branches.stream()
+        .filter(branch -> branch.members.stream().map(Member::name).anyMatch(names::contains))
+        .map(Branch::link);
+  }
+
   Set<Link> called() {
     return called;
   }
@@ -377,7 +413,7 @@ final class RollCall {
   int sizeBelow(Link child) {
     for (Branch branch : branches) {
       if (branch.link == child) {
-        return branch.size;
+        return branch.size();
       }
     }
     return 0;

@@ -221,8 +221,10 @@ final class Seat implements Rekey.Host {
   }
 
   @Override
-  public void onAnswered(List<Member> members) {
-    twins.findAmong(members).forEach(this::bar);
+  public void onAnswered(List<Member> members, List<String> vouched) {
+    twins.findAmong(members).stream()
+        .filter(twin -> vouched.contains(twin.name()))
+        .forEach(this::bar);
   }
 
   /** V18: to each other, the barred device and this member are no longer in the group. */

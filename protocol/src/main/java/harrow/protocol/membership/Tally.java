@@ -38,6 +38,10 @@ final class Tally {
     return byView.values().stream().flatMap(count -> count.members.stream()).toList();
   }
 
+  List<Member> membersFrom(long view) {
+    return byView.get(view) instanceof Count count ? count.members : List.of();
+  }
+
   boolean includes(String name) {
     return members().stream().anyMatch(member -> member.name().equals(name));
   }

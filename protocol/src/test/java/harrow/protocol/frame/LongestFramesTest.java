@@ -3,6 +3,7 @@ package harrow.protocol.frame;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import harrow.crypto.Credential;
 import harrow.crypto.Hash;
 import harrow.protocol.api.Address;
 import harrow.protocol.frame.RollCallFrame.Answer;
@@ -49,7 +50,16 @@ class LongestFramesTest {
     List<Party> parties = Collections.nCopies(MOST, party);
 
     assertFits(
-        new Answer(LONG_NAME, 1, new byte[Step.KEY_BYTES], parties, List.of(1L, 2L), proofs));
+        new Answer(
+            LONG_NAME,
+            1,
+            new byte[Step.KEY_BYTES],
+            parties,
+            List.of(1L, 2L),
+            proofs,
+            Collections.nCopies(
+                Voucher.MAX_IN_FRAME,
+                new Voucher(1, new byte[Credential.MAX_BYTES], new byte[64]))));
   }
 
   @Test

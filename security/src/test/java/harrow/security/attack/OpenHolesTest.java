@@ -8,19 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
-import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Cause;
-import harrow.protocol.frame.RollCallFrame.Party;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Submit;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
-import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
-import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
 import harrow.testing.OpenBug;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -64,35 +59,6 @@ class OpenHolesTest {
         .isEmpty();
   }
 
-  /** The harness changes frames as they arrive, so the thief's answers are spoilt at its parent. */
-  @Test
-  @OpenBug(id = "B50", failsWith = "views in the minute after an honest join")
-  void aMemberThatSpoilsItsAnswersDoesNotStopTheGroup() {
-    Mesh mesh = new Mesh(3);
-    List<Host> all = mesh.group("ana", "bo", "cy", "di", "eve");
-    Host thief = all.getLast();
-    List<Host> honest = all.subList(0, 4);
-    Member twice = Usurper.entryOf(all.getFirst());
-    for (Host host : honest) {
-      new Implant(host)
-          .tamper((from, frame) ->
-              List.of(
-                  from.equals(thief.name()) && frame instanceof Answer answer
-                      ? alsoListing(answer, twice)
-                      : frame));
-    }
-    mesh.runFor(5 * SECOND);
-    all.forEach(Host::forgetEvents);
-
-    mesh.start(mesh.enrol("joiner", GROUP), "").join(GROUP);
-    mesh.runFor(60 * SECOND);
-
-    assertThat(honest)
-        .flatMap(host -> host.all(Event.View.class))
-        .as("views in the minute after an honest join")
-        .isNotEmpty();
-  }
-
   @Test
   @OpenBug(id = "B51", failsWith = "stable, and a listed member never heard it")
   void aFalseRootThatListsEverybodyCannotMakeStableFalse() {
@@ -122,12 +88,6 @@ class OpenHolesTest {
     assertThat(stable && siege.root().heard().isEmpty())
         .as("stable, and a listed member never heard it")
         .isFalse();
-  }
-
-  private static Answer alsoListing(Answer answer, Member member) {
-    List<Party> parties = new ArrayList<>(answer.parties());
-    parties.addAll(Stowaway.answer(0, answer.blinded(), member).parties());
-    return Fields.with(answer, "parties", parties);
   }
 
   private static void strike(Sabotage sabotage, int seconds) {

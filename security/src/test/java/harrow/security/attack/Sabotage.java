@@ -6,9 +6,12 @@ import static harrow.security.mesh.Mesh.GROUP;
 import harrow.crypto.Secret;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame.Gone;
+import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Decline;
+import harrow.protocol.frame.RollCallFrame.Holding;
+import harrow.protocol.frame.RollCallFrame.Party;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Detach;
 import harrow.protocol.frame.TreeFrame.Hello;
@@ -16,6 +19,8 @@ import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
+import harrow.protocol.ordering.View;
+import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
@@ -36,7 +41,7 @@ final class Sabotage {
     NEED_AND_NO_ANSWER,
     NEED_AND_DECLINE,
     NEED_AND_DETACH,
-    /** Its answer lists a member a second time, so that the root can make no view. */
+    /** Each answer lists a new stranger as from the view, so that the root can make no other. */
     SPOILT_ANSWER,
     /** It asks for nothing, and others' roll calls wait for it. */
     MUTE_CHILD,
@@ -55,6 +60,8 @@ final class Sabotage {
   private final Host victim;
   private final Implant hand;
   private long second;
+  private long view;
+  private int lies;
 
   Sabotage(Way way, Mesh mesh, Host device, Host victim) {
     this.way = way;
@@ -62,9 +69,12 @@ final class Sabotage {
     this.device = device;
     this.victim = victim;
     hand = new Implant(device);
+    view = hand.view(GROUP) instanceof View own ? own.id() : 0;
     hand.tamper((_, frame) -> {
       if (frame instanceof Call call) {
         onCall(call);
+      } else if (frame instanceof Lead lead) {
+        view = lead.view();
       }
       return List.of();
     });
@@ -116,7 +126,10 @@ final class Sabotage {
       say(new Detach(GROUP));
     } else if (way == Way.SPOILT_ANSWER) {
       byte[] key = Secret.random(mesh.entropy).blind();
-      say(Stowaway.answer(call.attempt(), key, Usurper.entryOf(device), Usurper.entryOf(victim)));
+      Answer honest = Stowaway.answer(call.attempt(), key, Usurper.entryOf(device));
+      Party lie =
+          Stowaway.party(new Holding(view, 0, 0, new BitSet()), Stowaway.ghost("nobody" + lies++));
+      say(Fields.with(honest, "parties", List.of(honest.parties().getFirst(), lie)));
     }
   }
 

@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
 
 import harrow.crypto.Secret;
+import harrow.protocol.api.Address;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
@@ -12,7 +13,9 @@ import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Party;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.roster.Delta;
+import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
+import harrow.protocol.station.Contact;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
@@ -55,5 +58,14 @@ final class Stowaway {
     Holding nothing = new Holding(0, 0, 0, new BitSet());
     Party party = new Party(nothing, new Delta(0, new BitSet(), List.of(listed)));
     return new Answer(GROUP, attempt, blinded, List.of(party), List.of());
+  }
+
+  static Party party(Holding holding, Member member) {
+    return new Party(holding, new Delta(0, new BitSet(), List.of(member)));
+  }
+
+  static Member ghost(String name) {
+    Contact nowhere = new Contact(name, "", Address.v4(0x0b000001, 1));
+    return new Member(GROUP, nowhere, new Incarnation(Long.MAX_VALUE, 0), 0, false);
   }
 }

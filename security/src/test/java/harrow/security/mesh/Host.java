@@ -36,6 +36,7 @@ public final class Host implements Effects {
   private final Set<String> groups = new HashSet<>();
   private final List<String> unfinishedJoins = new ArrayList<>();
   private final List<String> announced = new ArrayList<>();
+  private final List<String> spoilers = new ArrayList<>();
   private final List<String> twins = new ArrayList<>();
   private Address address;
   private Engine engine;
@@ -125,6 +126,11 @@ public final class Host implements Effects {
     return unfinishedJoins;
   }
 
+  /** Those that its log would have named for spoiling roll calls. */
+  public List<String> spoilers() {
+    return spoilers;
+  }
+
   /** The names that its log would have said are in use twice. */
   public List<String> twins() {
     return twins;
@@ -207,6 +213,11 @@ public final class Host implements Effects {
   @Override
   public void unlisted(String group, String device) {
     announced.add(device);
+  }
+
+  @Override
+  public void spoiler(String group, String device) {
+    spoilers.add(device);
   }
 
   @Override

@@ -1,0 +1,87 @@
+package harrow.protocol.membership;
+
+import static harrow.protocol.wire.MalformedException.require;
+
+import harrow.protocol.frame.RollCallFrame.Call;
+import harrow.protocol.frame.RollCallFrame.Holding;
+import harrow.protocol.frame.Voucher;
+import harrow.protocol.roster.Member;
+import harrow.protocol.station.Station;
+import harrow.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A subtree's evidence for the names that one call disputes (V20). An honest child has checked its
+ * own children's in the same way, so a missing or false voucher is the child's own lie.
+ */
+final class Vouchers {
+  private static final String LABEL = "harrow answer";
+
+  private final Station station;
+  private final Call call;
+  private final List<Voucher> held = new ArrayList<>();
+
+  Vouchers(Station station, Call call) {
+    this.station = station;
+    this.call = call;
+  }
+
+  /**
+   * Keeps a child's, if each disputed member of its parties has one. Throws if there is no room.
+   */
+  boolean take(List<Holding> holdings, List<List<Member>> parties, List<Voucher> offered) {
+    List<Voucher> spare = new ArrayList<>(offered);
+    List<Voucher> checked = new ArrayList<>();
+    for (int i = 0; i < parties.size(); i++) {
+      for (Member member : parties.get(i)) {
+        if (call.disputed().contains(member.name())) {
+          Voucher voucher =
+              spare.stream()
+                  .filter(each -> each.incarnation() == member.incarnation())
+                  .findFirst()
+                  .orElse(null);
+          if (voucher == null || !isTrue(voucher, member, holdings.get(i))) {
+            return false;
+          }
+          require(
+              !station.revocations.covers(member.name(), member.generation()),
+              "a revoked device is listed");
+          spare.remove(voucher);
+          checked.add(voucher);
+        }
+      }
+    }
+    require(held.size() + checked.size() < Voucher.MAX_IN_FRAME, "too many vouchers");
+    held.addAll(checked);
+    return true;
+  }
+
+  /** Those of the subtree, and this member's own if its name is in dispute. */
+  List<Voucher> with(Member me, Holding mine) {
+    List<Voucher> all = new ArrayList<>(held);
+    if (call.disputed().contains(me.name())) {
+      byte[] signature = station.identity.sign(LABEL, statement(me, mine));
+      all.add(new Voucher(me.incarnation(), station.identity.credential().encode(), signature));
+    }
+    return all;
+  }
+
+  private boolean isTrue(Voucher voucher, Member member, Holding holding) {
+    return station
+        .identity
+        .authority()
+        .check(voucher.credential())
+        .filter(member::holds)
+        .filter(credential -> credential.grants(call.group()))
+        .filter(
+            credential -> credential.verify(LABEL, statement(member, holding), voucher.signature()))
+        .isPresent();
+  }
+
+  private byte[] statement(Member member, Holding holding) {
+    Writer out = new Writer(96).text(call.group()).id(call.attempt()).id(holding.view());
+    member.write(out);
+    return out.toBytes();
+  }
+}

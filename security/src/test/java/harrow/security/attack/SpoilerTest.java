@@ -1,0 +1,200 @@
+package harrow.security.attack;
+
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.attack.Stowaway.ghost;
+import static harrow.security.attack.Stowaway.party;
+import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Result;
+import harrow.protocol.frame.RollCallFrame.Answer;
+import harrow.protocol.frame.RollCallFrame.Holding;
+import harrow.protocol.frame.RollCallFrame.Party;
+import harrow.protocol.roster.Member;
+import harrow.security.mesh.Fields;
+import harrow.security.mesh.Host;
+import harrow.security.mesh.Implant;
+import harrow.security.mesh.Mesh;
+import harrow.testing.OpenBug;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** V20: a stolen member is an honest engine in all but its answers, and an honest device joins. */
+class SpoilerTest {
+  enum Lie {
+    THE_ROOT_AGAIN,
+    A_MEMBER_OF_ANOTHER_BRANCH_AGAIN,
+    A_LATER_RUN_OF_A_MEMBER,
+    A_REVOKED_NAME,
+    A_STRANGER_AS_FROM_THE_OLD_VIEW,
+    A_MESSAGE_THAT_IT_NEVER_SERVES,
+    ANOTHER_STRANGER_EACH_TIME,
+    A_JOINER_THAT_IS_NOT_THERE
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"ANOTHER_STRANGER_EACH_TIME", "A_JOINER_THAT_IS_NOT_THERE"})
+  void theOthersGoOnAndOnlyTheThiefIsNamed(Lie lie) {
+    for (boolean belowTheRoot : new boolean[] {false, true}) {
+      Theft theft = new Theft(lie, belowTheRoot);
+      theft.assertThatTheOthersGoOn();
+      assertThat(theft.named()).containsOnly(theft.thief.name());
+    }
+  }
+
+  /** It was only unlucky: two flushes in a row got nothing from it. */
+  @Test
+  void oneThatWasLeftOutForATimeoutComesBackForGood() {
+    Mesh mesh = new Mesh(3);
+    List<Host> all = mesh.sites(1, 3, 5 * SECOND);
+    Host root = all.getFirst();
+    Implant hand = new Implant(root);
+    hand.tamper((from, frame) ->
+        from.equals(all.getLast().name()) && frame instanceof Answer answer
+            ? List.of(withFalseCut(answer))
+            : List.of(frame));
+    List<Host> more = new ArrayList<>(all);
+    more.add(mesh.start(mesh.enrol("joiner", GROUP), "elsewhere").join(GROUP));
+    mesh.await(20 * SECOND, "a name", () -> !root.spoilers().isEmpty());
+    hand.tamper((_, frame) -> List.of(frame));
+    mesh.runFor(SECOND);
+    all.getLast().leave(GROUP);
+    mesh.runFor(6 * SECOND);
+    all.getLast().join(GROUP);
+    mesh.awaitView(10 * SECOND, more);
+    mesh.runFor(SECOND);
+    root.forgetEvents();
+    mesh.runFor(30 * SECOND);
+    assertThat(root.all(Event.View.class)).isEmpty();
+  }
+
+  private static Answer withFalseCut(Answer answer) {
+    Party own = answer.parties().getFirst();
+    Holding more = Fields.with(own.holding(), "cut", 999L);
+    return Fields.with(answer, "parties", List.of(Fields.with(own, "holding", more)));
+  }
+
+  @Test
+  void aLieThatIsNewEachTimeIsTracedToTheBranch() {
+    Theft theft = new Theft(Lie.ANOTHER_STRANGER_EACH_TIME, true);
+    assertThat(theft.named()).contains(theft.thief.name());
+  }
+
+  @Test
+  @OpenBug(id = "B50", failsWith = "stable sends of 60")
+  void andDoesNotStopTheGroup() {
+    new Theft(Lie.ANOTHER_STRANGER_EACH_TIME, false).assertThatTheOthersGoOn();
+  }
+
+  @Test
+  @OpenBug(id = "B50", failsWith = "stable sends of 60")
+  void norDoesAListedJoinerThatIsNotThere() {
+    new Theft(Lie.A_JOINER_THAT_IS_NOT_THERE, false).assertThatTheOthersGoOn();
+  }
+
+  /** The harness changes frames as they arrive, so the thief's answers are spoilt at its parent. */
+  @Test
+  void aMemberThatSpoilsItsAnswersDoesNotStopTheGroup() {
+    Mesh mesh = new Mesh(3);
+    List<Host> all = mesh.group("ana", "bo", "cy", "di", "eve");
+    Host thief = all.getLast();
+    List<Host> honest = all.subList(0, 4);
+    Member twice = Usurper.entryOf(all.getFirst());
+    for (Host host : honest) {
+      new Implant(host)
+          .tamper((from, frame) ->
+              List.of(
+                  from.equals(thief.name()) && frame instanceof Answer answer
+                      ? alsoListing(answer, twice)
+                      : frame));
+    }
+    mesh.runFor(5 * SECOND);
+    all.forEach(Host::forgetEvents);
+
+    mesh.start(mesh.enrol("joiner", GROUP), "").join(GROUP);
+    mesh.runFor(60 * SECOND);
+
+    assertThat(honest)
+        .flatMap(host -> host.all(Event.View.class))
+        .as("views in the minute after an honest join")
+        .isNotEmpty();
+  }
+
+  private static Answer alsoListing(Answer answer, Member member) {
+    List<Party> parties = new ArrayList<>(answer.parties());
+    parties.addAll(Stowaway.answer(0, answer.blinded(), member).parties());
+    return Fields.with(answer, "parties", parties);
+  }
+
+  private static final class Theft {
+    final Mesh mesh = new Mesh(3);
+    final List<Host> all = mesh.sites(2, 3, 5 * SECOND);
+    final List<Host> honest = new ArrayList<>(all);
+    final Host thief;
+    int lies;
+
+    Theft(Lie lie, boolean belowTheRoot) {
+      thief = honest.remove(belowTheRoot ? 2 : 5);
+      mesh.enrol("lost", GROUP);
+      all.getFirst().revoke(mesh.ca.revoke("lost").encode());
+      mesh.runFor(2 * SECOND);
+      honest.add(mesh.start(mesh.enrol("joiner", GROUP), all.getFirst().contact().site()));
+      for (Host host : honest) {
+        new Implant(host)
+            .tamper((from, frame) ->
+                List.of(
+                    from.equals(thief.name()) && frame instanceof Answer answer
+                        ? spoil(answer, lie)
+                        : frame));
+      }
+      honest.getLast().join(GROUP);
+      mesh.runFor(60 * SECOND);
+    }
+
+    void assertThatTheOthersGoOn() {
+      Host sender = honest.getFirst();
+      for (int second = 0; second < 60; second++) {
+        sender.send(GROUP, "still here");
+        mesh.runFor(SECOND);
+      }
+      assertThat(sender.results().stream().filter(Result.Stable.class::isInstance).count())
+          .as("stable sends of 60")
+          .isGreaterThan(50);
+      assertThat(honest).allMatch(host -> host.heard().size() > 50);
+    }
+
+    List<String> named() {
+      return honest.stream()
+          .flatMap(host -> Stream.of(host.spoilers(), host.announced(), host.twins()))
+          .flatMap(List::stream)
+          .toList();
+    }
+
+    private Answer spoil(Answer answer, Lie lie) {
+      List<Party> parties = new ArrayList<>(answer.parties());
+      Holding own = parties.getFirst().holding();
+      Holding none = new Holding(0, 0, 0, new BitSet());
+      switch (lie) {
+        case THE_ROOT_AGAIN -> parties.add(party(none, Usurper.entryOf(all.getFirst())));
+        case A_MEMBER_OF_ANOTHER_BRANCH_AGAIN ->
+            parties.add(party(none, Usurper.entryOf(all.get(1))));
+        case A_LATER_RUN_OF_A_MEMBER -> parties.add(party(none, ghost(all.get(1).name())));
+        case A_REVOKED_NAME -> parties.add(party(none, ghost("lost")));
+        case A_STRANGER_AS_FROM_THE_OLD_VIEW ->
+            parties.add(party(own, ghost("nobody" + lies++ % 2)));
+        case A_MESSAGE_THAT_IT_NEVER_SERVES -> parties = withFalseCut(answer).parties();
+        case ANOTHER_STRANGER_EACH_TIME -> parties.add(party(own, ghost("nobody" + lies++)));
+        case A_JOINER_THAT_IS_NOT_THERE -> parties.add(party(none, ghost("nobody")));
+      }
+      return Fields.with(answer, "parties", parties);
+    }
+  }
+}
