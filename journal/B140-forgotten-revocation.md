@@ -17,7 +17,7 @@ The authority is offline, no clock is trusted, and the device acts the same in b
 In the second, promise 6 wants a key within 10 s. So in the first it shares one, until any node that knows reaches it. A longer wait only moves that moment, and credentials that expire would need a clock, and would lock out a team that is cut off.
 A node that never heard, on the other side of a split, is in the same place. What remains is a node that has lost both copies, or could write only one, and whose given peers are all cut off for a second, or do not know. The same goes for one that was off when the word went round.
 
-A tester then found that the wait holds up the whole group, not only the node that starts: its members have no key for 1 to 1.5 s if one of that node's given peers is off, and for up to 4.8 s if one answers from an address that cannot be dialled. When a dozen nodes started a second apart, some sends of running members ended `unknown`. The fix is kept, since the leak was worse. A node that is still waiting should cause no roll call.
+The wait first held up the whole group, which is [B171](B171-a-waiting-node-holds-its-group.md).
 
 **Test.** `RevocationIT.itOutlastsAnEmptiedStateDirectory`, `StateDirectoryTest`, and `ForgottenRevocationTest`, whose `itSharesNoKeyWithIt` is the first world, and is expected to fail. On real processes, the promise check's episode with the 3 s cut now holds.
 The package's unit was not run under systemd.

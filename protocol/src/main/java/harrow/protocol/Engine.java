@@ -26,7 +26,6 @@ import harrow.protocol.directory.UplinkGossip;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.NodeFrame;
-import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
@@ -131,7 +130,8 @@ public final class Engine implements Protocol {
     peers.remove(settings.listen);
     knowsPeers = !peers.isEmpty();
     List<Address> given = peers.stream().filter(settings.seeds::contains).toList();
-    briefing = new Briefing(station.agenda, links, revocations, given);
+    briefing =
+        new Briefing(station, links, revocations, given, () -> groups.forEach(this::greetPeers));
     directory = new Directory(station, links, List.copyOf(peers), this::introduce);
     rememberedUs = nowUs - REMEMBER_GAP_US / 2;
   }
@@ -162,16 +162,19 @@ public final class Engine implements Protocol {
           "this node is in " + (find(name) != null ? name + " already" : "too many groups"));
     }
     boolean signed = settings.signedGroups.stream().anyMatch(glob -> Names.matches(glob, name));
-    List<Link> peers =
-        links.all().stream()
-            .filter(link -> link.isLively() && link.mayJoin(name))
-            .limit(PEERS_GREETED)
-            .toList();
     Group group =
         new Group(station, links, name, signed, knowsPeers || !links.all().isEmpty(), observer);
     groups.add(group);
     onGroupsChanged();
-    peers.forEach(group::greet);
+    greetPeers(group);
+  }
+
+  private void greetPeers(Group group) {
+    links.all().stream()
+        .filter(link -> link.isLively() && link.mayJoin(group.name()))
+        .limit(PEERS_GREETED)
+        .toList()
+        .forEach(group::greet);
     station.agenda.soon();
   }
 
@@ -268,7 +271,7 @@ public final class Engine implements Protocol {
         Group group = groups.get(i);
         boolean lives = group.poll();
         hurried |= group.isChanging();
-        directory.stand(group.name(), lives && group.isRoot());
+        directory.stand(group.name(), lives && group.isRoot() && station.isBriefed());
         if (!lives) {
           groups.remove(i--);
           byView.values().remove(group);
@@ -446,28 +449,15 @@ public final class Engine implements Protocol {
     private void act(Link link, Reader bytes) {
       station.agenda.soon();
       try {
-        int length = bytes.remaining();
         Frame frame = Codec.decode(bytes);
         if (frame instanceof StreamFrame stream) {
           onStreamFrame(link, stream);
         } else if (frame instanceof Frame.ForGroup named) {
           MalformedException.require(link.mayJoin(named.group()), "not granted");
-          if (named instanceof RollCallFrame && briefing.isUnderWay()) {
-            briefing.hold(link, length, () -> guard(() -> onGroupFrame(link, named)));
-          } else {
-            onGroupFrame(link, named);
-          }
+          onGroupFrame(link, named);
         } else if (frame instanceof NodeFrame node) {
           onNodeFrame(link, node);
         }
-      } catch (MalformedException e) {
-        station.counters.count(Counter.FRAMES_REJECTED);
-      }
-    }
-
-    private void guard(Runnable act) {
-      try {
-        act.run();
       } catch (MalformedException e) {
         station.counters.count(Counter.FRAMES_REJECTED);
       }
@@ -492,7 +482,7 @@ public final class Engine implements Protocol {
 
     private void onGroupFrame(Link link, Frame.ForGroup frame) {
       Group group = find(frame.group());
-      if (group == null) {
+      if (group == null || !station.isBriefed()) {
         Group.turnAway(link, frame);
         return;
       }
@@ -526,7 +516,6 @@ public final class Engine implements Protocol {
     @Override
     public void onReset(Link link) {
       revocations.onReset(link);
-      briefing.onReset(link);
       directory.onReset(link);
       groups.forEach(group -> group.onReset(link));
     }

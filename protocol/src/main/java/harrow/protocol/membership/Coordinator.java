@@ -14,6 +14,7 @@ import harrow.protocol.overlay.Muster;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
+import harrow.protocol.station.Station;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Coordinator {
   /** How long a joiner looks for its group before it makes a view of one. */
   private static final long ALONE_US = 2500 * MS;
+
+  /** The same at most, however long it could not look (R6). */
+  private static final long LONGEST_ALONE_US = Promised.SPLIT_US - Promised.FADE_US;
 
   /**
    * How long a member may be out of the tree without a verdict on it, as when it moves. It is
@@ -57,11 +61,13 @@ final class Coordinator {
   /** That is forgotten once no newcomer has been about for this long. */
   private static final long WARINESS_US = 6 * Promised.HEAL_US;
 
+  private final Station station;
   private final Agenda agenda;
   private final Tree tree;
   private final Muster muster;
   private final Alarms alarms;
-  private final long aloneUs;
+  private final long joinedUs;
+  private final boolean knowsPeers;
 
   private final BitSet longUnheard = new BitSet();
 
@@ -85,12 +91,14 @@ final class Coordinator {
   /** Calls since a view was last installed by all its members. Each makes the next wait longer. */
   private int unsettledCalls;
 
-  Coordinator(Agenda agenda, Tree tree, Muster muster, Alarms alarms, boolean knowsPeers) {
-    this.agenda = agenda;
+  Coordinator(Station station, Tree tree, Muster muster, Alarms alarms, boolean knowsPeers) {
+    this.station = station;
+    agenda = station.agenda;
     this.tree = tree;
     this.muster = muster;
     this.alarms = alarms;
-    aloneUs = agenda.nowUs() + (knowsPeers ? ALONE_US : 0);
+    this.knowsPeers = knowsPeers;
+    joinedUs = agenda.nowUs();
   }
 
   void viewInstalled(boolean lostMembers, boolean gainedMembers) {
@@ -143,8 +151,13 @@ final class Coordinator {
   }
 
   private @Nullable Cause firstView(Report summary) {
-    boolean due = size == 1 ? agenda.due(aloneUs) : hasGathered(summary.need() == Need.FROZEN);
+    boolean due = size == 1 ? hasLooked() : hasGathered(summary.need() == Need.FROZEN);
     return due ? Cause.JOIN : null;
+  }
+
+  private boolean hasLooked() {
+    long sinceUs = Math.clamp(station.briefedUs, joinedUs, joinedUs + LONGEST_ALONE_US - ALONE_US);
+    return !knowsPeers || agenda.due(sinceUs + ALONE_US);
   }
 
   private @Nullable Cause nextView(View view, Report summary, int expected) {

@@ -108,7 +108,7 @@ final class Seat implements Rekey.Host {
     proofs = new ProofRelay(group, tree, views);
     reporter = new Reporter(station.agenda, group, tree, views, muster, proofs, probation);
     alarms = new Alarms(station.agenda);
-    coordinator = new Coordinator(station.agenda, tree, muster, alarms, knowsPeers);
+    coordinator = new Coordinator(station, tree, muster, alarms, knowsPeers);
     unlisted = new Unlisted(station, group, tree, views);
     twins = new Twins(station, group, tree, offers);
   }

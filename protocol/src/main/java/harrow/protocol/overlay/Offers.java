@@ -59,9 +59,11 @@ public final class Offers {
     agenda = station.agenda;
   }
 
-  /** That node may be a member, and in another tree. */
+  /** That node may be a member, and in another tree. It must not find us too soon (R6). */
   public void greet(Link link) {
-    new Hello(tree.group(), tree.place(), false).sendTo(link);
+    if (station.isBriefed()) {
+      new Hello(tree.group(), tree.place(), false).sendTo(link);
+    }
   }
 
   void invite(Link link) {

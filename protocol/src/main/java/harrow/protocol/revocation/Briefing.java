@@ -5,50 +5,49 @@ import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
-import java.util.ArrayDeque;
+import harrow.protocol.station.Station;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Keeps a node that has just started out of every shared view until the peers that it was given
- * have told it their revocations (R6). Otherwise a revoked device need only be the nearest. Trees
- * form meanwhile: a neighbour that did not answer would be passed over for a far one, at a cost.
+ * Keeps a node that has just started out of its groups until the peers that it was given have told
+ * it their revocations (R6). Otherwise a revoked device need only be the nearest. To others it has
+ * not joined yet: in a tree, it would cause a roll call and then keep all its members waiting.
  */
 public final class Briefing {
   /** A peer that can be reached answers one of the first two dials by then. */
   private static final long ANSWER_US = Agenda.SECOND + Promised.LONGEST_RTT_US;
 
-  /** For a handshake, a digest and one repair. A joiner that waits longer makes a view of one. */
+  /** For a handshake, a digest and one repair. */
   private static final long DIGEST_US = 3 * Promised.LONGEST_RTT_US;
 
   /** For a cookie, a repeat, a second address and its cookie (S9, S16), and then the digest. */
   private static final long DELAYED_US = Agenda.SECOND + 3 * Promised.LONGEST_RTT_US + DIGEST_US;
 
-  /** Before its first view a node is sent only small frames. Overflow resets the link. */
-  private static final int MAX_HELD_BYTES = 1 << 20;
-
-  private static final int FRAME_OVERHEAD_BYTES = 64;
-
-  private record Held(Link from, int bytes, Runnable act) {}
-
-  private final Agenda agenda;
+  private final Station station;
   private final Links links;
   private final RevocationExchange exchange;
   private final Set<Address> awaited;
   private final Set<Address> delayed = new HashSet<>();
   private final Set<Link> heard = new HashSet<>();
   private final long startUs;
-  private final ArrayDeque<Held> held = new ArrayDeque<>();
-  private int heldBytes;
+  private final Runnable onEnd;
 
-  /** With no peers to wait for, it holds nothing back. */
-  public Briefing(Agenda agenda, Links links, RevocationExchange exchange, List<Address> peers) {
+  /** With no peers to wait for, it is over at once. */
+  public Briefing(
+      Station station,
+      Links links,
+      RevocationExchange exchange,
+      List<Address> peers,
+      Runnable onEnd) {
     this.exchange = exchange;
-    this.agenda = agenda;
+    this.station = station;
     this.links = links;
+    this.onEnd = onEnd;
     awaited = new HashSet<>(peers);
-    startUs = agenda.nowUs();
+    startUs = station.nowUs();
+    station.briefedUs = awaited.isEmpty() ? startUs : Agenda.NEVER;
   }
 
   /** A stream's first frame says what its sender knows (R1). */
@@ -66,29 +65,11 @@ public final class Briefing {
     }
   }
 
-  public boolean isUnderWay() {
-    return !awaited.isEmpty() || !held.isEmpty();
-  }
-
-  /** Puts off acting on a frame of a roll call. */
-  public void hold(Link from, int frameBytes, Runnable act) {
-    held.add(new Held(from, frameBytes + FRAME_OVERHEAD_BYTES, act));
-    heldBytes += held.getLast().bytes;
-    if (heldBytes > MAX_HELD_BYTES) {
-      from.abandon();
-    }
-  }
-
-  /** A revocation resets its device's link, so nothing that it said is acted on. */
-  public void onReset(Link link) {
-    held.removeIf(frame -> frame.from == link);
-    heldBytes = held.stream().mapToInt(Held::bytes).sum();
-  }
-
   public void poll() {
-    awaited.removeIf(this::isDone);
-    while (awaited.isEmpty() && !held.isEmpty()) {
-      held.remove().act.run();
+    if (awaited.removeIf(this::isDone) && awaited.isEmpty()) {
+      // A node that has heard nobody has missed no group by waiting.
+      station.briefedUs = heard.isEmpty() ? startUs : station.nowUs();
+      onEnd.run();
     }
   }
 
@@ -97,12 +78,12 @@ public final class Briefing {
       return hasWaited(peer, ANSWER_US);
     }
     if (exchange.awaits(link)) {
-      return agenda.due(startUs + Promised.HEAL_US);
+      return station.agenda.due(startUs + Promised.HEAL_US);
     }
     return heard.contains(link) || link.isRevoked() || hasWaited(peer, DIGEST_US);
   }
 
   private boolean hasWaited(Address peer, long usualUs) {
-    return agenda.due(startUs + (delayed.contains(peer) ? DELAYED_US : usualUs));
+    return station.agenda.due(startUs + (delayed.contains(peer) ? DELAYED_US : usualUs));
   }
 }

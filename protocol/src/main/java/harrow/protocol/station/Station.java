@@ -33,6 +33,9 @@ public final class Station {
   /** Whether a group has had to wait for room at a client since the last poll began (O11). */
   public boolean clientsWereFull;
 
+  /** Since when it has been able to look for its groups, or never while it waits (R6). */
+  public long briefedUs;
+
   private final String label;
   private Contact contact;
   private int joins;
@@ -47,6 +50,10 @@ public final class Station {
     runKey = new RunKey(identity, entropy);
     agenda = new Agenda(nowUs);
     revocations = new Revocations(identity.authority());
+  }
+
+  public boolean isBriefed() {
+    return briefedUs != Agenda.NEVER;
   }
 
   public Contact contact() {

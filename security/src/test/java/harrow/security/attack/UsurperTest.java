@@ -104,6 +104,7 @@ class UsurperTest {
   void onlyWhoWasAskedIsHeardInAFetchAndOnlyNeighboursAreServed() {
     Stowaway third = new Stowaway(siege.mesh, "third");
     usurper.seize(Cause.MERGE);
+    siege.mesh.await(SECOND, "an answer", () -> !usurper.answers().isEmpty());
     usurper.say(usurper.install(1));
     Tail tail = trueTail();
     Fetch fetch = new Fetch(GROUP, ATTEMPT, usurper.view, 0);

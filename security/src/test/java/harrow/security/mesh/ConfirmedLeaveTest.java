@@ -45,6 +45,8 @@ class ConfirmedLeaveTest {
 
     // The split heals while that roll call is open. The sender has taken it, and so declines it.
     mesh.heal();
+    // Below the slow member they would not be called.
+    List.of(head, sender, leaver).forEach(host -> mesh.sever(hosts.get(1), host));
     mesh.await(3 * SECOND, "the call reaches the head", () -> head.view(GROUP) == null);
     leaver.leave(GROUP);
     mesh.runFor(50 * MS);

@@ -114,6 +114,25 @@ class ForgottenRevocationTest {
     assertThat(blank.all(Event.View.class)).hasSize(1);
   }
 
+  /** Of these names, some outrank the root and some do not. */
+  @ParameterizedTest
+  @ValueSource(strings = {"cy", "dee", "eve", "fay", "gus", "hal"})
+  void whileItWaitsTheOthersKeepTheirKey(String name) {
+    Mesh mesh = new Mesh(1);
+    List<Host> members = mesh.group("ana", "bo");
+    mesh.start(mesh.enrol("off", GROUP), "").freeze(true);
+
+    Host starter = mesh.start(mesh.enrol(name, GROUP), "").join(GROUP);
+    int withoutKeyMs = 0;
+    for (int ms = 0; ms < 5000; ms += 10) {
+      mesh.runFor(10 * MS);
+      withoutKeyMs += members.stream().anyMatch(host -> host.view(GROUP) == null) ? 10 : 0;
+    }
+
+    assertThat(withoutKeyMs).isLessThan(100);
+    mesh.awaitView(0, List.of(members.getFirst(), members.getLast(), starter));
+  }
+
   /** No design can pass this and also let two new nodes talk while their other peers are off. */
   @Test
   @OpenBug(id = "B140", failsWith = "views with the revoked device")
