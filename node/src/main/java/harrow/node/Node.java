@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.channels.Selector;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +44,8 @@ public final class Node {
     Clock clock = new Clock();
     try (Termination termination = new Termination();
         StateDirectory state =
-            StateDirectory.open(settings.state(), log::warn).withSpareIn(settings.spare());
+            StateDirectory.open(settings.state(), log::warn)
+                .withSpareIn(settings.spares().toArray(Path[]::new));
         Selector selector = Selector.open();
         UdpPort udp = UdpPort.bind(settings.listen(), selector);
         Interfaces interfaces = new Interfaces(settings.listen());

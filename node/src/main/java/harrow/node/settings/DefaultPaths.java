@@ -7,8 +7,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Where a node keeps things when it is not told. Clients look for the socket in this order. */
 final class DefaultPaths {
@@ -30,11 +33,11 @@ final class DefaultPaths {
         .resolve("harrow", node);
   }
 
-  /** Beside the device's key, unless that is read-only and systemd has made another place. */
-  static Path spare(Path credentials) {
-    return Files.isWritable(credentials)
-        ? credentials
-        : variable("CACHE_DIRECTORY").orElse(credentials);
+  /** Beside the device's key, and in the place that systemd has made. A writable one is first. */
+  static List<Path> spares(Path credentials) {
+    return Stream.concat(Stream.of(credentials), variable("CACHE_DIRECTORY").stream())
+        .sorted(Comparator.comparing(place -> !Files.isWritable(place)))
+        .toList();
   }
 
   private static Optional<Path> socketIn(Path directory) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param site empty if there is none
  * @param peers those that were given by address
  * @param peerNames the rest, which the node looks up while it runs
- * @param spare the directory for a second copy of the revocations
+ * @param spares where a second copy of the revocations may be, and first where it is written
  * @param groups those that the node stays in while no client is attached
  * @param signedGroups globs over the groups in which every message is signed by its sender
  */
@@ -34,7 +34,7 @@ public record Settings(
     List<Address> peers,
     List<String> peerNames,
     Path state,
-    Path spare,
+    List<Path> spares,
     Path socket,
     List<String> groups,
     List<String> signedGroups,
@@ -68,7 +68,7 @@ public record Settings(
             .toList(),
         options.peers().stream().filter(Addresses::isName).toList(),
         state(options.state() != null ? options.state() : DefaultPaths.state(identity.name())),
-        DefaultPaths.spare(options.credentials()),
+        DefaultPaths.spares(options.credentials()),
         socket(options.socket() != null ? options.socket() : DefaultPaths.socket()),
         List.copyOf(options.groups()),
         List.copyOf(options.signedGroups()),

@@ -3,17 +3,21 @@ package harrow.node.state;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.stream.Collectors.toSet;
 
 import harrow.crypto.DirectorySync;
 import harrow.protocol.api.Memory;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -21,28 +25,65 @@ import java.util.function.Consumer;
  * an old one back, would otherwise let the revoked devices in again.
  */
 final class Spare {
+  private static final String NAME = "revocations";
+
+  private final List<Path> places;
   private final Path directory;
   private final Path file;
   private final Consumer<String> warn;
+
+  /** What this node last read from the file, or wrote to it. */
   private byte[] kept = new byte[0];
+
   private boolean failing;
 
-  Spare(Path directory, Consumer<String> warn) {
-    this.directory = directory;
+  /** It is written in the first place, and read in all: which is writable can change. */
+  Spare(List<Path> places, Consumer<String> warn) {
+    this.places = places;
     this.warn = warn;
-    file = directory.resolve("revocations");
+    directory = places.getFirst();
+    file = directory.resolve(NAME);
   }
 
-  List<byte[]> load(int maxBytes) {
-    try (InputStream in = Files.newInputStream(file)) {
-      kept = in.readNBytes(maxBytes);
+  List<byte[]> load() {
+    List<byte[]> revocations = new ArrayList<>();
+    for (Path place : places) {
+      for (Path source : Aside.with(place.resolve(NAME))) {
+        try {
+          byte[] bytes = read(source);
+          kept = source.equals(file) ? bytes : kept;
+          revocations.addAll(
+              MemoryFormat.decode(bytes, _ -> warn.accept("ignored damaged lines in " + source))
+                  .revocations());
+        } catch (IOException e) {
+          warn.accept("starting without the revocations in " + source + ": " + e);
+        }
+      }
+    }
+    return revocations;
+  }
+
+  private static byte[] read(Path source) throws IOException {
+    try (InputStream in = Files.newInputStream(source)) {
+      return in.readNBytes(StateDirectory.MAX_BYTES);
     } catch (NoSuchFileException _) {
       // Nobody has been revoked yet.
-    } catch (IOException e) {
-      warn.accept("cannot read the second copy of the revocations: " + e);
+      return new byte[0];
     }
-    // The first copy has whatever is damaged here, and the next save mends it.
-    return MemoryFormat.decode(kept, _ -> {}).revocations();
+  }
+
+  /** Whether the file may hold a revocation that this node has not read, and is not saving. */
+  private boolean holdsMoreThan(List<byte[]> revocations) {
+    try {
+      byte[] bytes = read(file);
+      Set<ByteBuffer> ours = revocations.stream().map(ByteBuffer::wrap).collect(toSet());
+      return !Arrays.equals(bytes, kept)
+          && !MemoryFormat.decode(bytes, _ -> {}).revocations().stream()
+              .map(ByteBuffer::wrap)
+              .allMatch(ours::contains);
+    } catch (IOException _) {
+      return true;
+    }
   }
 
   /** A failure earns one warning, and is tried again at the next save. */
@@ -55,6 +96,11 @@ final class Spare {
       Path draft = directory.resolve("revocations.new");
       Files.deleteIfExists(draft);
       Files.write(draft, bytes, CREATE_NEW, WRITE, SYNC);
+      if (holdsMoreThan(revocations)) {
+        Path aside = Files.move(file, Aside.vacant(file));
+        warn.accept(
+            "kept revocations that this node has not read as " + aside + ", for the next start");
+      }
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
       DirectorySync.force(directory);
       kept = bytes;

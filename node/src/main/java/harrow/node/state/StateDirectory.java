@@ -1,6 +1,5 @@
 package harrow.node.state;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -22,7 +21,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,7 +33,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,10 +41,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StateDirectory implements Closeable {
   /** Room for as many revocations as a link can queue for a node that has none. */
-  private static final int MAX_BYTES = 18 << 20;
+  static final int MAX_BYTES = 18 << 20;
 
   private static final int RETRY_S = 1;
-  private static final String UNREAD = "memory.unread.";
 
   private final Path directory;
   private final Path file;
@@ -94,9 +90,9 @@ public final class StateDirectory implements Closeable {
     return state;
   }
 
-  /** From now on the revocations are kept in that directory too, and loaded from both. */
-  public synchronized StateDirectory withSpareIn(Path other) {
-    spare = new Spare(other, warn);
+  /** From now on the revocations are kept in the first of these too, and loaded from all. */
+  public synchronized StateDirectory withSpareIn(Path... others) {
+    spare = new Spare(List.of(others), warn);
     return this;
   }
 
@@ -105,12 +101,7 @@ public final class StateDirectory implements Closeable {
     Set<Address> peers = new LinkedHashSet<>();
     Map<ByteBuffer, byte[]> revocations = new LinkedHashMap<>();
     Map<Address, String> names = new LinkedHashMap<>();
-    List<Path> sources = new ArrayList<>(List.of(file));
-    // Any of them may have been deleted, so their numbers can have gaps.
-    String[] unread = directory.toFile().list((_, name) -> name.startsWith(UNREAD));
-    if (unread != null) {
-      Stream.of(unread).sorted().map(directory::resolve).forEach(sources::add);
-    }
+    List<Path> sources = Aside.with(file);
     for (Path source : sources) {
       try {
         Optional<Version> version = versionOf(source);
@@ -122,7 +113,7 @@ public final class StateDirectory implements Closeable {
             .revocations()
             .forEach(statement -> revocations.put(ByteBuffer.wrap(statement), statement));
       } catch (IOException e) {
-        Path vacant = vacantAside();
+        Path vacant = Aside.vacant(file);
         Path kept =
             source.equals(file) && file.toFile().renameTo(vacant.toFile()) ? vacant : source;
         warn.accept(
@@ -133,7 +124,7 @@ public final class StateDirectory implements Closeable {
       }
     }
     int inState = revocations.size();
-    List<byte[]> copies = spare == null ? List.of() : spare.load(MAX_BYTES);
+    List<byte[]> copies = spare == null ? List.of() : spare.load();
     copies.forEach(statement -> revocations.put(ByteBuffer.wrap(statement), statement));
     Memory merged = new Memory(List.copyOf(peers), List.copyOf(revocations.values()), names);
     latest = merged;
@@ -169,14 +160,6 @@ public final class StateDirectory implements Closeable {
     } catch (IOException _) {
       return false;
     }
-  }
-
-  private Path vacantAside() {
-    int number = 1;
-    while (Files.exists(directory.resolve(UNREAD + number), NOFOLLOW_LINKS)) {
-      number++;
-    }
-    return directory.resolve(UNREAD + number);
   }
 
   /** Returns at once. */
@@ -277,7 +260,7 @@ public final class StateDirectory implements Closeable {
       out.force(false);
     }
     if (!isAsKnown() && Files.isRegularFile(file)) {
-      Path aside = Files.move(file, vacantAside());
+      Path aside = Files.move(file, Aside.vacant(file));
       warn.accept("kept a memory that this node has not read as " + aside + ", for the next start");
     }
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);

@@ -26,6 +26,8 @@ class StateDirectoryTest {
           List.of(new byte[] {1, 2, 3}),
           Map.of(Addresses.parse("[fd00::7]"), "cho"));
 
+  private static final Memory ANOTHER = new Memory(List.of(), List.of(new byte[] {4, 5}));
+
   private final List<String> warnings = new ArrayList<>();
   @TempDir Path directory;
 
@@ -42,6 +44,63 @@ class StateDirectoryTest {
       Files.delete(directory.resolve("memory"));
     }
     assertThat(warnings).isEmpty();
+  }
+
+  @Test
+  void aSpareThatCannotBeReadIsKeptUntilItCanBe(@TempDir Path spare) throws IOException {
+    Path backup = spare.resolve("backup");
+    Files.createSymbolicLink(spare.resolve("revocations"), backup);
+    Files.createSymbolicLink(backup, Path.of("/proc/self/mem"));
+    try (var state = StateDirectory.open(directory, warnings::add).withSpareIn(spare)) {
+      state.load();
+      state.save(ANOTHER);
+    }
+
+    Files.delete(backup);
+    Files.write(backup, MemoryFormat.encode(MEMORY));
+    assertSpareHasBoth(spare);
+  }
+
+  /** By a restore, or by another node whose credentials are in the same folder. */
+  @Test
+  void aSpareThatIsWrittenUnderARunningNodeLosesNothing(@TempDir Path spare) throws IOException {
+    try (var state = StateDirectory.open(directory, warnings::add).withSpareIn(spare)) {
+      state.load();
+      Files.write(spare.resolve("revocations"), MemoryFormat.encode(MEMORY));
+      state.save(ANOTHER);
+    }
+
+    assertSpareHasBoth(spare);
+  }
+
+  /** As when a node becomes a service, whose credentials are read-only. */
+  @Test
+  void aSpareInItsFormerPlaceCounts(@TempDir Path cache, @TempDir Path credentials)
+      throws IOException {
+    Files.write(credentials.resolve("revocations"), MemoryFormat.encode(MEMORY));
+    try (var state =
+        StateDirectory.open(directory, warnings::add).withSpareIn(cache, credentials)) {
+      assertThat(state.load().revocations()).containsExactlyElementsOf(MEMORY.revocations());
+    }
+  }
+
+  @Test
+  void damageToTheSpareEarnsAWarning(@TempDir Path spare) throws IOException {
+    Files.writeString(spare.resolve("revocations"), "revocation ?\n");
+    try (var state = StateDirectory.open(directory, warnings::add).withSpareIn(spare)) {
+      state.load();
+    }
+
+    assertThat(warnings).singleElement().asString().contains("damaged");
+  }
+
+  private void assertSpareHasBoth(Path spare) throws IOException {
+    Files.delete(directory.resolve("memory"));
+    try (var state = StateDirectory.open(directory, warnings::add).withSpareIn(spare)) {
+      assertThat(state.load().revocations())
+          .containsExactlyInAnyOrder(
+              MEMORY.revocations().getFirst(), ANOTHER.revocations().getFirst());
+    }
   }
 
   @Test
