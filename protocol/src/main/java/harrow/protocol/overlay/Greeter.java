@@ -23,7 +23,7 @@ public final class Greeter {
   private final Offers offers;
   private final Scout scout;
 
-  /** They have said that they are not in the group. Should one join, it will greet us. */
+  /** They have said that they are not in the group. One may join without our hearing from it. */
   private final Set<Link> absent = new HashSet<>();
 
   /** Those that the last round found, and did not greet. */
@@ -33,6 +33,7 @@ public final class Greeter {
   private @Nullable String rival;
 
   private long rivalUs;
+  private long forgotUs = Agenda.LONG_AGO;
   private long roundUs;
 
   public Greeter(Agenda agenda, Links links, Tree tree, Offers offers, Scout scout) {
@@ -53,6 +54,11 @@ public final class Greeter {
     if (!scout.seeks(name)) {
       rival = name;
       rivalUs = agenda.nowUs();
+      if (rivalUs - forgotUs >= Promised.HEAL_US) {
+        // Any of them may be in its tree by now.
+        forgotUs = rivalUs;
+        absent.clear();
+      }
     }
   }
 

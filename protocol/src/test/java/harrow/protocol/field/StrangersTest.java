@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +86,44 @@ class StrangersTest {
         away.contains(one) && home.contains(other) && (one != caller || other != home.getLast()));
 
     field.awaitView(HEAL_US, Stream.concat(home.stream(), away.stream()).toList());
+  }
+
+  /** It joins out of reach, and only the one that asked it may hear of the other's root. */
+  @Test
+  void soDoTheyThroughAPeerThatOnceWasNotInTheGroup() {
+    for (int seed = 1; seed <= 10; seed++) {
+      Field field = new Field(seed);
+      List<Machine> home = team(field, "home");
+      List<Machine> away = team(field, "away");
+      Machine here = home.getLast();
+      Machine there = away.getLast();
+      BiPredicate<Machine, Machine> across = (one, other) -> !one.site.equals(other.site);
+      BiPredicate<Machine, Machine> butThePair =
+          (one, other) ->
+              across.test(one, other) && !List.of(here, there).containsAll(List.of(one, other));
+      field.cut(butThePair);
+      home.forEach(node -> node.start(here));
+      away.forEach(node -> node.start(node == there ? here : there));
+      field.run(10 * SECOND);
+      home.forEach(node -> node.join(GROUP));
+      field.run(MINUTE);
+      field.cut(across);
+      field.run(MINUTE);
+      away.forEach(node -> node.join(GROUP));
+      field.run(MINUTE);
+
+      field.cut(butThePair);
+
+      field.awaitView(HEAL_US, field.machines);
+    }
+  }
+
+  /** The best first. */
+  private static List<Machine> team(Field field, String site) {
+    return Stream.of(0, 1, 2)
+        .map(i -> field.add(site + i, site))
+        .sorted(Comparator.comparingLong(Machine::rank))
+        .toList();
   }
 
   @Test
