@@ -6,6 +6,6 @@
 
 **Fix.** None yet. B62's fix is kept, since members that are left out miss messages, which is worse. Over 81 regressions the failures did not rise in all (73 of 1,620 runs at 8adb80f3, against 78).
 
-**Test.** Both scenarios, unchanged, are expected to be late under ten fixed draws. The mark bounds neither how late nor how often.
+**Test.** Both scenarios, unchanged, are expected to be late under ten fixed draws. They are red if a split takes over 9 s, or if over half of the draws are late.
 
 **Found by** review.

@@ -8,6 +8,20 @@
 
 The list has the regressions that fail their own draw, or two of the ten. Others, among them `hunt-3520`, `-14313` and `-18128`, fail about one draw in ten, and run under their own alone.
 
+At first a line bounded neither how late a run was nor in how many draws, so a scenario could get far worse and stay green. A regression's line now bounds both, a little beyond the README's figures. At 264e6764:
+
+| scenario | draws that fail | at worst |
+| --- | --- | --- |
+| `hunt-1058164` | 12 of 40 | a split of about 6 s |
+| `hunt-342-shrunk` | 40 of 40 | 6.8 s |
+| `fade-then-scatter` | 5 of 40 | 6.4 s |
+| `hunt-4316` | 3 of 40 | 7.7 s |
+| `hunt-1038301` | 20 of 40 | in five, no view before the heal at 6.8 s |
+| `hunt-805534` | 15 of 40 | 159 messages of about 630 unconfirmed |
+| `quiet-radio` | 6 of 30 | a split of 5.8 s |
+
+The lines of `known-failures/` and `narrow-radio` still have no bounds.
+
 **Test.** `OpenBugsTest` for the mechanism; `RegressionTest`.
 
 **Found by** review.

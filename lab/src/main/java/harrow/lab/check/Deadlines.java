@@ -100,12 +100,19 @@ final class Deadlines {
                       .toPlainString(),
                   step.describe(),
                   side.size(),
-                  agreed.isPresent()
-                      ? "it came at " + evidence.time(agreed.getAsLong())
-                      : "none came",
+                  arrival(agreed, side.untilUs),
                   side.describe(deadlineUs)));
     }
     return inTime.isPresent();
+  }
+
+  private String arrival(OptionalLong agreedUs, long untilUs) {
+    if (agreedUs.isPresent()) {
+      return "it came at " + evidence.time(agreedUs.getAsLong());
+    }
+    return untilUs < evidence.endUs
+        ? "none came before the next event, at " + evidence.time(untilUs)
+        : "none came";
   }
 
   private void checkAtRest(Side side, long fromUs, long restUs, long longestRekeyUs) {

@@ -9,7 +9,9 @@ import harrow.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -26,23 +28,49 @@ public final class OpenBugs {
               Stream.of(Bar.Figure.values()).map(Bar.Figure::key))
           .collect(Collectors.toSet());
 
-  record Line(String scenario, String bug, List<String> kinds) {
+  /** How many of the ten may fail. It is written among the kinds. */
+  private static final String DRAWS = "draws";
+
+  /**
+   * @param kinds how a draw may fail, each with the most that it may amount to
+   */
+  record Line(String scenario, String bug, Map<String, Double> kinds, double draws) {
     static Line parse(String text) {
       List<String> words = List.of(text.trim().split("\\s+"));
       assertThat(words).as("a scenario, a bug, and how it fails").hasSizeGreaterThan(2);
-      Line line = new Line(words.get(0), words.get(1), words.subList(2, words.size()));
-      assertThat(line.kinds).as(text).isSubsetOf(EXCUSABLE);
-      return line;
+      Map<String, Double> kinds = new HashMap<>();
+      for (String word : words.subList(2, words.size())) {
+        String[] parts = word.split("<=", 2);
+        kinds.put(
+            parts[0], parts.length > 1 ? Double.parseDouble(parts[1]) : Double.POSITIVE_INFINITY);
+      }
+      double draws = kinds.getOrDefault(DRAWS, Double.POSITIVE_INFINITY);
+      kinds.remove(DRAWS);
+      assertThat(kinds.keySet()).as(text).isSubsetOf(EXCUSABLE);
+      return new Line(words.get(0), words.get(1), kinds, draws);
     }
 
-    void expectOf(List<Draw> draws) throws Throwable {
-      for (Draw draw : draws) {
-        assertThat(draw.faults().keySet()).as("%s, %s", scenario, draw).isSubsetOf(kinds);
+    boolean isBounded() {
+      return Double.isFinite(draws) && kinds.values().stream().allMatch(Double::isFinite);
+    }
+
+    void expectOf(List<Draw> all) throws Throwable {
+      for (Draw draw : all) {
+        assertThat(draw.faults().keySet()).as("%s, %s", scenario, draw).isSubsetOf(kinds.keySet());
+        draw.faults()
+            .forEach((kind, fault) ->
+                assertThat(fault.amount())
+                    .as("%s is worse than %s: %s", scenario, bug, draw)
+                    .isLessThanOrEqualTo(kinds.get(kind)));
       }
+      List<Draw> failing = all.stream().filter(Draw::failed).toList();
+      assertThat((double) failing.size())
+          .as("%s fails more often than by %s: %s", scenario, bug, failing)
+          .isLessThanOrEqualTo(draws);
       ExpectedFailure.expect(
           bug + " in " + scenario,
           "failing draws",
-          () -> assertThat(draws).as("failing draws").noneMatch(Draw::failed));
+          () -> assertThat(failing).as("failing draws").isEmpty());
     }
   }
 

@@ -12,7 +12,15 @@ import org.junit.jupiter.api.Test;
 class OpenBugsTest {
   private final Line line = Line.parse("example none late");
   private final Draw passed = new Draw(0, null, Map.of());
-  private final Draw late = new Draw(1, null, Map.of("late", "by a second"));
+  private final Draw late = drawWith(cameAt("21.500"));
+
+  private static Draw drawWith(String... violations) {
+    return new Draw(1, null, Draw.faultsOf(List.of(violations)));
+  }
+
+  private static String cameAt(String seconds) {
+    return "deadlines at 20.000 s: g: a side had no view (it came at " + seconds + " s): ...";
+  }
 
   @Test
   void oneDrawThatFailsAsListedIsGreen() throws Throwable {
@@ -21,9 +29,51 @@ class OpenBugsTest {
 
   @Test
   void anotherFaultBesideItIsRed() {
-    Draw worse = new Draw(2, null, Map.of("late", "by a second", "one_key", "two keys"));
+    Draw worse = drawWith(cameAt("21.500"), "one_key at 1 s: two keys");
 
     assertThatThrownBy(() -> line.expectOf(List.of(late, worse))).hasMessageContaining("two keys");
+  }
+
+  @Test
+  void aDrawThatIsLaterThanItsLineSaysIsRed() throws Throwable {
+    Line bounded = Line.parse("example none late<=2");
+    bounded.expectOf(List.of(late));
+
+    for (String worse :
+        List.of(
+            cameAt("22.100"),
+            "deadlines at 20.000 s: g: no view (none came before the next event, at 23.000 s): ...",
+            "deadlines at 20.000 s: g: a side had no view (none came): ...",
+            "deadlines at 30.000 s: g: untouched for 10 s or more, a side was not in one view")) {
+      assertThatThrownBy(() -> bounded.expectOf(List.of(drawWith(cameAt("20.100"), worse))))
+          .hasMessageContainingAll("is worse than", worse);
+    }
+  }
+
+  @Test
+  void soAreMoreSendsWithoutAnOutcome() throws Throwable {
+    String unanswered = "client_api at 1 s: g: message 1 never had an outcome";
+    Line bounded = Line.parse("example none unanswered<=1");
+    bounded.expectOf(List.of(drawWith(unanswered)));
+
+    assertThatThrownBy(() -> bounded.expectOf(List.of(drawWith(unanswered, unanswered))))
+        .hasMessageContaining("is worse than");
+  }
+
+  @Test
+  void andMoreDrawsThatFail() throws Throwable {
+    Line bounded = Line.parse("example none late draws<=1");
+    bounded.expectOf(List.of(late, passed));
+
+    assertThatThrownBy(() -> bounded.expectOf(List.of(late, late)))
+        .hasMessageContaining("more often");
+  }
+
+  @Test
+  void eachRegressionsLineSaysHowBadAndHowOften() throws IOException {
+    assertThat(OpenBugs.lines())
+        .filteredOn(each -> each.scenario().startsWith("regressions/"))
+        .allMatch(Line::isBounded);
   }
 
   @Test
