@@ -2,7 +2,9 @@ package harrow.lab.attacker;
 
 import harrow.lab.attacker.Operation.Agree;
 import harrow.lab.attacker.Operation.Derive;
+import harrow.lab.attacker.Transcript.Sealing;
 import harrow.lab.attacker.Transcript.View;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,8 +26,6 @@ import java.util.stream.Stream;
  * such way is one that an honest node took too, or the other half of an exchange.
  */
 final class Attacker {
-  private static final int PIECE_BYTES = 4096;
-
   private record Move(Operation operation, List<Value> needs) {}
 
   private final Transcript transcript;
@@ -118,23 +118,33 @@ final class Attacker {
     boolean opensAllOf(View view) {
       return knows(view.key())
           && view.payloads().entrySet().stream()
-              .allMatch(message ->
-                  knows(message.getKey().key())
-                      && Tap.endsWith(
-                          transcript.ciphertexts.get(message.getKey()).result(),
-                          lastPieceOf(message.getValue().bytes())));
+              .allMatch(message -> decrypts(message.getKey(), message.getValue().bytes()));
     }
 
-    /** O15: a message is known by its last piece, and the others are under the same key. */
-    private static byte[] lastPieceOf(byte[] payload) {
-      int from = Math.max(0, payload.length - 1) / PIECE_BYTES * PIECE_BYTES;
-      return Arrays.copyOfRange(payload, from, payload.length);
+    /** Each piece begins with a byte of flags, which in the last a signature may follow. */
+    private boolean decrypts(List<Sealing> pieces, byte[] payload) {
+      if (!pieces.stream().allMatch(piece -> knows(piece.key()))) {
+        return false;
+      }
+      ByteArrayOutputStream read = new ByteArrayOutputStream();
+      for (Sealing piece : pieces) {
+        byte[] plain = transcript.ciphertexts.get(piece).result();
+        int from =
+            piece.equals(pieces.getLast()) ? plain.length - (payload.length - read.size()) : 1;
+        if (from < 1 || from > plain.length) {
+          return false;
+        }
+        read.write(plain, from, plain.length - from);
+      }
+      return Arrays.equals(read.toByteArray(), payload);
     }
 
     /** Whether it has the view's key, or that of even one message. */
     boolean opensAnyOf(View view) {
       return knows(view.key())
-          || view.payloads().keySet().stream().anyMatch(message -> knows(message.key()));
+          || view.payloads().keySet().stream()
+              .flatMap(List::stream)
+              .anyMatch(piece -> knows(piece.key()));
     }
 
     private boolean knows(Value value) {

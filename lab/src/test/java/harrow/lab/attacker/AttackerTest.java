@@ -33,6 +33,16 @@ class AttackerTest {
       ]
       """;
 
+  private static final String LONG_MESSAGES =
+      """
+      name = "long-messages"
+      seed = 1
+      duration_s = 2
+      site = [{name = "hq", nodes = 3}]
+      group = [{name = "medics", size = 3, from = "*"}]
+      traffic = [{groups = "*", per_s = 10, bytes = 10000}]
+      """;
+
   private static final int SEEDS = Integer.getInteger("harrow.attacker.seeds", 40);
   private static final Variant SHIPPED = Variant.of(List.of());
   private static final Transcript RUN = run(Plan.of(ScenarioParser.parse(COMINGS_AND_GOINGS), 1));
@@ -70,6 +80,22 @@ class AttackerTest {
         .anyMatch(view ->
             !view.payloads().isEmpty()
                 && view.members().stream().allMatch(member -> member.startsWith("valley")));
+  }
+
+  @Test
+  void aLongMessageIsComparedFromItsFirstByte() {
+    Transcript run = run(Plan.of(ScenarioParser.parse(LONG_MESSAGES), 1));
+    assertThat(Audit.of(run)).isEmpty();
+
+    Value delivered =
+        run.views.values().stream()
+            .flatMap(view -> view.payloads().values().stream())
+            .filter(payload -> payload.bytes().length == 10_000)
+            .findFirst()
+            .orElseThrow();
+    delivered.bytes()[0] ^= 1;
+
+    assertThat(Audit.of(run)).containsOnlyKeys(Audit.Flaw.MEMBER_CANNOT_READ);
   }
 
   @Test

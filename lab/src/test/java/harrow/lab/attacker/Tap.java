@@ -5,6 +5,7 @@ import harrow.lab.attacker.Biography.Span;
 import harrow.lab.attacker.Operation.Decrypt;
 import harrow.lab.attacker.Transcript.Sealing;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -22,7 +23,9 @@ public final class Tap {
   private String joining;
   private Sealing lastSealed;
   private byte[] lastPlain;
-  private Sealing lastOpened;
+
+  /** Of the lane that was last opened, what has gone into no delivery yet. */
+  private List<Sealing> pieces;
 
   Tap(Transcript transcript, String node, List<byte[]> longTermKeys) {
     this.transcript = transcript;
@@ -106,6 +109,7 @@ public final class Tap {
   /** One key in use, which the process holds until it is erased. */
   public final class Cipher {
     private final Span<Value> key;
+    private final Map<Integer, List<Sealing>> piecesByLane = new HashMap<>();
 
     private Cipher(Span<Value> key) {
       this.key = key;
@@ -123,7 +127,12 @@ public final class Tap {
     }
 
     public void opened(byte[] nonce) {
-      lastOpened = new Sealing(key.what, Value.of(nonce));
+      Sealing sealing = new Sealing(key.what, Value.of(nonce));
+      if (transcript.ciphertexts.containsKey(sealing)) {
+        int lane = ByteBuffer.wrap(nonce).getInt();
+        pieces = piecesByLane.computeIfAbsent(lane, _ -> new ArrayList<>());
+        pieces.add(sealing);
+      }
     }
 
     public void erased() {
@@ -164,9 +173,10 @@ public final class Tap {
     byGroup.get(group).what.installed().add(view);
   }
 
-  /** A message is delivered as soon as it is opened, which ties its ciphertext to its view. */
+  /** A message is delivered as soon as its last piece is opened, which ties all to its view. */
   public void delivered(String view, byte[] payload) {
-    transcript.views.get(view).payloads().putIfAbsent(lastOpened, Value.of(payload));
+    transcript.views.get(view).payloads().putIfAbsent(List.copyOf(pieces), Value.of(payload));
+    pieces.clear();
   }
 
   List<Value> draws() {

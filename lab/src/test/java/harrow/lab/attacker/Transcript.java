@@ -15,8 +15,8 @@ public final class Transcript {
   /** A key and a nonce, which name one ciphertext. */
   record Sealing(Value key, Value nonce) {}
 
-  /** A view that somebody installed, and the payloads that were delivered in it. */
-  record View(String id, List<String> members, Value key, Map<Sealing, Value> payloads) {
+  /** A view that somebody installed, and each payload delivered in it, by its pieces (O15). */
+  record View(String id, List<String> members, Value key, Map<List<Sealing>, Value> payloads) {
     @Override
     public String toString() {
       return "view " + id + " of " + members;
