@@ -19,11 +19,13 @@ import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Writer;
+import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,15 +82,43 @@ class ImpersonationTest {
     victim.send(GROUP, "first");
     victim.send(GROUP, "pay 1");
     mesh.runFor(SECOND);
-    Entry second =
-        overheard.stream()
-            .flatMap(frame -> frame instanceof Ordered ordered ? ordered.entries().stream() : null)
-            .toList()
-            .getLast();
-    byte[] plain = Implant.open(hand.view(GROUP), second).orElseThrow();
+    byte[] plain = lastOverheard();
     plain[plain.length - 1] += (byte) (altered ? 8 : 0);
     submitAsVictim(3, plain);
     assertSkippedByAll(List.of(victim + ": first", victim + ": pay 1"));
+  }
+
+  /** There it is the first too, so only the lane differs from what was signed. */
+  @Test
+  void orSealedAgainInAnotherOfItsLanes() {
+    admitOneThatAsksForSignatures();
+    hand.record(overheard, _ -> true);
+    victim.send(GROUP, "pay 1");
+    mesh.runFor(SECOND);
+    submitAsVictim(Priority.URGENT, 1, lastOverheard());
+    assertSkippedByAll(List.of(victim + ": pay 1"));
+  }
+
+  /** O15: only the last piece bears a signature. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRelayCannotAlterTheBeginningOfALongMessage(boolean altered) {
+    admitOneThatAsksForSignatures();
+    View view = hand.view(GROUP);
+    UnaryOperator<Entry> sealAgain =
+        entry -> {
+          byte[] plain = Implant.open(view, entry).orElseThrow();
+          plain[1] += (byte) (altered && entry.counter() == 1 ? 1 : 0);
+          return Implant.seal(view, entry.sender(), entry.counter(), plain);
+        };
+    hand.rewrite(
+        Ordered.class,
+        run -> Fields.with(run, "entries", run.entries().stream().map(sealAgain).toList()));
+    victim.send(GROUP, "x".repeat(10_000));
+    mesh.runFor(SECOND);
+
+    assertThat(root.heard()).hasSize(1);
+    assertThat(liar.heard()).isEqualTo(altered ? List.of() : root.heard());
   }
 
   @Test
@@ -140,9 +170,23 @@ class ImpersonationTest {
         .orElseThrow();
   }
 
+  private byte[] lastOverheard() {
+    Entry last =
+        overheard.stream()
+            .flatMap(frame -> frame instanceof Ordered ordered ? ordered.entries().stream() : null)
+            .toList()
+            .getLast();
+    return Implant.open(hand.view(GROUP), last).orElseThrow();
+  }
+
   private void submitAsVictim(long counter, byte[] plain) {
+    submitAsVictim(Priority.NORMAL, counter, plain);
+  }
+
+  private void submitAsVictim(Priority priority, long counter, byte[] plain) {
     View view = hand.view(GROUP);
-    Entry entry = Implant.seal(view, view.roster().indexOf(victim.name()), counter, plain);
+    Entry entry =
+        Implant.seal(view, view.roster().indexOf(victim.name()), priority, counter, plain);
     hand.say(root, new Submit(view.id(), List.of(entry)));
     mesh.runFor(SECOND);
   }

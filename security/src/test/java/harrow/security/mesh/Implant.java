@@ -149,20 +149,15 @@ public final class Implant {
 
   /** Seals anything under a view's key, as from any place in it. */
   public static Entry seal(View view, int sender, long counter, byte[] plain) {
+    return seal(view, sender, Priority.NORMAL, counter, plain);
+  }
+
+  public static Entry seal(View view, int sender, Priority priority, long counter, byte[] plain) {
     byte[] sealed = new byte[plain.length + Aead.TAG_BYTES];
+    int lane = Entry.lane(sender, priority);
     Fields.get(key(view), Aead.class)
-        .seal(
-            Entry.lane(sender, Priority.NORMAL),
-            counter,
-            plain,
-            0,
-            0,
-            plain,
-            0,
-            plain.length,
-            sealed,
-            0);
-    return new Entry(sender, counter, sealed);
+        .seal(lane, counter, plain, 0, 0, plain, 0, plain.length, sealed, 0);
+    return new Entry(sender, priority, counter, sealed);
   }
 
   public static Optional<byte[]> open(View view, Entry entry) {
