@@ -21,6 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** How the real process starts, fails to start, and stops. */
 @Timeout(120)
 class LifecycleIT {
+  private static final int BACKLOG = 80;
+
   @AutoClose private Machine machine;
 
   @BeforeEach
@@ -106,52 +108,31 @@ class LifecycleIT {
   @Test
   void sigtermWaitsForAClientToReadWhatWasDelivered() throws Exception {
     Device ana = machine.device("ana").start();
-    Line reader = ana.connect().join();
-    reader.awaitMembers(1);
-    Line sender = ana.connect().join();
-    for (int i = 0; i < 80; i++) {
-      sender.send("x".repeat(10_000)).await("outcome");
-    }
+    Line reader = readerThatIsBehind(ana);
 
     ana.process.destroy();
     while (Files.exists(ana.socket)) {
       Thread.sleep(10);
     }
-    for (int seq = 1; seq <= 80; seq++) {
-      assertThat(reader.await("message").get("seq").asInt()).isEqualTo(seq);
-    }
-    assertThat(reader.await("left").get("reason").asText()).isEqualTo("shutdown");
+    assertCatchesUp(reader);
     assertThat(ana.process.waitFor()).isZero();
   }
 
   @Test
   void aClientCanReadWhatWasDeliveredAfterItsNodeHasEndedAndTheNextHasStarted() throws Exception {
     Device ana = machine.device("ana").with("metrics", Machine.freeTcpAddress()).start();
-    Line reader = ana.connect().join();
-    reader.awaitMembers(1);
-    Line sender = ana.connect().join();
-    for (int i = 0; i < 80; i++) {
-      sender.send("x".repeat(10_000)).await("outcome");
-    }
+    Line reader = readerThatIsBehind(ana);
 
     ana.process.destroy();
     assertThat(ana.process.waitFor()).isZero();
     ana.start();
-    for (int seq = 1; seq <= 80; seq++) {
-      assertThat(reader.await("message").get("seq").asInt()).isEqualTo(seq);
-    }
-    assertThat(reader.await("left").get("reason").asText()).isEqualTo("shutdown");
+    assertCatchesUp(reader);
   }
 
   @Test
   void aNodeThatWaitsForAClientMakesWayForTheNext() throws Exception {
     Device ana = machine.device("ana").with("metrics", Machine.freeTcpAddress()).start();
-    Line reader = ana.connect().join();
-    reader.awaitMembers(1);
-    Line sender = ana.connect().join();
-    for (int i = 0; i < 80; i++) {
-      sender.send("x".repeat(10_000)).await("outcome");
-    }
+    Line reader = readerThatIsBehind(ana);
     Process old = ana.process;
     old.destroy();
     // The lock is given up last, since that waits for the disk.
@@ -181,6 +162,24 @@ class LifecycleIT {
     Device ana = machine.device("ana").with("check", true);
     assertThat(machine.run("", ana.command()).status()).isZero();
     assertThat(ana.state).doesNotExist();
+  }
+
+  /** It has more to read than its socket holds. */
+  private static Line readerThatIsBehind(Device device) throws Exception {
+    Line reader = device.connect().join();
+    reader.awaitMembers(1);
+    Line sender = device.connect().join();
+    for (int i = 0; i < BACKLOG; i++) {
+      sender.send("x".repeat(10_000)).await("outcome");
+    }
+    return reader;
+  }
+
+  private static void assertCatchesUp(Line reader) throws Exception {
+    for (int seq = 1; seq <= BACKLOG; seq++) {
+      assertThat(reader.await("message").get("seq").asInt()).isEqualTo(seq);
+    }
+    assertThat(reader.await("left").get("reason").asText()).isEqualTo("shutdown");
   }
 
   private void refused(Device device, String reason) throws Exception {

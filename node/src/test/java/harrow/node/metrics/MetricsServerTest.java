@@ -3,24 +3,18 @@ package harrow.node.metrics;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.crypto.CertificateAuthority;
-import harrow.crypto.Entropy;
-import harrow.protocol.Engine;
+import harrow.node.Alone;
 import harrow.protocol.api.Address;
-import harrow.protocol.api.Effects;
-import harrow.protocol.api.Event;
-import harrow.protocol.api.Memory;
 import harrow.testing.Ports;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-class MetricsServerTest implements Effects {
+class MetricsServerTest {
   private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
 
   private final Semaphore asked = new Semaphore(0);
@@ -29,7 +23,8 @@ class MetricsServerTest implements Effects {
   /** More of them than the port takes connections, and each is gone before its answer is ready. */
   @Test
   void scrapesThatHangUpGiveTheirPlacesBack() throws Exception {
-    MetricsServer.Reading reading = new MetricsServer.Reading(engine().status(0), 0, 0);
+    MetricsServer.Reading reading =
+        new MetricsServer.Reading(new Alone(_ -> {}).engine().status(0), 0, 0);
     int port = Ports.claim();
     try (Closeable _ =
         MetricsServer.start(
@@ -61,20 +56,4 @@ class MetricsServerTest implements Effects {
     socket.getOutputStream().write(request.getBytes(UTF_8));
     return socket;
   }
-
-  private Engine engine() {
-    Entropy entropy = Entropy.seeded(1);
-    var identity = CertificateAuthority.create(entropy).issue("ana", List.of("ops"), entropy);
-    var settings = new Engine.Settings(identity, Address.v4(1, 1), "", List.of(), List.of());
-    return new Engine(settings, Memory.EMPTY, entropy, this, 0);
-  }
-
-  @Override
-  public void transmit(Address to, byte[] datagram, int length) {}
-
-  @Override
-  public void emit(Event event) {}
-
-  @Override
-  public void remember(Memory memory) {}
 }

@@ -3,15 +3,11 @@ package harrow.node.socket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.crypto.CertificateAuthority;
-import harrow.crypto.Entropy;
+import harrow.node.Alone;
 import harrow.node.clients.Notice;
 import harrow.node.clients.Switchboard;
 import harrow.protocol.Engine;
-import harrow.protocol.api.Address;
-import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
-import harrow.protocol.api.Memory;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Send;
 import harrow.testing.OpenBug;
@@ -24,6 +20,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,7 +28,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One node and one client on a real socket, with a clock that the test turns (O12). */
 class StarvedNodeTest {
-  private static final Address HERE = Address.v4(1, 1);
   private static final long STARVED_US = 200_000;
   private static final int ALL = 1 << 20;
 
@@ -51,7 +47,7 @@ class StarvedNodeTest {
       selector = Selector.open();
       client = SocketChannel.open(address);
       client.configureBlocking(false);
-      Page page = new Page(new Self("ana", HERE, "", List.of()));
+      Page page = new Page(new Self("ana", Alone.HERE, "", List.of()));
       connection = new Connection(server.accept(), selector, switchboard, new Budget(), page);
     }
     write("{\"op\":\"join\",\"group\":\"ops\"}\n");
@@ -200,31 +196,14 @@ class StarvedNodeTest {
   }
 
   private Engine engine(Switchboard.Listeners listeners) {
-    Entropy entropy = Entropy.seeded(1);
-    var identity = CertificateAuthority.create(entropy).issue("ana", List.of("ops"), entropy);
-    Effects effects =
-        new Effects() {
-          @Override
-          public void transmit(Address to, byte[] datagram, int length) {}
-
-          @Override
-          public void emit(Event event) {
-            putOut |= event instanceof Event.Left left && left.reason().equals("slow");
-            delivered += event instanceof Event.Message ? 1 : 0;
-            if (!(event instanceof Event.Outcome)) {
-              listeners.accept(event);
-            }
+    Consumer<Event> events =
+        event -> {
+          putOut |= event instanceof Event.Left left && left.reason().equals("slow");
+          delivered += event instanceof Event.Message ? 1 : 0;
+          if (!(event instanceof Event.Outcome)) {
+            listeners.accept(event);
           }
-
-          @Override
-          public boolean hasRoom(String group) {
-            return listeners.hasRoom().test(group);
-          }
-
-          @Override
-          public void remember(Memory memory) {}
         };
-    var settings = new Engine.Settings(identity, HERE, "", List.of(), List.of());
-    return new Engine(settings, Memory.EMPTY, entropy, effects, 0);
+    return new Alone(events, group -> listeners.hasRoom().test(group)).engine();
   }
 }

@@ -3,20 +3,11 @@ package harrow.node.socket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.crypto.CertificateAuthority;
-import harrow.crypto.Entropy;
+import harrow.node.Alone;
 import harrow.node.clients.Switchboard;
-import harrow.protocol.Engine;
-import harrow.protocol.api.Address;
-import harrow.protocol.api.Effects;
-import harrow.protocol.api.Event;
-import harrow.protocol.api.Memory;
 import java.io.IOException;
 import java.net.SocketException;
-import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
-import java.nio.channels.SelectionKey;
-import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,13 +21,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A node is told to stop while a client is behind, on a clock that the test turns. */
 class StoppingTest {
-  private static final Address HERE = Address.v4(1, 1);
   private static final int MESSAGES = 80;
   private static final long STEP_US = 100_000;
 
-  private final Switchboard switchboard = new Switchboard(StoppingTest::engine);
+  private final Switchboard switchboard =
+      new Switchboard(listeners -> new Alone(listeners).engine());
   private final StringBuilder heard = new StringBuilder();
-  private Selector selector;
+  private Served served;
   private ClientSocket clients;
   private SocketChannel client;
   private long nowUs;
@@ -44,13 +35,9 @@ class StoppingTest {
 
   @BeforeEach
   void fallBehind(@TempDir Path directory) throws IOException {
-    Path path = directory.resolve("s");
-    selector = Selector.open();
-    clients =
-        new ClientSocket(
-            path, selector, switchboard, new Self("ana", HERE, "", List.of()), _ -> {});
-    client = SocketChannel.open(UnixDomainSocketAddress.of(path));
-    client.configureBlocking(false);
+    served = new Served(directory, switchboard);
+    clients = served.clients;
+    client = served.connect();
     say("{'op':'join','group':'ops'}");
     for (int i = 0; i < MESSAGES; i++) {
       say("{'op':'send','group':'ops','ref':'r','text':'" + "x".repeat(10_000) + "'}");
@@ -67,9 +54,8 @@ class StoppingTest {
 
   @AfterEach
   void close() throws IOException {
-    clients.close();
+    served.close();
     client.close();
-    selector.close();
   }
 
   @Test
@@ -201,18 +187,11 @@ class StoppingTest {
 
   private void cycle() throws IOException {
     nowUs += STEP_US;
-    List<SelectionKey> ready = new ArrayList<>();
-    selector.selectNow(ready::add);
-    for (SelectionKey key : ready) {
-      clients.onReady(nowUs, key);
-    }
-    switchboard.advance(nowUs);
-    clients.flush();
-    clients.reap(nowUs);
+    served.cycle(nowUs);
   }
 
   private void say(String request) throws IOException {
-    client.write(UTF_8.encode(request.replace('\'', '"') + "\n"));
+    Served.say(client, request);
   }
 
   /** Returns whether the stream goes on. */
@@ -221,25 +200,5 @@ class StoppingTest {
     boolean open = client.read(buffer) >= 0;
     heard.append(UTF_8.decode(buffer.flip()));
     return open;
-  }
-
-  private static Engine engine(Switchboard.Listeners listeners) {
-    Entropy entropy = Entropy.seeded(1);
-    var identity = CertificateAuthority.create(entropy).issue("ana", List.of("ops"), entropy);
-    Effects effects =
-        new Effects() {
-          @Override
-          public void transmit(Address to, byte[] datagram, int length) {}
-
-          @Override
-          public void emit(Event event) {
-            listeners.accept(event);
-          }
-
-          @Override
-          public void remember(Memory memory) {}
-        };
-    var settings = new Engine.Settings(identity, HERE, "", List.of(), List.of());
-    return new Engine(settings, Memory.EMPTY, entropy, effects, 0);
   }
 }

@@ -29,12 +29,7 @@ class ConfirmedLeaveTest {
     Host head = hosts.get(2);
     Host sender = hosts.get(3);
     Host leaver = hosts.get(4);
-    Implant slow = new Implant(hosts.get(1));
-    List<Frame> late = new ArrayList<>();
-    slow.tamper((from, frame) ->
-        from.equals(root.name()) && (frame instanceof Call || !late.isEmpty()) && late.add(frame)
-            ? List.of()
-            : List.of(frame));
+    Runnable release = holdUpFromTheNextCall(root, hosts.get(1));
     mesh.sever(root, head);
     mesh.sever(root, leaver);
     hosts.get(5).leave(GROUP);
@@ -51,8 +46,7 @@ class ConfirmedLeaveTest {
     leaver.leave(GROUP);
     mesh.runFor(50 * MS);
     mesh.split(List.of(sender));
-    slow.tamper((_, frame) -> List.of(frame));
-    late.forEach(frame -> slow.hear(root, frame));
+    release.run();
 
     assertTrueEnding(mesh, leaver, sender, lastView);
   }
@@ -109,12 +103,7 @@ class ConfirmedLeaveTest {
     Host rival = hosts.get(2);
     Host sender = hosts.get(3);
     Host leaver = hosts.get(4);
-    Implant slow = new Implant(hosts.get(1));
-    List<Frame> late = new ArrayList<>();
-    slow.tamper((from, frame) ->
-        from.equals(root.name()) && (frame instanceof Call || !late.isEmpty()) && late.add(frame)
-            ? List.of()
-            : List.of(frame));
+    Runnable release = holdUpFromTheNextCall(root, hosts.get(1));
     new Implant(leaver).tamper((_, frame) -> frame instanceof Install ? List.of() : List.of(frame));
     mesh.sever(root, rival);
     mesh.sever(root, leaver);
@@ -129,13 +118,26 @@ class ConfirmedLeaveTest {
     mesh.heal();
     leaver.leave(GROUP);
     mesh.runFor(1500 * MS);
-    slow.tamper((_, frame) -> List.of(frame));
-    late.forEach(frame -> slow.hear(root, frame));
+    release.run();
     mesh.await(6 * SECOND, "the leave ends", () -> !leaver.isIn(GROUP));
     mesh.split(List.of(sender));
     sender.freeze(false);
 
     assertTrueEnding(mesh, leaver, sender, rivalsView);
+  }
+
+  /** Returns what lets the root's frames through to that child after all. */
+  private static Runnable holdUpFromTheNextCall(Host root, Host child) {
+    Implant slow = new Implant(child);
+    List<Frame> late = new ArrayList<>();
+    slow.tamper((from, frame) ->
+        from.equals(root.name()) && (frame instanceof Call || !late.isEmpty()) && late.add(frame)
+            ? List.of()
+            : List.of(frame));
+    return () -> {
+      slow.tamper((_, frame) -> List.of(frame));
+      late.forEach(frame -> slow.hear(root, frame));
+    };
   }
 
   private static void assertTrueEnding(Mesh mesh, Host leaver, Host sender, String lastView) {
