@@ -158,10 +158,13 @@ class MosquittoIT {
   @Test
   void theGroupsOwnTopicIsSharedWithPubAndSub() {
     Job mqtt = subscribe(field.ben, "-t ops");
-    Job plain = field.cho.start("harrow sub ops --count 2").shows("You are in");
+    Job plain = field.cho.start("harrow sub ops").shows("You are in");
     field.ana.run("harrow pub ops one; mosquitto_pub -q 1 -t ops -m two");
     mqtt.shows("ops one\nops two").kill();
-    assertThat(plain.succeeds().out()).isEqualTo("one\ntwo\n");
+    plain.shows("(?m)^two\n").kill();
+    // Bridges compare their retained values whenever one joins or the view changes.
+    String comparison = "\\{\"mqtt\":.*\"(retained_digest|again)\":.*\n";
+    assertThat(plain.out().replaceAll(comparison, "")).isEqualTo("one\ntwo\n");
   }
 
   @Test

@@ -45,6 +45,21 @@ class ScriptsIT {
     assertThat(shell("harrow pub --help").status()).isZero();
   }
 
+  /** The node is alone, so its view cannot change between two commands. */
+  @Test
+  void pubTakesAPriorityAndAView() throws Exception {
+    assertSends("harrow pub ops --priority urgent first", "first");
+    Ended refused = shell("harrow pub ops --view 0123 lost");
+    assertThat(refused.status()).isNotZero();
+    assertThat(refused.output()).hasLineCount(1).startsWith("refused: it was only for view 0123");
+    String view =
+        shell("harrow pub ops --json second")
+            .output()
+            .replaceAll("(?s).*\"view\":\"(\\w+)\".*", "$1");
+    assertThat(member.await("message").get("text").asText()).isEqualTo("second");
+    assertSends("harrow pub ops --view " + view + " third", "third");
+  }
+
   @Test
   void textIsSentAsItWasGivenOrRefused() throws Exception {
     String absent = "unset LC_ALL LC_CTYPE; export LANG=xx_XX.UTF-8; ";
