@@ -1,34 +1,24 @@
 # B131: a value that is read late is misdated if it bears its bridge's first stamp in the view
 
 **How it showed.** In a simulated group, a bridge read `open` 13 s late, and its publisher was gone by the next heal. It beat `shut`, which
-another side had published 9 s after it.
+another side had published 9 s after it. On real processes a bridge that was paused across a heal left 5 of 696 topics wrong.
 
-**Cause.** A bridge dates a value by what it knows of the publisher's clock, and forgets that at each view, since a frozen machine's clock
-stands still. With no earlier stamp, the date is that of the reading.
+**Cause.** A bridge dated a value by its arrival, or by what it knew of the publisher's clock. It cannot see a wait at either node, or its own pause.
 
-**Fix.** A value says how long after the beginning of its round it was published (`Occasion`), and the reader adds that to when it saw the
-round begin. In case the beginning was read late too, a bridge keeps its old readings of the others' clocks until a stamp of its own has come
-back in the new view. The date by the round counts only if it is over a second
-earlier than the readings'. At first the earliest counted, and that brought B122 back: bridges see a round begin some way apart
-(`ReconciliationTest.norIfTheOtherBridgeSawTheViewAMomentLater`). The cost is in [B127](B127-round-cut-short.md)'s.
+**Fix.** The first fixes guessed better: by the beginning of a round, by readings from the view before, and by a field for the wait at the publisher's bridge. Each left cases open, and all three are gone.
+Now the nodes, which do know, carry the date (O17). A send may have one, the sender's node seals how old it is, and the receiver's node gives it on its own clock, counting from when the datagram reached its socket.
+So a wait in the bridge, in either socket, or for a view is counted exactly, and a wait in the network to within a second or so. Values that are sent again are dated too.
 
-The view that a bridge joins may be an old and quiet one, which at first dated its values too early by that view's age. It now counts as a round
-that was missed, and the first value or digest in it makes the bridge ask for another
-(`aBridgeThatStartsInAQuietViewDoesNotTakeThatForItsBeginning`). Until then its values have no date by the round.
+It changes the wire: a dated message has up to 12 more bytes, and others are as they were. The socket has `date_ms`, and two more fields in `hello`. In the library `Send` and `Event.Message` each have one more component.
+The envelope is about 25 bytes shorter.
 
-A value also says how long it had waited at its own bridge when it was sent, which costs one more field. So a bridge that has only just joined dates
-a backlog rightly (`norIfItWaitedAtItsBridgeAndIsTheFirstThatThisOneHearsFromThere`).
+**Still open.** To a receiver, a wait in the network after sealing looks like a sender's clock that runs slow. It is bounded by the last time that the two clocks were compared, at the beginning of the view or at that bridge's last stamp,
+and clocks drift by up to 0.7 s an hour. So after hours of silence, a value that waits for seconds in the network is dated by its arrival. Its own bridge puts that right unless it is gone.
+Two histories, one with the wait and one with the drift, give the receiver the same message at the same time, so only more traffic could tell them apart: stamps from idle bridges, or a time from every hop. Neither was built.
+`ReconciliationTest.andThoughThereAreNone` is expected to fail.
 
-Bridges that had all joined a quiet view shared no round, so on real processes a first value that waited at a paused node beat one from 3 s later. A bridge that
-joins now asks at once, which costs one message (`bridgesThatJoinedAQuietViewCanDateEachOthersFirstValues`).
-
-**Still open.** No bridge sees a wait at a node, on either side. A bridge that has no stamp of a publisher, and shares
-no round with its value, then has only the time of reading. That happens if it reads the view late too, or if either has only just joined and its request has not come through. Taking
-a joined view for its beginning mended some of this, and was undone, as above. A split makes it forget the other side's stamps, so a bridge that is paused across a heal is such a one:
-on real processes that left 5 of 696 topics wrong in one run of three. Keeping the readings through a split would misdate the values of a machine that was frozen in it. Four tests in `ReconciliationTest` are expected to fail:
+**Test.** `DatesTest`, `ClientTest.datesAreOnTheClientsClockHoweverLateItReadsTheHello`, and the four in `ReconciliationTest` that were expected to fail:
 `norIfItsValueIsTheFirstThatThisBridgeHearsOfItsAuthor`, `aBridgeThatStoodStillAcrossAHealDoesNotTakeWhatItReadsThenForNew`, `andThoughThatWasItsBridgesFirstView` and `andStillBeatsAnEarlierOne`.
-
-**Test.** `ReconciliationTest.aValueThatWasReadLateLosesThoughItBoreItsBridgesFirstStampInTheView`, `…FirstStampOfAll`, and the two tests
-after that.
+That class plays the nodes, and so now gives the dates.
 
 **Found by.** Review.

@@ -61,7 +61,7 @@ public final class Bridge implements AutoCloseable {
       throws IOException {
     Groups groups = new NodeGroups();
     broker = new Broker(log, groups, Uptime::nowMs);
-    client = Client.connect(socket, this::pass);
+    client = Client.connect(socket, this::pass, Uptime::nowMs);
     var _ = loop.scheduleWithFixedDelay(broker::tick, 0, Clocks.TICK_MS, TimeUnit.MILLISECONDS);
     bound =
         new ServerBootstrap()

@@ -48,17 +48,9 @@ final class Envelope {
   /** What a message of the group means to a bridge. */
   sealed interface Content permits Publication, Stamped, Ask, Digest, Again, Undo {}
 
-  /**
-   * A retained publication from a bridge. A second copy bears the same stamp.
-   *
-   * @param waitedMs how long it had been at that bridge when this copy was sent
-   */
-  record Stamped(Publication publication, Stamp stamp, Optional<Occasion> occasion, long waitedMs)
-      implements Content {
-    Stamped sentAt(long nowMs) {
-      return new Stamped(publication, stamp, occasion, Math.max(0, nowMs - stamp.count() / 1000));
-    }
-  }
+  /** A retained publication from a bridge. A second copy bears the same stamp. */
+  record Stamped(Publication publication, Stamp stamp, Optional<Occasion> occasion)
+      implements Content {}
 
   /** Begins a new round of {@link Reconciliation}, whose number is this message's. */
   record Ask(Stamp stamp) implements Content {}
@@ -104,14 +96,10 @@ final class Envelope {
   static Payload wrap(Stamped stamped) {
     ObjectNode json = describe(stamped.publication());
     json.put("stamp", stamped.stamp().toString());
-    if (stamped.waitedMs() > 0) {
-      json.put("waited_ms", stamped.waitedMs());
-    }
     stamped
         .occasion()
         .ifPresent(occasion -> {
-          json.put("view", occasion.view()).put("round", occasion.round());
-          json.put("after_ms", occasion.afterMs());
+          json.put("view", occasion.view());
           occasion.replaced().forEach(s -> json.withArrayProperty("replaced").add(s.toString()));
         });
     return new Payload.Text(json.toString());
@@ -223,13 +211,10 @@ final class Envelope {
                 Math.clamp(json.path("age_ms").asLong(), leastAgeMs, MOST_AGE_MS));
         return json.has("undoes") ? new Undo(stamp(json.get("undoes")), again) : again;
       }
-      long afterMs = Math.clamp(json.path("after_ms").asLong(), 0, MOST_AGE_MS);
-      long waitedMs = Math.clamp(json.path("waited_ms").asLong(), 0, MOST_AGE_MS);
       Optional<Occasion> occasion =
-          Optional.ofNullable(json.get("view"))
-              .map(view -> new Occasion(view.asText(), round, afterMs, replaced));
+          Optional.ofNullable(json.get("view")).map(view -> new Occasion(view.asText(), replaced));
       return json.has("stamp")
-          ? new Stamped(publication, stamp(json.get("stamp")), occasion, waitedMs)
+          ? new Stamped(publication, stamp(json.get("stamp")), occasion)
           : publication;
     } catch (IOException | IllegalArgumentException unsound) {
       return bare;

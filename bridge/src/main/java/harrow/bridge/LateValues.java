@@ -7,14 +7,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Retained values that were delivered in a later view than they were published in. Another side may
- * have published since, and only such a value's own bridge knows how long it waited. So it is
- * served, but replaces nothing and goes into no round until that bridge has sent it with its age.
- * Its publisher is not answered before then.
+ * have published since, and only such a value's own bridge knows exactly how long it waited. So it
+ * is served, but replaces nothing and goes into no round until that bridge has sent it with its
+ * age. Its publisher is not answered before then.
  */
 final class LateValues {
   /** The age comes within a round trip, unless its bridge is gone. */
@@ -23,20 +22,11 @@ final class LateValues {
   /** Overflow gives up waiting for the oldest. */
   private static final long MOST_BYTES = 8 << 20;
 
-  /** Before any value that can be dated. */
-  private static final long LONG_AGO_MS = 1L << 40;
-
-  /**
-   * @param dated whether the value's date is a measurement, and not only the time of its delivery
-   */
-  record Late(Value value, boolean dated, long deliveredMs) {
+  record Late(Value value, long deliveredMs) {
     /** Returns it as it competes without its bridge, or nothing if it cannot beat this one. */
     Optional<Value> against(Optional<Value> held) {
-      long sinceMs =
-          dated ? value.sinceMs() : held.map(Value::sinceMs).orElse(deliveredMs - LONG_AGO_MS);
-      Value late = value.dated(sinceMs);
-      return Optional.of(held.map(first -> first.against(late)).orElse(late))
-          .filter(late::isCopyOf);
+      return Optional.of(held.map(first -> first.against(value)).orElse(value))
+          .filter(value::isCopyOf);
     }
   }
 
@@ -49,10 +39,9 @@ final class LateValues {
 
   private long bytes;
 
-  void add(Value value, OptionalLong dateMs, long nowMs) {
+  void add(Value value, long nowMs) {
     remove(value.topic());
-    byTopic.put(
-        value.topic(), new Late(value.dated(dateMs.orElse(nowMs)), dateMs.isPresent(), nowMs));
+    byTopic.put(value.topic(), new Late(value, nowMs));
     bytes += value.bytes();
   }
 

@@ -157,14 +157,14 @@ final class Outbox {
   }
 
   private Optional<Publication> left(Entry entry) {
-    return entry.publication.after(clock.getAsLong() - entry.stamp.count() / 1000);
+    return entry.publication.after(clock.getAsLong() - entry.stamp.madeMs());
   }
 
   /** A retained one goes out though it has expired, since it still replaces the value before it. */
   private CompletableFuture<Outcome> attempt(Entry entry) {
     String group = entry.publication.group();
     if (entry.publication.retain()) {
-      return groups.send(Send.of(group, Envelope.wrap(entry.stamped.sentAt(clock.getAsLong()))));
+      return groups.send(Send.of(group, Envelope.wrap(entry.stamped)).dated(entry.stamp.madeMs()));
     }
     Optional<Publication> left = left(entry);
     if (left.isEmpty()) {

@@ -92,9 +92,6 @@ final class Reconciliation {
     this.beganMs = clocks.nowMs();
     this.retained = retained;
     this.groups = groups;
-    if (this.round != MISSED) {
-      clocks.onRound(round());
-    }
     brought = retained.of(view.group());
     brought.forEach(value -> unheard.put(value.publication().topic(), value));
     brought.forEach(value -> unsent.put(value.topic(), value));
@@ -122,7 +119,6 @@ final class Reconciliation {
             groups);
     List<Undoing> owed = last.map(each -> List.copyOf(each.undoings)).orElse(List.of());
     owed.forEach(each -> first.undo(each.upTo(), each.by()));
-    // Without a round in common, a first value that waited would be dated by its arrival.
     if (!whole || last.isEmpty() || !owed.isEmpty()) {
       // What it missed may have replaced its values, and the others may lack some of them.
       first.ask();
@@ -136,7 +132,8 @@ final class Reconciliation {
   void ask() {
     if (!asked) {
       asked = true;
-      send(Envelope.wrap(view.group(), new Envelope.Ask(clocks.stamp())), () -> {});
+      Stamp stamp = clocks.stamp();
+      send(Envelope.wrap(view.group(), new Envelope.Ask(stamp)), stamp.madeMs(), () -> {});
     }
   }
 
@@ -155,10 +152,8 @@ final class Reconciliation {
   }
 
   /** Ends this round, and returns the one that the ask with this number begins. */
-  Reconciliation onAsk(Envelope.Ask ask, long seq) {
+  Reconciliation onAsk(long seq) {
     end();
-    // Its own ask shows a bridge that it has caught up.
-    clocks.read(ask.stamp());
     Reconciliation next = new Reconciliation(view, seq, undoings, clocks, retained, groups);
     if (!next.brought.isEmpty()) {
       next.open();
@@ -170,8 +165,8 @@ final class Reconciliation {
     return view.view() + "/" + round;
   }
 
-  Occasion occasion(List<Stamp> replaced) {
-    return new Occasion(view.view(), round, clocks.nowMs() - beganMs, replaced);
+  String view() {
+    return view.view();
   }
 
   /** A second bridge at the same node would have asked for a round. */
@@ -185,7 +180,7 @@ final class Reconciliation {
       ask();
       return;
     }
-    Send send = Send.of(view.group(), Envelope.wrap(againOf(value)));
+    Send send = Send.of(view.group(), Envelope.wrap(againOf(value))).dated(value.sinceMs());
     send(
         send,
         outcome -> {
@@ -200,15 +195,14 @@ final class Reconciliation {
     announced = true;
     OptionalLong droppedAgeMs =
         retained.droppedMs(view.group()).stream().map(atMs -> beganMs - atMs).findAny();
+    Stamp stamp = clocks.stamp();
     send(
-        Envelope.wrap(
-            view.group(), new Envelope.Digest(round, digest, clocks.stamp(), droppedAgeMs)),
+        Envelope.wrap(view.group(), new Envelope.Digest(round, digest, stamp, droppedAgeMs)),
+        stamp.madeMs(),
         () -> {});
   }
 
   void onDigest(Envelope.Digest heard) {
-    // Its stamp shows how that bridge's clock stands, before it has published anything.
-    clocks.read(heard.stamp());
     askIfMissed();
     if (heard.round() != round) {
       return;
@@ -247,19 +241,19 @@ final class Reconciliation {
       Value value = unsent.pollFirstEntry().getValue();
       Payload payload = Envelope.wrap(againOf(value));
       if (payload.bytes().length <= Payload.MAX_BYTES) {
-        send(payload, this::resend);
+        send(payload, value.sinceMs(), this::resend);
         return;
       }
     }
   }
 
-  void onAgain(Envelope.Again again) {
+  void onAgain(Envelope.Again again, long dateMs) {
     askIfMissed();
     if (again.round() != round) {
       return;
     }
     String topic = again.publication().topic();
-    Value heard = valueOf(again);
+    Value heard = valueOf(again, dateMs);
     Optional<Value> held = retained.on(topic);
     int owed = unheard.size();
     Value next = choose(topic, held, heard);
@@ -292,7 +286,7 @@ final class Reconciliation {
       Undoing undoing = new Undoing(upTo, by);
       undoings.add(undoing);
       send(
-          Send.of(view.group(), payload).withPriority(Priority.BULK),
+          Send.of(view.group(), payload).withPriority(Priority.BULK).dated(by.sinceMs()),
           outcome -> {
             if (outcome instanceof Outcome.Confirmed) {
               undoings.remove(undoing);
@@ -305,19 +299,12 @@ final class Reconciliation {
     return !undoings.isEmpty();
   }
 
-  void onUndo(Envelope.Undo undo) {
+  void onUndo(Envelope.Undo undo, long dateMs) {
     String topic = undo.by().publication().topic();
     if (!(retained.on(topic).orElse(null) instanceof Value held)) {
       return;
     }
-    // Its age means nothing in another round, but the stamps say how much younger it is.
-    boolean dated = round != MISSED && undo.by().round() == round;
-    Stamp stamp = held.lineage().stamp();
-    long laterMs = undo.upTo().covers(stamp) ? (undo.upTo().count() - stamp.count()) / 1000 : 0;
-    Value told =
-        dated
-            ? valueOf(undo.by())
-            : valueOf(undo.by()).dated(Math.min(clocks.nowMs(), held.sinceMs() + laterMs));
+    Value told = valueOf(undo.by(), dateMs);
     // More of that bridge's values may still be on their way.
     Lineage lineage = told.lineage().replacing(new Lineage(undo.upTo(), List.of()));
     Value by = new Value(told.publication(), lineage, told.sinceMs(), RESTORED + undo.upTo());
@@ -357,8 +344,13 @@ final class Reconciliation {
         round, value.publication(), value.lineage(), beganMs - value.sinceMs());
   }
 
-  private Value valueOf(Envelope.Again again) {
-    long sinceMs = Math.min(clocks.nowMs(), beganMs - again.ageMs());
+  /** Its age is the same for all, unless this bridge's node was paused when the round began. */
+  private Value valueOf(Envelope.Again again, long dateMs) {
+    long latestMs = Math.min(clocks.nowMs(), dateMs + Clocks.PRECISION_MS);
+    long sinceMs =
+        round != MISSED && again.round() == round
+            ? Math.min(latestMs, beganMs - again.ageMs())
+            : dateMs;
     return new Value(again.publication(), again.lineage(), sinceMs, "");
   }
 
@@ -402,8 +394,8 @@ final class Reconciliation {
     due.forEach(Runnable::run);
   }
 
-  private void send(Payload payload, Runnable next) {
-    send(Send.of(view.group(), payload).withPriority(Priority.BULK), _ -> next.run());
+  private void send(Payload payload, long dateMs, Runnable next) {
+    send(Send.of(view.group(), payload).withPriority(Priority.BULK).dated(dateMs), _ -> next.run());
   }
 
   private void send(Send send, Consumer<Outcome> next) {

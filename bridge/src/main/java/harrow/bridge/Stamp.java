@@ -21,6 +21,11 @@ record Stamp(String author, long count) {
     return author.equals(other.author) && count >= other.count;
   }
 
+  /** When its bridge made it, on that bridge's clock. */
+  long madeMs() {
+    return count / 1000;
+  }
+
   @Override
   public String toString() {
     return author + "/" + count;

@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -44,11 +43,9 @@ final class Values {
   Envelope.Stamped stamp(Publication publication) {
     List<Stamp> replaced =
         served(publication.topic()).map(value -> value.lineage().stamp()).stream().toList();
-    Occasion occasion =
-        round(publication.group())
-            .map(round -> round.occasion(replaced))
-            .orElseGet(() -> new Occasion("", 0, 0, replaced));
-    return new Envelope.Stamped(publication, clocks.stamp(), Optional.of(occasion), 0);
+    String view = round(publication.group()).map(Reconciliation::view).orElse("");
+    return new Envelope.Stamped(
+        publication, clocks.stamp(), Optional.of(new Occasion(view, replaced)));
   }
 
   /** Returns how a publication ends, given that its message has ended so. */
@@ -63,7 +60,7 @@ final class Values {
       // A client that was put out of a group still gets its outcomes, but not the messages.
       Lineage lineage =
           new Lineage(stamp, stamped.occasion().map(Occasion::replaced).orElse(List.of()));
-      settle(new Value(Envelope.asCarried(publication), lineage, stamp.count() / 1000, ""));
+      settle(new Value(Envelope.asCarried(publication), lineage, stamp.madeMs(), ""));
       round(publication.group()).ifPresent(Reconciliation::ask);
     }
     return late.outcome(stamp, sent);
@@ -84,7 +81,7 @@ final class Values {
 
   /** It competes by its age, since its client may publish at another bridge meanwhile. */
   void keepUnsent(Publication publication, Stamp stamp) {
-    replace(new Value(publication, new Lineage(stamp, List.of()), stamp.count() / 1000, KEPT));
+    replace(new Value(publication, new Lineage(stamp, List.of()), stamp.madeMs(), KEPT));
     round(publication.group()).ifPresent(Reconciliation::ask);
   }
 
@@ -128,6 +125,7 @@ final class Values {
     Optional<Reconciliation> current = round(message.group());
     String round = current.map(Reconciliation::round).orElse("");
     rounds.values().forEach(Reconciliation::retry);
+    long dateMs = Math.min(clocks.nowMs(), message.dateMs().orElse(Long.MAX_VALUE));
     switch (content) {
       case Publication publication when !publication.retain() -> subscribers.accept(publication);
       case Publication publication -> {
@@ -136,30 +134,31 @@ final class Values {
       }
       case Envelope.Stamped stamped when !stamped.publication().retain() ->
           subscribers.accept(stamped.publication());
-      case Envelope.Stamped(
-              Publication publication,
-              Stamp stamp,
-              Optional<Occasion> occasion,
-              long waitedMs) -> {
+      case Envelope.Stamped(Publication publication, Stamp stamp, Optional<Occasion> occasion) -> {
         current.ifPresent(Reconciliation::askIfMissed);
-        OptionalLong dateMs = clocks.dateMs(stamp, occasion, waitedMs);
-        long sinceMs = dateMs.orElse(clocks.nowMs() - waitedMs);
+        long sinceMs = clocks.read(stamp, dateMs);
         if (current.isEmpty() || occasion.stream().allMatch(o -> o.view().equals(message.view()))) {
           replace(new Value(publication, new Lineage(stamp, List.of()), sinceMs, round));
         } else {
           Lineage lineage = new Lineage(stamp, occasion.orElseThrow().replaced());
           // A bridge that was not in the group could not name what it replaced, and ages are rough.
           long benefitMs = occasion.orElseThrow().view().isEmpty() ? Clocks.PRECISION_MS : 0;
-          onLate(new Value(publication, lineage, sinceMs + benefitMs, ""), dateMs, current.get());
+          onLate(new Value(publication, lineage, sinceMs + benefitMs, ""), current.get());
         }
       }
-      case Envelope.Ask ask ->
-          current.ifPresent(last -> begin(message.group(), last.onAsk(ask, message.seq())));
-      case Envelope.Digest digest -> current.ifPresent(each -> each.onDigest(digest));
+      case Envelope.Ask ask -> {
+        clocks.read(ask.stamp(), dateMs);
+        current.ifPresent(last -> begin(message.group(), last.onAsk(message.seq())));
+      }
+      case Envelope.Digest digest -> {
+        clocks.read(digest.stamp(), dateMs);
+        current.ifPresent(each -> each.onDigest(digest));
+      }
       case Envelope.Undo undo ->
-          current.ifPresent(each -> change(undo.by().publication(), () -> each.onUndo(undo)));
+          current.ifPresent(
+              each -> change(undo.by().publication(), () -> each.onUndo(undo, dateMs)));
       case Envelope.Again again ->
-          current.ifPresent(each -> change(again.publication(), () -> each.onAgain(again)));
+          current.ifPresent(each -> change(again.publication(), () -> each.onAgain(again, dateMs)));
     }
   }
 
@@ -183,9 +182,9 @@ final class Values {
     }
   }
 
-  private void onLate(Value value, OptionalLong dateMs, Reconciliation round) {
+  private void onLate(Value value, Reconciliation round) {
     if (announce(value) && served(value.topic()).filter(value::isCopyOf).isEmpty()) {
-      late.add(value, dateMs, clocks.nowMs());
+      late.add(value, clocks.nowMs());
       giveUpOverdue();
     }
     if (value.lineage().stamp().author().equals(clocks.self())) {

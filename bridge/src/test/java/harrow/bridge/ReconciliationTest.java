@@ -18,8 +18,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HexFormat;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +36,10 @@ class ReconciliationTest {
   private record Sent(Send send, CompletableFuture<Outcome> outcome) {}
 
   private final Deque<Sent> sent = new ArrayDeque<>();
+
+  /** The true time of each send's date, which the nodes tell each bridge on its own clock. */
+  private final Map<Payload, Long> datesMs = new IdentityHashMap<>();
+
   private final Peer ana = new Peer("ana", 0);
   private final Peer ben = new Peer("ben", 1L << 36);
   private final Peer cho = new Peer("cho", -1L << 36);
@@ -171,7 +178,7 @@ class ReconciliationTest {
     deliverAll(ana, cho);
     publish("shut", ana, cho);
     nowMs += 5000;
-    ben.broker.on(open);
+    ben.reads(open);
     heal();
     assertThat(all).allMatch(peer -> peer.serves("shut"));
   }
@@ -185,7 +192,7 @@ class ReconciliationTest {
       deliver(ana.publishes("shut"), ana);
     }
     nowMs += 5000;
-    ben.broker.on(open);
+    ben.reads(open);
     heal();
     assertThat(all).allMatch(peer -> peer.serves("shut"));
   }
@@ -197,7 +204,7 @@ class ReconciliationTest {
     publish("shut", ana);
     view(ana, cho);
     deliverAll(ana, cho);
-    ben.broker.on(open);
+    ben.reads(open);
     view(ben, cho);
     deliverAll(ben, cho);
     assertThat(all).allMatch(peer -> peer.serves("shut"));
@@ -209,7 +216,7 @@ class ReconciliationTest {
     nowMs += 8000;
     deliver(cho.publishes("shut"), cho);
     nowMs += 5000;
-    ben.broker.on(open);
+    ben.reads(open);
     view(ben, cho);
     deliverAll(ben, cho);
     assertThat(List.of(ben, cho)).allMatch(peer -> peer.serves("shut"));
@@ -576,9 +583,61 @@ class ReconciliationTest {
 
   /** Dev has no reading of Ana's clock yet, and has shared no round with her value. */
   @Test
-  @OpenBug(id = "B131", failsWith = "the later value is served")
   void norIfItsValueIsTheFirstThatThisBridgeHearsOfItsAuthor() {
     aBacklogMeetsAJoinThatTakes(2000);
+  }
+
+  /** In an old view, the nodes cannot tell a wait in the network from the drift of a clock. */
+  @Test
+  void aValueThatWaitedInTheNetworkIsDatedByItsBridgesEarlierStamps() {
+    Payload open = ana.publishes("open");
+    nowMs += 8000;
+    deliver(cho.publishes("shut"), cho);
+    nowMs += 5000;
+    datesMs.put(open, nowMs);
+    deliver(open, ben);
+    view(ben, cho);
+    deliverAll(ben, cho);
+    assertThat(List.of(ben, cho)).allMatch(peer -> peer.serves("shut"));
+  }
+
+  @Test
+  @OpenBug(id = "B131", failsWith = "the later value is served")
+  void andThoughThereAreNone() {
+    Payload open = new Peer("dev", 0).publishes("open");
+    nowMs += 8000;
+    deliver(cho.publishes("shut"), cho);
+    nowMs += 5000;
+    datesMs.put(open, nowMs);
+    deliver(open, ben);
+    view(ben, cho);
+    idle(ben, cho);
+    assertThat(cho.serves("shut")).as("the later value is served").isTrue();
+  }
+
+  /** Dev's node was paused, which its bridge cannot know. */
+  @Test
+  void aValueThatWasSentAgainIsNotTakenForYoungerWhereTheRoundWasReadLate() {
+    Peer dev = new Peer("dev", 0);
+    view(dev);
+    sent.clear();
+    deliver(ben.publishes("open"), ben);
+    nowMs += 3000;
+    deliver(cho.publishes("shut"), cho);
+    view(ana, ben);
+    List<Event.Message> unread = new ArrayList<>();
+    while (sent.poll() instanceof Sent next) {
+      unread.add(deliver(next.send().payload(), ana, ben));
+    }
+    nowMs += 8000;
+    dev.broker.on(
+        new Event.View("g", ben.view, dev.me, List.of(ben.me, dev.me), List.of(), "key", 1));
+    unread.forEach(dev::reads);
+    sent.clear();
+    assertThat(dev.serves("open")).isTrue();
+    view(dev, cho);
+    deliverAll(dev, cho);
+    assertThat(List.of(dev, cho)).allMatch(peer -> peer.serves("shut"));
   }
 
   @Test
@@ -673,7 +732,7 @@ class ReconciliationTest {
     nowMs += 8000;
     deliver(cho.publishes("shut"), cho);
     nowMs += 5000;
-    ben.broker.on(open);
+    ben.reads(open);
     view(ben, cho);
     deliverAll(ben, cho);
     assertThat(cho.serves("shut")).as("the later value is served").isTrue();
@@ -784,7 +843,6 @@ class ReconciliationTest {
 
   /** Dev cannot tell how old the view is that it joins, so its value has no date by the round. */
   @Test
-  @OpenBug(id = "B131", failsWith = "the later value is served")
   void andThoughThatWasItsBridgesFirstView() {
     isReadLateAndLoses(new Peer("dev", 12_345));
   }
@@ -797,7 +855,7 @@ class ReconciliationTest {
     nowMs += 8000;
     deliver(cho.publishes("shut"), cho);
     nowMs += 5000;
-    ben.broker.on(open);
+    ben.reads(open);
     view(ben, cho);
     deliverAll(ben, cho);
     assertThat(List.of(ben, cho))
@@ -817,7 +875,7 @@ class ReconciliationTest {
     nowMs += 3000;
     Payload shut = eve.publishes("shut");
     nowMs += 4000;
-    eve.broker.on(open);
+    eve.reads(open);
     sent.clear();
     view(dev, eve);
     deliver(shut, dev, eve);
@@ -827,7 +885,6 @@ class ReconciliationTest {
 
   /** Cho has forgotten Ana's clock in the split, and wakes to a client before it reads the heal. */
   @Test
-  @OpenBug(id = "B131", failsWith = "the later value is served")
   void aBridgeThatStoodStillAcrossAHealDoesNotTakeWhatItReadsThenForNew() {
     deliver(cho.publishes("half"), cho);
     cho.broker.tick();
@@ -838,7 +895,7 @@ class ReconciliationTest {
     nowMs += 10;
     cho.broker.tick();
     comeLate(cho, ana);
-    cho.broker.on(open);
+    cho.reads(open);
     deliver(shut, ana, cho);
     deliverAll(ana, cho);
     assertThat(ana.serves("shut")).as("the later value is served").isTrue();
@@ -854,7 +911,7 @@ class ReconciliationTest {
     nowMs += 5000;
     List<Member> both = List.of(ana.me, ben.me);
     ben.broker.on(new Event.View("g", ana.view, ben.me, both, both, "key", 1));
-    ben.broker.on(open);
+    ben.reads(open);
     sent.clear();
     view(ben, cho);
     deliverAll(ben, cho);
@@ -890,7 +947,6 @@ class ReconciliationTest {
   }
 
   @Test
-  @OpenBug(id = "B131", failsWith = "the later value is served")
   void andStillBeatsAnEarlierOne() {
     waitsAndIsComparedWithoutItsBridge(new Peer("dev", 12_345), true);
   }
@@ -1057,7 +1113,7 @@ class ReconciliationTest {
   private Event.Message deliver(Payload payload, Peer... side) {
     Event.Message message = new Event.Message("g", side[0].view, ++seq, ana.me, payload);
     for (Peer peer : side) {
-      peer.broker.on(message);
+      peer.reads(message);
     }
     return message;
   }
@@ -1113,6 +1169,14 @@ class ReconciliationTest {
       return will.send().payload();
     }
 
+    void reads(Event.Message m) {
+      OptionalLong dateMs =
+          datesMs.get(m.payload()) instanceof Long trueMs
+              ? OptionalLong.of(trueMs + offsetMs)
+              : OptionalLong.empty();
+      broker.on(new Event.Message(m.group(), m.view(), m.seq(), m.from(), m.payload(), dateMs));
+    }
+
     boolean serves(String... values) {
       return broker.retained("g/#").stream()
           .map(publication -> new String(publication.body(), UTF_8))
@@ -1127,6 +1191,7 @@ class ReconciliationTest {
 
     @Override
     public CompletableFuture<Outcome> send(Send send) {
+      send.dateMs().ifPresent(dateMs -> datesMs.put(send.payload(), dateMs - offsetMs));
       Sent entry = new Sent(send, new CompletableFuture<>());
       sent.add(entry);
       return entry.outcome();

@@ -11,6 +11,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * A program's connection to its node. Any thread may call it.
@@ -42,6 +43,7 @@ public final class Client implements AutoCloseable {
 
   private final Path socket;
   private final Consumer<Event> listener;
+  private final LongSupplier clock;
   private final Map<Priority, Semaphore> windows = new ConcurrentHashMap<>();
   private final Set<String> wanted = ConcurrentHashMap.newKeySet();
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -49,10 +51,11 @@ public final class Client implements AutoCloseable {
       Thread.ofPlatform().daemon().name("harrow-client").unstarted(this::serve);
   private volatile Session session;
 
-  private Client(Path socket, Consumer<Event> listener) throws IOException {
+  private Client(Path socket, Consumer<Event> listener, LongSupplier clock) throws IOException {
+    this.clock = clock;
     this.socket = socket;
     this.listener = listener;
-    this.session = new Session(Connection.open(socket), this::tell, wanted);
+    this.session = new Session(Connection.open(socket, clock), this::tell, wanted);
   }
 
   /** Connects to the node that {@link NodeSocket#find} finds. */
@@ -66,7 +69,16 @@ public final class Client implements AutoCloseable {
    * @throws IOException if there is none, with a message that says what to do
    */
   public static Client connect(Path socket, Consumer<Event> listener) throws IOException {
-    Client client = new Client(socket, listener);
+    return connect(socket, listener, () -> System.nanoTime() / 1_000_000);
+  }
+
+  /**
+   * Connects with a clock for {@linkplain Send#dated dates}, in place of {@link System#nanoTime}'s
+   * milliseconds. Like the node's, it should run on while the machine is suspended.
+   */
+  public static Client connect(Path socket, Consumer<Event> listener, LongSupplier clockMs)
+      throws IOException {
+    Client client = new Client(socket, listener, clockMs);
     client.reader.start();
     return client;
   }
@@ -185,7 +197,7 @@ public final class Client implements AutoCloseable {
   private boolean redial() {
     while (!closedWithin(REDIAL)) {
       try {
-        resume(Connection.open(socket));
+        resume(Connection.open(socket, clock));
         return true;
       } catch (IOException stillDown) {
         // Until the client is closed.

@@ -18,6 +18,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Lines of JSON over one socket. Writes have their own thread: a listener that waited to write to a
@@ -27,6 +28,9 @@ final class Connection implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int HELLO_TIMEOUT_S = 10;
 
+  /** How far a node's clock may stray from its machine's uptime. */
+  private static final long STRAY_MS = 100;
+
   private final SocketChannel channel;
   private final BufferedReader lines;
   // Sends, the only requests that come in bulk, are bounded by the client's window.
@@ -34,13 +38,15 @@ final class Connection implements AutoCloseable {
   private final Thread writer =
       Thread.ofPlatform().daemon().name("harrow-writer").unstarted(this::writeAll);
   private String node = "";
+  private long originMs;
 
   private Connection(SocketChannel channel) {
     this.channel = channel;
     this.lines = new BufferedReader(Channels.newReader(channel, UTF_8));
   }
 
-  static Connection open(Path socket) throws IOException {
+  static Connection open(Path socket, LongSupplier clock) throws IOException {
+    long dialledMs = clock.getAsLong();
     Connection connection = new Connection(dial(socket));
     CompletableFuture<Void> greeted = new CompletableFuture<>();
     var _ =
@@ -52,7 +58,7 @@ final class Connection implements AutoCloseable {
               }
             });
     try {
-      connection.greet();
+      connection.greet(dialledMs, clock);
       greeted.complete(null);
       return connection;
     } catch (IOException e) {
@@ -83,13 +89,24 @@ final class Connection implements AutoCloseable {
     return e instanceof BindException;
   }
 
-  private void greet() throws IOException {
+  private void greet(long dialledMs, LongSupplier clock) throws IOException {
     JsonNode hello = read();
     if (!Wire.text(hello, "event").equals("hello") || hello.path("protocol").asInt() != 1) {
       throw new IOException("expected a hello of protocol 1, but got " + hello);
     }
     node = Wire.text(hello, "node");
+    // If the client's clock is the machine's uptime, it does not matter how late the hello is read.
+    long startedMs = hello.path("started_ms").asLong();
+    long saidMs = hello.path("clock_ms").asLong();
+    long latestMs = clock.getAsLong() - saidMs;
+    boolean shared = startedMs >= dialledMs - saidMs - STRAY_MS && startedMs <= latestMs + STRAY_MS;
+    originMs = shared ? startedMs : latestMs;
     writer.start();
+  }
+
+  /** When the node's clock began, on the client's. */
+  long originMs() {
+    return originMs;
   }
 
   String node() {

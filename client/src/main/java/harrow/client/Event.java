@@ -1,6 +1,7 @@
 package harrow.client;
 
 import java.util.List;
+import java.util.OptionalLong;
 
 /** What a {@link Client} tells its listener, in the order in which it happened. */
 public sealed interface Event {
@@ -36,9 +37,16 @@ public sealed interface Event {
    * A delivery. Senders receive their own messages too.
    *
    * @param seq 1, 2, … within the view, without gaps
+   * @param dateMs its {@linkplain Send#dated date} on this client's clock, if it was sent with one
    */
-  record Message(String group, String view, long seq, Member from, Payload payload)
-      implements Event {}
+  record Message(
+      String group, String view, long seq, Member from, Payload payload, OptionalLong dateMs)
+      implements Event {
+    /** A delivery without a date. */
+    public Message(String group, String view, long seq, Member from, Payload payload) {
+      this(group, view, seq, from, payload, OptionalLong.empty());
+    }
+  }
 
   /**
    * The membership is over.

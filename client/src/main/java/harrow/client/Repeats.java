@@ -46,7 +46,13 @@ public final class Repeats {
               new Payload.Data(Arrays.copyOfRange(bytes, MARK_BYTES, bytes.length));
         };
     return Optional.of(
-        new Event.Message(message.group(), message.view(), message.seq(), message.from(), bare));
+        new Event.Message(
+            message.group(),
+            message.view(),
+            message.seq(),
+            message.from(),
+            bare,
+            message.dateMs()));
   }
 
   static boolean isMarked(Payload payload) {

@@ -2,6 +2,7 @@ package harrow.client;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * A message, and how to send it.
@@ -11,6 +12,7 @@ import java.util.Optional;
  * @param resends how many times it is sent again after coming back {@link Outcome.Unknown}
  * @param priority one client's messages to a group keep their order only within a priority
  * @param view the id of the only view that it may go out in, if any
+ * @param dateMs see {@link #dated}
  */
 public record Send(
     String group,
@@ -19,12 +21,25 @@ public record Send(
     int minMembers,
     int resends,
     Priority priority,
-    Optional<String> view) {
+    Optional<String> view,
+    OptionalLong dateMs) {
   /** Rejects negative settings. */
   public Send {
     if (hold.isNegative() || minMembers < 1 || resends < 0) {
       throw new IllegalArgumentException("hold and resends start at 0, and minMembers at 1");
     }
+  }
+
+  /** A send without a date. */
+  public Send(
+      String group,
+      Payload payload,
+      Duration hold,
+      int minMembers,
+      int resends,
+      Priority priority,
+      Optional<String> view) {
+    this(group, payload, hold, minMembers, resends, priority, view, OptionalLong.empty());
   }
 
   /** Returns a send that is held for up to 30 s, goes to a view of any size, and is sent once. */
@@ -40,12 +55,12 @@ public record Send(
 
   /** Returns this send with another limit on how long it is held. */
   public Send holdingFor(Duration hold) {
-    return new Send(group, payload, hold, minMembers, resends, priority, view);
+    return new Send(group, payload, hold, minMembers, resends, priority, view, dateMs);
   }
 
   /** Returns this send, held until the view has this many members, the sender included. */
   public Send toAtLeast(int members) {
-    return new Send(group, payload, hold, members, resends, priority, view);
+    return new Send(group, payload, hold, members, resends, priority, view, dateMs);
   }
 
   /**
@@ -57,20 +72,29 @@ public record Send(
    * measured. journal/client-library.md explains the mark.
    */
   public Send resending(int times) {
-    return new Send(group, payload, hold, minMembers, times, priority, view);
+    return new Send(group, payload, hold, minMembers, times, priority, view, dateMs);
   }
 
   /** Returns this send with another priority. */
   public Send withPriority(Priority priority) {
-    return new Send(group, payload, hold, minMembers, resends, priority, view);
+    return new Send(group, payload, hold, minMembers, resends, priority, view, dateMs);
   }
 
   /** Returns this send, refused unless it goes out in the view with this id. */
   public Send onlyInView(String id) {
-    return new Send(group, payload, hold, minMembers, resends, priority, Optional.of(id));
+    return new Send(group, payload, hold, minMembers, resends, priority, Optional.of(id), dateMs);
+  }
+
+  /**
+   * Returns this send with a date: a past time on this client's clock, which each receiver is told
+   * on its own, however long the message has waited.
+   */
+  public Send dated(long atMs) {
+    return new Send(
+        group, payload, hold, minMembers, resends, priority, view, OptionalLong.of(atMs));
   }
 
   Send withPayload(Payload payload) {
-    return new Send(group, payload, hold, minMembers, resends, priority, view);
+    return new Send(group, payload, hold, minMembers, resends, priority, view, dateMs);
   }
 }

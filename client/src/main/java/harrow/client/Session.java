@@ -93,7 +93,7 @@ final class Session {
     String ref = Long.toString(++lastRef);
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     sends.put(ref, new Open(outcome, memberships.get(send.group())));
-    connection.write(Wire.send(ref, send));
+    connection.write(Wire.send(ref, send, connection.originMs()));
     return outcome;
   }
 
@@ -139,7 +139,7 @@ final class Session {
 
   private void dispatch(JsonNode json) {
     switch (Wire.text(json, "event")) {
-      case "message" -> listener.accept(Wire.message(json));
+      case "message" -> listener.accept(Wire.message(json, connection.originMs()));
       case "rekeying" -> listener.accept(new Event.Rekeying(Wire.text(json, "group")));
       case "view" -> onView(Wire.view(json));
       case "left" -> onLeft(Wire.left(json));

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -20,7 +21,8 @@ final class Wire {
     return JsonNodeFactory.instance.objectNode().put("op", op);
   }
 
-  static ObjectNode send(String ref, Send send) {
+  /** The node's clock began at {@code originMs} on the client's. */
+  static ObjectNode send(String ref, Send send, long originMs) {
     ObjectNode json =
         request("send")
             .put("group", send.group())
@@ -29,6 +31,7 @@ final class Wire {
             .put("min_members", send.minMembers())
             .put("priority", send.priority().name().toLowerCase(Locale.ROOT));
     send.view().ifPresent(view -> json.put("view", view));
+    send.dateMs().ifPresent(dateMs -> json.put("date_ms", dateMs - originMs));
     return switch (send.payload()) {
       case Payload.Text(String text) -> json.put("text", text);
       case Payload.Data(byte[] bytes) -> json.put("data", bytes);
@@ -46,7 +49,7 @@ final class Wire {
         json.path("next_seq").asLong(1));
   }
 
-  static Event.Message message(JsonNode json) {
+  static Event.Message message(JsonNode json, long originMs) {
     return new Event.Message(
         text(json, "group"),
         text(json, "view"),
@@ -54,7 +57,10 @@ final class Wire {
         Member.parse(text(json, "from")),
         json.has("text")
             ? new Payload.Text(text(json, "text"))
-            : new Payload.Data(Base64.getDecoder().decode(text(json, "data"))));
+            : new Payload.Data(Base64.getDecoder().decode(text(json, "data"))),
+        json.has("date_ms")
+            ? OptionalLong.of(originMs + json.get("date_ms").asLong())
+            : OptionalLong.empty());
   }
 
   static Event.Left left(JsonNode json) {

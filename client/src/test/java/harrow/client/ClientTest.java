@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,7 +72,7 @@ class ClientTest {
   private void accept() throws IOException {
     node = server.accept();
     requests = new BufferedReader(Channels.newReader(node, UTF_8));
-    say("{'event':'hello','node':'a','protocol':1}");
+    say("{'event':'hello','node':'a','protocol':1,'clock_ms':4000,'started_ms':1000}");
   }
 
   private void say(String json) throws IOException {
@@ -99,6 +100,38 @@ class ClientTest {
         .isEqualTo(
             new Outcome.Partial(
                 "v", 4, List.of(Member.parse("a/1")), List.of(Member.parse("b/1"))));
+  }
+
+  /** The node began at 1,000 on its machine's uptime. The client dials at 5,000, and is paused. */
+  @Test
+  void datesAreOnTheClientsClockHoweverLateItReadsTheHello(@TempDir Path dir) throws Exception {
+    connectWith(dir, List.of(5000L, 60_000L).iterator()::next);
+    assertThatTheNodeBeganAt(1000);
+  }
+
+  @Test
+  void andThoughThatIsNotItsNodesUptime(@TempDir Path dir) throws Exception {
+    connectWith(dir, () -> 90_000);
+    assertThatTheNodeBeganAt(86_000);
+  }
+
+  private void connectWith(Path dir, LongSupplier clock) throws Exception {
+    close();
+    Path socket = dir.resolve("dated");
+    server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
+    server.bind(UnixDomainSocketAddress.of(socket));
+    var connecting = new FutureTask<>(() -> Client.connect(socket, this::hear, clock));
+    Thread.startVirtualThread(connecting);
+    accept();
+    client = connecting.get();
+  }
+
+  private void assertThatTheNodeBeganAt(long originMs) throws Exception {
+    client.send(Send.text("g", "x").dated(originMs + 7).withPriority(Priority.BULK));
+    assertThat(request().get("date_ms").asLong()).isEqualTo(7);
+    say("{'event':'message','group':'g','view':'v','seq':1,'from':'b/1','text':'','date_ms':-9}");
+    assertThat(events.take()).isInstanceOf(Event.Connected.class);
+    assertThat(((Event.Message) events.take()).dateMs()).hasValue(originMs - 9);
   }
 
   @Test

@@ -53,6 +53,11 @@ final class Clock {
     return awakeUs + sleptUs;
   }
 
+  /** The machine's uptime when this clock began. */
+  long startedMs() {
+    return originUptimeUs.orElse(0) / 1000;
+  }
+
   private long awakeUs() {
     return (awakeNs.getAsLong() - originNs) / 1000;
   }

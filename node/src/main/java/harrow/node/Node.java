@@ -73,7 +73,8 @@ public final class Node {
         switchboard.stayIn(clock.nowUs(), group);
       }
       try (ClientSocket clients =
-          new ClientSocket(settings.socket(), selector, switchboard, self(settings), log::warn)) {
+          new ClientSocket(
+              settings.socket(), selector, switchboard, self(settings, clock), log::warn)) {
         Loop loop = new Loop(selector, udp, clients, switchboard, clock);
         running.complete(loop);
         try (Closeable metrics = metrics(settings, loop, switchboard.protocol(), clients, udp)) {
@@ -183,12 +184,13 @@ public final class Node {
         });
   }
 
-  private static Self self(Settings settings) {
+  private static Self self(Settings settings, Clock clock) {
     Identity identity = settings.identity();
     return new Self(
         identity.name(),
         settings.listen(),
         identity.authority().fingerprint(),
-        identity.credential().grants());
+        identity.credential().grants(),
+        clock.startedMs());
   }
 }

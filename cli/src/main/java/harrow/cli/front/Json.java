@@ -1,5 +1,6 @@
 package harrow.cli.front;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.module.SimpleModule;
@@ -17,8 +18,13 @@ public final class Json {
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .addMixIn(Event.Message.class, Undated.class)
           .registerModule(
               new SimpleModule().addSerializer(Member.class, ToStringSerializer.instance));
+
+  /** A message's date is on this process's own clock, which means nothing to a reader. */
+  @JsonIgnoreProperties({"dateMs", "date_ms"})
+  private interface Undated {}
 
   private Json() {}
 

@@ -12,8 +12,8 @@ public sealed interface Notice {
     return Weights.of(this);
   }
 
-  /** The first on every connection. */
-  record Hello() implements Notice {}
+  /** The first on every connection, with the time on the node's clock. */
+  record Hello(long clockMs) implements Notice {}
 
   record View(Event.View view, long nextSeq) implements Notice {}
 

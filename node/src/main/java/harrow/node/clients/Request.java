@@ -3,6 +3,7 @@ package harrow.node.clients;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
+import java.util.OptionalLong;
 
 /** What a client asks of its node. */
 public sealed interface Request {
@@ -18,7 +19,8 @@ public sealed interface Request {
       long holdMs,
       int minMembers,
       Priority priority,
-      String view)
+      String view,
+      OptionalLong dateMs)
       implements Request {
     public static final long DEFAULT_HOLD_MS = 30_000;
 
@@ -28,6 +30,17 @@ public sealed interface Request {
 
     public Send(String group, String ref, Payload payload, long holdMs, int minMembers) {
       this(group, ref, payload, holdMs, minMembers, Priority.NORMAL, "");
+    }
+
+    public Send(
+        String group,
+        String ref,
+        Payload payload,
+        long holdMs,
+        int minMembers,
+        Priority priority,
+        String view) {
+      this(group, ref, payload, holdMs, minMembers, priority, view, OptionalLong.empty());
     }
   }
 

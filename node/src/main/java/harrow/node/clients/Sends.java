@@ -43,7 +43,8 @@ final class Sends {
         request.holdMs(),
         request.minMembers(),
         request.priority(),
-        request.view());
+        request.view(),
+        request.dateMs());
   }
 
   void refuse(String group, Send send, String reason) {

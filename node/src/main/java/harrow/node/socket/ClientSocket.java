@@ -150,7 +150,7 @@ public final class ClientSocket implements Closeable {
     if (channel == null) {
       return;
     }
-    Connection connection = new Connection(channel, selector, switchboard, budget, page);
+    Connection connection = new Connection(nowUs, channel, selector, switchboard, budget, page);
     if (connections.size() < MAX_CLIENTS) {
       connections.add(connection);
     } else {

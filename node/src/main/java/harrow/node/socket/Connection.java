@@ -60,14 +60,19 @@ final class Connection implements Outlet, Lines.Sink {
   private long handOverAtUs = Long.MAX_VALUE;
 
   Connection(
-      SocketChannel channel, Selector selector, Switchboard switchboard, Budget budget, Page page)
+      long nowUs,
+      SocketChannel channel,
+      Selector selector,
+      Switchboard switchboard,
+      Budget budget,
+      Page page)
       throws IOException {
     this.channel = channel;
     this.switchboard = switchboard;
     key = channel.configureBlocking(false).register(selector, SelectionKey.OP_READ, this);
     lines = new Lines(budget, this);
     outbox = new Outbox(budget, page);
-    outbox.add(new Notice.Hello());
+    outbox.add(new Notice.Hello(nowUs / 1000));
     session = switchboard.connect(this);
   }
 

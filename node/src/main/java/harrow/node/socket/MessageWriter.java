@@ -17,6 +17,7 @@ final class MessageWriter {
   private static final SerializableString FROM = new SerializedString(",\"from\":");
   private static final SerializableString TEXT = new SerializedString(",\"text\":");
   private static final SerializableString DATA = new SerializedString(",\"data\":");
+  private static final SerializableString DATE = new SerializedString(",\"date_ms\":");
   private static final SerializableString END = new SerializedString("}\n");
 
   /** Overflow forgets them all. */
@@ -46,6 +47,10 @@ final class MessageWriter {
       json.writeRaw(DATA);
       byte[] base64 = Base64.getEncoder().encode(bytes);
       json.writeRawUTF8String(base64, 0, base64.length);
+    }
+    if (message.dateMs().isPresent()) {
+      json.writeRaw(DATE);
+      json.writeNumber(message.dateMs().getAsLong());
     }
     json.writeRaw(END);
     json.flush();

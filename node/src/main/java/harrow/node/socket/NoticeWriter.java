@@ -30,7 +30,7 @@ public final class NoticeWriter {
 
   public void write(Notice notice) throws IOException {
     switch (notice) {
-      case Notice.Hello _ -> hello();
+      case Notice.Hello hello -> hello(hello);
       case Notice.Message message -> {
         messages.write(message.message());
         return;
@@ -46,10 +46,12 @@ public final class NoticeWriter {
     end();
   }
 
-  private void hello() throws IOException {
+  private void hello(Notice.Hello hello) throws IOException {
     begin("hello");
     json.writeStringField("node", self.name());
     json.writeNumberField("protocol", PROTOCOL);
+    json.writeNumberField("clock_ms", hello.clockMs());
+    json.writeNumberField("started_ms", self.startedMs());
   }
 
   private void outcome(Notice.Outcome outcome) throws IOException {

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class RequestParser {
           "min_members",
           "priority",
           "view",
+          "date_ms",
           "address");
   private static final int MAX_REF_CHARS = 1024;
   private static final int MAX_VIEW_CHARS = 64;
@@ -128,7 +130,16 @@ public final class RequestParser {
         count("hold_ms", (int) Request.Send.DEFAULT_HOLD_MS),
         count("min_members", 0),
         priority(),
-        view());
+        view(),
+        date());
+  }
+
+  private OptionalLong date() {
+    return switch (fields.get("date_ms")) {
+      case null -> OptionalLong.empty();
+      case Number ms -> OptionalLong.of((long) ms.doubleValue());
+      default -> throw new IllegalArgumentException("'date_ms' must be a whole number");
+    };
   }
 
   private Priority priority() {

@@ -3,5 +3,14 @@ package harrow.node.socket;
 import harrow.protocol.api.Address;
 import java.util.List;
 
-/** What a node tells its clients about itself. The authority is a fingerprint. */
-public record Self(String name, Address listen, String authority, List<String> grants) {}
+/**
+ * What a node tells its clients about itself. The authority is a fingerprint.
+ *
+ * @param startedMs the machine's uptime when the node's clock began
+ */
+public record Self(
+    String name, Address listen, String authority, List<String> grants, long startedMs) {
+  public Self(String name, Address listen, String authority, List<String> grants) {
+    this(name, listen, authority, grants, 0);
+  }
+}

@@ -95,6 +95,13 @@ final class Pair {
     }
   }
 
+  /** Takes what is on its way, for the test to deliver when it likes. */
+  List<Runnable> detain() {
+    List<Runnable> detained = List.copyOf(inFlight);
+    inFlight.clear();
+    return detained;
+  }
+
   void runFor(long durationUs) {
     long endUs = nowUs + durationUs;
     runUntil(() -> nowUs >= endUs);

@@ -48,7 +48,7 @@ class StarvedNodeTest {
       client = SocketChannel.open(address);
       client.configureBlocking(false);
       Page page = new Page(new Self("ana", Alone.HERE, "", List.of()));
-      connection = new Connection(server.accept(), selector, switchboard, new Budget(), page);
+      connection = new Connection(0, server.accept(), selector, switchboard, new Budget(), page);
     }
     write("{\"op\":\"join\",\"group\":\"ops\"}\n");
     cycle(0);

@@ -1,6 +1,7 @@
 package harrow.protocol.api;
 
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What the protocol tells the applications of a group. Members are written NAME/INCARNATION. */
@@ -22,8 +23,14 @@ public sealed interface Event {
   /** The view has ended, and sends are held until the next. */
   record Rekeying(String group) implements Event {}
 
-  record Message(String group, String view, long seq, String from, Payload payload)
-      implements Event {}
+  /** It has a date, on this node's clock, if its send had one (O17). */
+  record Message(
+      String group, String view, long seq, String from, Payload payload, OptionalLong dateMs)
+      implements Event {
+    public Message(String group, String view, long seq, String from, Payload payload) {
+      this(group, view, seq, from, payload, OptionalLong.empty());
+    }
+  }
 
   /** The one outcome of the send with this token. */
   record Outcome(String group, long token, Result result) implements Event {}

@@ -1,5 +1,7 @@
 package harrow.protocol.api;
 
+import java.util.OptionalLong;
+
 /**
  * A request to send one message.
  *
@@ -8,6 +10,7 @@ package harrow.protocol.api;
  * @param holdMs how long it may be held; 0 refuses instead of holding
  * @param minMembers hold until the view is this large
  * @param view the id of the only view that it may go out in, or empty for any
+ * @param dateMs a time on this node's clock, which each member is told on its own (O17)
  */
 public record Send(
     long token,
@@ -16,13 +19,26 @@ public record Send(
     long holdMs,
     int minMembers,
     Priority priority,
-    String view) {
+    String view,
+    OptionalLong dateMs) {
+  /** A send without a date. */
+  public Send(
+      long token,
+      long client,
+      Payload payload,
+      long holdMs,
+      int minMembers,
+      Priority priority,
+      String view) {
+    this(token, client, payload, holdMs, minMembers, priority, view, OptionalLong.empty());
+  }
+
   /** A send of normal priority, for any view. */
   public Send(long token, long client, Payload payload, long holdMs, int minMembers) {
     this(token, client, payload, holdMs, minMembers, Priority.NORMAL, "");
   }
 
   public Send withHoldMs(long otherMs) {
-    return new Send(token, client, payload, otherMs, minMembers, priority, view);
+    return new Send(token, client, payload, otherMs, minMembers, priority, view, dateMs);
   }
 }

@@ -41,6 +41,10 @@ final class Envelopes {
 
   private static final int UNFINISHED = 2;
   private static final int CONTINUED = 4;
+  private static final int DATED = 8;
+
+  /** What a message says. It has ages only if its sender dated it. */
+  record Content(Payload payload, Dating.@Nullable Ages ages) {}
 
   private final Identity identity;
   private final String group;
@@ -76,8 +80,8 @@ final class Envelopes {
   }
 
   /** The signature is in the last piece, and covers them all. */
-  List<Entry> seal(Priority priority, Payload payload) {
-    byte[] bytes = payload.bytes();
+  List<Entry> seal(Priority priority, Content content) {
+    byte[] bytes = content.payload.bytes();
     List<Entry> entries = new ArrayList<>(1);
     int from = 0;
     for (; bytes.length - from > PIECE_BYTES; from += PIECE_BYTES) {
@@ -85,16 +89,23 @@ final class Envelopes {
       entries.add(seal(priority, piece.raw(Arrays.copyOfRange(bytes, from, from + PIECE_BYTES))));
     }
     Writer last = new Writer(bytes.length - from + 1);
-    last.number((payload.text() ? TEXT : 0) | (from > 0 ? CONTINUED : 0));
+    describe(content, from > 0 ? CONTINUED : 0, last);
     if (signed) {
       if (introduced.add(priority)) {
         last.blob(identity.credential().encode());
       }
       int lane = Entry.lane(me, priority);
-      last.blob(identity.sign(LABEL, statement(lane, key.nextCounter(lane), payload)));
+      last.blob(identity.sign(LABEL, statement(lane, key.nextCounter(lane), content)));
     }
     entries.add(seal(priority, last.raw(Arrays.copyOfRange(bytes, from, bytes.length))));
     return entries;
+  }
+
+  private static void describe(Content content, int bits, Writer out) {
+    out.number(bits | (content.payload.text() ? TEXT : 0) | (content.ages == null ? 0 : DATED));
+    if (content.ages != null) {
+      content.ages.write(out);
+    }
   }
 
   private Entry seal(Priority priority, Writer plain) {
@@ -112,30 +123,32 @@ final class Envelopes {
    * The message that this entry completes, if any. Throws for a forgery or a repeat. Given one
    * order, every member comes to the same verdict.
    */
-  @Nullable Payload open(Entry entry) {
+  @Nullable Content open(Entry entry) {
     int lane = entry.lane();
     require(lane < lastOpened.length && entry.counter() > lastOpened[lane], "a repeat");
     Reader in =
         new Reader(
             key.open(lane, entry.counter(), entry.sealed())
                 .orElseThrow(() -> new MalformedException("not sealed in this view")));
-    int bits = in.upTo(TEXT | UNFINISHED | CONTINUED);
+    int bits = in.upTo(TEXT | UNFINISHED | CONTINUED | DATED);
     boolean continued = (bits & CONTINUED) != 0;
     if ((bits & UNFINISHED) != 0) {
       require(in.remaining() == PIECE_BYTES, "a short piece");
       pieces.add(entry, continued, in.raw(PIECE_BYTES));
       return null;
     }
-    Payload payload = read(entry, (bits & TEXT) != 0, continued, in);
+    Dating.Ages ages = (bits & DATED) == 0 ? null : Dating.Ages.read(in);
+    Content content = read(entry, (bits & TEXT) != 0, continued, ages, in);
     lastOpened[lane] = entry.counter();
-    return payload;
+    return content;
   }
 
   Pieces pieces() {
     return pieces;
   }
 
-  private Payload read(Entry entry, boolean text, boolean continued, Reader in) {
+  private Content read(
+      Entry entry, boolean text, boolean continued, Dating.@Nullable Ages ages, Reader in) {
     if (signed && lastOpened[entry.lane()] == 0) {
       identity
           .authority()
@@ -146,24 +159,22 @@ final class Envelopes {
     }
     byte[] signature = signed ? in.blob() : null;
     Payload payload = new Payload(pieces.finish(entry, continued, in.raw(in.remaining())), text);
+    Content content = new Content(payload, ages);
     if (signature != null) {
       Credential credential = credentials.get(entry.sender());
       require(
           credential != null
               && credential.verify(
-                  LABEL, statement(entry.lane(), entry.counter(), payload), signature),
+                  LABEL, statement(entry.lane(), entry.counter(), content), signature),
           "not signed by its sender");
     }
-    return payload;
+    return content;
   }
 
-  private byte[] statement(int lane, long counter, Payload payload) {
-    return new Writer(64 + payload.bytes().length)
-        .raw(key.commitment())
-        .number(lane)
-        .number(counter)
-        .flag(payload.text())
-        .raw(payload.bytes())
-        .toBytes();
+  private byte[] statement(int lane, long counter, Content content) {
+    byte[] bytes = content.payload.bytes();
+    Writer out = new Writer(64 + bytes.length).raw(key.commitment()).number(lane).number(counter);
+    describe(content, 0, out);
+    return out.raw(bytes).toBytes();
   }
 }

@@ -6,7 +6,6 @@ import harrow.crypto.Credential;
 import harrow.protocol.api.Audit;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
-import harrow.protocol.api.Payload;
 import harrow.protocol.api.Send;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame;
@@ -21,6 +20,7 @@ import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One view's order at one member: numbers, relays, delivers and acknowledges (O1 to O6). */
@@ -39,6 +39,7 @@ public final class View {
   private final int sequencer;
   private final ViewKey key;
   private final Envelopes envelopes;
+  private final Dating dating;
   private final Log log = new Log(0);
   private final Gaps gaps;
   private final Admission admission;
@@ -85,6 +86,7 @@ public final class View {
     id = new Reader(key.commitment()).id();
     label = HexFormat.of().formatHex(key.commitment(), 0, 2 * Long.BYTES);
     envelopes = new Envelopes(station.identity, context.group(), key, roster, me);
+    dating = new Dating(station.agenda, isSequencer());
     followers = new Followers(station.agenda, me, roster);
     spreader = new Spreader(station.agenda, context.links, id, log, followers);
     courier = new Courier(station.agenda, context.links, id, roster, me);
@@ -106,7 +108,10 @@ public final class View {
       case StreamFrame.Unreachable news -> spreader.onUnreachable(from, news);
       case StreamFrame.Ack ack -> followers.acknowledge(from, ack);
       case StreamFrame.Submit _ when shedding -> {}
-      case StreamFrame.Submit submit -> submit.entries().forEach(this::submit);
+      case StreamFrame.Submit submit -> {
+        dating.onSubmit();
+        submit.entries().forEach(this::submit);
+      }
     }
   }
 
@@ -159,7 +164,9 @@ public final class View {
   }
 
   void send(Send send) {
-    List<Entry> entries = envelopes.seal(send.priority(), send.payload());
+    Dating.Ages ages = send.dateMs().isPresent() ? dating.agesOf(send.dateMs().getAsLong()) : null;
+    List<Entry> entries =
+        envelopes.seal(send.priority(), new Envelopes.Content(send.payload(), ages));
     station.counters.count(Counter.MESSAGES_SENT);
     pending.add(send.token(), entries);
     entries.forEach(this::submit);
@@ -351,17 +358,21 @@ public final class View {
       }
       return;
     }
-    Payload payload;
+    Envelopes.Content content;
     try {
-      payload = envelopes.open(entry);
+      content = envelopes.open(entry);
     } catch (MalformedException _) {
       station.counters.count(Counter.FRAMES_REJECTED);
       return;
     }
-    if (payload != null) {
+    if (content != null) {
       station.counters.count(Counter.MESSAGES_DELIVERED);
-      station.effects.emit(
-          new Event.Message(group, label, ++seq, roster.get(entry.sender()).toString(), payload));
+      OptionalLong dateMs =
+          content.ages() instanceof Dating.Ages ages
+              ? OptionalLong.of(dating.dateMs(ages, entry.sender() == me))
+              : OptionalLong.empty();
+      String from = roster.get(entry.sender()).toString();
+      station.effects.emit(new Event.Message(group, label, ++seq, from, content.payload(), dateMs));
     }
     if (entry.sender() == me) {
       pending.ordered(entry, delivered, seq);

@@ -49,7 +49,7 @@ public final class SocketFuzzer implements Outlet, Lines.Sink {
   private void play(byte[] input) throws IOException {
     ReadableByteChannel channel = Channels.newChannel(new ByteArrayInputStream(input));
     Lines lines = new Lines(new Budget(), this);
-    tell(new Notice.Hello());
+    tell(new Notice.Hello(0));
     do {
       lines.serve(() -> true);
       switchboard.advance(nowUs += SECOND);

@@ -1,0 +1,74 @@
+package harrow.node.clients;
+
+import static harrow.node.clients.Pair.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A message keeps its date wherever it waits (O17). The two nodes' clocks happen to agree. */
+class DatesTest {
+  private final Pair pair = new Pair();
+  private final Pair.Client ana = pair.join(pair.ana);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, Payload.MAX_BYTES})
+  void beforeItsNodeReadsItAndWhileThatHoldsIt(int bytes) {
+    long dateMs = pair.nowUs / 1000 - 60_000;
+    send(ana, bytes, dateMs);
+    pair.runFor(8_000_000);
+    Pair.Client bo = pair.join(pair.bo);
+    assertThat(dateAt(bo)).isBetween(dateMs, dateMs + 200);
+    assertThat(dateAt(ana)).isBetween(dateMs - 1, dateMs + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void inTheNetworkOrInThePausedReceiversSocket(boolean paused, boolean reversed) {
+    Pair.Client bo = pair.join(pair.bo);
+    bo.awaitMembers(2);
+    pair.runFor(2_000_000);
+    long dateMs = pair.nowUs / 1000;
+    Pair.Client from = reversed ? bo : ana;
+    Pair.Client to = reversed ? ana : bo;
+    send(from, 1, dateMs);
+    from.node.advance(pair.nowUs);
+    List<Runnable> detained = pair.detain();
+    pair.nowUs += 8_000_000;
+    for (Runnable arrival : detained) {
+      to.node.protocol().waited(pair.nowUs, paused ? 8_000_000 : 0);
+      arrival.run();
+    }
+    assertThat(dateAt(to)).isBetween(dateMs - 1, dateMs + (paused ? 10 : 1200));
+  }
+
+  @Test
+  void aDateIsNeverInTheFutureAndOtherMessagesHaveNone() {
+    Pair.Client bo = pair.join(pair.bo);
+    send(ana, 1, Long.MAX_VALUE);
+    assertThat(dateAt(bo)).isLessThanOrEqualTo(pair.nowUs / 1000);
+    bo.heard.clear();
+    send(ana, 1, Long.MIN_VALUE);
+    assertThat(dateAt(bo)).isNegative();
+    bo.heard.clear();
+    ana.send("plain");
+    assertThat(bo.await(Notice.Message.class).message().dateMs()).isEmpty();
+  }
+
+  private static void send(Pair.Client client, int bytes, long dateMs) {
+    Payload payload = new Payload(new byte[bytes], false);
+    client.ask(
+        new Request.Send(
+            GROUP, "r", payload, 30_000, 2, Priority.NORMAL, "", OptionalLong.of(dateMs)));
+  }
+
+  private static long dateAt(Pair.Client client) {
+    return client.await(Notice.Message.class).message().dateMs().orElseThrow();
+  }
+}

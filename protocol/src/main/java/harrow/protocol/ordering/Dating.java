@@ -1,0 +1,76 @@
+package harrow.protocol.ordering;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.wire.MalformedException.require;
+
+import harrow.protocol.station.Agenda;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+
+/**
+ * Carries a message's date from its sender's clock to each member's, though no clock is right
+ * (O17). The sender knows how long it waited before it was sealed. How long it then travelled is
+ * told by the beginning of the view, which all members see at about the same time.
+ */
+final class Dating {
+  /** How much later than here the view may have begun at a sender. */
+  private static final long SKEW_US = SECOND;
+
+  /** Two crystals drift apart by less than one part in this many. */
+  private static final int DRIFT = 5000;
+
+  /** Years, and far from overflowing. */
+  private static final long MOST_MS = 1L << 40;
+
+  /** How old the message and the view were at the sender when it sealed the message. */
+  record Ages(long messageMs, long viewMs) {
+    static Ages read(Reader in) {
+      Ages ages = new Ages(in.number(), in.number());
+      require(((ages.messageMs | ages.viewMs) & -MOST_MS) == 0, "too old");
+      return ages;
+    }
+
+    void write(Writer out) {
+      out.number(messageMs).number(viewMs);
+    }
+  }
+
+  private final Agenda agenda;
+  private final long beganUs;
+  private final boolean sequencer;
+  private long submittedUs;
+
+  Dating(Agenda agenda, boolean sequencer) {
+    this.sequencer = sequencer;
+    this.agenda = agenda;
+    beganUs = cameUs();
+    submittedUs = beganUs;
+  }
+
+  /** The sequencer delivers what it is handed only at a later poll. */
+  void onSubmit() {
+    submittedUs = Math.max(submittedUs, cameUs());
+  }
+
+  Ages agesOf(long dateMs) {
+    long nowMs = agenda.nowUs() / MS;
+    return new Ages(
+        nowMs - Math.clamp(dateMs, nowMs - MOST_MS + 1, nowMs), (agenda.nowUs() - beganUs) / MS);
+  }
+
+  /** The latest that the date of a message which is delivered now can be. */
+  long dateMs(Ages ages, boolean own) {
+    long viewUs = ages.viewMs * MS;
+    long sealedUs = beganUs + viewUs;
+    if (!own) {
+      sealedUs = Math.min(sealedUs + SKEW_US + viewUs / DRIFT, sequencer ? submittedUs : cameUs());
+    }
+    return Math.min(sealedUs, agenda.nowUs()) / MS - ages.messageMs;
+  }
+
+  /** A datagram may have lain in the socket of a node that was paused. */
+  private long cameUs() {
+    return agenda.nowUs() - agenda.waitUs();
+  }
+}
