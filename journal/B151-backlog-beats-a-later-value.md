@@ -13,12 +13,16 @@ between gives way in its turn. An undoing also counts in another round, and a br
 An undoing that a view cuts short is sent again in the next, and followed by a request to compare. In 800 random histories with backlogs and changes of view, 76 ended
 with a wrong value without that, and none do with it.
 
-**Still open.** If the bridge is killed or put out of the group within that round trip, the late value stays. Tried: the bridge of the displaced value undoes it too, going by its
-readings of the other's clock. That mends this case, but a few short freezes of a machine look just like a wait, and then a value that really was the later
-is undone (`aValueFromABridgeWhoseClockStoodStillIsNotTakenForOneThatWaited`). It also lost the last value in one random history with no fault at all. So it was dropped.
-`norIfTheirBridgeIsKilledBeforeTheUndoing` is expected to fail.
+The late value still stayed if its bridge was killed, or put out of the group, within that round trip. A first try had the displaced value's bridge undo it at once. That undid values which really were the later,
+since a few short freezes of a machine look just like a wait. Now no one bridge is needed. Each knows the dates ([B131](B131-first-stamp-read-late.md)), and keeps a value that was `Displaced` by an older one.
+If no undoing has come after 3 to 6 s it asks for a round, and 10 s later it restores the value itself. Two things rule that out: the older value's bridge had seen the other when it published, or it answers and holds the same values.
+So dates overrule only a bridge that is gone, and only between values that crossed on their way. A bridge that is put out keeps its undoings for its return.
 
-**Test.** `ReconciliationTest.valuesThatWaitedDoNotBeatOneThatWasPublishedLaterInTheSameView`, and the tests after it.
-In the first case both now retain `shut`.
+It costs up to 8 MiB a group while values are displaced, and a round of digests if an undoing takes over 3 s. With the bridge gone the late value is served for up to 16 s.
+
+No design can do without that last guess. If a bridge is gone, and its value crossed another, a wait in the network and an earlier freeze of its clock give the others the same message at the same time.
+
+**Test.** `ReconciliationTest.valuesThatWaitedDoNotBeatOneThatWasPublishedLaterInTheSameView`, and the tests after it: `norIfTheirBridgeIsKilledBeforeTheUndoing` was expected to fail.
+In the first case both now retain `shut`. On real processes, with the bridge killed before its undoing, the other now retains `shut` too, where it kept `open`.
 
 **Found by.** A tester.

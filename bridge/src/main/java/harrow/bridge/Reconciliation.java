@@ -44,7 +44,7 @@ final class Reconciliation {
   /** A speaker sends a value each round trip. Each bridge adds up to as much, so one goes first. */
   private static final long PATIENCE_MS = 10_000;
 
-  private record Undoing(Stamp upTo, Value by) {}
+  record Undoing(Stamp upTo, Value by) {}
 
   private final Event.View view;
   private final long round;
@@ -100,10 +100,11 @@ final class Reconciliation {
     digest = UUID.nameUUIDFromBytes(ids.getBytes(UTF_8)).toString();
   }
 
-  /** Begins with a view, or where this bridge came into it. */
+  /** Begins with a view, or where this bridge came into it, and takes over what is still owed. */
   static Reconciliation in(
       Event.View view,
-      Optional<Reconciliation> last,
+      boolean joining,
+      List<Undoing> owed,
       Clocks clocks,
       Retained retained,
       Groups groups) {
@@ -111,15 +112,9 @@ final class Reconciliation {
     // The view that a bridge joins may be an old one in which nothing has been said.
     Reconciliation first =
         new Reconciliation(
-            view,
-            whole && last.isPresent() ? FIRST : MISSED,
-            new ArrayList<>(),
-            clocks,
-            retained,
-            groups);
-    List<Undoing> owed = last.map(each -> List.copyOf(each.undoings)).orElse(List.of());
+            view, whole && !joining ? FIRST : MISSED, new ArrayList<>(), clocks, retained, groups);
     owed.forEach(each -> first.undo(each.upTo(), each.by()));
-    if (!whole || last.isEmpty() || !owed.isEmpty()) {
+    if (!whole || joining || !owed.isEmpty()) {
       // What it missed may have replaced its values, and the others may lack some of them.
       first.ask();
     } else if (!first.brought.isEmpty() && view.members().size() > 1) {
@@ -202,13 +197,21 @@ final class Reconciliation {
         () -> {});
   }
 
+  boolean includes(Envelope.Digest heard) {
+    return round != MISSED && heard.round() == round;
+  }
+
+  boolean agreesWith(Envelope.Digest heard) {
+    return heard.digest().equals(digest);
+  }
+
   void onDigest(Envelope.Digest heard) {
     askIfMissed();
     if (heard.round() != round) {
       return;
     }
     progressMs = clocks.nowMs();
-    if (!heard.digest().equals(digest)) {
+    if (!agreesWith(heard)) {
       differs = true;
       heard.droppedAgeMs().ifPresent(ageMs -> retained.dropBefore(view.group(), beganMs - ageMs));
     } else if (speaker.isEmpty()) {
@@ -280,7 +283,7 @@ final class Reconciliation {
     }
   }
 
-  private void undo(Stamp upTo, Value by) {
+  void undo(Stamp upTo, Value by) {
     Payload payload = Envelope.wrap(new Envelope.Undo(upTo, againOf(by)));
     if (payload.bytes().length <= Payload.MAX_BYTES) {
       Undoing undoing = new Undoing(upTo, by);
@@ -383,8 +386,10 @@ final class Reconciliation {
     return own.against(agreed);
   }
 
-  void end() {
+  /** Returns the undoings that are not yet confirmed. */
+  List<Undoing> end() {
     ended = true;
+    return List.copyOf(undoings);
   }
 
   /** A busy node refuses bulk first, and each delivery shows that it may have room again. */

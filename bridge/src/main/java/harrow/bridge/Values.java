@@ -26,9 +26,13 @@ final class Values {
   private final Retained retained;
   private final LateValues late = new LateValues();
   private final Map<String, Reconciliation> rounds = new HashMap<>();
+  private final Map<String, Displaced> displaced = new HashMap<>();
 
   /** When this bridge was last put out of each group. */
   private final Map<String, Stamp> left = new HashMap<>();
+
+  /** What it had yet to undo then. */
+  private final Map<String, List<Reconciliation.Undoing>> owed = new HashMap<>();
 
   private boolean stopping;
 
@@ -102,19 +106,24 @@ final class Values {
 
   void tick() {
     rounds.values().forEach(Reconciliation::tick);
+    rounds.forEach((group, round) -> displaced(group).tick(round));
     giveUpOverdue();
   }
 
   void onView(Event.View view) {
     Optional<Reconciliation> last = round(view.group());
-    last.ifPresent(Reconciliation::end);
+    List<Reconciliation.Undoing> undoings =
+        last.map(Reconciliation::end)
+            .or(() -> Optional.ofNullable(owed.remove(view.group())))
+            .orElse(List.of());
     clocks.onView();
-    begin(view.group(), Reconciliation.in(view, last, clocks, retained, groups));
+    begin(
+        view.group(), Reconciliation.in(view, last.isEmpty(), undoings, clocks, retained, groups));
   }
 
   void onLeft(String group) {
     left.put(group, clocks.stamp());
-    Optional.ofNullable(rounds.remove(group)).ifPresent(Reconciliation::end);
+    Optional.ofNullable(rounds.remove(group)).ifPresent(last -> owed.put(group, last.end()));
     for (Value own : late.owed(group)) {
       settle(own);
       late.told(own, Optional.of(new Outcome.Unknown()));
@@ -138,7 +147,9 @@ final class Values {
         current.ifPresent(Reconciliation::askIfMissed);
         long sinceMs = clocks.read(stamp, dateMs);
         if (current.isEmpty() || occasion.stream().allMatch(o -> o.view().equals(message.view()))) {
-          replace(new Value(publication, new Lineage(stamp, List.of()), sinceMs, round));
+          replace(
+              new Value(publication, new Lineage(stamp, List.of()), sinceMs, round),
+              occasion.map(Occasion::replaced).orElse(List.of()));
         } else {
           Lineage lineage = new Lineage(stamp, occasion.orElseThrow().replaced());
           // A bridge that was not in the group could not name what it replaced, and ages are rough.
@@ -152,6 +163,11 @@ final class Values {
       }
       case Envelope.Digest digest -> {
         clocks.read(digest.stamp(), dateMs);
+        current
+            .filter(each -> each.includes(digest))
+            .ifPresent(each ->
+                displaced(message.group())
+                    .onDigest(digest.stamp().author(), each.agreesWith(digest), round));
         current.ifPresent(each -> each.onDigest(digest));
       }
       case Envelope.Undo undo ->
@@ -168,6 +184,10 @@ final class Values {
   }
 
   private void replace(Value value) {
+    replace(value, List.of());
+  }
+
+  private void replace(Value value, List<Stamp> named) {
     if (!announce(value)) {
       return;
     }
@@ -177,8 +197,14 @@ final class Values {
     // A stopping bridge's clients move to others at once, so its wills give way however brief the
     // wait.
     boolean waited = stopping || clocks.nowMs() - value.sinceMs() > Clocks.PRECISION_MS;
-    if (waited && held.isPresent() && !value.round().equals(KEPT)) {
-      round(value.publication().group()).ifPresent(round -> round.giveWay(value, held.get()));
+    String group = value.publication().group();
+    if (held.isPresent()
+        && !value.round().equals(KEPT)
+        && rounds.get(group) instanceof Reconciliation round) {
+      displaced(group).onReplaced(held.get(), value, named, round.round());
+      if (waited) {
+        round.giveWay(value, held.get());
+      }
     }
   }
 
@@ -258,6 +284,10 @@ final class Values {
 
   private Optional<Value> served(String topic) {
     return late.on(topic).or(() -> retained.on(topic));
+  }
+
+  private Displaced displaced(String group) {
+    return displaced.computeIfAbsent(group, _ -> new Displaced(clocks, retained));
   }
 
   private Optional<Reconciliation> round(String group) {

@@ -441,7 +441,6 @@ class ReconciliationTest {
   }
 
   @Test
-  @OpenBug(id = "B151", failsWith = "the later value is served")
   void norIfTheirBridgeIsKilledBeforeTheUndoing() {
     Payload held = ana.publishes("open");
     nowMs += 8000;
@@ -453,7 +452,99 @@ class ReconciliationTest {
     assertThat(ben.serves("shut")).as("the later value is served").isTrue();
   }
 
-  /** To Ben this looks like the case above. Each freeze is too short to end the view. */
+  @Test
+  void norIfTheLaterOnesBridgeIsGoneTooAndTheViewEnds() {
+    heal();
+    List<Payload> held = List.of(ana.publishes("half"), ana.publishes("open"));
+    nowMs += 8000;
+    deliver(ben.publishes("shut"), ben, cho);
+    held.forEach(payload -> deliver(payload, cho));
+    view(cho);
+    idle(cho);
+    assertThat(cho.serves("shut")).isTrue();
+  }
+
+  /** Ana has or has not read her own value by then. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIfTheirBridgeIsPutOutBeforeTheUndoingAndComesBack(boolean read) {
+    Payload held = ana.publishes("open");
+    nowMs += 8000;
+    deliver(ben.publishes("shut"), ana, ben);
+    deliver(held, read ? new Peer[] {ana, ben} : new Peer[] {ben});
+    sent.clear();
+    ana.broker.on(new Event.Left("g", Event.Left.SLOW, false));
+    heal();
+    idle(ana, ben, cho);
+    assertThat(all).allMatch(peer -> peer.serves("shut"));
+  }
+
+  /** Ana's clock has stood still, and she has yet to read the value that came before hers. */
+  @Test
+  void aBridgeThatIsStillThereHasTheLastWordOnItsOwnValue() {
+    nowMs += 10_000;
+    ana.offsetMs -= 4000;
+    Payload open = ben.publishes("open");
+    Payload shut = ana.publishes("shut");
+    deliver(open, ana, ben);
+    deliver(shut, ana, ben);
+    idle(ana, ben);
+    assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("shut"));
+  }
+
+  @Test
+  void andIfItIsGoneItsValueStillBeatsTheOneThatItHadSeen() {
+    nowMs += 10_000;
+    ana.offsetMs -= 4000;
+    deliver(ben.publishes("open"), ana, ben);
+    deliver(ana.publishes("shut"), ben);
+    idle(ben);
+    assertThat(ben.serves("shut")).isTrue();
+  }
+
+  /** Dev is killed at any step, and all that it had yet to send is lost. */
+  @Test
+  void wheneverABridgeDiesInABacklogTheLastValueThatWasDeliveredWins() {
+    Random random = new Random(1);
+    heal();
+    for (int last = 1009; last < 3000; last += 10) {
+      Peer dev = new Peer("dev", random.nextInt());
+      List<Peer> peers = List.of(dev, ana, ben);
+      Peer[] side = {ana, ben, dev};
+      view(side);
+      deliverAll(side);
+      List<Queue<Payload>> backlogs =
+          List.of(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>());
+      Map<Payload, Integer> values = new IdentityHashMap<>();
+      for (int value = last - 9; value <= last; value++) {
+        int at = random.nextInt(3);
+        Payload payload = peers.get(at).publishes("" + value);
+        backlogs.get(at).add(payload);
+        values.put(payload, value);
+        nowMs += 1000;
+      }
+      int latest = 0;
+      int dies = random.nextInt(20);
+      for (int step = 0; step <= dies || !backlogs.stream().allMatch(Queue::isEmpty); step++) {
+        int at = random.nextInt(4);
+        if (step == dies) {
+          side = new Peer[] {ana, ben};
+          backlogs.getFirst().clear();
+          sent.removeIf(each -> dev.sends.contains(each));
+        } else if (at == 3 && !sent.isEmpty()) {
+          deliverNext(side);
+        } else if (at < 3 && backlogs.get(at).poll() instanceof Payload next) {
+          latest = Math.max(latest, values.get(next));
+          deliver(next, side);
+        }
+      }
+      idle(side);
+      String expected = "" + latest;
+      assertThat(side).as(expected).allMatch(peer -> peer.serves(expected));
+    }
+  }
+
+  /** To Ben this looks like a wait. Each freeze is too short to end the view. */
   @Test
   void aValueFromABridgeWhoseClockStoodStillIsNotTakenForOneThatWaited() {
     deliver(ana.publishes("open"), ana, ben);
@@ -1121,6 +1212,7 @@ class ReconciliationTest {
   private final class Peer implements Groups {
     final Member me;
     final Broker broker;
+    final List<Sent> sends = new ArrayList<>();
     long offsetMs;
     String view = "";
 
@@ -1194,6 +1286,7 @@ class ReconciliationTest {
       send.dateMs().ifPresent(dateMs -> datesMs.put(send.payload(), dateMs - offsetMs));
       Sent entry = new Sent(send, new CompletableFuture<>());
       sent.add(entry);
+      sends.add(entry);
       return entry.outcome();
     }
   }
