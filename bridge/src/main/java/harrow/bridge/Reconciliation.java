@@ -44,6 +44,9 @@ final class Reconciliation {
   /** A speaker sends a value each round trip. Each bridge adds up to as much, so one goes first. */
   private static final long PATIENCE_MS = 10_000;
 
+  /** In a quiet group no delivery shows that the node has room again. */
+  private static final long RETRY_MS = 1000;
+
   record Undoing(Stamp upTo, Value by) {}
 
   private final Event.View view;
@@ -64,13 +67,17 @@ final class Reconciliation {
   /** For those topics, the winner among what every bridge has heard. */
   private final Map<String, Value> rivals = new HashMap<>();
 
-  /** At most the digest, one value of the set, each late one, and an undoing for each topic. */
-  private final List<Runnable> retries = new ArrayList<>();
+  /**
+   * At most the digest, one value of the set, each late one, and an undoing for each topic. The
+   * rounds of one view share them.
+   */
+  private final List<Runnable> retries;
 
   /** Those that are not yet confirmed. The rounds of one view share them. */
   private final List<Undoing> undoings;
 
   private long progressMs;
+  private long refusedMs;
   private boolean asked;
   private boolean announced;
   private Optional<String> speaker = Optional.empty();
@@ -82,14 +89,17 @@ final class Reconciliation {
       Event.View view,
       long round,
       List<Undoing> undoings,
+      List<Runnable> retries,
       Clocks clocks,
       Retained retained,
       Groups groups) {
     this.undoings = undoings;
+    this.retries = retries;
     this.view = view;
     this.round = clocks.mayBeBehind() ? MISSED : round;
     this.clocks = clocks;
     this.beganMs = clocks.nowMs();
+    refusedMs = beganMs;
     this.retained = retained;
     this.groups = groups;
     brought = retained.of(view.group());
@@ -112,7 +122,13 @@ final class Reconciliation {
     // The view that a bridge joins may be an old one in which nothing has been said.
     Reconciliation first =
         new Reconciliation(
-            view, whole && !joining ? FIRST : MISSED, new ArrayList<>(), clocks, retained, groups);
+            view,
+            whole && !joining ? FIRST : MISSED,
+            new ArrayList<>(),
+            new ArrayList<>(),
+            clocks,
+            retained,
+            groups);
     owed.forEach(each -> first.undo(each.upTo(), each.by()));
     if (!whole || joining || !owed.isEmpty()) {
       // What it missed may have replaced its values, and the others may lack some of them.
@@ -149,7 +165,8 @@ final class Reconciliation {
   /** Ends this round, and returns the one that the ask with this number begins. */
   Reconciliation onAsk(long seq) {
     end();
-    Reconciliation next = new Reconciliation(view, seq, undoings, clocks, retained, groups);
+    Reconciliation next =
+        new Reconciliation(view, seq, undoings, retries, clocks, retained, groups);
     if (!next.brought.isEmpty()) {
       next.open();
     }
@@ -178,6 +195,7 @@ final class Reconciliation {
     Send send = Send.of(view.group(), Envelope.wrap(againOf(value))).dated(value.sinceMs());
     send(
         send,
+        false,
         outcome -> {
           // One that came after the end of the round was ignored.
           if (outcome instanceof Outcome.Confirmed && !ended) {
@@ -230,6 +248,9 @@ final class Reconciliation {
    * Takes over from a speaker that has fallen silent. Its node may stay, so no view need follow.
    */
   void tick() {
+    if (clocks.nowMs() - refusedMs >= RETRY_MS) {
+      retry();
+    }
     long patienceMs = PATIENCE_MS + Math.floorMod(clocks.self().hashCode(), PATIENCE_MS);
     if (differs && !resending && !unheard.isEmpty() && clocks.nowMs() - progressMs > patienceMs) {
       resending = true;
@@ -290,6 +311,7 @@ final class Reconciliation {
       undoings.add(undoing);
       send(
           Send.of(view.group(), payload).withPriority(Priority.BULK).dated(by.sinceMs()),
+          true,
           outcome -> {
             if (outcome instanceof Outcome.Confirmed) {
               undoings.remove(undoing);
@@ -400,16 +422,24 @@ final class Reconciliation {
   }
 
   private void send(Payload payload, long dateMs, Runnable next) {
-    send(Send.of(view.group(), payload).withPriority(Priority.BULK).dated(dateMs), _ -> next.run());
+    send(
+        Send.of(view.group(), payload).withPriority(Priority.BULK).dated(dateMs),
+        false,
+        _ -> next.run());
   }
 
-  private void send(Send send, Consumer<Outcome> next) {
+  private void send(Send send, boolean outlivesRound, Consumer<Outcome> next) {
     var _ =
         groups
             .send(send.onlyInView(view.view()))
             .thenAccept(outcome -> {
               if (outcome instanceof Outcome.Refused) {
-                retries.add(() -> send(send, next));
+                refusedMs = clocks.nowMs();
+                retries.add(() -> {
+                  if (outlivesRound || !ended) {
+                    send(send, outlivesRound, next);
+                  }
+                });
               } else {
                 next.accept(outcome);
               }

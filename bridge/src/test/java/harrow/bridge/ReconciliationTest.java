@@ -440,6 +440,25 @@ class ReconciliationTest {
     assertThat(deliverAll(ana, ben, cho)).as("digests alone").isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIfTheNodeRefusesTheUndoing(boolean roundEnds) {
+    Payload held = ana.publishes("open");
+    nowMs += 8000;
+    deliver(ben.publishes("shut"), ana, ben);
+    deliver(held, ana, ben);
+    Sent undoing = sent.remove();
+    if (roundEnds) {
+      comeLate(new Peer("dev", 0), ana);
+      deliverNext(ana, ben);
+    }
+    undoing.outcome().complete(new Outcome.Refused("too many sends are waiting"));
+    nowMs += 1000;
+    ana.broker.tick();
+    deliverAll(ana, ben);
+    assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("shut"));
+  }
+
   @Test
   void norIfTheirBridgeIsKilledBeforeTheUndoing() {
     Payload held = ana.publishes("open");
