@@ -130,7 +130,8 @@ final class Reconciliation {
             retained,
             groups);
     owed.forEach(each -> first.undo(each.upTo(), each.by()));
-    if (!whole || joining || !owed.isEmpty()) {
+    // Others that hold values say so in each view, unless their node is alone in it.
+    if (!whole || (joining && view.members().size() == 1) || !owed.isEmpty()) {
       // What it missed may have replaced its values, and the others may lack some of them.
       first.ask();
     } else if (!first.brought.isEmpty() && view.members().size() > 1) {

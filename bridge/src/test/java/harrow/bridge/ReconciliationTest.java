@@ -927,6 +927,12 @@ class ReconciliationTest {
   }
 
   @Test
+  void aBridgeThatJoinsOthersWhoRetainNothingSaysNothing() {
+    view(new Peer("dev", 0), new Peer("eve", 0));
+    assertThat(sent).isEmpty();
+  }
+
+  @Test
   void aSecondBridgeAtANodeThatIsAloneInAQuietViewLearnsTheValues() {
     Peer dev = new Peer("dev", 0);
     dev.view = cho.view;
