@@ -152,16 +152,23 @@ public final class Bridge implements AutoCloseable {
     }
     var _ = bound.channel().config().setAutoRead(false);
     CompletableFuture<Void> drained = new CompletableFuture<>();
+    CompletableFuture<Void> deserted = new CompletableFuture<>();
     var _ =
         loop.scheduleWithFixedDelay(
             () -> {
               if (broker.stop()) {
                 drained.complete(null);
+              } else if (!broker.hasClients()) {
+                deserted.complete(null);
               }
             },
-            0,
+            // A bridge that was paused has yet to look at its sockets.
+            100,
             20,
             TimeUnit.MILLISECONDS);
+    CompletableFuture.anyOf(drained, deserted)
+        .completeOnTimeout(null, Session.LAST_READING_MS, TimeUnit.MILLISECONDS)
+        .join();
     drained.completeOnTimeout(null, FINISH_S, TimeUnit.SECONDS).join();
   }
 

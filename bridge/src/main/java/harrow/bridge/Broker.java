@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.client.Event;
 import harrow.client.Repeats;
 import io.netty.handler.codec.mqtt.MqttProperties;
-import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,6 +34,7 @@ final class Broker {
   private final Guesses guesses = new Guesses();
   private final Turns turns = new Turns();
   private final Repeats repeats = new Repeats();
+  private long stoppedMs = Long.MAX_VALUE;
 
   /** The clock counts milliseconds from any start, and neither stops nor runs backwards. */
   Broker(Consumer<String> log, Groups groups, LongSupplier clock) {
@@ -128,11 +128,18 @@ final class Broker {
     due.forEach(this::publishWill);
   }
 
-  /** Drops every client, which publishes its will, and returns whether all has gone out. */
+  /**
+   * Drops every client that it has caught up with, which publishes its will, and returns whether
+   * all has gone out.
+   */
   boolean stop() {
-    List.copyOf(sessions.values())
-        .forEach(session -> session.end(Disconnect.SERVER_SHUTTING_DOWN, "the bridge is stopping"));
+    stoppedMs = Math.min(stoppedMs, nowMs());
+    List.copyOf(sessions.values()).forEach(session -> session.stop(nowMs() - stoppedMs));
     return values.stop() && outboxes.isEmpty();
+  }
+
+  boolean hasClients() {
+    return !sessions.isEmpty();
   }
 
   List<Publication> retained(String filter) {

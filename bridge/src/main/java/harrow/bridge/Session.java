@@ -42,6 +42,9 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   /** More than two kernels hold, so a client that sends more is still writing. */
   private static final long MOST_LEFT_BYTES = 16 << 20;
 
+  /** A stopping bridge reads on for no longer, however far it is behind a client. */
+  static final long LAST_READING_MS = 10_000;
+
   private final Channel channel;
   private final String clientId;
   private final boolean v5;
@@ -105,8 +108,25 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     old.makeWay();
   }
 
+  private boolean isBehind() {
+    return predecessor != null || throttled || broker.nowMs() < caughtUpAtMs;
+  }
+
+  /**
+   * Ends it, unless QoS 0 publications may be left to read, which nobody would send again. Until
+   * then the client is not told, or what it went on to publish elsewhere would seem the earlier.
+   */
+  void stop(long stoppingForMs) {
+    boolean owed = isBehind() && (quietAtMs != Long.MIN_VALUE || predecessor != null);
+    if (!owed && (broker.nowMs() >= quietAtMs || stoppingForMs >= CATCH_UP_MS)) {
+      end(Disconnect.SERVER_SHUTTING_DOWN, "the bridge is stopping");
+    } else if (stoppingForMs >= LAST_READING_MS) {
+      end(Disconnect.SERVER_SHUTTING_DOWN, "the bridge is stopping, and what is unread is lost");
+    }
+  }
+
   private void makeWay() {
-    boolean behind = predecessor != null || throttled || broker.nowMs() < caughtUpAtMs;
+    boolean behind = isBehind();
     boolean mayHaveMore = behind || broker.nowMs() < quietAtMs;
     if (!mayHaveMore || leftBytes > MOST_LEFT_BYTES) {
       end(Disconnect.SESSION_TAKEN_OVER, "another client took its id");

@@ -212,6 +212,36 @@ class WireTest {
         .containsExactly("1", "2", "3");
   }
 
+  /** The sensor wrote 400 readings and hung up. Its socket is read only while there is room. */
+  @Test
+  void aStoppingBridgeFirstReadsWhatAClientHasLeftInItsSocket() {
+    say(CONNECT_3);
+    int read = 0;
+    for (; channel.config().isAutoRead(); read++) {
+      say("3004 000167 31");
+    }
+    for (int confirmed = 0; !broker.stop(); confirmed++) {
+      for (; read < 400 && channel.isOpen() && channel.config().isAutoRead(); read++) {
+        say("3004 000167 31");
+      }
+      nowMs += 10;
+      if (confirmed < sent.size()) {
+        sent.get(confirmed).outcome().complete(STABLE);
+      }
+    }
+    assertThat(sent).hasSize(400);
+  }
+
+  @Test
+  void butDropsOneThatItCannotCatchUpWithAndSaysSo() {
+    say(CONNECT_3 + "3004 000167 31".repeat(200));
+    var _ = broker.stop();
+    nowMs += 10_000;
+    var _ = broker.stop();
+    assertThat(channel.isOpen()).isFalse();
+    assertThat(log).anyMatch(line -> line.contains("unread"));
+  }
+
   /** As from `mosquitto_pub`, which has a new id each time and does not wait at QoS 0. */
   @Test
   void publicationsThatWaitForAJoinKeepTheirOrderAcrossClients() {
