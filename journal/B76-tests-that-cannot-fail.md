@@ -10,7 +10,15 @@
 Ports are claimed below the kernel's own range (`Ports`), where they used to be found, closed and used later. `CommandsIT` no longer hangs if a site is renamed, `RevocationIT` bears a view in between, and `ReaddressingIT`, which the old view could satisfy, needs a message that all three hold.
 The tests also run a short outside check, and random faults under heavy traffic (`LoadedHuntTest`).
 
-Still open: by reading, those four can fail on a machine that stalls, as can tests of the commands and the bridge. No test shows that.
+Two more presumed that nothing else happens in their group. `MosquittoIT` counted a bridge's request to compare as a message, and so failed when it was run alone; it now sets those envelopes aside, and wants the rest exactly.
+The test of `pub --view` needed no change of view between two commands, and now has a node to itself, in `ScriptsIT`.
+
+**Still open.** Pauses of 1.5 s were made with SIGSTOP while the tests ran, once for each class:
+
+- With every JVM stopped together, as when a machine freezes, the 67 tests of twelve classes passed through 66 freezes. `NetnsIT` failed, since the lab adds each freeze to the events that it counts. By reading, so would `HostsIT`.
+- With one node stopped at a time, that node is put out, as it should be. That failed the burst in each of `CommandsIT` and `MosquittoIT`, `WalkThroughIT`, and two cases of `NarrowPathIT`; by reading, it would fail `FloodIT`. `RevocationIT`, `AnnounceIT` and `SocketIT` passed.
+
+What those assert is that no view ends and nothing is missed without a fault. A test cannot tell a pause that the machine made from one that Harrow did, so to bear it would be to assert less. They are left as they are, and no test shows this.
 
 **Test.** With `FailureDetector.suspectAtUs` and `deadAtUs` returning `NEVER`, the two tests of bridged cuts now fail.
 

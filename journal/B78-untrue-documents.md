@@ -9,6 +9,9 @@
 `client-api.md` again promises priorities and `hold_ms` in full, `protocol.md` the deadlines however much is offered, and the README that new members read nothing earlier. `SECURITY.md` sets what a hostile device can still do against the promise that it breaks.
 What had been written in as limits is now B67 and B156.
 
+A second reading, after 264e6764, set the documents against the code's constants and the journal. It added what B3, B52, B58, B91 and B158 let an attacker do to `SECURITY.md`, and corrected how long an attempt and a start's wait last, how many lanes a link has, and what a suspension does to a link's keys.
+Every class, test and link that these pages name was looked up.
+
 Still open: most figures were not measured again.
 
 **Test.** None.
