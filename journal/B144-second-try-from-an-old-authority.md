@@ -7,6 +7,7 @@
 **Fix.** A new revocation leaves an empty file, `.unannounced.NAME`, in the authority's directory until `revoke --socket` meets a node to which
 it is news. While that is there, a node that knew already makes the command fail, and say what to run. The cost is a false alarm if the
 statement went by `announce` first, and `revoke --socket` is run for it afterwards.
+[B179](B179-backup-without-the-marks.md) has since done away with that file.
 
 **Test.** `AnnounceIT.andSoItDoesAtASecondTry`.
 In the first case the second run now exits 1, and says what to run.

@@ -1,15 +1,11 @@
 package harrow.cli.ca;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.CertificateAuthority.Entry;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.Revocation;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,28 +101,19 @@ final class RevokeCommand implements Callable<Integer> {
     return 0;
   }
 
-  /**
-   * An old copy signs the very statement that the node has, so after one run its ledger no longer
-   * shows what it lacked. Only a node to which a statement was news shows that it was this copy's.
-   */
-  private List<String> doubts(Revoked revoked, Map<String, Integer> voidAtNode) throws IOException {
+  /** An old copy signs the very statement that the node has, and nothing shows that it is old. */
+  private List<String> doubts(Revoked revoked, Map<String, Integer> voidAtNode) {
     List<String> doubts = new ArrayList<>();
     for (Revocation statement : revoked.statements()) {
       String name = statement.name();
       int last = voidAtNode.getOrDefault(name, -1);
-      if (last < statement.generation()) {
-        Files.deleteIfExists(unannounced(name));
-      } else if (revoked.ledgerHad(name, last) && Files.exists(unannounced(name))) {
+      if (last >= statement.generation() && revoked.ledgerHad(name, last)) {
         doubts.add(
             "nothing new was voided, and if %s is an old copy a replacement is NOT shut out: to be sure, run `harrow ca revoke CA_DIR %s --generation %d`"
                 .formatted(directory, name, last + 1));
       }
     }
     return doubts;
-  }
-
-  private Path unannounced(String name) {
-    return directory.resolve(".unannounced." + name);
   }
 
   private record Revoked(Map<String, Entry> ledgerBefore, List<Revocation> statements) {
@@ -166,14 +153,8 @@ final class RevokeCommand implements Callable<Integer> {
       for (Path file : credentials) {
         revocations.add(ca.revoke(CredentialFiles.loadCredential(file, ca.authority())));
       }
-      Revoked revoked = new Revoked(before, revocations);
-      for (Revocation statement : revocations) {
-        if (!revoked.ledgerHad(statement.name(), statement.generation())) {
-          Files.write(unannounced(statement.name()), new byte[0], CREATE, WRITE);
-        }
-      }
       open.saveLedger();
-      return revoked;
+      return new Revoked(before, revocations);
     }
   }
 }

@@ -65,7 +65,7 @@ class AnnounceIT {
     String backup = Files.readString(ledger);
     assertThat(revoke("ben").status()).isZero();
     Ended repeated = revoke("ben");
-    assertThat(repeated.status()).isZero();
+    assertThat(repeated.status()).isOne();
 
     Files.writeString(ledger, backup);
     Ended missed = revoke("ben");
@@ -91,6 +91,16 @@ class AnnounceIT {
     Ended missed = revoke("ben");
     assertThat(missed.status()).isOne();
     assertThat(missed.output()).contains("old copy", "ben --generation 100");
+  }
+
+  @Test
+  void andIfTheCopyWasMadeBetweenARevocationAndAReissue() throws Exception {
+    ana.start();
+    assertThat(revoke("ben").status()).isZero();
+
+    Ended missed = revoke("ben");
+    assertThat(missed.status()).isOne();
+    assertThat(missed.output()).contains("nothing new was voided", "ben --generation 100");
   }
 
   @Test
