@@ -13,7 +13,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,6 +41,9 @@ final class AnnounceCommand implements Callable<Integer> {
   private static final int LOOKS = 30;
 
   private static final int LOOK_GAP_MS = 100;
+
+  /** Little of the 5 s in which a revocation must take hold. */
+  private static final int DISK_PATIENCE_MS = 1000;
 
   @Spec private CommandSpec spec;
 
@@ -75,15 +83,16 @@ final class AnnounceCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     AtomicReference<@Nullable String> objection = new AtomicReference<>();
     try (Client client =
-        NodeOption.connect(
-            socket,
-            event -> {
-              if (event instanceof Event.Problem(String reason)) {
-                objection.set(reason);
-              } else if (event instanceof Event.Disconnected) {
-                objection.set("the node stopped");
-              }
-            })) {
+            NodeOption.connect(
+                socket,
+                event -> {
+                  if (event instanceof Event.Problem(String reason)) {
+                    objection.set(reason);
+                  } else if (event instanceof Event.Disconnected) {
+                    objection.set("the node stopped");
+                  }
+                });
+        Bypass bypass = new Bypass(socket)) {
       Status before = NodeOption.await(client.status());
       if (before.selfRevoked()) {
         throw new IOException(
@@ -100,14 +109,18 @@ final class AnnounceCommand implements Callable<Integer> {
         }
       }
       // Peers hang up on a node once they have its own revocation, so that one goes last.
-      List<Statement> own = new ArrayList<>();
+      List<Statement> own =
+          statements.stream().filter(each -> each.name().equals(client.node())).toList();
+      List<Statement> others = new ArrayList<>(statements);
+      others.removeAll(own);
       int taken = 0;
-      for (Statement statement : statements) {
-        if (statement.name().equals(client.node())) {
-          own.add(statement);
-        } else if (handOver(client, statement, objection, say, failures)) {
-          taken++;
-        }
+      for (int i = 0; i < others.size(); i++) {
+        Stream<byte[]> later =
+            Stream.concat(others.stream().skip(i + 1), own.stream()).map(Statement::bytes);
+        taken +=
+            handOver(client, others.get(i), () -> bypass.send(later), objection, say, failures)
+                ? 1
+                : 0;
       }
       // What the disk refused is in force all the same.
       if (taken > 0
@@ -115,7 +128,7 @@ final class AnnounceCommand implements Callable<Integer> {
         say.println(spread(client));
       }
       for (Statement statement : own) {
-        if (!handOver(client, statement, objection, say, failures)) {
+        if (!handOver(client, statement, () -> {}, objection, say, failures)) {
           continue;
         }
         say.println(
@@ -146,13 +159,24 @@ final class AnnounceCommand implements Callable<Integer> {
   private static boolean handOver(
       Client client,
       Statement statement,
+      Runnable ifSlow,
       AtomicReference<@Nullable String> objection,
       PrintWriter say,
       List<String> failures)
       throws IOException, InterruptedException {
     client.revoke(statement.bytes());
     // A node answers in order, so any objection comes before the status.
-    NodeOption.await(client.status());
+    Future<Status> answer = client.status();
+    try {
+      answer.get(DISK_PATIENCE_MS, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException _) {
+      say.println("waiting for " + client.node() + "'s disk to take " + statement.file());
+      say.flush();
+      ifSlow.run();
+    } catch (ExecutionException _) {
+      // It is reported below, in the node's words.
+    }
+    NodeOption.await(answer);
     String reason = objection.getAndSet(null);
     if (reason == null) {
       say.println(client.node() + " has taken " + statement.file());

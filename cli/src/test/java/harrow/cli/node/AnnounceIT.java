@@ -140,6 +140,30 @@ class AnnounceIT {
     assertThat(damaged.output()).contains("absent", "has taken " + directory + "/thief");
   }
 
+  /** Opening a pipe that nobody writes to never returns. */
+  @Test
+  void norDoesADiskThatHangs() throws Exception {
+    try (Line atAna = ana.start().connect()) {
+      assertThat(machine.run("", "mkfifo", ana.home + "/revocations").status()).isZero();
+      Path output = directory.resolve("output");
+      machine.start(
+          output,
+          machine.launcher,
+          "ca",
+          "revoke",
+          directory + "/ca",
+          "ben",
+          "thief",
+          "--out=" + directory,
+          "--socket=" + ana.socket);
+
+      while (!atAna.status().get("revoked").toString().contains("thief")) {
+        Thread.sleep(50);
+      }
+      assertThat(output).content().contains("waiting for ana's disk");
+    }
+  }
+
   private Ended revoke(String... words) throws Exception {
     List<String> line =
         new ArrayList<>(List.of("ca", "revoke", directory + "/ca", "--out=" + directory));
