@@ -36,6 +36,7 @@ import harrow.protocol.membership.Observer;
 import harrow.protocol.revocation.Briefing;
 import harrow.protocol.revocation.RevocationExchange;
 import harrow.protocol.station.Contact;
+import harrow.protocol.station.Revocations;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
@@ -93,6 +94,9 @@ public final class Engine implements Protocol {
   /** The view that each group last took messages for. It only saves a search. */
   private final Map<Long, Group> byView = new HashMap<>();
 
+  /** Statements on the disk that do not verify. The node may go back to their authority. */
+  private final List<byte[]> foreign = new ArrayList<>();
+
   private final Probes probes;
   private final boolean knowsPeers;
   private boolean hurried;
@@ -115,7 +119,11 @@ public final class Engine implements Protocol {
     this.memory = memory;
     Contact contact = new Contact(settings.identity.name(), settings.site, settings.listen);
     station = new Station(settings.identity, contact, entropy, effects, nowUs);
-    memory.revocations().forEach(station.revocations::offer);
+    for (byte[] statement : memory.revocations()) {
+      if (station.revocations.offer(statement) == Revocations.Verdict.FORGED) {
+        foreign.add(statement);
+      }
+    }
     station.revocations.saved();
     Dispatch dispatch = new Dispatch();
     links = new Links(station, dispatch);
@@ -416,7 +424,9 @@ public final class Engine implements Protocol {
     names
         .keySet()
         .removeIf(address -> !kept.contains(address) && !settings.seeds.contains(address));
-    Memory latest = new Memory(kept, station.revocations.statements(), names);
+    List<byte[]> statements = new ArrayList<>(station.revocations.statements());
+    statements.addAll(foreign);
+    Memory latest = new Memory(kept, statements, names);
     if (!memory.peers().containsAll(kept)
         || !memory.names().equals(names)
         || !station.revocations.isSaved()) {

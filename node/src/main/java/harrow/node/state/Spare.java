@@ -86,7 +86,11 @@ final class Spare {
     }
   }
 
-  /** A failure earns one warning, and is tried again at the next save. */
+  boolean isFailing() {
+    return failing;
+  }
+
+  /** A run of failures earns one warning. */
   void save(List<byte[]> revocations) {
     byte[] bytes = MemoryFormat.encode(new Memory(List.of(), revocations));
     if (Arrays.equals(bytes, kept)) {

@@ -93,6 +93,7 @@ public final class StateDirectory implements Closeable {
   /** From now on the revocations are kept in the first of these too, and loaded from all. */
   public synchronized StateDirectory withSpareIn(Path... others) {
     spare = new Spare(List.of(others), warn);
+    var _ = writer.scheduleWithFixedDelay(this::retrySpare, RETRY_S, RETRY_S, TimeUnit.SECONDS);
     return this;
   }
 
@@ -186,9 +187,6 @@ public final class StateDirectory implements Closeable {
     }
     if (memory != null) {
       latest = memory;
-      if (spare != null) {
-        spare.save(memory.revocations());
-      }
       try {
         replace(MemoryFormat.encode(memory));
         if (retries != null) {
@@ -204,7 +202,19 @@ public final class StateDirectory implements Closeable {
         }
       }
     }
+    // Second, so that a disk which hangs under the spare does not keep the first copy unwritten.
+    if (spare != null && memory != null) {
+      spare.save(memory.revocations());
+    } else {
+      retrySpare();
+    }
     return retries == null;
+  }
+
+  private synchronized void retrySpare() {
+    if (spare != null && spare.isFailing() && latest != null && !released) {
+      spare.save(latest.revocations());
+    }
   }
 
   /** Returns at once. If all can be saved, the directory is then left to another node for good. */

@@ -115,6 +115,22 @@ class StateDirectoryTest {
     assertThat(warnings).singleElement().asString().contains("do not empty it");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(60)
+  void andIsTriedAgain(boolean onlyAtTheStop) throws Exception {
+    Path later = directory.resolve("later");
+    try (var state = StateDirectory.open(directory, warnings::add).withSpareIn(later)) {
+      state.save(MEMORY);
+      state.flush();
+      Files.createDirectory(later);
+      while (!onlyAtTheStop && !Files.exists(later.resolve("revocations"))) {
+        Thread.sleep(10);
+      }
+    }
+    assertThat(later.resolve("revocations")).isNotEmptyFile();
+  }
+
   @Test
   void damageCostsOnlyTheLinesThatItTouches() throws IOException {
     try (var state = StateDirectory.open(directory, warnings::add)) {

@@ -114,6 +114,22 @@ class ForgottenRevocationTest {
     assertThat(blank.all(Event.View.class)).hasSize(1);
   }
 
+  @Test
+  void aRunUnderAnotherAuthorityLosesNone() {
+    Mesh home = new Mesh(1);
+    home.enrol("thief", GROUP);
+    byte[] statement = home.ca.revoke("thief").encode();
+
+    Mesh abroad = new Mesh(2);
+    Host peer = abroad.start(abroad.enrol("zed", GROUP), "");
+    Host lent = abroad.start(abroad.enrol("ana", GROUP), "");
+    lent.restart(new Memory(List.of(), List.of(statement)));
+    abroad.runFor(20 * SECOND);
+
+    assertThat(lent.disk().names()).containsValue(peer.name());
+    assertThat(lent.disk().revocations()).contains(statement);
+  }
+
   /** Of these names, some outrank the root and some do not. */
   @ParameterizedTest
   @ValueSource(strings = {"cy", "dee", "eve", "fay", "gus", "hal"})
