@@ -51,7 +51,9 @@ public final class Node {
         Interfaces interfaces = new Interfaces(settings.listen());
         PeerNames names = new PeerNames(settings.peerNames(), log::warn)) {
       List<Address> peers =
-          Stream.concat(settings.peers().stream(), names.first().stream()).toList();
+          Stream.concat(settings.peers().stream(), names.first().stream())
+              .filter(peer -> isAnother(peer, settings))
+              .toList();
       CompletableFuture<Loop> running = new CompletableFuture<>();
       Switchboard switchboard =
           new Switchboard(
@@ -83,7 +85,8 @@ public final class Node {
               ("ready node=" + settings.identity().name())
                   + (" listen=" + settings.listen())
                   + (" socket=" + settings.socket()));
-          names.follow(peer -> seek(loop, switchboard.protocol(), peer));
+          names.follow(
+              peer -> !isAnother(peer, settings) || seek(loop, switchboard.protocol(), peer));
           warmUp();
           try {
             loop.run();
@@ -109,7 +112,10 @@ public final class Node {
   }
 
   private static Protocol engine(Settings settings, World world, long nowUs) {
-    Memory memory = world.state().load();
+    Memory loaded = world.state().load();
+    List<Address> others =
+        loaded.peers().stream().filter(peer -> isAnother(peer, settings)).toList();
+    Memory memory = new Memory(others, loaded.revocations(), loaded.names());
     if (!memory.peers().containsAll(world.seeds())) {
       world.remember(memory);
     }
@@ -135,6 +141,11 @@ public final class Node {
                   + " revocations in the state directory that are damaged, or another authority's");
     }
     return engine;
+  }
+
+  /** One list of peers may serve every machine. */
+  private static boolean isAnother(Address peer, Settings settings) {
+    return !Interfaces.leadsTo(peer, settings.listen());
   }
 
   private static boolean seek(Loop loop, Protocol protocol, Address peer) {

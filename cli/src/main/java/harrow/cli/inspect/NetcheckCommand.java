@@ -110,6 +110,10 @@ public final class NetcheckCommand implements Callable<Integer> {
     if (target.equals(status.node())) {
       return status.listen();
     }
+    if (target.matches("\\d+")) {
+      // The JDK would read 7400 as the address 0.0.28.232.
+      throw new IOException(target + " is a port alone; give IP:PORT");
+    }
     boolean hasPort = target.matches("(\\[.*]|[^:]*):\\d{1,5}");
     int colon = target.lastIndexOf(':');
     int port = hasPort ? Integer.parseInt(target.substring(colon + 1)) : DEFAULT_PORT;

@@ -31,6 +31,17 @@ class LifecycleIT {
   }
 
   @Test
+  void itsOwnAddressInAListOfPeersIsNoPeer() throws Exception {
+    Device ana = machine.device("ana");
+    ana.with("peer", ana.listen).with("listen", ana.listen.replace("127.0.0.1", "0.0.0.0"));
+    try (Line line = ana.start().connect().join()) {
+      line.awaitMembers(1);
+
+      assertThat(line.status().get("peers")).isEmpty();
+    }
+  }
+
+  @Test
   void whatIsInUseOrWrongEndsTheStartWithOneLine() throws Exception {
     Device ana = machine.device("ana").start();
     refused(machine.device("a").with("listen", ana.listen), "in use");

@@ -45,6 +45,21 @@ public final class Interfaces implements AutoCloseable {
     }
   }
 
+  /** Whether what is sent to that address comes to a socket that listens on the other. */
+  public static boolean leadsTo(Address address, Address listen) {
+    if (!listen.isWildcard()
+        || address.port() != listen.port()
+        || (listen.isV4() && !address.isV4())) {
+      return address.equals(listen);
+    }
+    InetAddress ip = Addresses.toSocket(address).getAddress();
+    try {
+      return ip.isLoopbackAddress() || NetworkInterface.getByInetAddress(ip) != null;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** That of the default route comes first. */
   public List<LocalNetwork> networks() {
     return networks;
