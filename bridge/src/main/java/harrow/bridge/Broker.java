@@ -84,7 +84,7 @@ final class Broker {
               if (verdict.code() == PubAck.UNSPECIFIED_ERROR
                   && publication.retain()
                   && values.isUnsent(publication.topic())) {
-                keepRetained(publication, stamped.stamp());
+                keepRetained(stamped);
               }
               whenDone.accept(verdict);
             });
@@ -101,14 +101,15 @@ final class Broker {
                 log(clientId + "'s will could not go to " + will.topic() + ": " + verdict.reason());
               }
               if (verdict.code() == PubAck.UNSPECIFIED_ERROR) {
-                keepWill(clientId, will, stamped.stamp());
+                keepWill(clientId, stamped);
               }
             });
   }
 
-  private void keepWill(String clientId, Publication will, Stamp stamp) {
+  private void keepWill(String clientId, Envelope.Stamped stamped) {
+    Publication will = stamped.publication();
     if (will.retain()) {
-      keepRetained(will, stamp);
+      keepRetained(stamped);
     } else if (!sessions.containsKey(clientId)) {
       unsentWills.put(clientId, will);
       if (unsentWills.size() > MOST_UNSENT_WILLS) {
@@ -117,9 +118,9 @@ final class Broker {
     }
   }
 
-  private void keepRetained(Publication publication, Stamp stamp) {
-    used.add(publication.group());
-    values.keepUnsent(Envelope.asCarried(publication), stamp);
+  private void keepRetained(Envelope.Stamped stamped) {
+    used.add(stamped.publication().group());
+    values.keepUnsent(stamped);
   }
 
   private void sendUnsentWills() {

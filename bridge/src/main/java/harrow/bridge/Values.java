@@ -84,8 +84,15 @@ final class Values {
   }
 
   /** It competes by its age, since its client may publish at another bridge meanwhile. */
-  void keepUnsent(Publication publication, Stamp stamp) {
-    replace(new Value(publication, new Lineage(stamp, List.of()), stamp.madeMs(), KEPT));
+  void keepUnsent(Envelope.Stamped stamped) {
+    Publication publication = Envelope.asCarried(stamped.publication());
+    Stamp stamp = stamped.stamp();
+    Lineage lineage =
+        new Lineage(stamp, stamped.occasion().map(Occasion::replaced).orElse(List.of()));
+    Value value = new Value(publication, lineage, stamp.madeMs(), KEPT);
+    if (served(value.topic()).map(held -> value.against(held)).orElse(value).isCopyOf(value)) {
+      replace(value);
+    }
     round(publication.group()).ifPresent(Reconciliation::ask);
   }
 

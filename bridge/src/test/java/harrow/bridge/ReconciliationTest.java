@@ -389,6 +389,20 @@ class ReconciliationTest {
     assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("here"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWillThatCannotGoOutIsKeptOnlyIfItIsTheLater(boolean isLater) {
+    Payload before = ben.publishes("here");
+    nowMs += 3000;
+    ana.dialsWithAWill("gone").close();
+    Sent will = sent.remove();
+    deliver(isLater ? before : ben.publishes("here"), ana, ben);
+    ana.broker.on(new Event.Left("g", Event.Left.SHUTDOWN, true));
+    will.outcome().complete(new Outcome.Refused("the node is stopping"));
+    heal();
+    assertThat(all).allMatch(peer -> peer.serves(isLater ? "gone" : "here"));
+  }
+
   @Test
   void butItReplacesWhatWasPublishedBefore() {
     heal();
@@ -1270,8 +1284,8 @@ class ReconciliationTest {
       return channel;
     }
 
-    /** Returns what it sends for a client whose will is four letters, retained. */
-    Payload isStoppedWithAWill(String text) {
+    /** Returns a client whose will is four letters, retained. */
+    EmbeddedChannel dialsWithAWill(String text) {
       HexFormat hex = HexFormat.of();
       String topic = "0007" + hex.formatHex("g/level".getBytes(UTF_8));
       String connect =
@@ -1279,6 +1293,12 @@ class ReconciliationTest {
       EmbeddedChannel channel = new EmbeddedChannel();
       Bridge.serve(channel.pipeline(), broker, this);
       channel.writeInbound(Unpooled.wrappedBuffer(hex.parseHex(connect)));
+      return channel;
+    }
+
+    /** Returns what it sends for such a client. */
+    Payload isStoppedWithAWill(String text) {
+      EmbeddedChannel channel = dialsWithAWill(text);
       var _ = broker.stop();
       channel.finishAndReleaseAll();
       Sent will = sent.remove();
