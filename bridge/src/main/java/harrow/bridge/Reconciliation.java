@@ -291,6 +291,9 @@ final class Reconciliation {
     }
     // A late value may have been kept here since the round began.
     retained.keepIfSure(held.filter(each -> !next.knows(each)).map(next::against).orElse(next));
+    if (next.isCopyOf(heard) || !unheard.containsKey(topic)) {
+      retained.hadItsTurn(topic);
+    }
   }
 
   /**

@@ -3,6 +3,7 @@ package harrow.bridge;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -81,6 +82,10 @@ final class Retained {
     final Map<String, Place> places = new HashMap<>();
     final NavigableMap<Place, Value> values =
         new TreeMap<>(Comparator.comparingLong(Place::sinceMs).thenComparingLong(Place::arrival));
+
+    /** When each topic last had its turn to be sent again, as a count of such turns. */
+    final Map<String, Long> turns = new HashMap<>();
+
     long bytes;
 
     /** The date of the youngest value that was dropped here. */
@@ -93,6 +98,7 @@ final class Retained {
   private final Map<String, Shelf> byGroup = new TreeMap<>();
   private final Consumer<String> log;
   private long arrivals;
+  private long turns;
   private long bytes;
 
   Retained(Consumer<String> log) {
@@ -141,16 +147,21 @@ final class Retained {
     }
     shelf.horizonMs = Math.max(shelf.horizonMs, horizonMs);
     while (!shelf.values.isEmpty() && shelf.values.firstKey().sinceMs() < horizonMs) {
-      remove(shelf, shelf.values.firstEntry().getValue().topic());
+      forget(shelf, shelf.values.firstEntry().getValue().topic());
     }
   }
 
   private void dropOldest(Shelf shelf) {
     Value oldest = shelf.values.firstEntry().getValue();
-    remove(shelf, oldest.topic());
+    forget(shelf, oldest.topic());
     shelf.droppedMs =
         OptionalLong.of(Math.max(oldest.sinceMs(), shelf.droppedMs.orElse(Long.MIN_VALUE)));
     dropBefore(oldest.publication().group(), oldest.sinceMs());
+  }
+
+  private void forget(Shelf shelf, String topic) {
+    remove(shelf, topic);
+    shelf.turns.remove(topic);
   }
 
   private void remove(Shelf shelf, String topic) {
@@ -168,8 +179,30 @@ final class Retained {
         .flatMap(shelf -> Optional.ofNullable(shelf.places.get(topic)).map(shelf.values::get));
   }
 
+  /**
+   * Returns a group's values in the order in which to send them again: by turns the youngest, which
+   * others most likely lack, and the one whose turn is longest ago, so that short rounds add up.
+   */
   List<Value> of(String group) {
-    return List.copyOf(shelf(group).values.values());
+    Shelf shelf = shelf(group);
+    List<Value> young = List.copyOf(shelf.values.reversed().values());
+    List<Value> overdue =
+        young.stream()
+            .sorted(Comparator.comparingLong(value -> shelf.turns.getOrDefault(value.topic(), 0L)))
+            .toList();
+    Map<String, Value> order = new LinkedHashMap<>();
+    for (int i = 0; i < young.size(); i++) {
+      order.putIfAbsent(overdue.get(i).topic(), overdue.get(i));
+      order.putIfAbsent(young.get(i).topic(), young.get(i));
+    }
+    return List.copyOf(order.values());
+  }
+
+  void hadItsTurn(String topic) {
+    Shelf shelf = shelf(Topics.firstLevel(topic));
+    if (shelf.places.containsKey(topic)) {
+      shelf.turns.put(topic, ++turns);
+    }
   }
 
   List<Value> matching(String filter) {

@@ -1132,6 +1132,42 @@ class ReconciliationTest {
         .containsExactly("shut");
   }
 
+  /** Ana has 200 values that Cho lacks, and a stream of news. A round has time for 20 messages. */
+  @Test
+  void bridgesAgreeInTheEndThoughEveryRoundIsCutShort() {
+    String small = "{\"mqtt\":\"g/%d\",\"text\":\"x\",\"retain\":true}";
+    for (int i = 0; i < 200; i++) {
+      nowMs += 10;
+      deliver(new Payload.Text(small.formatted(i)), ana);
+    }
+    for (int rounds = 0; rounds < 100; rounds++) {
+      sent.clear();
+      view(ana, cho);
+      for (int i = 0; i < 20; i++) {
+        deliver(new Payload.Text(small.formatted(i)), ana, cho);
+        if (!sent.isEmpty()) {
+          deliverNext(ana, cho);
+        }
+      }
+    }
+    assertThat(cho.broker.retained("g/#").size()).isEqualTo(201);
+  }
+
+  @Test
+  void andWhatChangedInTheSplitGoesFirst() {
+    fill("g", ana, 100);
+    heal();
+    view(ana);
+    deliver(ana.publishes("shut"), ana);
+    view(ana, cho);
+    for (int i = 0; i < 6; i++) {
+      deliverNext(ana, cho);
+    }
+    assertThat(cho.broker.retained("g/level"))
+        .map(kept -> new String(kept.body(), UTF_8))
+        .containsExactly("shut");
+  }
+
   @Test
   void aValueThatIsConfirmedAfterItsBridgeWasPutOutIsRetained() {
     EmbeddedChannel client = ana.dials("330f" + "0007" + hex("g/level") + "0001" + hex("shut"));
