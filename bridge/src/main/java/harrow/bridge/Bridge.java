@@ -15,6 +15,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.mqtt.MqttDecoder;
@@ -22,6 +23,7 @@ import io.netty.handler.codec.mqtt.MqttEncoder;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.Map;
@@ -116,6 +118,8 @@ public final class Bridge implements AutoCloseable {
     }
     connections++;
     channel.closeFuture().addListener(_ -> connections--);
+    SocketChannel socket = (SocketChannel) ((AbstractNioChannel) channel).unsafe().ch();
+    channel.pipeline().addLast(new Arrivals(new TcpSocket(socket), broker::nowMs));
     serve(channel.pipeline(), broker, groups, passwords);
   }
 

@@ -75,8 +75,9 @@ final class Broker {
   }
 
   /** A kept will must not outlast its successor, so that is kept too if it cannot go out. */
-  void publish(String clientId, Publication publication, Consumer<Outbox.Verdict> whenDone) {
-    Envelope.Stamped stamped = values.stamp(publication);
+  void publish(
+      String clientId, Publication publication, Stamp stamp, Consumer<Outbox.Verdict> whenDone) {
+    Envelope.Stamped stamped = values.stamp(publication, stamp);
     outbox(clientId)
         .add(
             stamped,
@@ -91,8 +92,8 @@ final class Broker {
   }
 
   /** A will has no client left to send it again, so the bridge keeps one that could not go out. */
-  void publishWill(String clientId, Publication will) {
-    Envelope.Stamped stamped = values.stamp(will);
+  void publishWill(String clientId, Publication will, Stamp stamp) {
+    Envelope.Stamped stamped = values.stamp(will, stamp);
     outbox(clientId)
         .add(
             stamped,
@@ -126,7 +127,7 @@ final class Broker {
   private void sendUnsentWills() {
     Map<String, Publication> due = new LinkedHashMap<>(unsentWills);
     unsentWills.clear();
-    due.forEach(this::publishWill);
+    due.forEach((clientId, will) -> publishWill(clientId, will, clocks.stamp()));
   }
 
   /**
@@ -149,6 +150,10 @@ final class Broker {
 
   Guesses guesses() {
     return guesses;
+  }
+
+  Clocks clocks() {
+    return clocks;
   }
 
   long nowMs() {

@@ -37,6 +37,11 @@ final class Clocks {
   private long lastUs = Long.MIN_VALUE;
   private long tickedMs;
 
+  /** From when until when it last stood still. */
+  private long stoodMs;
+
+  private long rousedMs = Long.MIN_VALUE;
+
   /** When this bridge last woke from standing still, until it has read all that came meanwhile. */
   private OptionalLong wokeMs = OptionalLong.empty();
 
@@ -59,6 +64,8 @@ final class Clocks {
     long nowMs = nowMs();
     if (nowMs - tickedMs > PRECISION_MS) {
       wokeMs = OptionalLong.of(nowMs);
+      stoodMs = tickedMs;
+      rousedMs = nowMs;
     }
     tickedMs = nowMs;
   }
@@ -66,6 +73,25 @@ final class Clocks {
   /** Whether what it reads now may have happened long ago. */
   boolean mayBeBehind() {
     return wokeMs.isPresent();
+  }
+
+  /** The earliest that what it notices only now can have happened. */
+  long lookedMs() {
+    long nowMs = nowMs();
+    if (nowMs - tickedMs > PRECISION_MS) {
+      return tickedMs;
+    }
+    return nowMs - PRECISION_MS < rousedMs ? stoodMs : nowMs;
+  }
+
+  /** Stamps what may have waited to be read, and in any case came after that other stamp. */
+  Stamp stamp(long cameMs, Stamp after) {
+    if (nowMs() - cameMs <= TICK_MS) {
+      return stamp();
+    }
+    long count = Math.max(after.count() + 1, cameMs * 1000);
+    lastUs = Math.max(lastUs, count);
+    return new Stamp(self, count);
   }
 
   Stamp stamp() {

@@ -65,6 +65,13 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   private long quietAtMs = Long.MIN_VALUE;
   private long leftBytes;
   private long packets;
+  private final @Nullable Arrivals arrivals;
+
+  /** When the packet in hand, or else the last, reached the socket. */
+  private long cameMs;
+
+  /** This client's last, so that its publications are stamped in their order. */
+  private Stamp stamp;
 
   Session(
       Channel channel, String clientId, MqttConnectMessage connect, Broker broker, Groups groups) {
@@ -75,6 +82,9 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     this.outbox = broker.outbox(clientId);
     this.subscriber = new Subscriber(channel, clientId, connect, broker, groups, this::end);
     this.will = willOf(connect);
+    arrivals = channel.pipeline().get(Arrivals.class);
+    stamp = broker.clocks().stamp();
+    cameMs = broker.nowMs();
     outbox.serve(reading);
   }
 
@@ -162,8 +172,10 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   protected void channelRead0(ChannelHandlerContext context, MqttMessage message) {
     packets++;
     var _ = ReferenceCountUtil.retain(message);
+    long atMs = arrivals == null ? broker.nowMs() : arrivals.cameMs();
     inTurn(() -> {
       try {
+        cameMs = atMs;
         read(message);
       } finally {
         var _ = ReferenceCountUtil.release(message);
@@ -234,8 +246,14 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
               header.properties(),
               subscriber.shunsOwn(header.topicName()) ? broker.origin(clientId) : "");
       int packetId = header.packetId();
-      broker.publish(clientId, publication, verdict -> answer(publication, packetId, verdict));
+      broker.publish(
+          clientId, publication, stamp(cameMs), verdict -> answer(publication, packetId, verdict));
     }
+  }
+
+  private Stamp stamp(long atMs) {
+    stamp = broker.clocks().stamp(atMs, stamp);
+    return stamp;
   }
 
   private void answer(Publication publication, int packetId, Outbox.Verdict verdict) {
@@ -262,7 +280,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
         || header.reasonCode() == Disconnect.NORMAL_DISCONNECT.byteValue()) {
       will = null;
     }
-    close();
+    close(cameMs);
   }
 
   void offer(Publication publication) {
@@ -279,6 +297,10 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
 
   /** Closes the connection, telling an MQTT 5 client why. */
   void end(Disconnect code, String reason) {
+    end(code, reason, broker.nowMs());
+  }
+
+  private void end(Disconnect code, String reason, long atMs) {
     if (ended) {
       return;
     }
@@ -291,23 +313,32 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     if (v5 && code != Disconnect.SERVER_SHUTTING_DOWN) {
       write(MqttMessageBuilders.disconnect().reasonCode(code.byteValue()).build());
     }
-    close();
+    close(atMs);
+  }
+
+  /**
+   * The earliest that a connection can have broken whose end is read now. A will gives way to what
+   * came since, which is most likely its client at another bridge.
+   */
+  private long brokeMs() {
+    return isBehind() ? cameMs : Math.max(cameMs, broker.clocks().lookedMs());
   }
 
   /** Queues the will at once, ahead of anything from the client's next connection. */
-  private void close() {
+  private void close(long atMs) {
     ended = true;
     outbox.forget(reading);
     broker.detach(clientId, this);
     Publication last = will;
     will = null;
     if (last != null) {
-      broker.publishWill(clientId, last);
+      broker.publishWill(clientId, last, stamp(atMs));
     }
     Session next = successor;
     successor = null;
     var _ = channel.close();
     if (next != null) {
+      next.stamp = next.stamp.covers(stamp) ? next.stamp : stamp;
       next.begin();
     }
   }
@@ -345,11 +376,11 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     String reason = cause instanceof IOException ? "connection lost" : "internal error: " + cause;
-    inTurn(() -> end(Disconnect.UNSPECIFIED_ERROR, reason));
+    inTurn(() -> end(Disconnect.UNSPECIFIED_ERROR, reason, brokeMs()));
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    inTurn(this::close);
+    inTurn(() -> close(brokeMs()));
   }
 }

@@ -43,13 +43,18 @@ final class Values {
     this.subscribers = subscribers;
   }
 
-  /** Stamps it on arrival, so that no later value is undone by one that was kept waiting. */
-  Envelope.Stamped stamp(Publication publication) {
+  /** The stamp is of its arrival, so that no later value is undone by one that was kept waiting. */
+  Envelope.Stamped stamp(Publication publication, Stamp stamp) {
     List<Stamp> replaced =
-        served(publication.topic()).map(value -> value.lineage().stamp()).stream().toList();
+        served(publication.topic())
+            .filter(value ->
+                clocks.nowMs() - stamp.madeMs() <= Clocks.TICK_MS
+                    || value.sinceMs() <= stamp.madeMs())
+            .map(value -> value.lineage().stamp())
+            .stream()
+            .toList();
     String view = round(publication.group()).map(Reconciliation::view).orElse("");
-    return new Envelope.Stamped(
-        publication, clocks.stamp(), Optional.of(new Occasion(view, replaced)));
+    return new Envelope.Stamped(publication, stamp, Optional.of(new Occasion(view, replaced)));
   }
 
   /** Returns how a publication ends, given that its message has ended so. */

@@ -403,6 +403,22 @@ class ReconciliationTest {
     assertThat(all).allMatch(peer -> peer.serves(isLater ? "gone" : "here"));
   }
 
+  /** Its client has given up on the paused bridge, and gone to Ben's. */
+  @Test
+  void aWillThatFellDueWhileItsBridgeWasPausedGivesWayToWhatCameMeanwhile() {
+    EmbeddedChannel client = ana.dialsWithAWill("gone");
+    ana.broker.tick();
+    nowMs += 5000;
+    Event.Message here = deliver(ben.publishes("here"), ben);
+    nowMs += 5000;
+    ana.broker.tick();
+    client.close();
+    ana.reads(here);
+    deliver(sent.remove().send().payload(), ana, ben);
+    deliverAll(ana, ben);
+    assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("here"));
+  }
+
   @Test
   void butItReplacesWhatWasPublishedBefore() {
     heal();

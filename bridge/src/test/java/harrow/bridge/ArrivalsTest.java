@@ -1,0 +1,132 @@
+package harrow.bridge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.client.Outcome;
+import harrow.client.Send;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A retained value is dated by when it reached the bridge's socket. The test plays the kernel. */
+class ArrivalsTest implements Groups, Arrivals.Kernel {
+  private static final String CONNECT = "100d00044d51545404020000000161";
+  private static final String READING = "300400016731";
+  private static final String RETAINED = "310400016732";
+
+  private final List<Send> sent = new ArrayList<>();
+  private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+  private final Broker broker = new Broker(_ -> {}, this, () -> this.nowMs);
+  private final EmbeddedChannel channel = new EmbeddedChannel(new Arrivals(this, broker::nowMs));
+  private String unread = "";
+  private long nowMs;
+  private long cameMs;
+
+  ArrivalsTest() {
+    channel.freezeTime();
+    Bridge.serve(channel.pipeline(), broker, this);
+    come(CONNECT);
+    read();
+  }
+
+  @Test
+  void whileTheOutboxIsFull() {
+    come(READING.repeat(200));
+    read();
+    assertThat(channel.config().isAutoRead()).isFalse();
+    for (int i = 0; i < 3; i++) {
+      pass(2000);
+      come(RETAINED + READING);
+    }
+    pass(5000);
+    outcome.complete(new Outcome.Stable("v", 1, List.of()));
+    read();
+    come(RETAINED);
+    read();
+    assertThat(dates()).containsExactly(2000L, 4000L, 6000L, 11_000L);
+  }
+
+  @Test
+  void whileTheBridgeIsPaused() {
+    nowMs += 2000;
+    come(RETAINED + RETAINED);
+    nowMs += 7000;
+    read();
+    assertThat(dates()).containsExactly(2000L, 2000L);
+    assertThat(sent.get(0).payload()).as("its stamp").isNotEqualTo(sent.get(1).payload());
+  }
+
+  @Test
+  @Timeout(60)
+  void linuxSaysWhatHasComeAndWhen() throws Exception {
+    var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (var server = ServerSocketChannel.open().bind(loopback);
+        var client = SocketChannel.open(server.getLocalAddress());
+        var accepted = server.accept()) {
+      accepted.configureBlocking(false);
+      TcpSocket socket = new TcpSocket(accepted);
+      long beforeNs = System.nanoTime();
+      client.write(ByteBuffer.allocate(7));
+      while (socket.unreadBytes() != 7 || socket.quietMs() < 100) {
+        Thread.sleep(10);
+      }
+      assertThat(socket.quietMs()).isLessThanOrEqualTo((System.nanoTime() - beforeNs) / 1_000_000);
+    }
+  }
+
+  private void come(String hex) {
+    unread += hex;
+    cameMs = nowMs;
+  }
+
+  private void read() {
+    byte[] bytes = HexFormat.of().parseHex(unread);
+    unread = "";
+    channel.writeInbound(Unpooled.wrappedBuffer(bytes));
+  }
+
+  private void pass(long ms) {
+    for (long endMs = nowMs + ms; nowMs < endMs; ) {
+      nowMs += Clocks.TICK_MS;
+      channel.advanceTimeBy(Clocks.TICK_MS, TimeUnit.MILLISECONDS);
+      channel.runPendingTasks();
+    }
+  }
+
+  private List<Long> dates() {
+    return sent.stream().flatMapToLong(send -> send.dateMs().stream()).boxed().toList();
+  }
+
+  @Override
+  public long unreadBytes() {
+    return unread.length() / 2;
+  }
+
+  @Override
+  public long quietMs() {
+    return nowMs - cameMs;
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> join(String group) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  @Override
+  public CompletableFuture<Outcome> send(Send send) {
+    sent.add(send);
+    return outcome;
+  }
+}
