@@ -6,6 +6,6 @@
 
 **Fix.** An undoing outlives its round, and whatever was refused is also tried again after a second. That costs a request a second while the node refuses.
 
-**Test.** `ReconciliationTest.norIfTheNodeRefusesTheUndoing`. It was not tried on real processes.
+**Test.** `ReconciliationTest.norIfTheNodeRefusesTheUndoing`. On real processes a digest that was refused at a heal now goes out once the node has room, and the bridges agree.
 
 **Found by.** Review.
