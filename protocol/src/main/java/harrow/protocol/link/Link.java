@@ -250,7 +250,7 @@ public final class Link {
     return probedUs < sinceUs - SAME_PROBE_US
         ? Agenda.NEVER
         : Math.max(sinceUs, firstUnansweredUs)
-            + (isMeasured() ? longRttUs() : unmeasuredRttUs)
+            + (isMeasured() ? watch.patienceFor(longRttUs()) : unmeasuredRttUs)
             + Watch.ACK_DELAY_US;
   }
 

@@ -44,6 +44,7 @@ final class Uplink {
   final SecondOpinion onQueues = new SecondOpinion();
   final SecondOpinion onLosses = new SecondOpinion();
 
+  private boolean cutOff;
   private int busyLinks;
   private int silentLinks;
   private long lostUs;
@@ -82,11 +83,26 @@ final class Uplink {
   /** A packet has come from beyond the site. */
   void onHeard(long nowUs) {
     heardUs = nowUs;
+    cutOff = false;
   }
 
   /** L9: loss takes some packets, so it does not explain why no far peer at all is heard. */
   int probes(long nowUs) {
     return nowUs - heardUs > BLACKOUT_US ? health.probesInBlackout() : health.probes();
+  }
+
+  /** A watched link is still waiting for the answer to a question that it asked at that time. */
+  void onWaiting(long nowUs, long askedUs) {
+    cutOff |=
+        nowUs - Math.max(heardUs, askedUs) > Promised.DEEPEST_QUEUE_US + Promised.LONGEST_RTT_US;
+  }
+
+  /**
+   * L9: how much of a measured round trip to wait for. A queue delays packets but keeps them
+   * coming, so it does not explain why no far peer at all has been heard for longer than it lasts.
+   */
+  long patienceFor(long roundTripUs) {
+    return cutOff ? Math.min(roundTripUs, Promised.LONGEST_RTT_US) : roundTripUs;
   }
 
   /** Whether one of so many nodes of this site may try one more of those that they miss. */

@@ -105,6 +105,9 @@ final class Watch {
       detector.forget();
     }
     on = wanted;
+    if (on && path.isFar()) {
+      uplink.onWaiting(agenda.nowUs(), detector.waitingSinceUs());
+    }
     detector.tune(terms(inFlight));
     return on || inFlight;
   }
@@ -112,7 +115,7 @@ final class Watch {
   private FailureDetector.Terms terms(boolean inFlight) {
     int pressure = Math.max(agenda.pressure(), path.peerPressure());
     long restUs = Pressure.restUs(pressure);
-    long timeoutUs = path.estimator().longRttUs() + 2 * (TICK_US + restUs);
+    long timeoutUs = patienceFor(path.estimator().longRttUs()) + 2 * (TICK_US + restUs);
     long ackDelayUs = Math.max(ACK_DELAY_US + restUs, path.gapUs());
     // A fade also swallows the answers to what was sent half a round trip before it. And it may end
     // on a longer route, over which the peer must have time to be heard before the probes time out.
@@ -120,7 +123,7 @@ final class Watch {
     long toleranceUs =
         health().outageUs(agenda.nowUs())
             + (agenda.nowUs() - begunUs < YOUNG_US ? pressure * Promised.FADE_US : 0)
-            + Math.max(path.estimator().smoothedRttUs() / 2, detourUs);
+            + Math.max(patienceFor(path.estimator().smoothedRttUs()) / 2, detourUs);
     long spacingUs = 2 * TICK_US + restUs;
     if (path.isFar()) {
       spacingUs = Math.max(spacingUs, Math.max(uplink.probeGapUs(), path.peerGapUs() / 3));
@@ -147,6 +150,10 @@ final class Watch {
     long cheapUs = path.isFar() ? (long) (HEARTBEAT_PARTS * Budget.HEADER_BYTES * 1e6 / rate) : 0;
     long neededUs = HEARTBEAT_BUDGET_US - ROUND_TRIPS_TO_RECOVER * spanUs;
     return Math.max(MIN_HEARTBEAT_US, Math.min(neededUs, Math.max(cheapUs, CHEAP_HEARTBEAT_US)));
+  }
+
+  long patienceFor(long roundTripUs) {
+    return path.isFar() ? uplink.patienceFor(roundTripUs) : roundTripUs;
   }
 
   NetworkHealth health() {

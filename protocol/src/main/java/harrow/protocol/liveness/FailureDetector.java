@@ -174,6 +174,11 @@ public final class FailureDetector {
     return index;
   }
 
+  /** When the oldest open question was asked. */
+  public long waitingSinceUs() {
+    return unanswered == 0 ? NEVER : askedUs[0];
+  }
+
   public boolean isWaiting() {
     return unanswered > 0;
   }

@@ -40,14 +40,30 @@ class WatchTest {
     assertThat(verdictUs(0, OLD_US, lossy)).isGreaterThan(verdictUs(0, OLD_US));
   }
 
+  /** B66: a queue would keep packets coming, so a spell of long round trips explains no silence. */
+  @Test
+  void norDoesALongRoundTrip() {
+    long longUs = Promised.DEEPEST_QUEUE_US;
+    assertThat(verdictUs(0, OLD_US, new Uplink(0), longUs) - OLD_US)
+        .isLessThan(Promised.SPLIT_US - Promised.FADE_US);
+
+    Uplink busy = new Uplink(0);
+    busy.onHeard(OLD_US + 2 * Promised.SPLIT_US);
+    assertThat(verdictUs(0, OLD_US, busy, longUs) - OLD_US).isGreaterThan(Promised.SPLIT_US);
+  }
+
   private static long verdictUs(int pressure, long ageUs) {
     return verdictUs(pressure, ageUs, new Uplink(0));
   }
 
   private static long verdictUs(int pressure, long ageUs, Uplink uplink) {
+    return verdictUs(pressure, ageUs, uplink, RTT_US);
+  }
+
+  private static long verdictUs(int pressure, long ageUs, Uplink uplink, long rttUs) {
     Agenda agenda = new Agenda(0);
     Path path = new Path(uplink);
-    path.onHandshake(0, RTT_US, LONG_AGO, false);
+    path.onHandshake(0, rttUs, LONG_AGO, false);
     Watch watch = new Watch(agenda, path, uplink, new NetworkHealth());
     for (long nowUs = ageUs; nowUs < ageUs + 2 * Promised.SPLIT_US; nowUs += MS) {
       agenda.moveTo(nowUs);
