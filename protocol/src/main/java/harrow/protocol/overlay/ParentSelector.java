@@ -170,7 +170,8 @@ public final class ParentSelector {
         all.add(Offer.ofRank(target.link, target.member.rank(), target.sinceUs));
       }
     }
-    all.removeIf(offer -> tree.edge(offer.link()) != null || ruledOut.contains(offer.link()));
+    all.removeIf(offer ->
+        tree.edge(offer.link()) != null || ruledOut.contains(offer.link()) || leadsAway(offer));
     if (taken != null && taken.place().sure() && agenda.nowUs() - taken.atUs() > SETTLING_US) {
       all.removeIf(offer -> !offer.place().sure() && offer.root() >= taken.root());
     }
@@ -190,6 +191,16 @@ public final class ParentSelector {
     } else if (parent == null && !search.isPending(tree.roundTripUs())) {
       tree.endSearch();
     }
+  }
+
+  /**
+   * A neighbour that has just restarted heads a tree of its own, and calls the roll of whoever
+   * hangs from it, before they have found the rest of their view.
+   */
+  private boolean leadsAway(Offer offer) {
+    return shape != null
+        && offer.root() > shape.root().rank()
+        && !shape.lists(offer.link().name(), offer.link().run());
   }
 
   /**

@@ -87,6 +87,12 @@ public final class Shape {
     return roster.indexOf(name);
   }
 
+  /** Whether the view lists that run of the node. */
+  public boolean lists(String name, long run) {
+    int place = roster.indexOf(name);
+    return place >= 0 && roster.get(place).origin().run() == run;
+  }
+
   public Member me() {
     return roster.get(me);
   }

@@ -84,6 +84,23 @@ class NobodyLeftOutTest {
     assertInEveryView(mesh, hosts);
   }
 
+  /** The one that restarts heads a tree of its own, and outranks the head's other orphans. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 400, 600, 800, 1000})
+  void aMemberRestartsAsItsHeadCrashes(int laterMs) {
+    Mesh mesh = new Mesh(1, 280 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(3, EACH, 20 * SECOND));
+    hosts.forEach(Host::forgetEvents);
+    hosts.remove(EACH).freeze(true);
+    mesh.runFor(laterMs * MS);
+    Host restarted = hosts.remove(EACH);
+    restarted.restart(restarted.disk()).join(GROUP);
+    mesh.runFor(10 * SECOND);
+    assertThat(hosts.stream().flatMap(host -> host.all(Event.View.class).stream()))
+        .isNotEmpty()
+        .allMatch(view -> view.members().size() >= hosts.size());
+  }
+
   /** Its site still hears it, and is its only way to the root. */
   @Test
   void aHeadIsCutOffFromAllButItsSite() {
