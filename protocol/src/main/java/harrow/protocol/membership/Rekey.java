@@ -51,7 +51,7 @@ final class Rekey {
     Member me(Contact contact);
 
     /** Whether to put off the answer, as for someone who is about to attach. */
-    boolean awaitsArrivals();
+    boolean awaitsArrivals(boolean mayCallAgain);
 
     /** Whether a member has come back into the tree where the call had already been answered. */
     boolean hasLatecomers();
@@ -264,7 +264,7 @@ final class Rekey {
         || (caller == null ? tree.parent() != null : tree.edge(caller) != edge)) {
       abandonRollCall();
     } else if (phase instanceof Collecting(Attempt attempt)
-        && current.isReadyToAnswer(host.awaitsArrivals())) {
+        && current.isReadyToAnswer(host.awaitsArrivals(!calledAgain))) {
       if (caller == null && !calledAgain && (leavesOutAChild(current) || host.hasLatecomers())) {
         call(current.cause(), current.height());
         calledAgain = true;

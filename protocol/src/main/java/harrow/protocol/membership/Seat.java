@@ -390,13 +390,15 @@ final class Seat implements Rekey.Host {
   }
 
   @Override
-  public boolean awaitsArrivals() {
+  public boolean awaitsArrivals(boolean mayCallAgain) {
     if (rekey.ownCall() != null && views.current() instanceof View view) {
       muster(view);
     }
     return leaving
         || offers.awaitsGuests()
-        || (tree.isRoot() ? muster.isPending() : muster.awaitsNeighbours());
+        || (!tree.isRoot()
+            ? muster.awaitsNeighbours()
+            : mayCallAgain ? muster.isPendingButForLatecomers() : muster.isPending());
   }
 
   @Override

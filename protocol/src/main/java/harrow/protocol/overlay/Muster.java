@@ -289,6 +289,14 @@ public final class Muster {
         && (!found.isEmpty() || sweep.isPending(tree.roundTripUs()) || !agenda.due(helpDueUs));
   }
 
+  /** The same, but for latecomers: to call again is quicker than to wait for them to move (V5). */
+  public boolean isPendingButForLatecomers() {
+    return sweep != null
+        && (found.stream().anyMatch(place -> !sighted.get(place))
+            || sweep.isPending(tree.roundTripUs())
+            || !agenda.due(helpDueUs));
+  }
+
   /** Below the root: whether a member of this site, or one that the parent seeks, is on its way. */
   public boolean awaitsNeighbours() {
     return shape != null

@@ -52,4 +52,23 @@ class DropoutTest {
     mesh.awaitView(5 * SECOND, hosts);
     assertThat(root.all(Event.View.class)).hasSize(1);
   }
+
+  /** It moves below a member that then answers without it, and stays there. */
+  @Test
+  void butNotForOneThatIsKnownToBeBack() {
+    Mesh mesh = new Mesh(1, ONE_WAY_US);
+    List<Host> hosts = new ArrayList<>(mesh.sites(4, 1, 20 * SECOND));
+    Host root = hosts.getFirst();
+    Host other = hosts.get(1);
+    Implant mover = new Implant(hosts.get(2));
+    mover.record(new ArrayList<>(), frame -> !(frame instanceof Hello));
+    new Implant(root).record(new ArrayList<>(), frame -> !(frame instanceof Hello));
+    root.forgetEvents();
+    hosts.removeLast().leave(GROUP);
+    mesh.runFor(ONE_WAY_US + 50 * MS);
+    mover.hear(other, new Hello(GROUP, new Place(List.of(0L, other.rank()), true), true));
+    // The rest of one roll call, a probe's round trip, and another over two hops.
+    mesh.awaitView(10 * ONE_WAY_US, hosts);
+    assertThat(root.all(Event.View.class)).hasSize(1);
+  }
 }
