@@ -69,7 +69,7 @@ final class Flush {
   /** O16: whatever was fed to this member may have been lost. */
   private final boolean afterStall;
 
-  /** The neighbours that have said that they cannot get what they were asked for. */
+  /** Those that are gone, or have said that they cannot get what they were asked for. */
   private final Set<Link> declined = new HashSet<>();
 
   private int fetchedWeight;
@@ -158,12 +158,13 @@ final class Flush {
     return agenda.due(progressUs + patienceUs + 2 * roundTripUs);
   }
 
-  /**
-   * Whether the neighbour that was asked for that view's messages is one no more, or lacks them.
-   */
+  /** Whether the one that was asked for that view's messages cannot bring them. */
   boolean isCutOff(long view, List<Link> neighbours) {
     Source source = byView.get(view);
-    return source == null || !neighbours.contains(source.asked) || declined.contains(source.asked);
+    // A branch that has moved still serves its tail. A caller that we have left feeds us no more.
+    return source == null
+        || declined.contains(source.asked)
+        || (source.asked == caller && source.view != null && !neighbours.contains(caller));
   }
 
   /** V20: if nothing has come for long, the branches that have no excuse for that. */
@@ -189,16 +190,25 @@ final class Flush {
     }
   }
 
-  /** Tells a caller that waits for a tail from below that its way there is gone. */
-  void declineIfCutOff(List<Link> neighbours) {
+  /** Nothing more will come from there, whether or not it has been asked yet. */
+  void giveUpOn(Link link) {
+    if (link == caller || branches.stream().anyMatch(branch -> branch.link() == link)) {
+      declined.add(link);
+    }
+  }
+
+  /** Watches those that are waited for, and tells whoever waits in turn if one is gone. */
+  void review(List<Link> neighbours, long spanUs) {
     for (Source source : byView.values()) {
-      if (caller != null
-          && source.asked != null
-          && source.served.containsKey(caller)
-          && source.end() < source.holding.cut()
-          && isCutOff(source.holding.view(), neighbours)) {
-        source.served.remove(caller);
-        new Decline(group, attempt).sendTo(caller);
+      if (source.asked == null || source.end() == source.holding.cut()) {
+        continue;
+      }
+      if (isCutOff(source.holding.view(), neighbours)) {
+        source.served.keySet().forEach(new Decline(group, attempt)::sendTo);
+        source.served.clear();
+      } else if (!neighbours.contains(source.asked)) {
+        source.asked.watch(spanUs);
+        source.asked.expect();
       }
     }
   }

@@ -242,6 +242,13 @@ final class Rekey {
     }
   }
 
+  /** Its link has failed, or it has left the group. */
+  void onGone(Link peer) {
+    if (flush != null) {
+      flush.giveUpOn(peer);
+    }
+  }
+
   void childLeft(Link child) {
     if (rollCall() instanceof RollCall current) {
       current.withholdInstall(child);
@@ -252,7 +259,7 @@ final class Rekey {
   void advance() {
     if (flush != null) {
       flush.serve();
-      flush.declineIfCutOff(tree.neighbours());
+      flush.review(tree.neighbours(), tree.spanUs());
     }
     finishFlush();
     if (!(phase.attempt() instanceof Attempt(RollCall current, Tree.Edge edge))) {

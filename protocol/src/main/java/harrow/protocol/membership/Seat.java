@@ -344,6 +344,7 @@ final class Seat implements Rekey.Host {
   }
 
   private void cut(Link link) {
+    rekey.onGone(link);
     dropChild(link);
     tree.removeEdge(link);
   }
