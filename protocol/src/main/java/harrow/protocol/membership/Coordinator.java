@@ -138,7 +138,9 @@ final class Coordinator {
       heard = summary.covered().cardinality();
       heardUs = agenda.nowUs();
     }
-    neededSinceUs = summary.need() == Need.NONE ? NEVER : Math.min(neededSinceUs, agenda.nowUs());
+    // A joiner always needs a view, but has nobody to gather until the first has come.
+    boolean needless = summary.need() == Need.NONE || (view == null && size == 1);
+    neededSinceUs = needless ? NEVER : Math.min(neededSinceUs, agenda.nowUs());
     stuckSinceUs = summary.pace() != Pace.STUCK ? NEVER : Math.min(stuckSinceUs, agenda.nowUs());
     Cause cause = view == null ? firstView(summary) : nextView(view, summary, expected);
     if (cause == null || !agenda.due(calledUs + RETRY_GAP_US)) {

@@ -101,6 +101,28 @@ class NobodyLeftOutTest {
         .allMatch(view -> view.members().size() >= hosts.size());
   }
 
+  /** The pieces of its old tree find it one by one, and it has been alone for a while by then. */
+  @Test
+  void aRootThatHasJustJoinedGathersFirst() {
+    Mesh mesh = new Mesh(1, 10 * MS);
+    List<Host> hosts = mesh.sites(3, 1, 10 * SECOND);
+    Host root = hosts.getFirst();
+    List<Host> pieces = hosts.subList(1, 3);
+    root.leave(GROUP);
+    mesh.sever(pieces.getFirst(), pieces.getLast());
+    mesh.runFor(20 * SECOND);
+    List<Implant> hands = pieces.stream().map(Implant::new).toList();
+    hands.forEach(hand -> hand.record(new ArrayList<>(), frame -> !(frame instanceof Hello)));
+    root.join(GROUP).forgetEvents();
+    mesh.runFor(2 * SECOND);
+    for (Implant hand : hands) {
+      hand.hear(root, new Hello(GROUP, new Place(List.of(root.rank()), true), true));
+      mesh.runFor(150 * MS);
+    }
+    mesh.awaitView(SECOND, hosts);
+    assertThat(root.all(Event.View.class)).hasSize(1);
+  }
+
   /** Its site still hears it, and is its only way to the root. */
   @Test
   void aHeadIsCutOffFromAllButItsSite() {
