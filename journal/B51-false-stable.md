@@ -6,6 +6,6 @@
 
 **Fix.** None yet. It needs evidence from end to end, since a parent cannot tell a true subtree from a false one.
 
-**Test.** `OpenHolesTest.aFalseRootThatListsEverybodyCannotMakeStableFalse`, expected to fail. No test shows the leaf's lie.
+**Test.** `OpenHolesTest.aFalseRootThatListsEverybodyCannotMakeStableFalse` and `aLeafThatAcknowledgesForAnotherCannotMakeStableFalse`, both expected to fail.
 
 **Found by** review.

@@ -11,11 +11,15 @@ import harrow.protocol.api.Result;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Submit;
+import harrow.protocol.ordering.Followers;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
+import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
+import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
 import harrow.testing.OpenBug;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +92,27 @@ class OpenHolesTest {
     assertThat(stable && siege.root().heard().isEmpty())
         .as("stable, and a listed member never heard it")
         .isFalse();
+  }
+
+  /** The liar is a leaf, and the split is an ordinary one. */
+  @Test
+  @OpenBug(id = "B51", failsWith = "but \\w+ delivered")
+  void aLeafThatAcknowledgesForAnotherCannotMakeStableFalse() {
+    Mesh mesh = new Mesh(7);
+    List<Host> members = mesh.group("ana", "bo", "cy", "di");
+    Host root = members.getFirst();
+    Host liar = members.get(2);
+    mesh.runFor(5 * SECOND);
+    Followers followers = new Implant(liar).view(GROUP).followers();
+    Fields.set(followers, "covered", BitSet.valueOf(new long[] {0b1100}));
+    mesh.runFor(SECOND);
+    mesh.split(List.of(members.getLast()));
+    mesh.runFor(60 * SECOND);
+
+    root.send(GROUP, "evacuate");
+    mesh.await(60 * SECOND, "an outcome", () -> !root.results().isEmpty());
+
+    Outcomes.assertTrue(root, "evacuate", members);
   }
 
   private static void strike(Sabotage sabotage, int seconds) {
