@@ -21,6 +21,10 @@ record Publication(
     return Topics.firstLevel(topic);
   }
 
+  Publication withoutOrigin() {
+    return new Publication(topic, body, qos, retain, properties, "");
+  }
+
   /** Its Message Expiry Interval. */
   OptionalLong expiryS() {
     return properties.getProperty(MqttProperties.PUBLICATION_EXPIRY_INTERVAL)

@@ -290,8 +290,9 @@ final class Values {
         .ifPresent(this::offer);
   }
 
+  /** A correction goes to its own publisher too, which may have heard another value since. */
   private void offer(Value value) {
-    value.servedAt(clocks.nowMs()).ifPresent(subscribers);
+    value.servedAt(clocks.nowMs()).map(Publication::withoutOrigin).ifPresent(subscribers);
   }
 
   private Optional<Value> served(String topic) {

@@ -1218,6 +1218,23 @@ class ReconciliationTest {
     assertThat(heard(client)).contains(hex("open")).endsWith(hex("shut"));
   }
 
+  /** An MQTT 5 client at Cho's bridge has subscribed with No Local. */
+  @Test
+  void notEvenIfTheWinnerIsTheirOwn() {
+    EmbeddedChannel client = cho.dials5("820d" + "000100" + "0007" + hex("g/level") + "04");
+    Payload held = ana.publishes("open");
+    nowMs += 8000;
+    client.writeInbound(
+        Unpooled.wrappedBuffer(
+            HexFormat.of().parseHex("310e0007" + hex("g/level") + "00" + hex("shut"))));
+    deliver(sent.remove().send().payload(), cho);
+    assertThat(heard(client)).doesNotContain(hex("shut"));
+    view(ana, cho);
+    deliver(held, ana, cho);
+    deliverAll(ana, cho);
+    assertThat(heard(client)).contains(hex("open")).endsWith(hex("shut"));
+  }
+
   private static String hex(String text) {
     return HexFormat.of().formatHex(text.getBytes(UTF_8));
   }
@@ -1327,10 +1344,17 @@ class ReconciliationTest {
 
     /** Returns a client that has connected, had its CONNACK, and sent these packets. */
     EmbeddedChannel dials(String packets) {
+      return dials("100c00044d515454040200000000", packets);
+    }
+
+    EmbeddedChannel dials5(String packets) {
+      return dials("100d00044d51545405020000000000", packets);
+    }
+
+    private EmbeddedChannel dials(String connect, String packets) {
       EmbeddedChannel channel = new EmbeddedChannel();
       Bridge.serve(channel.pipeline(), broker, this);
-      channel.writeInbound(
-          Unpooled.wrappedBuffer(HexFormat.of().parseHex("100c00044d515454040200000000")));
+      channel.writeInbound(Unpooled.wrappedBuffer(HexFormat.of().parseHex(connect)));
       var _ = heard(channel);
       channel.writeInbound(Unpooled.wrappedBuffer(HexFormat.of().parseHex(packets)));
       return channel;
