@@ -233,7 +233,7 @@ final class Values {
 
   /** Hands a delivered value to the subscribers, and returns whether they may be left with it. */
   private boolean announce(Value value) {
-    subscribers.accept(value.publication());
+    value.publication().after(clocks.nowMs() - value.sinceMs()).ifPresent(subscribers);
     // A resend came after its successor. Subscribers may lack it, but must not be left with it.
     Optional<Value> successor =
         served(value.topic())

@@ -1235,6 +1235,17 @@ class ReconciliationTest {
     assertThat(heard(client)).contains(hex("open")).endsWith(hex("shut"));
   }
 
+  @Test
+  void aRetainedValueThatExpiredOnItsWayReplacesTheLastButIsNotHeard() {
+    EmbeddedChannel client = ben.dials("820c" + "0001" + "0007" + hex("g/level") + "00");
+    var _ = heard(client);
+    var _ = ana.dials5("31130007" + hex("g/level") + "050200000002" + hex("open"));
+    nowMs += 8000;
+    deliver(sent.remove().send().payload(), ana, ben);
+    assertThat(heard(client)).isEmpty();
+    assertThat(ben.serves()).isTrue();
+  }
+
   private static String hex(String text) {
     return HexFormat.of().formatHex(text.getBytes(UTF_8));
   }
