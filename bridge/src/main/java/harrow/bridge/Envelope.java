@@ -59,12 +59,18 @@ final class Envelope {
    * Stands for the retained values that a bridge held when the round began.
    *
    * @param droppedAgeMs the age then of the youngest that it knows was dropped for room
+   * @param clearedAgeMs the same for clearings that were dropped ahead of older values
    */
-  record Digest(long round, String digest, Stamp stamp, OptionalLong droppedAgeMs)
+  record Digest(
+      long round, String digest, Stamp stamp, OptionalLong droppedAgeMs, OptionalLong clearedAgeMs)
       implements Content {}
 
-  /** A retained value for those who missed it, with its age when the round began. */
-  record Again(long round, Publication publication, Lineage lineage, long ageMs)
+  /**
+   * A retained value for those who missed it, with its age when the round began, and its sender's
+   * {@link Digest#clearedAgeMs}.
+   */
+  record Again(
+      long round, Publication publication, Lineage lineage, long ageMs, OptionalLong clearedAgeMs)
       implements Content {}
 
   /** A bridge's own values, up to a stamp, were delivered late and must give way to this one. */
@@ -117,6 +123,7 @@ final class Envelope {
     ObjectNode json = describe(again.publication());
     json.put("again", again.lineage().stamp().toString()).put("age_ms", again.ageMs());
     json.put("round", again.round());
+    again.clearedAgeMs().ifPresent(ageMs -> json.put("cleared_age_ms", ageMs));
     again.lineage().replaced().forEach(s -> json.withArrayProperty("replaced").add(s.toString()));
     return json;
   }
@@ -132,6 +139,7 @@ final class Envelope {
     ObjectNode json = JSON.createObjectNode().put("mqtt", group).put("round", digest.round());
     json.put("retained_digest", digest.digest()).put("stamp", digest.stamp().toString());
     digest.droppedAgeMs().ifPresent(ageMs -> json.put("dropped_age_ms", ageMs));
+    digest.clearedAgeMs().ifPresent(ageMs -> json.put("cleared_age_ms", ageMs));
     return new Payload.Text(json.toString());
   }
 
@@ -175,11 +183,12 @@ final class Envelope {
             json.has("stamp")
                 ? stamp(json.get("stamp"))
                 : new Stamp(json.path("bridge").asText(), 0);
-        OptionalLong droppedAgeMs =
-            json.has("dropped_age_ms")
-                ? OptionalLong.of(Math.clamp(json.get("dropped_age_ms").asLong(), 0, MOST_AGE_MS))
-                : OptionalLong.empty();
-        return new Digest(round, json.get("retained_digest").asText(), stamp, droppedAgeMs);
+        return new Digest(
+            round,
+            json.get("retained_digest").asText(),
+            stamp,
+            age(json, "dropped_age_ms"),
+            age(json, "cleared_age_ms"));
       }
       Publication publication =
           new Publication(
@@ -208,7 +217,8 @@ final class Envelope {
                 round,
                 publication,
                 new Lineage(stamp(json.get("again")), replaced),
-                Math.clamp(json.path("age_ms").asLong(), leastAgeMs, MOST_AGE_MS));
+                Math.clamp(json.path("age_ms").asLong(), leastAgeMs, MOST_AGE_MS),
+                age(json, "cleared_age_ms"));
         return json.has("undoes") ? new Undo(stamp(json.get("undoes")), again) : again;
       }
       Optional<Occasion> occasion =
@@ -219,6 +229,12 @@ final class Envelope {
     } catch (IOException | IllegalArgumentException unsound) {
       return bare;
     }
+  }
+
+  private static OptionalLong age(JsonNode json, String field) {
+    return json.has(field)
+        ? OptionalLong.of(Math.clamp(json.get(field).asLong(), 0, MOST_AGE_MS))
+        : OptionalLong.empty();
   }
 
   private static Stamp stamp(JsonNode text) {

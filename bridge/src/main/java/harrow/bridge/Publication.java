@@ -21,6 +21,10 @@ record Publication(
     return Topics.firstLevel(topic);
   }
 
+  Publication withoutBody() {
+    return new Publication(topic, new byte[0], qos, retain, properties, origin);
+  }
+
   Publication withoutOrigin() {
     return new Publication(topic, body, qos, retain, properties, "");
   }

@@ -58,6 +58,9 @@ final class Reconciliation {
   private final List<Value> brought;
   private final String digest;
 
+  /** Up to when the values that it brought are known not to have been cleared. */
+  private final OptionalLong clearedAgeMs;
+
   /** By topic, the values that this bridge brought and has not yet heard sent again. */
   private final Map<String, Value> unheard = new HashMap<>();
 
@@ -103,6 +106,7 @@ final class Reconciliation {
     this.retained = retained;
     this.groups = groups;
     brought = retained.of(view.group());
+    clearedAgeMs = beforeBeginning(retained.clearedMs(view.group()));
     brought.forEach(value -> unheard.put(value.publication().topic(), value));
     brought.forEach(value -> unsent.put(value.topic(), value));
     String ids =
@@ -207,13 +211,18 @@ final class Reconciliation {
 
   private void announce() {
     announced = true;
-    OptionalLong droppedAgeMs =
-        retained.droppedMs(view.group()).stream().map(atMs -> beganMs - atMs).findAny();
+    OptionalLong droppedAgeMs = beforeBeginning(retained.droppedMs(view.group()));
     Stamp stamp = clocks.stamp();
     send(
-        Envelope.wrap(view.group(), new Envelope.Digest(round, digest, stamp, droppedAgeMs)),
+        Envelope.wrap(
+            view.group(), new Envelope.Digest(round, digest, stamp, droppedAgeMs, clearedAgeMs)),
         stamp.madeMs(),
         () -> {});
+  }
+
+  /** Turns a date into its age when the round began, or back. */
+  private OptionalLong beforeBeginning(OptionalLong ms) {
+    return ms.stream().map(each -> beganMs - each).findAny();
   }
 
   boolean includes(Envelope.Digest heard) {
@@ -233,6 +242,7 @@ final class Reconciliation {
     if (!agreesWith(heard)) {
       differs = true;
       heard.droppedAgeMs().ifPresent(ageMs -> retained.dropBefore(view.group(), beganMs - ageMs));
+      heard.clearedAgeMs().ifPresent(ageMs -> retained.clearBefore(view.group(), beganMs - ageMs));
     } else if (speaker.isEmpty()) {
       speaker = Optional.of(heard.stamp().author());
     }
@@ -290,7 +300,9 @@ final class Reconciliation {
       unsent.putFirst(topic, better);
     }
     // A late value may have been kept here since the round began.
-    retained.keepIfSure(held.filter(each -> !next.knows(each)).map(next::against).orElse(next));
+    retained.keepIfSure(
+        held.filter(each -> !next.knows(each)).map(next::against).orElse(next),
+        beforeBeginning(again.clearedAgeMs()));
     if (next.isCopyOf(heard) || !unheard.containsKey(topic)) {
       retained.hadItsTurn(topic);
     }
@@ -370,7 +382,7 @@ final class Reconciliation {
 
   private Envelope.Again againOf(Value value) {
     return new Envelope.Again(
-        round, value.publication(), value.lineage(), beganMs - value.sinceMs());
+        round, value.publication(), value.lineage(), beganMs - value.sinceMs(), clearedAgeMs);
   }
 
   /** Its age is the same for all, unless this bridge's node was paused when the round began. */

@@ -11,11 +11,16 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * The last retained message that this bridge knows on each topic. Overflow drops the oldest of the
  * group that holds the most. What that had replaced is forgotten with it, so from then on the group
  * has a horizon, and takes no value from before it.
+ *
+ * <p>If most of that group's bytes are clearings, it drops the oldest of those instead. The values
+ * that it holds are then known not to have been cleared, so that horizon keeps out only others, and
+ * not those of a bridge that has the same.
  */
 final class Retained {
   private static final long MOST_BYTES = 8 << 20;
@@ -70,18 +75,33 @@ final class Retained {
       return publication.after(nowMs - sinceMs).filter(left -> left.expiryS().orElse(1) > 0);
     }
 
+    boolean clears() {
+      return publication.body().length == 0;
+    }
+
     long bytes() {
       return (long) ENTRY_BYTES + lineage.summary().length() + publication.packetBytes(1);
     }
   }
 
-  private record Place(long sinceMs, long arrival) {}
+  private record Place(long sinceMs, long arrival) implements Comparable<Place> {
+    @Override
+    public int compareTo(Place other) {
+      return sinceMs != other.sinceMs
+          ? Long.compare(sinceMs, other.sinceMs)
+          : Long.compare(arrival, other.arrival);
+    }
+  }
 
   /** One group's values, the oldest first. */
   private static final class Shelf {
     final Map<String, Place> places = new HashMap<>();
-    final NavigableMap<Place, Value> values =
-        new TreeMap<>(Comparator.comparingLong(Place::sinceMs).thenComparingLong(Place::arrival));
+    final NavigableMap<Place, Value> values = new TreeMap<>();
+    final NavigableMap<Place, Value> clearings = new TreeMap<>();
+    long clearingBytes;
+
+    /** The date of the youngest clearing that was dropped, here or at another bridge. */
+    long clearedMs = Long.MIN_VALUE;
 
     /** When each topic last had its turn to be sent again, as a count of such turns. */
     final Map<String, Long> turns = new HashMap<>();
@@ -96,16 +116,45 @@ final class Retained {
   }
 
   private final Map<String, Shelf> byGroup = new TreeMap<>();
+
+  /** The values that have a body and an expiry, by when that falls. */
+  private final NavigableMap<Place, Value> expiring = new TreeMap<>();
+
+  private final LongSupplier clock;
   private final Consumer<String> log;
   private long arrivals;
   private long turns;
   private long bytes;
 
-  Retained(Consumer<String> log) {
+  Retained(LongSupplier clock, Consumer<String> log) {
+    this.clock = clock;
     this.log = log;
   }
 
   void keep(Value value) {
+    put(value);
+    while (bytes > MOST_BYTES) {
+      if (!expiring.isEmpty() && expiring.firstKey().sinceMs() <= clock.getAsLong()) {
+        Value expired = expiring.firstEntry().getValue();
+        put(
+            new Value(
+                expired.publication().withoutBody(),
+                expired.lineage(),
+                expired.sinceMs(),
+                expired.round()));
+      } else {
+        dropOldest(Collections.max(byGroup.values(), Comparator.comparingLong(each -> each.bytes)));
+      }
+    }
+  }
+
+  private static Optional<Place> expiryOf(Value value, Place place) {
+    return value.publication().expiryS().stream()
+        .mapToObj(seconds -> new Place(place.sinceMs() + seconds * 1000, place.arrival()))
+        .findAny();
+  }
+
+  private void put(Value value) {
     Shelf shelf = shelf(value.publication().group());
     remove(shelf, value.topic());
     Place place = new Place(value.sinceMs(), arrivals++);
@@ -113,16 +162,42 @@ final class Retained {
     shelf.values.put(place, value);
     shelf.bytes += value.bytes();
     bytes += value.bytes();
-    while (bytes > MOST_BYTES) {
-      dropOldest(Collections.max(byGroup.values(), Comparator.comparingLong(each -> each.bytes)));
+    if (value.clears()) {
+      shelf.clearings.put(place, value);
+      shelf.clearingBytes += value.bytes();
+    } else {
+      expiryOf(value, place).ifPresent(expiry -> expiring.put(expiry, value));
     }
   }
 
   /** Keeps a value that has won by its age, unless a dropped one may have replaced it. */
   void keepIfSure(Value value) {
+    keepIfSure(value, OptionalLong.empty());
+  }
+
+  /** The same, for a value from a bridge that has dropped clearings up to that date. */
+  void keepIfSure(Value value, OptionalLong clearedMs) {
+    Shelf shelf = shelf(value.publication().group());
+    boolean vouched =
+        clearedMs.stream().anyMatch(atMs -> atMs + Clocks.PRECISION_MS >= shelf.clearedMs);
     if (on(value.topic()).isPresent()
-        || value.sinceMs() >= shelf(value.publication().group()).horizonMs) {
+        || (value.sinceMs() >= shelf.horizonMs
+            && (vouched || value.sinceMs() >= shelf.clearedMs))) {
       keep(value);
+    }
+  }
+
+  OptionalLong clearedMs(String group) {
+    long atMs = shelf(group).clearedMs;
+    return atMs == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(atMs);
+  }
+
+  /** A bridge has dropped clearings up to that date. It sends again what they did not clear. */
+  void clearBefore(String group, long clearedMs) {
+    Shelf shelf = shelf(group);
+    if (clearedMs - Clocks.PRECISION_MS > shelf.clearedMs) {
+      shelf.clearedMs = clearedMs;
+      forgetBefore(shelf, clearedMs);
     }
   }
 
@@ -146,12 +221,22 @@ final class Retained {
       log.accept("the oldest retained values of " + group + " are dropped: a bridge holds 8 MiB");
     }
     shelf.horizonMs = Math.max(shelf.horizonMs, horizonMs);
+    forgetBefore(shelf, horizonMs);
+  }
+
+  private void forgetBefore(Shelf shelf, long horizonMs) {
     while (!shelf.values.isEmpty() && shelf.values.firstKey().sinceMs() < horizonMs) {
       forget(shelf, shelf.values.firstEntry().getValue().topic());
     }
   }
 
   private void dropOldest(Shelf shelf) {
+    if (2 * shelf.clearingBytes > shelf.bytes) {
+      Value clearing = shelf.clearings.firstEntry().getValue();
+      forget(shelf, clearing.topic());
+      shelf.clearedMs = Math.max(shelf.clearedMs, clearing.sinceMs());
+      return;
+    }
     Value oldest = shelf.values.firstEntry().getValue();
     forget(shelf, oldest.topic());
     shelf.droppedMs =
@@ -165,13 +250,13 @@ final class Retained {
   }
 
   private void remove(Shelf shelf, String topic) {
-    long freed =
-        Optional.ofNullable(shelf.places.remove(topic))
-            .map(shelf.values::remove)
-            .map(Value::bytes)
-            .orElse(0L);
-    shelf.bytes -= freed;
-    bytes -= freed;
+    if (shelf.places.remove(topic) instanceof Place place
+        && shelf.values.remove(place) instanceof Value value) {
+      shelf.bytes -= value.bytes();
+      bytes -= value.bytes();
+      shelf.clearingBytes -= shelf.clearings.remove(place) == null ? 0 : value.bytes();
+      expiryOf(value, place).ifPresent(expiring::remove);
+    }
   }
 
   Optional<Value> on(String topic) {

@@ -37,7 +37,7 @@ final class Values {
   private boolean stopping;
 
   Values(Clocks clocks, Groups groups, Consumer<Publication> subscribers, Consumer<String> log) {
-    this.retained = new Retained(log);
+    this.retained = new Retained(clocks::nowMs, log);
     this.clocks = clocks;
     this.groups = groups;
     this.subscribers = subscribers;

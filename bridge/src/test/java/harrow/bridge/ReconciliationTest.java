@@ -942,6 +942,48 @@ class ReconciliationTest {
   }
 
   @Test
+  void valuesThatHaveExpiredDoNotPushALiveOneOut() {
+    String photo = "{\"mqtt\":\"g/%d\",\"text\":\"%s\",\"retain\":true,\"expiry_s\":1}";
+    for (int i = 0; i < 150; i++) {
+      nowMs += 100;
+      deliver(new Payload.Text(photo.formatted(i, "x".repeat(60_000))), ana);
+    }
+    nowMs += 2000;
+    assertThat(ana.serves("4.2")).isTrue();
+  }
+
+  /** Cho was away, and Dev is new. */
+  @Test
+  void norDoTopicsThatWereCleared() {
+    clearMany(ana, ben);
+    Peer dev = new Peer("dev", 0);
+    view(ana, ben, cho, dev);
+    deliverAll(ana, ben, cho, dev);
+    assertThat(List.of(ana, ben, cho, dev)).allMatch(peer -> peer.serves("4.2"));
+  }
+
+  /** Dev has only heard that clearings were forgotten. */
+  @Test
+  void andAValueStaysClearedThoughThatIsForgotten() {
+    publish("", ana);
+    clearMany(ana);
+    Peer dev = new Peer("dev", 0);
+    view(ana, dev);
+    deliverAll(ana, dev);
+    view(cho, dev);
+    deliverAll(cho, dev);
+    assertThat(List.of(cho, dev)).allMatch(Peer::serves);
+  }
+
+  private void clearMany(Peer... side) {
+    String clearing = "{\"mqtt\":\"g/%d/%s\",\"text\":\"\",\"retain\":true}";
+    for (int i = 0; i < 300; i++) {
+      nowMs += 1000;
+      deliver(new Payload.Text(clearing.formatted(i, "x".repeat(50_000))), side);
+    }
+  }
+
+  @Test
   void aGroupThatRetainsLittleLosesNothingToOneThatRetainsMuch() {
     fill("h", ana, 150);
     assertThat(ana.serves("4.2")).isTrue();
