@@ -25,14 +25,22 @@ public final class Briefing {
   /** For a cookie, a repeat, a second address and its cookie (S9, S16), and then the digest. */
   private static final long DELAYED_US = Agenda.SECOND + 3 * Promised.LONGEST_RTT_US + DIGEST_US;
 
+  /** A pause shows by a poll that comes late, so this much of it may go unseen. */
+  private static final long POLL_GAP_US = Promised.FADE_US / 2;
+
   private final Station station;
   private final Links links;
   private final RevocationExchange exchange;
   private final Set<Address> awaited;
   private final Set<Address> delayed = new HashSet<>();
   private final Set<Link> heard = new HashSet<>();
-  private final long startUs;
   private final Runnable onEnd;
+
+  /** When the wait began, moved on by the time for which the node has not run since. */
+  private long startUs;
+
+  private long nextPollUs;
+  private boolean owesDial;
 
   /** With no peers to wait for, it is over at once. */
   public Briefing(
@@ -46,7 +54,7 @@ public final class Briefing {
     this.links = links;
     this.onEnd = onEnd;
     awaited = new HashSet<>(peers);
-    startUs = station.nowUs();
+    startUs = nextPollUs = station.nowUs();
     station.briefedUs = awaited.isEmpty() ? startUs : Agenda.NEVER;
   }
 
@@ -66,7 +74,23 @@ public final class Briefing {
   }
 
   public void poll() {
-    if (awaited.removeIf(this::isDone) && awaited.isEmpty()) {
+    if (awaited.isEmpty()) {
+      return;
+    }
+    // A node that was loading its state, or paused, could neither dial nor hear an answer.
+    long lateUs = Math.max(0, station.nowUs() - nextPollUs);
+    startUs += lateUs;
+    owesDial |= lateUs > POLL_GAP_US;
+    if (owesDial && station.agenda.due(startUs + Agenda.SECOND)) {
+      // The directory's second dial may have left at once after the pause, and been lost too.
+      owesDial = false;
+      awaited.forEach(links::probe);
+    }
+    nextPollUs = station.nowUs() + POLL_GAP_US;
+    awaited.removeIf(this::isDone);
+    if (!awaited.isEmpty()) {
+      station.agenda.wakeAt(nextPollUs);
+    } else {
       // A node that has heard nobody has missed no group by waiting.
       station.briefedUs = heard.isEmpty() ? startUs : station.nowUs();
       onEnd.run();

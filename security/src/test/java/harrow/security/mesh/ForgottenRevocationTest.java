@@ -45,6 +45,30 @@ class ForgottenRevocationTest {
     assertThat(thief.heard()).isEmpty();
   }
 
+  /** Its disk stalls before its first dial, or its machine just after. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void timeInWhichItDidNotRunIsNoPartOfTheWait(int ranMs) {
+    Mesh mesh = new Mesh(1, MS);
+    Host thief = mesh.start(mesh.enrol("thief", GROUP), "").join(GROUP);
+    Host knows = mesh.start(mesh.enrol("ana", GROUP), "", List.of()).join(GROUP);
+    knows.revoke(mesh.ca.revoke(thief.name()).encode());
+    mesh.runFor(5 * SECOND);
+
+    knows.freeze(true);
+    Host slow = mesh.start(mesh.enrol("bo", GROUP), "").join(GROUP);
+    slow.freeze(ranMs == 0);
+    mesh.runFor(ranMs * MS);
+    slow.freeze(true);
+    mesh.runFor(3 * SECOND);
+    slow.freeze(false);
+    mesh.runFor(300 * MS);
+    knows.freeze(false);
+    mesh.awaitView(5 * SECOND, List.of(knows, slow));
+
+    assertThat(thief.all(Event.View.class)).allMatch(view -> view.members().size() == 1);
+  }
+
   @Test
   void soDoesOneThatWasOffWithItsDiskIntact() {
     Mesh mesh = new Mesh(1, MS);
