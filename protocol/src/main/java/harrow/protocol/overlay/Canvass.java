@@ -11,8 +11,8 @@ import java.util.function.BiPredicate;
 
 /**
  * Has every member try every missing one in turn, since a single pair may be the only way across
- * (T8). Only the smaller side does: at a heal the tries all land on its uplinks, and only its own
- * members know what those carry.
+ * (T8). In a large group only the smaller side does: at a heal the tries all land on its uplinks,
+ * and only its own members know what those carry.
  */
 final class Canvass {
   /** Half of a heal's time is left for the merge. */
@@ -46,7 +46,9 @@ final class Canvass {
     side = sought.size() == missed ? Math.min(side, roster.size()) : roster.size();
     missed = sought.size();
     boolean few = roster.size() * missed <= PAIRS_IN_ROUND;
-    targets = side <= missed || (unknownToThem && few) ? sought : List.of();
+    // The others may be unable to dial this side, as when it is behind a NAT.
+    boolean small = roster.size() + missed <= MOST_IN_ROUND;
+    targets = side <= missed || small || (unknownToThem && few) ? sought : List.of();
     if (targets.isEmpty()) {
       return;
     }

@@ -1,5 +1,6 @@
 package harrow.protocol.field;
 
+import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
@@ -21,7 +22,9 @@ import harrow.protocol.roster.Rank;
 import harrow.protocol.station.Contact;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +57,10 @@ final class Machine implements Effects {
   /** Its firewall drops all that comes in. */
   boolean deaf;
 
+  /** Its firewall lets in only replies from other sites, for half a minute. */
+  boolean onlyDials;
+
+  private final Map<Address, Long> sentToUs = new HashMap<>();
   private final Field field;
   private final Identity identity;
 
@@ -189,7 +196,8 @@ final class Machine implements Effects {
   }
 
   void receive(Address from, byte[] datagram) {
-    if (isRunning() && !deaf) {
+    boolean asked = field.nowUs() - sentToUs.getOrDefault(from, LONG_AGO) < 30 * SECOND;
+    if (isRunning() && !deaf && (!onlyDials || asked || network().contains(from))) {
       engine().receive(clockUs(), from, datagram, datagram.length);
     }
   }
@@ -223,6 +231,7 @@ final class Machine implements Effects {
   public void transmit(Address to, byte[] datagram, int length) {
     byte[] bytes = Arrays.copyOf(datagram, length);
     tap.accept(to, bytes);
+    sentToUs.put(to, field.nowUs());
     if (uplinkRate == 0) {
       field.carry(this, to, bytes);
     } else {

@@ -24,6 +24,16 @@ class OnePairTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"9, 11", "4, 16", "1, 19"})
+  void evenIfOnlyTheLargerSideCanDial(int east, int west) {
+    for (int seed = 1; seed <= 5; seed++) {
+      Sides sides = new Sides(seed, east, west, 1);
+      sides.west.forEach(member -> member.onlyDials = true);
+      sides.healWithin(HEAL_US);
+    }
+  }
+
   /** A second for every twenty pairs, and five for the merge. */
   @Test
   void aLargerOneTakesABoundedTime() {
