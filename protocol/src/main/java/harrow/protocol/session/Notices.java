@@ -11,6 +11,9 @@ final class Notices {
   /** With their headers, these take a sixteenth of the thinnest uplink at most. */
   private final TokenBucket all = new TokenBucket(64, 16);
 
+  /** For a node that has met nobody: as many as the cookies that anyone can draw (S10). */
+  private final TokenBucket whileAlone = new TokenBucket(Gate.BURST, Gate.COOKIES_PER_SECOND);
+
   private final TokenBucket movers = new TokenBucket(64, 16);
 
   private final LinkedHashMap<Long, TokenBucket> byMachine = new LinkedHashMap<>();
@@ -20,13 +23,14 @@ final class Notices {
     return movers.take(nowUs);
   }
 
-  boolean take(long nowUs, Address to) {
+  /** A node that is alone may know no peer, and then only a notice leads one to dial it. */
+  boolean take(long nowUs, Address to, boolean alone) {
     long machine = Gate.machineOf(to);
     TokenBucket share = byMachine.computeIfAbsent(machine, _ -> new TokenBucket(48, 12));
     byMachine.putLast(machine, share);
     if (byMachine.size() > MAX_MACHINES) {
       byMachine.pollFirstEntry();
     }
-    return share.take(nowUs) && all.take(nowUs);
+    return share.take(nowUs) && (alone ? whileAlone : all).take(nowUs);
   }
 }

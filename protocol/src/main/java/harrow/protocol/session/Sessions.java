@@ -75,6 +75,7 @@ public final class Sessions {
   private final Responder responder;
   private final Notices notices = new Notices();
   private final byte[] plain = new byte[Session.MAX_PLAINTEXT_BYTES];
+  private boolean hasMetPeer;
 
   /** The greeting is given, authenticated but not secret, to every peer. */
   public Sessions(
@@ -156,7 +157,7 @@ public final class Sessions {
         endpoint.table.get(Packets.readUnsignedShort(packet, Packets.TRANSPORT_INDEX));
     if (session == null || !session.address().equals(from)) {
       endpoint.counters.count(Counter.PACKETS_STRAY);
-      if (notices.take(nowUs, from)
+      if (notices.take(nowUs, from, !hasMetPeer)
           || (session != null
               && session.showsMove(nowUs, packet, length, plain)
               && notices.takeForMover(nowUs))) {
@@ -172,6 +173,7 @@ public final class Sessions {
       responder.prove(nowUs, session.unproven, first);
     }
     if (!session.closed()) {
+      hasMetPeer = true;
       endpoint.host.received(nowUs, session, plain, 0, length - Session.OVERHEAD_BYTES);
     }
   }

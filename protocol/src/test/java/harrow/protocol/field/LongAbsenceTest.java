@@ -8,7 +8,6 @@ import static harrow.protocol.station.Promised.HEAL_US;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Memory;
-import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,7 +43,6 @@ class LongAbsenceTest {
 
   /** It knows neither its peers nor their keys, so it cannot tell their packets from the junk. */
   @Test
-  @OpenBug(id = "B117", failsWith = "not within .* one view")
   void norAtASeedThatComesBackWithAnEmptyDisk() {
     List<Machine> members = field.group(2, 1);
     Machine seed = members.getFirst();

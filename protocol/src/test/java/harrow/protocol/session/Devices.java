@@ -7,7 +7,7 @@ import java.util.List;
 /** Enrols test devices under one authority, each at an address of its own. */
 final class Devices {
   private final Entropy entropy;
-  private final CertificateAuthority authority;
+  final CertificateAuthority authority;
   private int nextIp;
 
   Devices(int seed) {

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
+import harrow.testing.OpenBug;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** Work is counted in responses, each of which stands for one round of public-key operations. */
@@ -82,6 +84,18 @@ class FloodTest {
   /** The stranger has the other ports of Ann's address, and Ann dials for ten seconds. */
   @Test
   void aStrangerDoesNotUseUpTheShareOfItsNeighbours() {
+    dialAmidAFloodFromTheSameMachine(cookie -> cookie);
+  }
+
+  /** It has the authority's public key, so only public-key work tells its dials from the others. */
+  @Test
+  @OpenBug(id = "B117", failsWith = "behind the same NAT")
+  void norDoesARevokedDevice() {
+    dialAmidAFloodFromTheSameMachine(
+        cookie -> Gate.countersign(devices.authority.authority(), cookie));
+  }
+
+  private void dialAmidAFloodFromTheSameMachine(UnaryOperator<byte[]> sign) {
     byte[] initiation = eve.dial(0, bob);
     for (int ms = 0; ms < 12_000 && ann.established.isEmpty(); ms++) {
       long nowUs = ms * 1000L;
@@ -89,8 +103,8 @@ class FloodTest {
       byte[] reply = bob.hear(nowUs, from, initiation).take();
       if (reply[0] == Packets.COOKIE) {
         byte[] proved = initiation.clone();
-        System.arraycopy(
-            reply, Packets.ANSWER_BODY, proved, Packets.INITIATION_COOKIE, Packets.COOKIE_BYTES);
+        byte[] cookie = sign.apply(Arrays.copyOfRange(reply, Packets.ANSWER_BODY, reply.length));
+        System.arraycopy(cookie, 0, proved, Packets.INITIATION_COOKIE, Packets.COOKIE_BYTES);
         bob.hear(nowUs, from, proved).outbox.clear();
       }
       if (ms >= 2000 && ms % 1000 == 0) {
