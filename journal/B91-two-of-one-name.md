@@ -13,11 +13,14 @@ The cost: that frame; a few changes of view when a twin appears, and one more wh
 A replacement for the root then split the group, and the members crossed to it one at a time: 32 to 40 s for twelve, on real processes. Now the first to cross names the rest to its new root, and the same case took 0.8 s.
 In 40 simulated cases of up to twenty members on up to four sites a replacement took at most 6 s. A copy of the root took up to 8.7 s, but for two cases of 11.4 s. The cost: a root that restarts greets those that its first view lacks.
 
-**Still open.** If both are roots of one rank and their members have never met, the directory takes their claims for one, and the halves stay apart, each with a key that works.
-In 1,500 random pairs, a third of which started with the whole group, three ended so. In three more the last change of view came after 20 to 32 s. None went on rekeying.
-Once the twin that is in has been switched off, the other took 11 to 16 s to get in, in 3 rounds of about 70; that was not traced.
-And a stranger that replays a dial of an earlier run causes a false `twin` warning, since a refused dial is never proved. To prove it would take the answer that must be withheld.
+If both were roots of one rank and their members had never met, the directory took their claims for one, and the halves stayed apart. Now a claim of a known name from another address tells each of the other, and their children dial it, so that L1 decides. In 40 simulated cases 31 had stayed apart; now all merge, 34 of them within 10 s. The cost: after a root has moved, its children dial its old address once.
 
-**Test.** `TwinTest`. Its `bothAreRootsAndTheirMembersHaveNeverMet` and `aReplayOfAnEarlierRunIsNoTwin` are expected to fail. On four real processes, a replacement and a copy each cost a bystander one view in 25 s, and all its 400 sends were `stable`.
+A stranger that replayed a dial of an earlier run caused a false `twin` warning, since a refused dial is never proved. The node now dials that address back, and warns only if that handshake succeeds. The cost: a dial every 10 s to a twin that keeps trying.
+
+**Still open.** The other six of those 40 took up to 32 s, since a root repeats its claim only every 20 s.
+In 1,500 random pairs, the last change of view came after 20 to 32 s in three. None went on rekeying.
+Once the twin that is in has been switched off, the other took 11 to 16 s to get in, in 3 rounds of about 70 on real processes. In 450 simulated rounds, with a crash or a leave, it never took over 10 s, so that has no test.
+
+**Test.** `TwinTest`. Its `butNotAlwaysInTime` is expected to fail. On four real processes, a replacement and a copy each cost a bystander one view in 25 s, and all its 400 sends were `stable`. The last two fixes were run on simulated time only.
 
 **Found by** a tester.

@@ -395,7 +395,9 @@ public final class Engine implements Protocol {
   private void introduce(String name, Contact rival) {
     noteClaim(name, rival);
     Group group = find(name);
-    if (group != null && !group.lists(rival.name()) && links.hasRoomFor(rival)) {
+    if (group != null && rival.name().equals(station.contact().name())) {
+      group.onTwin(rival);
+    } else if (group != null && !group.lists(rival.name()) && links.hasRoomFor(rival)) {
       group.greet(links.to(rival));
     }
   }

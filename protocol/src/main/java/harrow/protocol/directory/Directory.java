@@ -106,7 +106,19 @@ public final class Directory {
       claims.pollFirstEntry();
     }
     String name = claim.claimant().name();
-    heard.removeIf(other -> other.claimant.name().equals(name) || isExpired(other));
+    heard.removeIf(this::isExpired);
+    Contact namesake =
+        heard.stream()
+            .map(Heard::claimant)
+            .filter(other ->
+                other.name().equals(name) && !other.address().equals(claim.claimant().address()))
+            .findAny()
+            .orElse(null);
+    if (namesake != null) {
+      // V18: unless it has merely moved, there are two of that name. Each is told of the other.
+      onReferral(null, new Referral(claim.group(), name, List.of(claim.claimant())));
+    }
+    heard.removeIf(other -> other.claimant.name().equals(name));
     List<Contact> rivals = heard.stream().map(Heard::claimant).toList();
     if (heard.size() == Referral.MAX_RIVALS) {
       // The best is kept however old, since it is the likeliest to be a root still.
@@ -127,6 +139,8 @@ public final class Directory {
         Claim onward = from == null ? claim : claim.passedBy(from);
         onward.passOnTo(parent, onward.way(), claim.group(), name);
       }
+    } else if (namesake != null && rivals.isEmpty()) {
+      onReferral(null, new Referral(claim.group(), name, List.of(namesake)));
     } else if (!rivals.isEmpty()) {
       onReferral(null, new Referral(claim.group(), name, rivals));
       if (claim.insist()) {
@@ -140,7 +154,9 @@ public final class Directory {
   }
 
   public void onReferral(@Nullable Link from, Referral referral) {
-    if (referral.claimant().equals(station.contact().name())) {
+    // One that names this node as the rival is on its way to a twin.
+    if (referral.claimant().equals(station.contact().name())
+        && referral.rivals().stream().noneMatch(this::isThisNode)) {
       follow(referral);
       return;
     }
@@ -156,6 +172,11 @@ public final class Directory {
     }
   }
 
+  private boolean isThisNode(Contact other) {
+    return other.name().equals(station.contact().name())
+        && other.address().equals(station.contact().address());
+  }
+
   /** One referral is followed for each claim, so nobody can make us dial at will. */
   private void follow(Referral referral) {
     Schedule schedule = mine.get(referral.group());
@@ -164,7 +185,6 @@ public final class Directory {
       // One tree is enough to meet, but a claim may be stale, so the rest are tried if there is
       // room.
       List<Contact> rivals = new ArrayList<>(referral.rivals());
-      rivals.removeIf(rival -> rival.name().equals(referral.claimant()));
       rivals.sort(Comparator.comparingLong(rival -> Rank.of(referral.group(), rival)));
       for (int i = 0; i < rivals.size() && (i == 0 || links.budget().hasSpare()); i++) {
         introduce.accept(referral.group(), rivals.get(i));

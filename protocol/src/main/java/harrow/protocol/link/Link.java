@@ -70,6 +70,8 @@ public final class Link {
   private boolean contested;
 
   private long contestedUs;
+  private boolean namesakeProved;
+  private long dialledBackUs = LONG_AGO;
 
   /** Whether {@link Links} has it among those that it polls. */
   boolean active;
@@ -385,12 +387,18 @@ public final class Link {
    * Whether a handshake under the peer's name must be refused (L1). If so the peer is probed until
    * it answers or is given up, and after a verdict the next such handshake succeeds.
    */
-  boolean refuses(Session session) {
+  boolean refuses(Session session, boolean proved) {
     if (down || peer.yieldsTo(session, line.isRetired(session.run()), links.groups)) {
       return false;
     }
     contestedUs = contested ? contestedUs : agenda.nowUs();
     contested = true;
+    namesakeProved |= proved;
+    if (!proved && agenda.nowUs() - dialledBackUs >= Promised.HEAL_US) {
+      // To answer would be a sign of life, so this is how we learn that it is no recording.
+      dialledBackUs = agenda.nowUs();
+      links.sessions.dialBack(dialledBackUs, session.address());
+    }
     links.activate(this);
     agenda.soon();
     return true;
@@ -512,8 +520,10 @@ public final class Link {
     answeredUs = nowUs;
     line.onAnswered();
     if (contested && sentUs > contestedUs) {
-      contested = false;
-      links.station.noteTwin(name());
+      if (namesakeProved) {
+        links.station.noteTwin(name());
+      }
+      contested = namesakeProved = false;
     }
     long beganUs = down ? downSinceUs : watch.detector.outageBeganUs();
     long outageUs = watch.detector.onAnswered(nowUs, sentUs);
@@ -556,7 +566,7 @@ public final class Link {
         downSinceUs = fellSilent ? watch.detector.outageBeganUs() : LONG_AGO;
       }
       down = true;
-      contested = false;
+      contested = namesakeProved = false;
       watch.end();
       abandon();
       // If it still hears us, this is how it learns that the link is one-way.

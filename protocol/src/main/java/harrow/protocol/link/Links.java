@@ -396,7 +396,7 @@ public final class Links {
         MalformedException.require(
             !name.equals(station.identity.name()) && !isRevoked(session.credential()),
             "not a peer");
-        MalformedException.require(!ignores(session), "its name is in use");
+        MalformedException.require(!isRefused(session, true), "its name is in use");
       } catch (MalformedException e) {
         station.counters.count(Counter.HANDSHAKES_REFUSED);
         sessions.close(session);
@@ -460,7 +460,12 @@ public final class Links {
 
     @Override
     public boolean ignores(Session offered) {
-      return find(offered.credential().name()) instanceof Link held && held.refuses(offered);
+      return isRefused(offered, false);
+    }
+
+    private boolean isRefused(Session offered, boolean proved) {
+      return find(offered.credential().name()) instanceof Link held
+          && held.refuses(offered, proved);
     }
 
     @Override

@@ -23,6 +23,7 @@ import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import java.util.BitSet;
 import java.util.List;
@@ -137,6 +138,13 @@ public final class Group {
   public void onClaim(String node) {
     if (views.open() != null && !lists(node)) {
       seat.onRival(node);
+    }
+  }
+
+  /** Another device of this node's name seems to head a tree of this group. */
+  public void onTwin(Contact twin) {
+    if (departure == null) {
+      seat.onTwin(twin);
     }
   }
 

@@ -372,6 +372,10 @@ final class Seat implements Rekey.Host {
     greeter.onRival(name);
   }
 
+  void onTwin(Contact twin) {
+    rivals.onTwin(twin);
+  }
+
   void greet(Link link) {
     offers.greet(link);
     rivals.onReferral(link.contact());

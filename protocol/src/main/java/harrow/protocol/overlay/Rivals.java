@@ -60,8 +60,17 @@ public final class Rivals {
     note(contact, ROOTS_GAP_US);
   }
 
+  /** V18: no link can join the two, so the children dial it, and theirs go to one of them (L1). */
+  public void onTwin(Contact twin) {
+    tellChildren(twin);
+  }
+
   /** The parent has passed it down. */
   public void onSighted(Contact contact, Roster roster) {
+    if (tree.parentLink() instanceof Link parent && parent.name().equals(contact.name())) {
+      links.probe(contact.address());
+      return;
+    }
     // In turn by their places, and soonest in a small group.
     int place = Math.max(0, roster.indexOf(station.contact().name()));
     tellChildren(note(contact, MEMBERS_GAP_US * place / TRIES_IN_GAP));
@@ -85,9 +94,13 @@ public final class Rivals {
   private void tellChildren(Rival rival) {
     if (station.nowUs() - rival.toldUs >= LIFE_US / 2) {
       rival.toldUs = station.nowUs();
-      Sighted news = new Sighted(tree.group(), rival.contact, Rank.of(tree.group(), rival.contact));
-      tree.children().forEach(child -> news.sendTo(child.link));
+      tellChildren(rival.contact);
     }
+  }
+
+  private void tellChildren(Contact contact) {
+    Sighted news = new Sighted(tree.group(), contact, Rank.of(tree.group(), contact));
+    tree.children().forEach(child -> news.sendTo(child.link));
   }
 
   /** It is running, and has been greeted or is now. */

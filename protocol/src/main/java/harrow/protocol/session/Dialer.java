@@ -96,7 +96,7 @@ final class Dialer {
   }
 
   /** An address that only a forgeable answer has named gets a bare header first (S9). */
-  private void dial(long nowUs, Address to, @Nullable Address known, boolean hinted) {
+  void dial(long nowUs, Address to, @Nullable Address known, boolean hinted) {
     Dial dial = dials.get(to);
     if (dial == null) {
       if (dials.size() == MAX_DIALS) {

@@ -106,6 +106,11 @@ public final class Sessions {
     dialer.dial(nowUs, alias, known);
   }
 
+  /** The same, for an address from which an unproved dial has come. It may be forged (S9). */
+  public void dialBack(long nowUs, Address address) {
+    dialer.dial(nowUs, address, null, true);
+  }
+
   /** Takes any datagram at all, and leaves the array as it was. */
   public void receive(long nowUs, Address from, byte[] datagram, int length) {
     if (length == 0 || length > Protocol.MAX_DATAGRAM_BYTES) {

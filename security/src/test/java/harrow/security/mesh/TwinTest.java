@@ -111,9 +111,10 @@ class TwinTest {
     assertThat(others).flatMap(Host::twins).isEmpty();
   }
 
-  /** A dial that is refused is never proved, so a recording looks like a running device. */
+  /**
+   * A dial that is refused is never proved, so only a dial back tells a recording from a device.
+   */
   @Test
-  @OpenBug(id = "B91", failsWith = "warnings of twins")
   void aReplayOfAnEarlierRunIsNoTwin() {
     Mesh mesh = new Mesh(1, MS);
     Host ana = mesh.start(mesh.enrol("ana", GROUP), "").join(GROUP);
@@ -135,9 +136,8 @@ class TwinTest {
     assertThat(ana.twins()).as("warnings of twins").isEmpty();
   }
 
-  /** The directory knows a root by its name, and so takes their two claims for one. */
+  /** Only the directory can see that there are two, by their addresses. */
   @Test
-  @OpenBug(id = "B91", failsWith = "the others share a key")
   void bothAreRootsAndTheirMembersHaveNeverMet() {
     Mesh mesh = new Mesh(1, 20 * MS);
     Host hub = mesh.start(mesh.enrol("hub", "medics"), "here");
@@ -161,6 +161,50 @@ class TwinTest {
     assertThat(one.getLast().view(GROUP).keyId().equals(other.getLast().view(GROUP).keyId()))
         .as("the others share a key")
         .isTrue();
+  }
+
+  @Test
+  void soDoLargerHalvesWhicheverIsTheLater() {
+    meetAsHalves(60 * SECOND);
+  }
+
+  /** A root repeats its claim every 20 s. */
+  @Test
+  @OpenBug(id = "B91", failsWith = "not within .* the halves merge")
+  void butNotAlwaysInTime() {
+    meetAsHalves(Promised.HEAL_US);
+  }
+
+  private static void meetAsHalves(long withinUs) {
+    for (int seed = 1; seed <= 40; seed++) {
+      Mesh mesh = new Mesh(seed, 20 * MS);
+      Host hub = mesh.start(mesh.enrol("hub", "medics"), "here");
+      List<Host> all = new ArrayList<>();
+      for (int i = 0; i < 7; i++) {
+        all.add(mesh.start(mesh.enrol("m" + i, GROUP), "here", List.of()));
+      }
+      all.sort(Comparator.comparingLong(Host::rank));
+      Host root = all.getFirst();
+      Identity identity = seed % 2 == 0 ? root.identity() : mesh.enrol(root.name(), GROUP);
+      Host twin = mesh.start(identity, "here", List.of());
+      for (List<Host> half :
+          List.of(with(all.subList(1, 4), root), with(all.subList(4, 7), twin))) {
+        half.subList(0, 3)
+            .forEach(host -> host.engine().seek(mesh.nowUs(), half.getLast().address()));
+        half.forEach(host -> host.join(GROUP));
+        mesh.awaitView(Promised.HEAL_US, half);
+      }
+      mesh.runFor(seed * SECOND);
+
+      all.get(3).engine().seek(mesh.nowUs(), hub.address());
+      all.get(6).engine().seek(mesh.nowUs(), hub.address());
+
+      List<Host> withTwin = with(all.subList(1, 7), twin);
+      mesh.await(
+          withinUs,
+          "the halves merge",
+          () -> Mesh.shareView(GROUP, all) || Mesh.shareView(GROUP, withTwin));
+    }
   }
 
   private static List<Host> with(List<Host> others, Host one) {
