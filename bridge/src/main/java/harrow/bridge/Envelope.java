@@ -210,14 +210,13 @@ final class Envelope {
               .map(Envelope::stamp)
               .toList();
       if (json.has("again")) {
-        // What an undoing restores may have been published after the round began.
-        long leastAgeMs = json.has("undoes") ? -MOST_AGE_MS : 0;
+        // A value may have been published while the ask that began its round was on its way.
         Again again =
             new Again(
                 round,
                 publication,
                 new Lineage(stamp(json.get("again")), replaced),
-                Math.clamp(json.path("age_ms").asLong(), leastAgeMs, MOST_AGE_MS),
+                Math.clamp(json.path("age_ms").asLong(), -MOST_AGE_MS, MOST_AGE_MS),
                 age(json, "cleared_age_ms"));
         return json.has("undoes") ? new Undo(stamp(json.get("undoes")), again) : again;
       }

@@ -47,11 +47,12 @@ final class Reconciliation {
   /** In a quiet group no delivery shows that the node has room again. */
   private static final long RETRY_MS = 1000;
 
+  private record Redating(Stamp stamp, long dateMs) {}
+
   record Undoing(Stamp upTo, Value by) {}
 
   private final Event.View view;
   private final long round;
-  private final long beganMs;
   private final Clocks clocks;
   private final Retained retained;
   private final Groups groups;
@@ -59,7 +60,7 @@ final class Reconciliation {
   private final String digest;
 
   /** Up to when the values that it brought are known not to have been cleared. */
-  private final OptionalLong clearedAgeMs;
+  private final OptionalLong clearedMs;
 
   /** By topic, the values that this bridge brought and has not yet heard sent again. */
   private final Map<String, Value> unheard = new HashMap<>();
@@ -78,6 +79,15 @@ final class Reconciliation {
 
   /** Those that are not yet confirmed. The rounds of one view share them. */
   private final List<Undoing> undoings;
+
+  /** By topic, what was sent again and seemed younger by its age than by the nodes' date. */
+  private final Map<String, Redating> redated = new HashMap<>();
+
+  /** The moment from which all bridges count ages. */
+  private long beganMs;
+
+  /** Whether that is fixed. A view can reach bridges seconds apart, so at first it is not. */
+  private boolean anchored;
 
   private long progressMs;
   private long refusedMs;
@@ -106,7 +116,7 @@ final class Reconciliation {
     this.retained = retained;
     this.groups = groups;
     brought = retained.of(view.group());
-    clearedAgeMs = beforeBeginning(retained.clearedMs(view.group()));
+    clearedMs = retained.clearedMs(view.group());
     brought.forEach(value -> unheard.put(value.publication().topic(), value));
     brought.forEach(value -> unsent.put(value.topic(), value));
     String ids =
@@ -168,14 +178,20 @@ final class Reconciliation {
   }
 
   /** Ends this round, and returns the one that the ask with this number begins. */
-  Reconciliation onAsk(long seq) {
+  Reconciliation onAsk(long seq, long dateMs) {
     end();
     Reconciliation next =
         new Reconciliation(view, seq, undoings, retries, clocks, retained, groups);
+    next.anchor(dateMs);
     if (!next.brought.isEmpty()) {
       next.open();
     }
     return next;
+  }
+
+  private void anchor(long atMs) {
+    beganMs = anchored ? beganMs : Math.min(beganMs, atMs);
+    anchored = true;
   }
 
   String round() {
@@ -215,7 +231,8 @@ final class Reconciliation {
     Stamp stamp = clocks.stamp();
     send(
         Envelope.wrap(
-            view.group(), new Envelope.Digest(round, digest, stamp, droppedAgeMs, clearedAgeMs)),
+            view.group(),
+            new Envelope.Digest(round, digest, stamp, droppedAgeMs, beforeBeginning(clearedMs))),
         stamp.madeMs(),
         () -> {});
   }
@@ -233,11 +250,12 @@ final class Reconciliation {
     return heard.digest().equals(digest);
   }
 
-  void onDigest(Envelope.Digest heard) {
+  void onDigest(Envelope.Digest heard, long dateMs) {
     askIfMissed();
     if (heard.round() != round) {
       return;
     }
+    anchor(dateMs);
     progressMs = clocks.nowMs();
     if (!agreesWith(heard)) {
       differs = true;
@@ -288,6 +306,7 @@ final class Reconciliation {
       return;
     }
     String topic = again.publication().topic();
+    anchored = true;
     Value heard = valueOf(again, dateMs);
     Optional<Value> held = retained.on(topic);
     int owed = unheard.size();
@@ -303,6 +322,11 @@ final class Reconciliation {
     retained.keepIfSure(
         held.filter(each -> !next.knows(each)).map(next::against).orElse(next),
         beforeBeginning(again.clearedAgeMs()));
+    if (next.isCopyOf(heard) && heard.sinceMs() > dateMs + Clocks.PRECISION_MS) {
+      retained
+          .on(topic)
+          .ifPresent(_ -> redated.put(topic, new Redating(heard.lineage().stamp(), dateMs)));
+    }
     if (next.isCopyOf(heard) || !unheard.containsKey(topic)) {
       retained.hadItsTurn(topic);
     }
@@ -382,16 +406,16 @@ final class Reconciliation {
 
   private Envelope.Again againOf(Value value) {
     return new Envelope.Again(
-        round, value.publication(), value.lineage(), beganMs - value.sinceMs(), clearedAgeMs);
+        round,
+        value.publication(),
+        value.lineage(),
+        beganMs - value.sinceMs(),
+        beforeBeginning(clearedMs));
   }
 
-  /** Its age is the same for all, unless this bridge's node was paused when the round began. */
   private Value valueOf(Envelope.Again again, long dateMs) {
-    long latestMs = Math.min(clocks.nowMs(), dateMs + Clocks.PRECISION_MS);
-    long sinceMs =
-        round != MISSED && again.round() == round
-            ? Math.min(latestMs, beganMs - again.ageMs())
-            : dateMs;
+    boolean shared = round != MISSED && again.round() == round;
+    long sinceMs = shared ? Math.min(clocks.nowMs(), beganMs - again.ageMs()) : dateMs;
     return new Value(again.publication(), again.lineage(), sinceMs, "");
   }
 
@@ -427,6 +451,14 @@ final class Reconciliation {
   /** Returns the undoings that are not yet confirmed. */
   List<Undoing> end() {
     ended = true;
+    // Not before, since within a round all must go by the same ages.
+    redated.forEach((topic, truer) ->
+        retained
+            .on(topic)
+            .filter(held ->
+                held.lineage().stamp().equals(truer.stamp()) && held.sinceMs() > truer.dateMs())
+            .ifPresent(held -> retained.keep(held.dated(truer.dateMs()))));
+    redated.clear();
     return List.copyOf(undoings);
   }
 

@@ -170,17 +170,17 @@ final class Values {
         }
       }
       case Envelope.Ask ask -> {
-        clocks.read(ask.stamp(), dateMs);
-        current.ifPresent(last -> begin(message.group(), last.onAsk(message.seq())));
+        long askedMs = clocks.read(ask.stamp(), dateMs);
+        current.ifPresent(last -> begin(message.group(), last.onAsk(message.seq(), askedMs)));
       }
       case Envelope.Digest digest -> {
-        clocks.read(digest.stamp(), dateMs);
+        long madeMs = clocks.read(digest.stamp(), dateMs);
         current
             .filter(each -> each.includes(digest))
             .ifPresent(each ->
                 displaced(message.group())
                     .onDigest(digest.stamp().author(), each.agreesWith(digest), round));
-        current.ifPresent(each -> each.onDigest(digest));
+        current.ifPresent(each -> each.onDigest(digest, madeMs));
       }
       case Envelope.Undo undo ->
           current.ifPresent(

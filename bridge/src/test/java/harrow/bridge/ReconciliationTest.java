@@ -120,6 +120,33 @@ class ReconciliationTest {
     assertThat(all).allMatch(peer -> peer.serves("9.9"));
   }
 
+  /** Cho is behind a thin uplink, or has a long flush, and sees the round begin 4 s after Ana. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLaterWinsThoughTheBridgesSeeTheRoundBeginSecondsApart(boolean byAsk) {
+    deliver(ana.publishes("open"), ana);
+    nowMs += 1000;
+    deliver(cho.publishes("shut"), cho);
+    if (byAsk) {
+      view(ana, cho);
+      sent.clear();
+      comeLate(cho, ana);
+      Event.Message ask = deliver(sent.remove().send().payload(), ana);
+      nowMs += 4000;
+      cho.reads(ask);
+    } else {
+      view(ana);
+      List<Member> both = List.of(ana.me, cho.me);
+      for (Peer peer : List.of(ana, cho)) {
+        nowMs += 4000;
+        peer.view = "far";
+        peer.broker.on(new Event.View("g", "far", peer.me, both, both, "key", 1));
+      }
+    }
+    deliverAll(ana, cho);
+    assertThat(List.of(ana, cho)).allMatch(peer -> peer.serves("shut"));
+  }
+
   @Test
   void aBridgeThatHadNothingLearnsTheValue() {
     Peer dev = new Peer("dev", 0);
