@@ -12,6 +12,10 @@ on most machines. So 3 s after the signal the node writes each remaining backlog
 has, requests after those 3 s get no answer, and the service needs `KillMode=process`, which was not tried under systemd. A supervisor that kills
 whatever the node leaves behind cuts such a client off. As a container's first process, with no shell, or beyond 128 MiB, the node waits as before.
 
+Beside 240 stalled clients a stop still took 10 to 13 s. The node handed over one in a cycle, and each cycle tried all the others' sockets again. It now hands them over in one pass, and that stop takes 4 s (`norDoManyThatHaveStopped`).
+
+**Still open.** Each heir has its own copy of what its client is owed, so beyond 128 MiB in all the node waits: 39 s for 240 clients with 950 kB each, 71 of which lost the rest. Sharing one copy was not tried. `thoughTheyAreOwedOver128MiB` is expected to fail.
+
 **Test.** `StoppingTest`, and `LifecycleIT.aClientCanReadWhatWasDeliveredAfterItsNodeHasEndedAndTheNextHasStarted`. Two tests that asserted that
 a stalled client is cut short now assert that it can read everything.
 The promise check's case of a stalled client now breaks no promise.

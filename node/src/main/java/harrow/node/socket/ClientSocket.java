@@ -81,16 +81,21 @@ public final class ClientSocket implements Closeable {
       }
     }
     long nextUs = resumeAtUs;
+    // All in one pass: each cycle tries every stalled socket again, which for hundreds takes long.
+    List<Connection> over = new ArrayList<>();
     for (Connection connection : connections) {
       long handed = connection.handOver(nowUs, MAX_HANDED_OVER_BYTES - handedOverBytes);
       handedOverBytes += handed;
       if (handed > 0 || connection.isOver(nowUs)) {
-        drop(nowUs, connection);
-        return nowUs;
+        over.add(connection);
+      } else {
+        nextUs = Math.min(nextUs, connection.tend(nowUs));
       }
-      nextUs = Math.min(nextUs, connection.tend(nowUs));
     }
-    return nextUs;
+    for (Connection connection : over) {
+      drop(nowUs, connection);
+    }
+    return over.isEmpty() ? nextUs : nowUs;
   }
 
   /** Leaves every group, and then sees that each client can read what it is owed. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.Alone;
 import harrow.node.clients.Switchboard;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
@@ -120,6 +121,44 @@ class StoppingTest {
       cycle();
     }
     assertThat(clients.hasStopped()).as("stopped 5 s after the signal").isTrue();
+  }
+
+  @Test
+  void norDoManyThatHaveStopped() throws IOException {
+    stopsInTimeBesideAStalledCrowd(40);
+  }
+
+  @Test
+  @OpenBug(id = "B111", failsWith = "clients that lose the rest")
+  void thoughTheyAreOwedOver128MiB() throws IOException {
+    stopsInTimeBesideAStalledCrowd(380);
+  }
+
+  /** Each cycle takes a tenth of a second, as it does beside hundreds. */
+  private void stopsInTimeBesideAStalledCrowd(int messages) throws IOException {
+    List<SocketChannel> crowd = new ArrayList<>();
+    try {
+      for (int i = 0; i < 40; i++) {
+        crowd.add(served.connect());
+        Served.say(crowd.getLast(), "{'op':'join','group':'ops'}");
+        cycle();
+      }
+      for (int i = 0; i < messages; i++) {
+        say("{'op':'send','group':'ops','ref':'r','text':'" + "x".repeat(10_000) + "'}");
+        cycle();
+        read(50_000);
+      }
+      stop();
+      while (nowUs - stopUs < 5_000_000) {
+        cycle();
+      }
+      assertThat(clients.hasStopped()).as("stopped 5 s after the signal").isTrue();
+      assertThat(clients.cutShort()).as("clients that lose the rest").isZero();
+    } finally {
+      for (SocketChannel each : crowd) {
+        each.close();
+      }
+    }
   }
 
   @Test
