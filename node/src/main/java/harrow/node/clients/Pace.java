@@ -33,10 +33,16 @@ public final class Pace {
   private boolean leading;
   private long leadsUntilUs = Long.MIN_VALUE;
 
+  /** For how long deliveries have waited for it, since they last ran freely for as long. */
+  private long awaitedUs;
+
+  private long satedUs;
+  private long judgedUs;
+
   Pace() {}
 
   Verdict judge(long nowUs, long backlogBytes, long allowanceBytes) {
-    leading = nowUs < leadsUntilUs;
+    reviewLead(nowUs, backlogBytes, allowanceBytes);
     if (backlogBytes <= allowanceBytes / BEHIND_AT) {
       behind = false;
       filled = false;
@@ -58,6 +64,19 @@ public final class Pace {
     return Verdict.TOO_SLOW;
   }
 
+  /** A cycle in which it has taken nothing was the client's delay, and not the starved node's. */
+  private void reviewLead(long nowUs, long backlogBytes, long allowanceBytes) {
+    if (isSated(backlogBytes, allowanceBytes)) {
+      awaitedUs += leadsUntilUs < nowUs + READING_US ? nowUs - judgedUs : 0;
+      satedUs = nowUs;
+      patienceEndsUs = awaitedUs < PATIENCE_US ? patienceEndsUs : nowUs;
+    } else if (!behind && nowUs - satedUs > PATIENCE_US) {
+      awaitedUs = 0;
+    }
+    judgedUs = nowUs;
+    leading = nowUs < leadsUntilUs && awaitedUs < PATIENCE_US;
+  }
+
   /** For that long it was the client that waited for the node. */
   void excuse(long us) {
     patienceEndsUs += us;
@@ -65,7 +84,7 @@ public final class Pace {
 
   /** It has read on, and sets the pace for a while. A full buffer is not forgiven in this way. */
   void lead(long nowUs) {
-    if (!filled) {
+    if (!filled && awaitedUs < PATIENCE_US) {
       leadsUntilUs = nowUs + READING_US;
       patienceEndsUs = Math.max(patienceEndsUs, nowUs + PATIENCE_US);
     }

@@ -35,6 +35,9 @@ final class Connection implements Outlet, Lines.Sink {
 
   private static final int BULK_BYTES = 2 << 10;
 
+  /** A little more than a socket holds, unless its client has enlarged it. */
+  private static final int SOCKET_BYTES = 256 << 10;
+
   private final SocketChannel channel;
   private final SelectionKey key;
   private final Switchboard switchboard;
@@ -126,12 +129,17 @@ final class Connection implements Outlet, Lines.Sink {
     this.nowUs = nowUs;
     blocked &= !key.isWritable();
     try {
-      if (key.isReadable() && isListening() && !lines.read(channel)) {
-        inputEnded = true;
-        closeByUs = nowUs + LINGER_US;
-      }
       refusals = 0;
-      lines.serve(() -> hasRoom() && !session.awaitsDisk());
+      long untilBytes = servedBytes + (respite.isOver(nowUs) ? SOCKET_BYTES : 0);
+      long beforeBytes;
+      do {
+        beforeBytes = servedBytes;
+        if (key.isReadable() && isListening() && !lines.read(channel)) {
+          inputEnded = true;
+          closeByUs = nowUs + LINGER_US;
+        }
+        lines.serve(() -> hasRoom() && !session.awaitsDisk());
+      } while (servedBytes > beforeBytes && servedBytes < untilBytes);
       pausedForDisk = session.awaitsDisk();
       respite.refused(nowUs, refusals, switchboard.protocol().pressure());
     } catch (IOException _) {

@@ -10,7 +10,6 @@ import harrow.protocol.Engine;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Send;
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
@@ -111,6 +110,20 @@ class StarvedNodeTest {
     assertThat(putOut).isTrue();
   }
 
+  /** It takes a socketful every 400 ms, and for the rest of that time the node waits for it. */
+  @Test
+  void butNotForLongIfItIsTheSlowerOfTheTwo() throws IOException {
+    starve();
+    for (int round = 0; round < 15; round++) {
+      flood();
+      read(ALL);
+      for (int i = 0; i < 4; i++) {
+        cycle(STARVED_US / 2);
+      }
+    }
+    assertThat(putOut).isTrue();
+  }
+
   @Test
   void aPunctualNodeRefusesAsFastAsItIsAsked() throws IOException {
     assertThat(refusalsIn(100)).isEqualTo(100 * 100);
@@ -125,7 +138,6 @@ class StarvedNodeTest {
   }
 
   @Test
-  @OpenBug(id = "B156", failsWith = "refusals within a second")
   void aStarvedOneOwesItsRefusalsAllTheSame() throws IOException {
     starve();
     String send =
