@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harrow.bridge.Retained.Value;
 import harrow.client.Event;
+import harrow.client.Member;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Priority;
@@ -198,6 +199,10 @@ final class Reconciliation {
     return view.view() + "/" + round;
   }
 
+  List<String> nodes() {
+    return view.members().stream().map(Member::name).toList();
+  }
+
   String view() {
     return view.view();
   }
@@ -250,7 +255,7 @@ final class Reconciliation {
     return heard.digest().equals(digest);
   }
 
-  void onDigest(Envelope.Digest heard, long dateMs) {
+  void onDigest(Envelope.Digest heard, long dateMs, long partedMs) {
     askIfMissed();
     if (heard.round() != round) {
       return;
@@ -260,7 +265,12 @@ final class Reconciliation {
     if (!agreesWith(heard)) {
       differs = true;
       heard.droppedAgeMs().ifPresent(ageMs -> retained.dropBefore(view.group(), beganMs - ageMs));
-      heard.clearedAgeMs().ifPresent(ageMs -> retained.clearBefore(view.group(), beganMs - ageMs));
+      if (heard.clearedAgeMs().isPresent()
+          && retained.clearBefore(
+              view.group(), beganMs - heard.clearedAgeMs().getAsLong(), partedMs)) {
+        // Only in another round can this bridge vouch for what it has kept.
+        ask();
+      }
     } else if (speaker.isEmpty()) {
       speaker = Optional.of(heard.stamp().author());
     }

@@ -192,13 +192,18 @@ final class Retained {
     return atMs == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(atMs);
   }
 
-  /** A bridge has dropped clearings up to that date. It sends again what they did not clear. */
-  void clearBefore(String group, long clearedMs) {
+  /**
+   * A bridge has dropped clearings up to that date. It sends again what they did not clear, but it
+   * has never seen what came since the two were parted. Returns whether that date is news.
+   */
+  boolean clearBefore(String group, long clearedMs, long partedMs) {
     Shelf shelf = shelf(group);
-    if (clearedMs - Clocks.PRECISION_MS > shelf.clearedMs) {
-      shelf.clearedMs = clearedMs;
-      forgetBefore(shelf, clearedMs);
+    if (clearedMs - Clocks.PRECISION_MS <= shelf.clearedMs) {
+      return false;
     }
+    shelf.clearedMs = clearedMs;
+    forgetBefore(shelf, Math.min(clearedMs, partedMs));
+    return true;
   }
 
   /**

@@ -1002,6 +1002,17 @@ class ReconciliationTest {
     assertThat(List.of(cho, dev)).allMatch(Peer::serves);
   }
 
+  @Test
+  void norDoTheyCostTheOtherSideWhatItPublishedInTheSplit() {
+    deliver(cho.publishes("shut"), cho);
+    nowMs += 1000;
+    deliver(new Payload.Text("{\"mqtt\":\"g/config\",\"text\":\"42\",\"retain\":true}"), cho);
+    clearMany(ana);
+    view(ana, cho);
+    deliverAll(ana, cho);
+    assertThat(List.of(ana, cho)).allMatch(peer -> peer.serves("shut", "42"));
+  }
+
   private void clearMany(Peer... side) {
     String clearing = "{\"mqtt\":\"g/%d/%s\",\"text\":\"\",\"retain\":true}";
     for (int i = 0; i < 300; i++) {
