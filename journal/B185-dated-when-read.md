@@ -8,8 +8,9 @@
 The end of a connection has no date, so a will that fell due unseen counts from the earliest that it can have. It then loses to a value that was published in that time, even one from before the client died.
 It costs two system calls, at most four times a second for each client that sends.
 
-**What cannot be known.** Linux keeps one time for a socket's bytes. If the bridge is paused and the client goes on writing, all count from its last write. What a client writes once the socket is full, some thousands of readings, has not left its own machine.
+**Still open.** Linux keeps one time for a socket's bytes. If the bridge is paused and the client goes on writing, all count from its last write. What a client writes once the socket is full, some thousands of readings, has not left its own machine.
 MQTT gives a publication no date, so the bridge cannot tell those from new ones. They are not yet acknowledged, and any broker would order them as it reads them.
+To date them early instead would let a value lose to one that was acknowledged before it was written, and the bridge sees the same in both cases. Refusing them was not tried. `ArrivalsTest.andThoughAPingCameBehindIt` is expected to fail.
 
 **Test.** `ArrivalsTest`, and `ReconciliationTest.aWillThatFellDueWhileItsBridgeWasPausedGivesWayToWhatCameMeanwhile`. In the first three cases both now retain `shut`.
 

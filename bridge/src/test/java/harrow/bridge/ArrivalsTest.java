@@ -2,8 +2,13 @@ package harrow.bridge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.client.Event;
+import harrow.client.Member;
 import harrow.client.Outcome;
 import harrow.client.Send;
+import harrow.testing.OpenBug;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetAddress;
@@ -66,6 +71,42 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
     read();
     assertThat(dates()).containsExactly(2000L, 2000L);
     assertThat(sent.get(0).payload()).as("its stamp").isNotEqualTo(sent.get(1).payload());
+  }
+
+  @Test
+  @OpenBug(id = "B185", failsWith = "its date")
+  void andThoughAPingCameBehindIt() {
+    nowMs += 2000;
+    come(RETAINED);
+    nowMs += 6000;
+    come("c000");
+    nowMs += 1000;
+    read();
+    assertThat(dates()).as("its date").containsExactly(2000L);
+  }
+
+  /**
+   * Another client subscribes, and publishes a 3 while two older values lie in the first's socket.
+   */
+  @Test
+  @OpenBug(id = "B198", failsWith = "times heard")
+  void aLaterValueAtQos0IsHeardOnceAllTheSame() {
+    nowMs += 1000;
+    come(RETAINED + RETAINED);
+    nowMs += 5000;
+    EmbeddedChannel other = new EmbeddedChannel();
+    Bridge.serve(other.pipeline(), broker, this);
+    String packets = "100d00044d51545404020000000162" + "8206000100016700" + "310400016733";
+    other.writeInbound(Unpooled.wrappedBuffer(HexFormat.of().parseHex(packets)));
+    read();
+    for (Send send : List.copyOf(sent)) {
+      broker.on(new Event.Message("g", "v", 1, Member.parse("a/1"), send.payload()));
+    }
+    StringBuilder heard = new StringBuilder();
+    for (ByteBuf packet; (packet = other.readOutbound()) != null; packet.release()) {
+      heard.append(ByteBufUtil.hexDump(packet));
+    }
+    assertThat(heard.toString()).as("times heard").containsOnlyOnce("300400016733");
   }
 
   @Test
