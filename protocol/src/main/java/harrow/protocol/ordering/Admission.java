@@ -115,11 +115,10 @@ public final class Admission {
     if (!sample.isOverloaded()) {
       return 0;
     }
-    if (restUs(sample) >= MEMORY_US) {
-      // The sample is forgotten before the rest is over, and the sender then starts afresh.
-      return sample.atUs + MEMORY_US - agenda.nowUs();
-    }
-    return Math.max(0, sample.atUs + restUs(sample) - agenda.nowUs()) + windows * sample.delayUs;
+    long waitUs =
+        Math.max(0, sample.atUs + restUs(sample) - agenda.nowUs()) + windows * sample.delayUs;
+    // The overload may be over already, so a sample foretells nothing beyond its own life.
+    return Math.min(waitUs, sample.atUs + MEMORY_US - agenda.nowUs());
   }
 
   private long restUs(Sample sample) {

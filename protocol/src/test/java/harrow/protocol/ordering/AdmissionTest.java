@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Priority;
 import harrow.protocol.station.Agenda;
-import harrow.testing.OpenBug;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -24,7 +23,6 @@ class AdmissionTest {
   }
 
   @Test
-  @OpenBug(id = "B170", failsWith = "the wait that is expected")
   void norDoesAShorterOne() {
     admission.onNumbered(Priority.BULK, 8 * SECOND);
 
