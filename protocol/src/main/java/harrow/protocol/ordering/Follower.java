@@ -29,6 +29,9 @@ final class Follower {
 
   long entrusted;
 
+  /** Whether the sequencer has got far ahead of its link, which has not caught up since. */
+  boolean outrun;
+
   /** The last message that someone in its subtree sent, and so waits to hear is stable. */
   long awaited;
 

@@ -28,7 +28,7 @@ final class Sequencer {
   /** It takes two round trips for a message to become stable, and as many again allow for loss. */
   private static final int BACKLOG_ROUND_TRIPS = 4;
 
-  private static final int MIN_BACKLOG_WEIGHT = 24 << 10;
+  static final int MIN_BACKLOG_WEIGHT = 24 << 10;
   private static final int MAX_BACKLOG_WEIGHT = 4 << 20;
 
   /** The last message to be numbered may overshoot the backlog. */

@@ -74,6 +74,14 @@ final class Spreader {
 
   /** How much more the sequencer should number. What cannot be sent yet is better left waiting. */
   long appetite() {
+    long most = appetiteOfUplink();
+    for (Follower follower : followers.all()) {
+      most = follower.link.isFar() ? Math.min(most, appetiteOf(follower)) : most;
+    }
+    return most;
+  }
+
+  private long appetiteOfUplink() {
     long most = Long.MAX_VALUE;
     for (Follower follower : followers.all()) {
       if (follower.link.isFar() && !follower.link.isSuspect()) {
@@ -85,6 +93,21 @@ final class Spreader {
       }
     }
     return most;
+  }
+
+  /**
+   * A link that has slowed is full long before the pace of stability shows it. It is suspected off
+   * and on, so only a child that was keeping up is taken for cut off, and not waited for.
+   */
+  private long appetiteOf(Follower follower) {
+    boolean suspect = follower.link.isSuspect();
+    if (suspect && !follower.outrun) {
+      return Long.MAX_VALUE;
+    }
+    long after = Math.clamp(follower.sent, log.start(), log.end());
+    int unsent = Entry.weightOf(log.batch(after, log.end(), Sequencer.MIN_BACKLOG_WEIGHT));
+    follower.outrun = unsent >= (follower.outrun ? 1 : Sequencer.MIN_BACKLOG_WEIGHT);
+    return (long) follower.link.room() + Sequencer.MIN_BACKLOG_WEIGHT - unsent;
   }
 
   /** Sends each child what it lacks up to that position, and returns whether more is waiting. */

@@ -282,10 +282,10 @@ public final class View {
     log.dropUpTo(stable);
   }
 
-  /** Starts out at the pace that the view before this one kept up. */
+  /** Starts out at the pace that the view before this one kept up, unless it has newcomers. */
   public void follow(View old) {
     afterTrouble = !old.isSettled();
-    if (numbering != null) {
+    if (numbering != null && old.roster.placesOf(roster.members()).cardinality() == roster.size()) {
       numbering.assume(
           old.log.carried() * (double) SECOND / Math.max(SECOND, station.nowUs() - old.bornUs));
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.frame.NodeFrame.UplinkNews;
 import harrow.protocol.link.Links;
+import harrow.security.mesh.Bottleneck;
 import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Event;
 import harrow.protocol.frame.NodeFrame.UplinkNews;
 import harrow.protocol.wire.Writer;
+import harrow.security.mesh.Bottleneck;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;

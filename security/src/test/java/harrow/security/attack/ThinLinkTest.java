@@ -23,6 +23,7 @@ import harrow.protocol.link.Links;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Writer;
+import harrow.security.mesh.Bottleneck;
 import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
