@@ -126,6 +126,11 @@ public final class Budget {
     return backlogUs() < BURST_US;
   }
 
+  /** Whether the uplink has shown a limit, and is at it. */
+  public boolean isFull() {
+    return controller.isLimited() && !hasSpare();
+  }
+
   /** How far apart each of so many links must keep its packets that carry no messages. */
   public long gapUs(int links) {
     // They yield to the site's other nodes too, but not so far that a verdict would be late.

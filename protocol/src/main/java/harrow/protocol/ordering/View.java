@@ -7,6 +7,7 @@ import harrow.protocol.api.Audit;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Send;
+import harrow.protocol.congestion.Budget;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.TreeFrame.Pace;
@@ -18,6 +19,7 @@ import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
@@ -31,6 +33,7 @@ public final class View {
 
   private final Station station;
 
+  private final Budget budget;
   private final String group;
   private final long id;
   private final String label;
@@ -51,6 +54,9 @@ public final class View {
   private final SendHold hold = new SendHold();
   private final Standstill standstill = new Standstill();
 
+  /** Those below this member that were ever known to have installed it. */
+  private final BitSet reached = new BitSet();
+
   /** Null at all members but one, and there too once it has answered a call. */
   private @Nullable Sequencer numbering;
 
@@ -63,6 +69,7 @@ public final class View {
   private boolean dropped;
   private boolean shedding;
   private boolean afterTrouble;
+  private boolean afterLaggards;
   private boolean submitted;
   private long spreadUpTo = Long.MAX_VALUE;
   private long pacedUpTo;
@@ -76,6 +83,7 @@ public final class View {
   public View(Context context, Roster roster, int me, int sequencer, ViewKey key) {
     station = context.station;
 
+    budget = context.links.budget();
     group = context.group;
     admission = context.admission;
     gaps = new Gaps(log);
@@ -260,7 +268,7 @@ public final class View {
 
   private void number(Sequencer sequencer, long roundTripUs) {
     long appetite = spreader.appetite();
-    if (afterTrouble && !isSettled()) {
+    if (afterTrouble && !isSettled() && (afterLaggards || budget.isFull())) {
       // O8: a second view in a row may fail to reach everybody, and its flush should then be short.
       appetite = Math.min(appetite, Log.BATCH_WEIGHT - log.carried());
     }
@@ -271,6 +279,9 @@ public final class View {
   }
 
   private void settle() {
+    if (!isSettled()) {
+      reached.or(followers.covered());
+    }
     deliver();
     if (delivering && followers.covered().cardinality() == roster.size()) {
       stable = Math.max(stable, acknowledged());
@@ -284,8 +295,13 @@ public final class View {
 
   /** Starts out at the pace that the view before this one kept up, unless it has newcomers. */
   public void follow(View old) {
+    BitSet stayed = old.roster.placesOf(roster.members());
+    BitSet accounted = (BitSet) stayed.clone();
+    accounted.or(old.reached);
     afterTrouble = !old.isSettled();
-    if (numbering != null && old.roster.placesOf(roster.members()).cardinality() == roster.size()) {
+    // If one that it never reached is gone, that explains the trouble, and nobody need be slow.
+    afterLaggards = accounted.cardinality() == old.roster.size();
+    if (numbering != null && stayed.cardinality() == roster.size()) {
       numbering.assume(
           old.log.carried() * (double) SECOND / Math.max(SECOND, station.nowUs() - old.bornUs));
     }

@@ -10,6 +10,7 @@ import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.TreeFrame.Report;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** B28: what a failed change of view leaves behind must not make the next one fail. */
@@ -63,6 +64,27 @@ class TroubledViewsTest {
     mesh.runFor(SECOND);
 
     assertThat(root.heard()).hasSizeBetween(1, 3);
+  }
+
+  /** B175: under churn every view lists somebody who has just died. */
+  @Test
+  void butNotIfTheFirstOnlyLackedAMemberThatIsGone() {
+    Set<String> silent = Set.of(laggard.name(), hosts.get(2).name());
+    new Implant(root)
+        .tamper((from, frame) ->
+            frame instanceof Report && silent.contains(from) ? List.of() : List.of(frame));
+    hosts.removeLast().leave(GROUP);
+    mesh.awaitView(10 * SECOND, hosts);
+    hosts.remove(2).freeze(true);
+    mesh.awaitView(10 * SECOND, hosts);
+    root.forgetEvents();
+
+    for (int i = 0; i < 20; i++) {
+      root.send(GROUP, "x".repeat(1000));
+    }
+    mesh.runFor(SECOND);
+
+    assertThat(root.heard()).hasSize(20);
   }
 
   private void silenceTheLaggardsReports() {
