@@ -32,7 +32,7 @@ public final class Budget {
   static final long TRUSTED_US = Promised.FADE_US / 2;
 
   /** Messages are queued on links for this long at most. The rest wait where they can be shed. */
-  private static final long QUEUE_US = UplinkController.REPORT_US;
+  static final long QUEUE_US = UplinkController.REPORT_US;
 
   public final UplinkController controller = new UplinkController();
   private double tokens;

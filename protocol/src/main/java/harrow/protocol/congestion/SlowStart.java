@@ -25,8 +25,17 @@ public final class SlowStart {
 
   /** The way into a site is taken to be no thinner than its way out, which the peer tells. */
   public void spend(long nowUs, int bytes, double peerRate) {
-    double rate = Math.max(2 * capacity, peerRate);
-    paidUpUs = Math.max(paidUpUs, nowUs) + (long) (bytes * SECOND / rate);
+    paidUpUs = Math.max(paidUpUs, nowUs) + (long) (bytes * SECOND / rate(peerRate));
+  }
+
+  /** How many bytes may go before a link's queue would count as too long. */
+  public long room(long nowUs, double peerRate) {
+    long freeUs = Budget.QUEUE_US + Budget.TRUSTED_US - Math.max(0, paidUpUs - nowUs);
+    return (long) (rate(peerRate) * freeUs / SECOND);
+  }
+
+  private double rate(double peerRate) {
+    return Math.max(2 * capacity, peerRate);
   }
 
   /** From when more may be sent. */

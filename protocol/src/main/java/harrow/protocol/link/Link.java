@@ -35,6 +35,9 @@ public final class Link {
   /** What may be queued beyond the window, so that a link that opens has something to send. */
   private static final int STOCK_BYTES = 2 << 10;
 
+  /** More than the others leave queued: the stock, and a batch that ends in a long piece. */
+  private static final int URGENT_BYTES = 5 * STOCK_BYTES;
+
   /** A second of the thinnest uplink. A measured rate would not do: a peer can inflate it. */
   private static final long FAR_CONTROL_BYTES = Promised.LEAST_UPLINK_RATE;
 
@@ -165,7 +168,13 @@ public final class Link {
             + STOCK_BYTES
             - stream.messagesOut.inFlightBytes()
             - stream.queuedBytes();
+    room = Math.min(room, sender.pacedRoom(stream));
     return (int) Math.max(0, isFar() ? Math.min(room, links.uplink.budget.room()) : room);
+  }
+
+  /** O14: urgent messages may be queued a little beyond that, whatever else fills the uplink. */
+  public boolean hasRoomForUrgent() {
+    return !isFlooded() && (room() > 0 || stream.messagesOut.queuedBytes() < URGENT_BYTES);
   }
 
   /**

@@ -63,6 +63,20 @@ final class Outbound {
 
   void add(byte[] frame, Urgency urgency, long after) {
     queue.add(new Queued(frame, urgency, after));
+    count(frame);
+  }
+
+  /** Of the lane of messages: puts a frame ahead of all that have not been begun. */
+  void addFirst(byte[] frame, long after) {
+    Queued begun = takenOfFirst > 0 ? queue.remove() : null;
+    queue.addFirst(new Queued(frame, Urgency.MESSAGES, after));
+    if (begun != null) {
+      queue.addFirst(begun);
+    }
+    count(frame);
+  }
+
+  private void count(byte[] frame) {
     queuedBytes += frame.length + QUEUED_OVERHEAD_BYTES;
     addedBytes += frame.length + QUEUED_OVERHEAD_BYTES;
     endNumber += Math.max(1, Math.ceilDiv(frame.length, Chunk.MAX_BYTES));

@@ -115,6 +115,13 @@ final class Sender {
     return path.measuresUplink() && uplink.isCalm(agenda.nowUs());
   }
 
+  /** How much more slow start lets out soon. Whatever is queued beyond that, nothing can pass. */
+  long pacedRoom(Stream stream) {
+    return startsSlowly()
+        ? path.slowStart.room(agenda.nowUs(), path.peerRate()) - stream.messagesOut.queuedBytes()
+        : Long.MAX_VALUE;
+  }
+
   /** The most to send in one poll: twice an even share of the window. */
   private long burstLimit() {
     long ticks = Math.max(1, path.estimator().minRttUs() / TICK_US);

@@ -77,9 +77,10 @@ final class Stream {
     return !notes.isEmpty();
   }
 
+  /** They go first: every group on the link stands still while its acknowledgements wait. */
   void releaseNotes() {
     for (byte[] note : notes.values()) {
-      messagesOut.add(note, Urgency.MESSAGES, controlOut.endNumber());
+      messagesOut.addFirst(note, controlOut.endNumber());
     }
     notes.clear();
   }

@@ -34,7 +34,7 @@ final class Upward {
     }
     queues.forEach((priority, queue) -> {
       while (!queue.isEmpty()
-          && (priority == Priority.URGENT ? !parent.isFlooded() : parent.room() > 0)) {
+          && (priority == Priority.URGENT ? parent.hasRoomForUrgent() : parent.room() > 0)) {
         List<Entry> batch = queue.takeBatch();
         weight -= Entry.weightOf(batch);
         new Submit(view, batch).sendTo(parent);

@@ -1,0 +1,75 @@
+package harrow.security.mesh;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import harrow.protocol.api.Result;
+import harrow.protocol.api.Send;
+import harrow.protocol.roster.Rank;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** O14: the groups of two nodes share a link of 128 kbit/s. */
+class SharedLinkTest {
+  private static final long RATE = 16_000;
+
+  private final Mesh mesh = new Mesh(1, MS);
+  private final Host hq = mesh.start(mesh.enrol("hq", "*"), "hq");
+  private final Host valley = mesh.start(mesh.enrol("valley", "*"), "valley");
+  private final Bottleneck link =
+      new Bottleneck(mesh, List.of(hq), List.of(valley), RATE).withDelay(40 * MS);
+  private long token;
+
+  @Test
+  void aBurstOfUrgentMessagesIsCarriedAndHoldsNoAcknowledgementUp() {
+    List<String> groups = join(hq, hq);
+    for (int i = 0; i < 150; i++) {
+      send(valley, groups.getFirst(), Priority.URGENT, 4000);
+    }
+    link.runFor(2 * SECOND);
+
+    assertThat(waitUs(hq, groups.getLast(), 20)).isLessThan(3 * SECOND);
+    link.runFor(70 * SECOND);
+    assertThat(valley.results()).hasSize(150).allMatch(Result.Stable.class::isInstance);
+  }
+
+  /** Two groups that have those roots. */
+  private List<String> join(Host oneRoot, Host otherRoot) {
+    List<String> groups = List.of(rootedAt(oneRoot, "a"), rootedAt(otherRoot, "b"));
+    groups.forEach(hq::join);
+    groups.forEach(valley::join);
+    link.runFor(20 * SECOND);
+    valley.forgetEvents();
+    return groups;
+  }
+
+  private String rootedAt(Host root, String prefix) {
+    Host other = root == hq ? valley : hq;
+    return IntStream.range(0, 100)
+        .mapToObj(i -> prefix + i)
+        .filter(group -> Rank.of(group, root.contact()) < Rank.of(group, other.contact()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Until a normal message has its outcome, or half a minute. */
+  private long waitUs(Host sender, String group, int bytes) {
+    long sentUs = mesh.nowUs();
+    send(sender, group, Priority.NORMAL, bytes);
+    while (mesh.nowUs() < sentUs + 30 * SECOND
+        && sender.all(Event.Outcome.class).stream().noneMatch(each -> each.token() == token)) {
+      link.runFor(50 * MS);
+    }
+    return mesh.nowUs() - sentUs;
+  }
+
+  private void send(Host sender, String group, Priority priority, int bytes) {
+    Payload payload = new Payload(new byte[bytes], false);
+    sender.engine().send(mesh.nowUs(), group, new Send(++token, 1, payload, 120_000, 0, priority, ""));
+  }
+}
