@@ -266,7 +266,11 @@ public final class Engine implements Protocol {
         // Each group in turn has the first call on what is scarce.
         station.clientsWereFull = false;
         Collections.rotate(groups, 1);
+      } else if (station.linksWereFull && groups.size() > 1) {
+        // By lot: room comes with a peer's receipts, whose beat could always favour one group.
+        Collections.rotate(groups, station.pick(groups.size()));
       }
+      station.linksWereFull = false;
       links.judge();
       revocations.poll();
       briefing.poll();

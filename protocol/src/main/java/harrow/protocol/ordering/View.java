@@ -245,6 +245,7 @@ public final class View {
 
   /** More is waiting for room on a link. */
   private void onSlowed() {
+    station.linksWereFull = true;
     standstill.onSlowed(station.nowUs());
     station.agenda.soon();
   }

@@ -33,6 +33,9 @@ public final class Station {
   /** Whether a group has had to wait for room at a client since the last poll began (O11). */
   public boolean clientsWereFull;
 
+  /** The same for room on a link. */
+  public boolean linksWereFull;
+
   /** Since when it has been able to look for its groups, or never while it waits (R6). */
   public long briefedUs;
 
