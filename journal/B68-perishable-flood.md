@@ -6,8 +6,15 @@
 
 **Fix.** The sequencer times how fast messages become stable over a whole backlog, and numbers a few urgent ones without waiting for room. Under six seeds the urgent p99 was 9 to 25 s with B67's fix alone, and is 7 to 10 s with these. No message was missed.
 
-**Still open.** The aim is 6 s, and about one run in two has a late split. Senders still seal 3 s of a flood before they find it late, which then takes half a minute to carry. Slow start would cure that, and broke plain use when it was tried for B67.
+The rest of the wait was the backlog itself: four seconds by design, and eight when a lump of acknowledgements still passed for speed. Now a sample of the pace lasts until something that was numbered during it is stable,
+and under a lasting flood the backlog is halved while there are urgent messages. A sender takes its messages for late as soon as the oldest is, and not only once it has come back, so a third less is sealed.
+Under ten draws the scenario kept its promises in all, and the urgent p99 was within 6 s in nine and 7.2 s in one. Just before, it had passed in none, and seven had a late split.
+*Cost:* the flood gets about 5% less through. To halve the backlog under every flood was tried, and on a lossy path left several times as many sends unconfirmed.
 
-**Test.** `SequencerTest`. `scenarios/known-failures/flood-on-satellite.toml` is still expected to fail.
+A `normal` send waited up to 6 s behind another group's `bulk` on 128 kbit/s. Now bulk is neither numbered nor passed up where a higher priority of any group waits for the link or the uplink (O14), and with [B191](B191-urgent-burst.md) it waits under 2 s.
+
+**Still open.** What is sealed before the first message can be late is carried however long that takes, whatever its `hold_ms`. Slow start would cure that, and broke plain use when it was tried for B67. The first urgent message in 10 s still waits behind the whole backlog.
+
+**Test.** `SequencerTest`, `FloodAtTheSourceTest`, `SharedLinkTest` and `scenarios/known-failures/flood-on-satellite.toml`. `SharedLinkTest.whatCannotGoOutWithinItsHoldIsRefused` is expected to fail.
 
 **Found by** review.

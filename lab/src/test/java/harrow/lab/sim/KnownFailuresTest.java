@@ -29,7 +29,7 @@ class KnownFailuresTest {
       // The first view has the far node and the second does not.
       case "joiner-never-finishes" -> new Bar[] {VIEWS.atMost(3)};
       case "urgent-under-flood" -> new Bar[] {URGENT_WAIT_P99.atMost(3000)};
-      case "flood-on-satellite" -> new Bar[] {URGENT_WAIT_P99.atMost(10_000)};
+      case "flood-on-satellite" -> new Bar[] {URGENT_WAIT_P99.atMost(6000)};
       case "freezing-machines" -> new Bar[] {EVICTIONS.atMost(0)};
       default -> new Bar[0];
     };

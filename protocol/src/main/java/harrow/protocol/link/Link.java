@@ -38,6 +38,9 @@ public final class Link {
   /** More than the others leave queued: the stock, and a batch that ends in a long piece. */
   private static final int URGENT_BYTES = 5 * STOCK_BYTES;
 
+  /** Who still waits renews a claim at every poll, and even a busy node polls as often as this. */
+  private static final long CLAIM_US = Promised.FADE_US / 5;
+
   /** A second of the thinnest uplink. A measured rate would not do: a peer can inflate it. */
   private static final long FAR_CONTROL_BYTES = Promised.LEAST_UPLINK_RATE;
 
@@ -58,6 +61,7 @@ public final class Link {
   private long probedUs = LONG_AGO;
   private long firstUnansweredUs = LONG_AGO;
   private long unheardUs = LONG_AGO;
+  private long claimedUs = LONG_AGO;
   private boolean probeWanted;
   private boolean answerAwaited;
   private boolean detecting;
@@ -175,6 +179,22 @@ public final class Link {
   /** O14: urgent messages may be queued a little beyond that, whatever else fills the uplink. */
   public boolean hasRoomForUrgent() {
     return !isFlooded() && (room() > 0 || stream.messagesOut.queuedBytes() < URGENT_BYTES);
+  }
+
+  /** O14: something that ranks above bulk waits, for this link or for the uplink, if it is full. */
+  public void claimRoom() {
+    if (room() == 0) {
+      claimedUs = agenda.nowUs();
+      if (isFar() && links.uplink.budget.room() <= 0) {
+        links.uplink.claimedUs = claimedUs;
+      }
+    }
+  }
+
+  /** Whether the bulk of every group must leave the room that there is to such a claim. */
+  public boolean isClaimed() {
+    long lastUs = isFar() ? Math.max(claimedUs, links.uplink.claimedUs) : claimedUs;
+    return agenda.nowUs() - lastUs < CLAIM_US;
   }
 
   /**

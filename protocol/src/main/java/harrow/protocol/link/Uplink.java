@@ -45,6 +45,10 @@ final class Uplink {
   final SecondOpinion onLosses = new SecondOpinion();
 
   private boolean cutOff;
+
+  /** When something that ranks above bulk last waited for the budget (O14). */
+  long claimedUs = Agenda.LONG_AGO;
+
   private int busyLinks;
   private int silentLinks;
   private long lostUs;

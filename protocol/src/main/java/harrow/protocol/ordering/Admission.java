@@ -89,7 +89,8 @@ public final class Admission {
     if (priority != Priority.BULK) {
       // It takes a whole delay to tell a stall from overload. All that is held must not go
       // meanwhile.
-      return !sample.isLate() || unnumbered <= LEAST_WINDOW + earned;
+      boolean late = sample.isLate() || agenda.nowUs() - waitingSinceUs > targetUs;
+      return !late || unnumbered <= LEAST_WINDOW + earned;
     }
     return unnumbered > 0
         ? unnumbered <= bulkWindow(sample) + earned

@@ -132,6 +132,10 @@ public final class Followers {
     return least;
   }
 
+  boolean anyLink(Predicate<Link> test) {
+    return followers.stream().anyMatch(follower -> test.test(follower.link));
+  }
+
   List<Follower> all() {
     return followers;
   }

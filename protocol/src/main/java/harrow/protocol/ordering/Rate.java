@@ -12,20 +12,22 @@ final class Rate {
   private long sampledUs;
   private long sampledTotal;
   private long goal;
+  private long shortestUs = Integer.MAX_VALUE;
 
   Rate(long nowUs) {
     sampledUs = nowUs;
   }
 
   /**
-   * Each sample lasts until the total has reached what was under way when it began. A shorter one
+   * Each sample lasts until the total has passed what was under way when it began. A shorter one
    * would take acknowledgements that come in a lump for speed.
    */
   void reach(long nowUs, long total, long underWay) {
     long elapsedUs = nowUs - sampledUs;
-    if (total > sampledTotal && total >= goal && elapsedUs >= SAMPLE_US) {
+    if (total > sampledTotal && total > goal && elapsedUs >= SAMPLE_US) {
       double latest = (total - sampledTotal) * (double) SECOND / elapsedUs;
       perSecond += (latest - perSecond) * Math.min(1, elapsedUs / (double) SECOND);
+      shortestUs = Math.min(shortestUs, elapsedUs);
       sampledUs = nowUs;
       sampledTotal = total;
       goal = underWay;
@@ -34,6 +36,11 @@ final class Rate {
 
   void assume(double rate) {
     perSecond = rate;
+  }
+
+  /** No sample is shorter than it takes something new to be added to the total. */
+  long shortestSampleUs() {
+    return shortestUs;
   }
 
   double perSecond() {

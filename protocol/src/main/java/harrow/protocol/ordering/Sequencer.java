@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
+import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
@@ -58,6 +59,8 @@ final class Sequencer {
   private final Map<Priority, Integer> weights = new EnumMap<>(Priority.class);
   private final Rate stableRate;
   private long fittedUpTo;
+  private long emptiedUs;
+  private long urgentUs = Agenda.LONG_AGO;
   private int streak;
 
   Sequencer(Log log, int members, long nowUs) {
@@ -65,6 +68,7 @@ final class Sequencer {
     lastInLine = new long[members * Entry.LANES_EACH];
     lastNumbered = new long[members * Entry.LANES_EACH];
     stableRate = new Rate(nowUs);
+    emptiedUs = nowUs;
   }
 
   static int reserve(Entry entry) {
@@ -91,12 +95,18 @@ final class Sequencer {
     }
   }
 
+  /** Whether a message that ranks above bulk is ready to be numbered. */
+  boolean hasMoreThanBulk() {
+    return turns.entrySet().stream()
+        .anyMatch(each -> each.getKey() != Priority.BULK && !each.getValue().isEmpty());
+  }
+
   /** Numbers what there is room and appetite for, and returns whether more is waiting. */
   boolean poll(long nowUs, long roundTripUs, long appetite) {
     stableRate.reach(nowUs, log.freed(), log.carried());
     double room =
         Math.clamp(
-            stableRate.perSecond() * (BACKLOG_US + BACKLOG_ROUND_TRIPS * roundTripUs) / SECOND,
+            stableRate.perSecond() * backlogUs(nowUs, roundTripUs) / SECOND,
             MIN_BACKLOG_WEIGHT,
             MAX_BACKLOG_WEIGHT);
     long before = log.carried();
@@ -110,6 +120,7 @@ final class Sequencer {
         Entry next = requireNonNull(waiting.remove(new Id(lane, ++lastNumbered[lane])));
         weights.merge(next.priority(), -next.weight(), Integer::sum);
         log.append(next);
+        urgentUs = next.priority() == Priority.URGENT ? nowUs : urgentUs;
         fittedUpTo = fits ? log.carried() : fittedUpTo;
         boolean more = lastNumbered[lane] < lastInLine[lane];
         streak = Envelopes.seemsUnfinished(next) ? (streak + 1) % MOST_PIECES : 0;
@@ -121,7 +132,19 @@ final class Sequencer {
         }
       }
     }
+    emptiedUs = nowUs;
     return false;
+  }
+
+  /**
+   * Under a lasting flood the backlog stands in the network's queues, ahead of urgent messages.
+   * While there are any it is halved, as far as the time that stability takes without a queue
+   * allows. Not otherwise: on a lossy path that costs the flood much of its pace.
+   */
+  private long backlogUs(long nowUs, long roundTripUs) {
+    long fullUs = BACKLOG_US + BACKLOG_ROUND_TRIPS * roundTripUs;
+    long leanUs = Math.clamp(2 * stableRate.shortestSampleUs(), fullUs / 2, fullUs);
+    return nowUs - emptiedUs > leanUs && nowUs - urgentUs < Promised.HEAL_US ? leanUs : fullUs;
   }
 
   /** A few urgent messages need not wait for the others to make room. */

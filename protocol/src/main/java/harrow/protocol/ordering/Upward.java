@@ -33,14 +33,24 @@ final class Upward {
       return false;
     }
     queues.forEach((priority, queue) -> {
-      while (!queue.isEmpty()
-          && (priority == Priority.URGENT ? parent.hasRoomForUrgent() : parent.room() > 0)) {
+      while (!queue.isEmpty() && hasRoom(parent, priority)) {
         List<Entry> batch = queue.takeBatch();
         weight -= Entry.weightOf(batch);
         new Submit(view, batch).sendTo(parent);
       }
+      if (!queue.isEmpty() && priority != Priority.BULK) {
+        parent.claimRoom();
+      }
     });
     return weight > 0;
+  }
+
+  private static boolean hasRoom(Link link, Priority priority) {
+    return switch (priority) {
+      case URGENT -> link.hasRoomForUrgent();
+      case NORMAL -> link.room() > 0;
+      case BULK -> link.room() > 0 && !link.isClaimed();
+    };
   }
 
   /** With no parent in this view there is no way up. Senders repeat these once there is one. */

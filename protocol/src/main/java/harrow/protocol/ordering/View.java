@@ -273,8 +273,14 @@ public final class View {
       // O8: a second view in a row may fail to reach everybody, and its flush should then be short.
       appetite = Math.min(appetite, Log.BATCH_WEIGHT - log.carried());
     }
-    if (sequencer.poll(station.nowUs(), roundTripUs, appetite)) {
+    boolean yields = !sequencer.hasMoreThanBulk() && followers.anyLink(Link::isClaimed);
+    if (sequencer.poll(station.nowUs(), roundTripUs, yields ? 0 : appetite)) {
       station.agenda.soon();
+      if (yields) {
+        standstill.onSlowed(station.nowUs());
+      } else if (sequencer.hasMoreThanBulk()) {
+        followers.all().forEach(follower -> follower.link.claimRoom());
+      }
     }
     settle();
   }

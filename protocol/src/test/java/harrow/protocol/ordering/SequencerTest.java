@@ -75,6 +75,27 @@ class SequencerTest {
     assertThat(log.weight()).isLessThanOrEqualTo(first);
   }
 
+  /** The network carries 20 messages a second, and each takes a second at least to be stable. */
+  @Test
+  void aLastingFloodIsNumberedLittleAheadOfUrgentMessages() {
+    flood(0);
+    flood(1);
+    long[] ends = new long[600];
+    long stable = 0;
+    long most = 0;
+    for (int tenth = 0; tenth < ends.length; tenth++) {
+      stable = Math.min(stable + 2, tenth < 10 ? 0 : ends[tenth - 10]);
+      log.dropUpTo(stable);
+      sequencer.submit(new Entry(2, Priority.URGENT, 1 + tenth / 50, SEALED));
+      poll(tenth * 100 * MS);
+      ends[tenth] = log.end();
+      most = Math.max(most, log.end() - stable);
+    }
+
+    assertThat(most).as("messages ahead of what is stable").isLessThan(60);
+    assertThat(stable).isGreaterThan(1100);
+  }
+
   private void flood(int sender) {
     LongStream.rangeClosed(1, 1000).forEach(n -> sequencer.submit(new Entry(sender, n, SEALED)));
   }

@@ -10,9 +10,12 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.roster.Rank;
+import harrow.testing.OpenBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** O14: the groups of two nodes share a link of 128 kbit/s. */
 class SharedLinkTest {
@@ -36,6 +39,53 @@ class SharedLinkTest {
     assertThat(waitUs(hq, groups.getLast(), 20)).isLessThan(3 * SECOND);
     link.runFor(70 * SECOND);
     assertThat(valley.results()).hasSize(150).allMatch(Result.Stable.class::isInstance);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "hq,hq,0",
+    "hq,hq,1",
+    "valley,valley,0",
+    "valley,valley,1",
+    "hq,valley,0",
+    "hq,valley,1"
+  })
+  void aNormalSendPassesAnotherGroupsBulk(String oneRoot, String otherRoot, int busy) {
+    List<String> groups =
+        join(oneRoot.equals("hq") ? hq : valley, otherRoot.equals("hq") ? hq : valley);
+    for (int i = 0; i < 15; i++) {
+      send(valley, groups.get(busy), Priority.BULK, 60_000);
+    }
+
+    for (int bytes : List.of(20, 16_000, 20, 20)) {
+      link.runFor(SECOND);
+      assertThat(waitUs(valley, groups.get(1 - busy), bytes))
+          .isLessThan(2 * SECOND + 2 * bytes * SECOND / RATE);
+    }
+  }
+
+  @Test
+  void soDoesALongOne() {
+    List<String> groups = join(hq, hq);
+    send(valley, groups.getFirst(), Priority.BULK, 40_000);
+    link.runFor(10 * MS);
+    send(valley, groups.getLast(), Priority.NORMAL, 60_000);
+    link.runFor(20 * SECOND);
+
+    assertThat(valley.all(Event.Outcome.class)).map(Event.Outcome::token).containsExactly(2L, 1L);
+  }
+
+  @Test
+  @OpenBug(id = "B68", failsWith = "outcomes of a perishable burst")
+  void whatCannotGoOutWithinItsHoldIsRefused() {
+    String group = join(hq, hq).getFirst();
+    for (int i = 0; i < 150; i++) {
+      Payload report = new Payload(new byte[4000], false);
+      valley.engine().send(mesh.nowUs(), group, new Send(++token, 1, report, 1000, 0));
+    }
+    link.runFor(10 * SECOND);
+
+    assertThat(valley.results().size()).as("outcomes of a perishable burst").isEqualTo(150);
   }
 
   /** Two groups that have those roots. */
@@ -70,6 +120,8 @@ class SharedLinkTest {
 
   private void send(Host sender, String group, Priority priority, int bytes) {
     Payload payload = new Payload(new byte[bytes], false);
-    sender.engine().send(mesh.nowUs(), group, new Send(++token, 1, payload, 120_000, 0, priority, ""));
+    sender
+        .engine()
+        .send(mesh.nowUs(), group, new Send(++token, 1, payload, 120_000, 0, priority, ""));
   }
 }
