@@ -13,7 +13,9 @@ Bursts followed by a leave or a hang-up lose nothing at 150 and 600 ms. But when
 There, too, a first burst of 50 kB is late enough to look like overload, and a send with a `hold_ms` of 0 was refused behind the next 20 kB. On the simulator a first megabyte at 40 ms takes 1.7 s, not 0.9.
 A start that was twice as steep ended views at 256 kbit/s, and one that grew steeper only later refused as many.
 
-**Still open.** Several nodes of a site that each send their first large message at once. To divide every start among a site's nodes would slow all sites, and was not tried. The 5 s after a roll call of any of the node's groups. A way in of 64 kbit/s, where the view ended under two seeds of three at 150 ms. And on 128 kbit/s the promise check found one message of 64 KiB `stable` only after 18 to 30 s, and three at once still splitting the group; that was not traced.
+A long message that was followed by a leave ended `unknown`, since a leaver waited only 0.8 s for its outcomes. It now waits while they make progress, for up to 2.5 s less three round trips. That cures it at 150 ms, and not at 600, where the leave would be late. *Cost:* such a leave takes that much longer.
+
+**Still open.** The stream and the leave at 600 ms (`SlowStartCostTest`). Several nodes of a site that each send their first large message at once. To divide every start among a site's nodes would slow all sites, and was not tried. The 5 s after a roll call of any of the node's groups. A way in of 64 kbit/s, where the view ended under two seeds of three at 150 ms. And on 128 kbit/s the promise check found one message of 64 KiB `stable` only after 18 to 30 s, and three at once still splitting the group; that was not traced.
 
 **Test.** `LargeMessageTest`. It failed under ten seeds of ten. Its `norDoesOneJustAfterAChangeOfView` and `evenIfNoneOfThemHasMetTheLimitYet` are expected to fail.
 

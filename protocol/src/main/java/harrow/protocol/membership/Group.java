@@ -268,7 +268,16 @@ public final class Group {
     boolean owes =
         lastHeard != null && lastHeard == views.open() && lastHeard.acknowledged() < heardUpTo;
     boolean busy = owes || seat.isRekeying() || views.hasPendingSends();
-    return !busy || seat.isCalled() || station.agenda.due(leaveUs + DRAIN_US);
+    return !busy || seat.isCalled() || station.agenda.due(leaveUs + drainUs());
+  }
+
+  /** Slow start may be carrying a long message. While it does, a leave can wait like a verdict. */
+  private long drainUs() {
+    long stepUs = views.open() instanceof View open ? open.pending().waitingSinceUs() : NEVER;
+    long longestUs = Math.max(DRAIN_US, LEAVE_US / 2 - 3 * seat.spanUs());
+    return stepUs == NEVER
+        ? DRAIN_US
+        : Math.clamp(stepUs - leaveUs + DRAIN_US, DRAIN_US, longestUs);
   }
 
   private boolean end(boolean confirmed) {

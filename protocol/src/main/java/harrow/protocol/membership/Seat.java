@@ -411,6 +411,10 @@ final class Seat implements Rekey.Host {
     return muster.hasLatecomers();
   }
 
+  long spanUs() {
+    return tree.spanUs();
+  }
+
   @Override
   public List<Roster> pastRosters() {
     return farewells.pastRosters();

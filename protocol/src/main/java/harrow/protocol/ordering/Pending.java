@@ -172,7 +172,7 @@ public final class Pending {
   }
 
   /** Since when some message has been waiting for its next step, with none ahead of it. */
-  long waitingSinceUs() {
+  public long waitingSinceUs() {
     long sinceUs = ordered.isEmpty() ? NEVER : advancedUs;
     for (Lane lane : lanes.values()) {
       sinceUs = Math.min(sinceUs, lane.unordered.isEmpty() ? NEVER : lane.progressUs);
