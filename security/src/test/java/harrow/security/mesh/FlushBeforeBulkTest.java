@@ -1,0 +1,51 @@
+package harrow.security.mesh;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import harrow.protocol.api.Send;
+import harrow.testing.OpenBug;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** B193: the flushes of ten groups share a link of 256 kbit/s with each other's floods of bulk. */
+class FlushBeforeBulkTest {
+  private static final Payload PART = new Payload(new byte[30_000], false);
+
+  private final Mesh mesh = new Mesh(1, MS);
+  private final List<String> groups = IntStream.range(0, 10).mapToObj(i -> "g" + i).toList();
+  private final List<Host> hosts =
+      IntStream.range(0, 4).mapToObj(i -> mesh.start(mesh.enrol("n" + i, "*"), "s" + i)).toList();
+  private final Bottleneck link =
+      new Bottleneck(mesh, hosts.subList(0, 3), hosts.subList(3, 4), 32_000).withDelay(40 * MS);
+  private long token;
+
+  @Test
+  @OpenBug(id = "B193", failsWith = "groups without a key")
+  void aCrashIsSettledInTime() {
+    hosts.forEach(host -> groups.forEach(host::join));
+    link.runFor(20 * SECOND);
+    flood(10 * SECOND);
+
+    hosts.getFirst().freeze(true);
+    flood(5500 * MS);
+
+    assertThat(groups)
+        .filteredOn(group -> !Mesh.shareView(group, hosts.subList(1, 4)))
+        .as("groups without a key")
+        .isEmpty();
+  }
+
+  private void flood(long forUs) {
+    for (long endUs = mesh.nowUs() + forUs; mesh.nowUs() < endUs; link.runFor(500 * MS)) {
+      for (String group : groups) {
+        Send send = new Send(++token, 1, PART, 1000, 0, Priority.BULK, "");
+        hosts.get(1).engine().send(mesh.nowUs(), group, send);
+      }
+    }
+  }
+}
