@@ -7,6 +7,9 @@
 **Fix.** A search passes over a device that the view does not list, unless its root is as good as the view's. They merge afterwards.
 *Cost:* orphans that find nobody else may make a view before they merge with it.
 
-**Test.** `NobodyLeftOutTest.aMemberRestartsAsItsHeadCrashes`, four of whose six cases fail without it.
+The same happened after the search had ended, and above all when the root itself restarted: at 570 ms, 30 runs with six such restarts each had 72 short views, and still about 9 with B195's fix. Now a merge passes such a device over too, and so does a search even if it is the old root. Those runs have none.
+*Cost:* a root that restarts within a second or two now always causes two views, one without it and one with it.
+
+**Test.** `NobodyLeftOutTest.aMemberRestartsAsItsHeadCrashes`, four of whose six cases fail without it, and `BarsTest.rootRestarts`.
 
 **Found by** review.

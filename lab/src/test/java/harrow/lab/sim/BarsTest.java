@@ -4,6 +4,7 @@ import static harrow.lab.draws.Bar.Figure.CALM_WAIT_P50;
 import static harrow.lab.draws.Bar.Figure.CALM_WAIT_P99;
 import static harrow.lab.draws.Bar.Figure.DH_MAX;
 import static harrow.lab.draws.Bar.Figure.DROPPED_PERCENT;
+import static harrow.lab.draws.Bar.Figure.EVICTIONS;
 import static harrow.lab.draws.Bar.Figure.HEAL_MAX;
 import static harrow.lab.draws.Bar.Figure.HEAL_P99;
 import static harrow.lab.draws.Bar.Figure.SIGNATURE_CHECKS_MAX;
@@ -44,6 +45,11 @@ class BarsTest {
   @Test
   void mergeStorm() throws Throwable {
     run("merge-storm", 1, SPLIT_MAX.atMost(4000), HEAL_MAX.atMost(5000), DROPPED_PERCENT.atMost(2));
+  }
+
+  @Test
+  void rootRestarts() throws Throwable {
+    run("root-restarts", 1, EVICTIONS.atMost(0));
   }
 
   @Test

@@ -194,12 +194,13 @@ public final class ParentSelector {
   }
 
   /**
-   * A neighbour that has just restarted heads a tree of its own, and calls the roll of whoever
-   * hangs from it, before they have found the rest of their view.
+   * A member that has just restarted knows nobody, and calls the roll of whoever hangs from it
+   * before they have found the rest of their view. So they mend that first, and merge with it
+   * afterwards.
    */
   private boolean leadsAway(Offer offer) {
     return shape != null
-        && offer.root() > shape.root().rank()
+        && offer.root() >= shape.root().rank()
         && !shape.lists(offer.link().name(), offer.link().run());
   }
 
@@ -237,7 +238,7 @@ public final class ParentSelector {
    */
   private boolean merge(Tree.@Nullable Edge parent) {
     Offer offer = offers.betterTree();
-    if (offer == null) {
+    if (offer == null || leadsAway(offer)) {
       return false;
     }
     long rootsTurnUs = Promised.FADE_US + 2 * tree.roundTripUs();
