@@ -11,6 +11,8 @@ A tail that is never served is counted against the child that owes it. In six wa
 **Still open.** A liar that picks a new name each time is never asked for a voucher; the root then names the branch. To have everyone sign would cure that, but is 75 kB into the root of 300, which takes a 64 kbit/s uplink longer than a roll call may last, and honest twins would set it off.
 A listed joiner that does not exist, or a member that never acknowledges, looks just like the slow members of [B28](B28-thin-root.md), and to leave those out would split honest groups. The children of a thief stay with it: only a timeout could free them, and honest members would then leave each other.
 
+A tester then had a thief's honest parent convicted, by a voucher with the parent's incarnation or by 63 of its own, and an honest member named by listing it at the fifth failure. A voucher is now found by a hash of its whole entry, an answer may have two for a name, and only a child by which all five lies came is named.
+
 **Test.** `SpoilerTest`, of which the cases of a new lie each time and of a joiner that is not there are expected to fail. The saboteur of `UnlistedTest` now tells a new lie each time, since its old one is found out.
 
 **Found by** review.

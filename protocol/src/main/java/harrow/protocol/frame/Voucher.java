@@ -7,15 +7,21 @@ import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.List;
 
-/** A member's signature on its own entry in an answer, with its credential (V20). */
-public record Voucher(long incarnation, byte[] credential, byte[] signature) {
-  /** For each name in dispute, two runs. */
-  public static final int MAX_IN_FRAME = 2 * RollCallFrame.MAX_DISPUTED;
+/**
+ * A member's signature on its own entry in an answer, with its credential (V20).
+ *
+ * @param entry a hash of what is signed, by which the voucher is found
+ */
+public record Voucher(long entry, byte[] credential, byte[] signature) {
+  /** Enough to show twins. Of more, the third waits for the next attempt. */
+  public static final int MAX_FOR_A_NAME = 2;
+
+  public static final int MAX_IN_FRAME = MAX_FOR_A_NAME * RollCallFrame.MAX_DISPUTED;
 
   private static final int SIGNATURE_BYTES = 64;
 
   void write(Writer out) {
-    out.id(incarnation).blob(credential).blob(signature);
+    out.id(entry).blob(credential).blob(signature);
   }
 
   static List<Voucher> readAll(Reader in) {

@@ -36,6 +36,7 @@ final class Disputes {
   private final Probation probation;
   private final LinkedHashSet<String> names = new LinkedHashSet<>();
   private int failures;
+  private List<Link> suspects = List.of();
 
   /** For each child, how many flushes in a row have waited in vain for its tail. */
   private Map<Link, Integer> defaults = Map.of();
@@ -64,9 +65,12 @@ final class Disputes {
     while (names.size() > MAX_DISPUTED) {
       names.removeFirst();
     }
+    // An honest branch lists the true bearer of one name or another, and the liar's lists them all.
+    List<Link> listing = attempt.childrenListing(offending).toList();
+    suspects = failures == 1 ? listing : suspects.stream().filter(listing::contains).toList();
     if (failures >= FAILURES_TO_NAME) {
       // A liar that picks a new name each time is never asked for its voucher.
-      attempt.childrenListing(offending).forEach(this::name);
+      suspects.forEach(this::name);
     }
   }
 

@@ -2,13 +2,16 @@ package harrow.protocol.membership;
 
 import static harrow.protocol.wire.MalformedException.require;
 
+import harrow.crypto.Hash;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.Voucher;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Station;
+import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -22,7 +25,11 @@ final class Vouchers {
   private final Call call;
   private final List<Voucher> held = new ArrayList<>();
 
+  /** The name of each that is held, and this member's own, whose voucher is added last. */
+  private List<String> vouched;
+
   Vouchers(Station station, Call call) {
+    vouched = List.of(station.identity.name());
     this.station = station;
     this.call = call;
   }
@@ -31,28 +38,30 @@ final class Vouchers {
    * Keeps a child's, if each disputed member of its parties has one. Throws if there is no room.
    */
   boolean take(List<Holding> holdings, List<List<Member>> parties, List<Voucher> offered) {
-    List<Voucher> spare = new ArrayList<>(offered);
     List<Voucher> checked = new ArrayList<>();
+    List<String> names = new ArrayList<>(vouched);
     for (int i = 0; i < parties.size(); i++) {
       for (Member member : parties.get(i)) {
         if (call.disputed().contains(member.name())) {
+          require(
+              Collections.frequency(names, member.name()) < Voucher.MAX_FOR_A_NAME,
+              "too many of one name");
+          byte[] statement = statement(member, holdings.get(i));
+          long entry = idOf(statement);
           Voucher voucher =
-              spare.stream()
-                  .filter(each -> each.incarnation() == member.incarnation())
-                  .findFirst()
-                  .orElse(null);
-          if (voucher == null || !isTrue(voucher, member, holdings.get(i))) {
+              offered.stream().filter(each -> each.entry() == entry).findFirst().orElse(null);
+          if (voucher == null || !isTrue(voucher, member, statement)) {
             return false;
           }
           require(
               !station.revocations.covers(member.name(), member.generation()),
               "a revoked device is listed");
-          spare.remove(voucher);
+          names.add(member.name());
           checked.add(voucher);
         }
       }
     }
-    require(held.size() + checked.size() < Voucher.MAX_IN_FRAME, "too many vouchers");
+    vouched = names;
     held.addAll(checked);
     return true;
   }
@@ -61,22 +70,26 @@ final class Vouchers {
   List<Voucher> with(Member me, Holding mine) {
     List<Voucher> all = new ArrayList<>(held);
     if (call.disputed().contains(me.name())) {
-      byte[] signature = station.identity.sign(LABEL, statement(me, mine));
-      all.add(new Voucher(me.incarnation(), station.identity.credential().encode(), signature));
+      byte[] statement = statement(me, mine);
+      byte[] signature = station.identity.sign(LABEL, statement);
+      all.add(new Voucher(idOf(statement), station.identity.credential().encode(), signature));
     }
     return all;
   }
 
-  private boolean isTrue(Voucher voucher, Member member, Holding holding) {
+  private boolean isTrue(Voucher voucher, Member member, byte[] statement) {
     return station
         .identity
         .authority()
         .check(voucher.credential())
         .filter(member::holds)
         .filter(credential -> credential.grants(call.group()))
-        .filter(
-            credential -> credential.verify(LABEL, statement(member, holding), voucher.signature()))
+        .filter(credential -> credential.verify(LABEL, statement, voucher.signature()))
         .isPresent();
+  }
+
+  private static long idOf(byte[] statement) {
+    return new Reader(Hash.of(LABEL, statement)).id();
   }
 
   private byte[] statement(Member member, Holding holding) {

@@ -6,12 +6,19 @@ import static harrow.security.attack.Stowaway.party;
 import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.crypto.Hash;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
 import harrow.protocol.frame.RollCallFrame.Answer;
+import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Party;
+import harrow.protocol.frame.Voucher;
+import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
 import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
@@ -20,6 +27,7 @@ import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,13 +43,14 @@ class SpoilerTest {
     A_STRANGER_AS_FROM_THE_OLD_VIEW,
     A_MESSAGE_THAT_IT_NEVER_SERVES,
     ANOTHER_STRANGER_EACH_TIME,
-    A_JOINER_THAT_IS_NOT_THERE
+    A_JOINER_THAT_IS_NOT_THERE,
+    ITSELF_AS_ITS_PARENTS_RUN,
+    MANY_OF_ITSELF,
+    STRANGERS_AND_THEN_A_MEMBER
   }
 
   @ParameterizedTest
-  @EnumSource(
-      mode = EnumSource.Mode.EXCLUDE,
-      names = {"ANOTHER_STRANGER_EACH_TIME", "A_JOINER_THAT_IS_NOT_THERE"})
+  @EnumSource(from = "THE_ROOT_AGAIN", to = "A_MESSAGE_THAT_IT_NEVER_SERVES")
   void theOthersGoOnAndOnlyTheThiefIsNamed(Lie lie) {
     for (boolean belowTheRoot : new boolean[] {false, true}) {
       Theft theft = new Theft(lie, belowTheRoot);
@@ -80,6 +89,21 @@ class SpoilerTest {
     Party own = answer.parties().getFirst();
     Holding more = Fields.with(own.holding(), "cut", 999L);
     return Fields.with(answer, "parties", List.of(Fields.with(own, "holding", more)));
+  }
+
+  /** The thief signs only as itself, and its parent passes on what it has checked. */
+  @ParameterizedTest
+  @EnumSource(names = {"ITSELF_AS_ITS_PARENTS_RUN", "MANY_OF_ITSELF"})
+  void itsVouchersDoNotTellAgainstItsParent(Lie lie) {
+    Theft theft = new Theft(lie, false);
+    theft.assertThatTheOthersGoOn();
+    assertThat(theft.named()).allMatch(theft.thief.name()::equals);
+  }
+
+  @Test
+  void theTrueBearerOfANameIsNotNamed() {
+    Theft theft = new Theft(Lie.STRANGERS_AND_THEN_A_MEMBER, true);
+    assertThat(theft.named()).containsOnly(theft.thief.name());
   }
 
   @Test
@@ -139,10 +163,19 @@ class SpoilerTest {
     final List<Host> all = mesh.sites(2, 3, 5 * SECOND);
     final List<Host> honest = new ArrayList<>(all);
     final Host thief;
+    final Roster roster = new Implant(all.getFirst()).view(GROUP).roster();
+    List<String> disputed = List.of();
     int lies;
 
     Theft(Lie lie, boolean belowTheRoot) {
       thief = honest.remove(belowTheRoot ? 2 : 5);
+      new Implant(thief)
+          .rewrite(
+              Call.class,
+              call -> {
+                disputed = call.disputed();
+                return call;
+              });
       mesh.enrol("lost", GROUP);
       all.getFirst().revoke(mesh.ca.revoke("lost").encode());
       mesh.runFor(2 * SECOND);
@@ -193,8 +226,51 @@ class SpoilerTest {
         case A_MESSAGE_THAT_IT_NEVER_SERVES -> parties = withFalseCut(answer).parties();
         case ANOTHER_STRANGER_EACH_TIME -> parties.add(party(own, ghost("nobody" + lies++)));
         case A_JOINER_THAT_IS_NOT_THERE -> parties.add(party(none, ghost("nobody")));
+        case STRANGERS_AND_THEN_A_MEMBER -> {
+          if (++lies < 5) {
+            parties.add(party(own, ghost("nobody" + lies)));
+          } else if (lies == 5) {
+            parties.add(party(none, entryOf(all.get(1))));
+          }
+        }
+        case ITSELF_AS_ITS_PARENTS_RUN -> {
+          return alsoAs(answer, List.of(entryOf(all.get(3)).origin()));
+        }
+        case MANY_OF_ITSELF -> {
+          long run = entryOf(thief).origin().run();
+          return alsoAs(
+              answer,
+              IntStream.range(100, 162).mapToObj(join -> new Incarnation(run, join)).toList());
+        }
       }
       return Fields.with(answer, "parties", parties);
+    }
+
+    private Member entryOf(Host host) {
+      return roster.get(roster.indexOf(host.name()));
+    }
+
+    /** It lists its parent too, until that name is in dispute. */
+    private Answer alsoAs(Answer answer, List<Incarnation> origins) {
+      List<Party> parties = new ArrayList<>(answer.parties());
+      List<Voucher> vouchers = new ArrayList<>(answer.vouchers());
+      Holding none = new Holding(0, 0, 0, new BitSet());
+      Member me = entryOf(thief);
+      for (Incarnation origin : origins) {
+        Member copy = new Member(GROUP, me.contact(), origin, me.generation(), false);
+        parties.add(party(none, copy));
+        Writer out = new Writer(96).text(GROUP).id(answer.attempt()).id(none.view());
+        copy.write(out);
+        vouchers.add(
+            new Voucher(
+                new Reader(Hash.of("harrow answer", out.toBytes())).id(),
+                thief.identity().credential().encode(),
+                thief.identity().sign("harrow answer", out.toBytes())));
+      }
+      if (!disputed.contains(all.get(3).name())) {
+        parties.add(party(none, entryOf(all.get(3))));
+      }
+      return Fields.with(Fields.with(answer, "parties", parties), "vouchers", vouchers);
     }
   }
 }
