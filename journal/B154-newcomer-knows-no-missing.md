@@ -9,6 +9,8 @@ said "reached all 2 members".
 It also seeks the missing, which mends a part of [B61](B61-heal-through-one-pair.md).
 *Cost:* a new frame (wire version 5), of about 45 bytes for each missing member, on each edge of a newcomer. A device that is gone for good is no longer forgotten as the others restart one by one: revoke it.
 
+A tester found two faults in that. A newcomer that lost its first install was taken to have been told: it now counts as new until a view with it has settled. And a stolen member could plant names for good, each of which had the whole list sent again: now only what is new is passed on, and a revocation clears all hearsay.
+
 **Test.** `NewcomerTest`, `NarratorTest` and `field.StatusTest.aMemberThatJoinsDuringASplitIsToldWhoIsMissing`.
 
 **Found by.** A tester.

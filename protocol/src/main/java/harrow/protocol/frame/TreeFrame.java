@@ -364,15 +364,20 @@ public sealed interface TreeFrame extends Frame.ForGroup {
     }
   }
 
-  /** To a neighbour that has joined during a split: earlier views have lost these (T12). */
-  record Missing(String group, List<Member> members) implements TreeFrame {
+  /**
+   * To a neighbour that has joined during a split: earlier views have lost these (T12).
+   *
+   * @param revocations the digest of the sender's, since any revocation voids what was said before
+   */
+  record Missing(String group, byte[] revocations, List<Member> members) implements TreeFrame {
     @Override
     public void write(Writer out) {
-      out.list(members, Member::write);
+      out.blob(revocations).list(members, Member::write);
     }
 
     static Missing read(String group, Reader in) {
-      return new Missing(group, in.list(Roster.MAX_MEMBERS, each -> Member.read(group, each)));
+      return new Missing(
+          group, in.blob(), in.list(Roster.MAX_MEMBERS, each -> Member.read(group, each)));
     }
   }
 

@@ -99,7 +99,7 @@ final class Seat implements Rekey.Host {
     selector = new ParentSelector(station.agenda, links, tree, offers);
     muster = new Muster(station.agenda, links, tree, offers, selector);
     scout = new Scout(station, links, tree, offers);
-    absentees = new Absentees(tree, scout);
+    absentees = new Absentees(station, tree, scout);
     greeter = new Greeter(station.agenda, links, tree, offers, scout);
     rivals = new Rivals(station, links, tree, offers, scout);
     rekey = new Rekey(station, group, tree, views, probation, this);
@@ -384,6 +384,7 @@ final class Seat implements Rekey.Host {
   /** R2: a revoked member has departed from the moment that we learn of it. */
   void onRevocation() {
     twins.onRevocation();
+    absentees.onRevocation();
     View view = views.current();
     View coming = rekey.coming();
     if (coming != null && RollCall.listsRevoked(station, coming.roster())) {
@@ -595,7 +596,7 @@ final class Seat implements Rekey.Host {
       view.resubmit();
     }
     if (newest() instanceof View newest) {
-      absentees.poll(newest.roster());
+      absentees.poll(newest.roster(), newest.isSettled());
     }
     traffic.pass();
     proofs.poll();

@@ -2,6 +2,7 @@ package harrow.protocol.overlay;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.SECOND;
+import static java.util.stream.Collectors.toSet;
 
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
@@ -63,8 +64,8 @@ public final class Scout {
   private Roster roster = Roster.EMPTY;
   private @Nullable Shape shape;
 
-  /** Whether some of the missing have never met this member, and so do not look for it. */
-  private boolean joinedSince;
+  /** Of the missing, those that others have named. They do not look for this member. */
+  private final List<Member> hearsay = new ArrayList<>();
 
   private List<Member> targets = List.of();
   private long root;
@@ -86,6 +87,8 @@ public final class Scout {
 
   /** A view was installed, without the members that were lost. */
   public void update(Roster roster, Shape shape, List<Member> lost) {
+    Set<String> lostNames = lost.stream().map(Member::name).collect(toSet());
+    hearsay.removeIf(member -> lostNames.contains(member.name()));
     for (Member member : lost) {
       missing.put(member.name(), member);
       absent.remove(member.name());
@@ -99,7 +102,7 @@ public final class Scout {
       missing.pollFirstEntry();
     }
     absent.retainAll(missing.keySet());
-    joinedSince &= !missing.isEmpty();
+    hearsay.removeIf(member -> !missing.containsKey(member.name()));
     this.roster = roster;
     this.shape = shape;
     plan(shape);
@@ -113,18 +116,34 @@ public final class Scout {
     for (Member member : members) {
       if (missing.size() < MAX_MISSING - 1
           && present.indexOf(member.name()) < 0
-          && !station.revocations.covers(member.name(), member.generation())) {
-        missing.putIfAbsent(member.name(), member);
+          && !station.revocations.covers(member.name(), member.generation())
+          && missing.putIfAbsent(member.name(), member) == null) {
+        hearsay.add(member);
       }
     }
     if (missing.size() == before) {
       return false;
     }
-    joinedSince = true;
     if (shape != null) {
       plan(shape);
     }
     return true;
+  }
+
+  List<Member> hearsay() {
+    return hearsay;
+  }
+
+  void forgetHearsay() {
+    if (hearsay.isEmpty()) {
+      return;
+    }
+    hearsay.forEach(member -> missing.remove(member.name()));
+    hearsay.clear();
+    absent.retainAll(missing.keySet());
+    if (shape != null) {
+      plan(shape);
+    }
   }
 
   /** The missing that are not known to be out of the group, best first. */
@@ -144,7 +163,7 @@ public final class Scout {
     root = shape.root().rank();
     List<Member> sought = sought();
     targets = sought.isEmpty() ? List.of() : chooseTargets(roster, shape, sought);
-    canvass.update(roster, shape.me(), sought, joinedSince);
+    canvass.update(roster, shape.me(), sought, !hearsay.isEmpty());
     inRound = targets.size();
     turn = 0;
     asked.clear();
@@ -255,6 +274,7 @@ public final class Scout {
   /** O9. The directory can still find them. */
   public void forgetMissing() {
     missing.clear();
+    hearsay.clear();
     absent.clear();
     asked.clear();
     targets = List.of();

@@ -5,8 +5,17 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Event;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RollCallFrame.Install;
+import harrow.protocol.frame.TreeFrame.Missing;
+import harrow.protocol.roster.Incarnation;
+import harrow.protocol.roster.Member;
+import harrow.protocol.station.Contact;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,9 +40,70 @@ class NewcomerTest {
     while (!waiting.isEmpty()) {
       mesh.await(SECOND, "an outcome", () -> waiting.stream().anyMatch(NewcomerTest::hasOutcome));
       Host told = waiting.stream().filter(NewcomerTest::hasOutcome).findAny().orElseThrow();
-      assertThat(told.status().groups().getFirst().missing()).containsExactly(lost.name());
+      assertThat(missingAt(told)).containsExactly(lost.name());
       waiting.remove(told);
     }
+  }
+
+  @Test
+  void oneThatLosesItsFirstInstallIsToldWithItsNext() {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(3, 1, 10 * SECOND));
+    Host lost = hosts.removeLast();
+    lost.freeze(true);
+    mesh.awaitView(5 * SECOND, hosts);
+    Host newcomer = mesh.start(mesh.enrol("newcomer", GROUP), "site-1");
+    Implant hand = new Implant(newcomer);
+    hand.record(
+        new ArrayList<>(), frame -> !(frame instanceof Install || frame instanceof Missing));
+    newcomer.join(GROUP);
+    Host root = hosts.getFirst();
+    mesh.await(
+        5 * SECOND,
+        "a view",
+        () -> root.view(GROUP) instanceof Event.View view && view.members().size() == 3);
+    mesh.runFor(100 * MS);
+    mesh.split(List.of(newcomer));
+    mesh.awaitView(5 * SECOND, hosts);
+    hand.tamper((_, frame) -> List.of(frame));
+    mesh.heal();
+    hosts.add(newcomer);
+    mesh.awaitView(10 * SECOND, hosts);
+    mesh.runFor(SECOND);
+    assertThat(missingAt(newcomer)).containsExactly(lost.name());
+  }
+
+  @Test
+  void madeUpNamesGoWithTheRevocationAndTrueOnesStay() {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(2, 3, 10 * SECOND));
+    Host lost = hosts.removeLast();
+    lost.freeze(true);
+    hosts.add(mesh.start(mesh.enrol("newcomer", GROUP), "site-1").join(GROUP));
+    mesh.awaitView(10 * SECOND, hosts);
+    mesh.runFor(SECOND);
+    Host thief = hosts.remove(2);
+    List<Frame> heard = new ArrayList<>();
+    new Implant(hosts.get(1)).record(heard, _ -> true);
+    for (String name : List.of("nobody", "no-one")) {
+      Contact nowhere = new Contact(name, "", Address.v4(0x0b000001, 1));
+      Member ghost = new Member(GROUP, nowhere, new Incarnation(1, 0), 0, false);
+      new Implant(thief).say(hosts.getFirst(), new Missing(GROUP, new byte[0], List.of(ghost)));
+      mesh.runFor(SECOND);
+    }
+    assertThat(heard)
+        .filteredOn(Missing.class::isInstance)
+        .as("only what is new is passed on")
+        .hasSize(2)
+        .allMatch(news -> ((Missing) news).members().size() == 1);
+
+    hosts.getFirst().revoke(mesh.ca.revoke(thief.name()).encode());
+    mesh.runFor(5 * SECOND);
+    assertThat(hosts).allMatch(host -> missingAt(host).equals(List.of(lost.name())));
+  }
+
+  private static List<String> missingAt(Host host) {
+    return host.status().groups().getFirst().missing();
   }
 
   private static boolean hasOutcome(Host host) {
