@@ -119,7 +119,7 @@ public final class ParentSelector {
         // Whoever invites us is waiting, and its roll call may have passed our parent by.
         tree.attach(shortcut);
         tree.promote();
-        if (shortcut.bypasses(parent.place)) {
+        if (!parent.place.sure()) {
           offers.invitePressingly(parent.link);
         }
       } else if (!inRollCall && !merge(parent) && parent != null) {

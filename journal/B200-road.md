@@ -1,0 +1,12 @@
+# B200: a crash split a side whose members stand along a road
+
+**How it showed.** Eight nodes at 80 ms each reached only their neighbours, and one was killed. In two groups of twelve a side made two views, which took 4 to 9 s to merge.
+
+**Cause.** The side's best member hung two hops below the break, so its tree had to turn over. A member that took its invitation while its own way was in doubt did not invite its former parent, whose only way it was.
+
+**Fix.** It does, and the roll call waits for that one (T9). Of 100 choices of ranks 7 were late or had a short view, and none is now.
+*Cost:* a greeting, and a wait of up to two round trips for a parent that does not follow.
+
+**Test.** `RoadTest`.
+
+**Found by** a tester.
