@@ -11,6 +11,8 @@ It also seeks the missing, which mends a part of [B61](B61-heal-through-one-pair
 
 A tester found two faults in that. A newcomer that lost its first install was taken to have been told: it now counts as new until a view with it has settled. And a stolen member could plant names for good, each of which had the whole list sent again: now only what is new is passed on, and a revocation clears all hearsay.
 
+A node that was cut off while a member left and stopped takes that member for missing, as it always did. A tester showed that it now passes this on, so that a rolling restart no longer clears it; a revocation does, once that node has restarted. We keep this: to forget a member with its last witness would bring back "reached all".
+
 **Test.** `NewcomerTest`, `NarratorTest` and `field.StatusTest.aMemberThatJoinsDuringASplitIsToldWhoIsMissing`.
 
 **Found by.** A tester.
