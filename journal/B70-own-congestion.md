@@ -6,6 +6,8 @@ On such a local network, two bursts of 180 messages of 60 kB left 73 sends witho
 **Cause.** In the first case no site is found, so a site of ten takes ten copies. In the second a queue holds one packet, and the uplinks drop 20%; why the rate does not come down was not traced.
 
 **Fix.** None yet. `--site` avoids the first. Sites could be found from the gap between round trips, and not from a fixed 8 ms. That was not tried: wired sites 20 ms apart, beside a satellite site, show the same gap, and would be taken for one.
+Taking round trips of up to 28 ms for near was tried. `hunt-848920` then passed four draws of four, and `slow-drain` one, where none had; four random networks were no worse.
+It was not kept, for the same reason: sites that are 10 to 28 ms apart would be one, and nothing would guard their uplinks. How much that harms thin ones was not measured.
 For the short queues, messages to a peer whose uplink is limited were paced at twice its known rate. Under two seeds of `rough-dishes` the drops rose from 17 and 20% to 20 and 23%, and more sends had no outcome, so it was not kept.
 
 **Test.** `scenarios/known-failures/hunt-848920.toml`, `slow-drain.toml` and `rough-dishes.toml`, expected to fail.
