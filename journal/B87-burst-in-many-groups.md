@@ -7,6 +7,8 @@
 **Fix.** A node whose ration is spent first sheds what is on its way up, which senders repeat (O2). Only what has been numbered still ends a view, and never at the sequencer. *Cost:* what is shed waits 10 s or more for its repeat.
 
 **Test.** `BurstInManyGroupsTest`. On real processes all 784 sends were `stable` within 17 s, and delivered everywhere. One view of the 14 still ended, probably as O9's last resort at a listener, and lost nothing.
-**That part is open:** with 40 groups a tester saw one or two such views in a run, and two `unknown` sends. The test's second case shows it, and is expected to fail. The slow start that was tried for B67 cured both scripts, and was undone.
+With 40 groups a tester saw one or two such views in a run, and two `unknown` sends. So once half of its ration is spent, a sequencer now leaves no more than a quarter of a group's share unstable. Half a share was not enough. The test's second case shows it; the tester's script was not run again. *Cost:* such bursts may drain more slowly on long paths.
+
+**Still open** where a listener is short of memory and the root is not, as when it is in many more groups. The test's third case shows that, and is expected to fail.
 
 **Found by** a tester.

@@ -268,7 +268,8 @@ public final class View {
   }
 
   private void number(Sequencer sequencer, long roundTripUs) {
-    long appetite = spreader.appetite();
+    // O9: what is numbered cannot be shed, and a member that has no room for it ends the view.
+    long appetite = Math.min(spreader.appetite(), station.backlogs.lendable() - log.weight());
     if (afterTrouble && !isSettled() && (afterLaggards || budget.isFull())) {
       // O8: a second view in a row may fail to reach everybody, and its flush should then be short.
       appetite = Math.min(appetite, Log.BATCH_WEIGHT - log.carried());

@@ -22,6 +22,14 @@ public final class Ration {
     return exceedsShare(used);
   }
 
+  /**
+   * What a group may leave unstable once half is spent. Its members have the same ration, and hold
+   * as much again until they hear what is stable, and the beginnings of long messages.
+   */
+  public long lendable() {
+    return spent > bytes / 2 ? bytes / groups / 4 : Long.MAX_VALUE;
+  }
+
   public boolean exceedsShare(long used) {
     return used > share;
   }

@@ -26,17 +26,23 @@ class BurstInManyGroupsTest {
 
   @Test
   void theyAreCarriedLateAndNoViewEnds() {
-    burst(1, 2L << 20);
+    burst(0, 1, 2L << 20);
   }
 
-  /** What the root has numbered can still be more than a listener has room for. */
+  /** What the root has numbered must not be more than a listener has room for. */
+  @Test
+  void norDoesAListenerEndOne() {
+    burst(0, 4, 1L << 20);
+  }
+
+  /** As when the listeners are in many more groups than the root. */
   @Test
   @OpenBug(id = "B87", failsWith = "Rekeying")
-  void norDoesAListenerEndOne() {
-    burst(4, 1L << 20);
+  void evenIfTheRootHasRoomToSpare() {
+    burst(1, 4, 1L << 20);
   }
 
-  private void burst(int rationed, long ration) {
+  private void burst(int firstRationed, int rationed, long ration) {
     List<Host> hosts =
         IntStream.range(0, 4)
             .mapToObj(i -> mesh.start(mesh.enrol("n" + i, "*"), "camp"))
@@ -46,7 +52,7 @@ class BurstInManyGroupsTest {
     mesh.runFor(10 * SECOND);
     hosts.forEach(Host::forgetEvents);
     // A small part of the real ration, so that four nodes fit one heap.
-    for (Host host : hosts.subList(0, rationed)) {
+    for (Host host : hosts.subList(firstRationed, rationed)) {
       Fields.set(Fields.get(host.engine(), Station.class).backlogs, long.class, ration);
     }
 
