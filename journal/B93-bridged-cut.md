@@ -8,6 +8,8 @@ The slow messages are no fault. Each severed pair's verdict holds a member's sen
 
 **Fix.** B62's, and those three (T2, T5). Of 120 seeds, 2 now have no common view after 5 s, where about one in five had none. Sends made then were everywhere within 13.5 s of the cut. *Cost:* a member moves to its ideal parent only once its children have reported.
 
+Later, a member that has answered a stand-in root also takes an invitation from the rest of its view, where it had waited for the install. Of 300 seeds 13 are late, against 18. The three that were traced then end in a tree five links deep or more, whose roll call alone takes over 2 s.
+
 **Test.** `BridgedCutTest`. Seeds 1 to 30 must all be in time. `wheneverTheCutComes`, under seeds 31 to 150, is expected to fail: when the cut may come at any point between heartbeats, 26 of 500 seeds are still late.
 
 **Found by** review.

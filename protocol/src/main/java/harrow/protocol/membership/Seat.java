@@ -500,7 +500,10 @@ final class Seat implements Rekey.Host {
       letGo(parent);
     }
     reviewParent();
-    selector.poll(views.open() == null ? 0 : views.id(), rekey.isUnderWay(), rekey.isCollecting());
+    selector.poll(
+        views.open() == null ? 0 : views.id(),
+        rekey.isUnderWay(),
+        rekey.isCollecting() || rekey.awaitsInstall());
     if (view != null) {
       muster(view);
     }

@@ -84,12 +84,12 @@ public final class ParentSelector {
   /**
    * The view is the one that is open here, or 0. A move would lose a roll call under way.
    *
-   * @param unanswered whether this member has been called, and has yet to answer
+   * @param undecided whether this member has been called, and has yet to be sent the install
    */
-  public void poll(long view, boolean inRollCall, boolean unanswered) {
+  public void poll(long view, boolean inRollCall, boolean undecided) {
     offers.poll(inRollCall);
     Tree.Edge parent = tree.parent();
-    if (unanswered && offers.betterTree() instanceof Offer offer && isFromTheRest(offer)) {
+    if (undecided && offers.betterTree() instanceof Offer offer && isFromTheRest(offer)) {
       tree.attach(offer);
       moveToBackup(parent);
       return;
