@@ -110,6 +110,10 @@ final class Spreader {
     return (long) follower.link.room() + Sequencer.MIN_BACKLOG_WEIGHT - unsent;
   }
 
+  boolean isUplinkFull() {
+    return links.budget().isFull();
+  }
+
   /** Sends each child what it lacks up to that position, and returns whether more is waiting. */
   boolean feed(long upTo, long stableNow) {
     end = Math.min(upTo, log.end());

@@ -7,7 +7,6 @@ import harrow.protocol.api.Audit;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Send;
-import harrow.protocol.congestion.Budget;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.TreeFrame.Pace;
@@ -33,7 +32,6 @@ public final class View {
 
   private final Station station;
 
-  private final Budget budget;
   private final String group;
   private final long id;
   private final String label;
@@ -83,7 +81,6 @@ public final class View {
   public View(Context context, Roster roster, int me, int sequencer, ViewKey key) {
     station = context.station;
 
-    budget = context.links.budget();
     group = context.group;
     admission = context.admission;
     gaps = new Gaps(log);
@@ -270,7 +267,7 @@ public final class View {
   private void number(Sequencer sequencer, long roundTripUs) {
     // O9: what is numbered cannot be shed, and a member that has no room for it ends the view.
     long appetite = Math.min(spreader.appetite(), station.backlogs.lendable() - log.weight());
-    if (afterTrouble && !isSettled() && (afterLaggards || budget.isFull())) {
+    if (afterTrouble && !isSettled() && (afterLaggards || spreader.isUplinkFull())) {
       // O8: a second view in a row may fail to reach everybody, and its flush should then be short.
       appetite = Math.min(appetite, Log.BATCH_WEIGHT - log.carried());
     }
