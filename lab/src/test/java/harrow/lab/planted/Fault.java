@@ -77,8 +77,8 @@ enum Fault {
       new Edit("protocol.roster.Incarnation", "new Writer(16).id(run)", "new Writer(16)"),
       new Edit(
           "protocol.Engine",
-          "memory.revocations().forEach(station.revocations::offer);",
-          "Hoard.keep(station, memory.revocations());"),
+          "for (byte[] statement : memory.revocations()) {",
+          "Hoard.keep(station, memory.revocations()); for (byte[] statement : List.<byte[]>of()) {"),
       new Edit("protocol.Engine", "station.effects.remember(latest);", ""),
       new Edit(
           "protocol.membership.Seat",
