@@ -175,6 +175,10 @@ public final class Tree {
     }
     boolean sameRoute =
         edge.lead != null && edge.lead.route() == lead.route() && edge.view == lead.view();
+    if (edge.lead != null && edge.view != lead.view()) {
+      // It has installed a view, and forgotten what we said: that we are frozen out, perhaps.
+      edge.reported = null;
+    }
     edge.lead = lead;
     edge.ledUs = station.nowUs();
     edge.declined = false;

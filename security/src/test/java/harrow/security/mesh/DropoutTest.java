@@ -6,6 +6,8 @@ import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Event;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Place;
 import java.util.ArrayList;
@@ -70,5 +72,28 @@ class DropoutTest {
     // The rest of one roll call, a probe's round trip, and another over two hops.
     mesh.awaitView(10 * ONE_WAY_US, hosts);
     assertThat(root.all(Event.View.class)).hasSize(1);
+  }
+
+  /** It is listed and gets no install, and its new parent installs after it has said so. */
+  @Test
+  void oneThatMovesAfterItsAnswerSaysAgainThatItIsFrozenOut() {
+    Mesh mesh = new Mesh(1, 10 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(5, 1, 10 * SECOND));
+    Host other = hosts.get(1);
+    Host slow = hosts.get(3);
+    List<Frame> late = new ArrayList<>();
+    Implant root = new Implant(hosts.getFirst());
+    root.tamper((from, frame) -> {
+      boolean held = from.equals(slow.name()) && frame instanceof Answer && late.add(frame);
+      return held || frame instanceof Hello ? List.of() : List.of(frame);
+    });
+    hosts.removeLast().leave(GROUP);
+    mesh.runFor(100 * MS);
+    new Implant(hosts.get(2))
+        .hear(other, new Hello(GROUP, new Place(List.of(0L, other.rank()), true), true));
+    mesh.runFor(100 * MS);
+    root.tamper((_, frame) -> List.of(frame));
+    root.hear(slow, late.getFirst());
+    mesh.awaitView(SECOND, hosts);
   }
 }
