@@ -10,6 +10,8 @@ The slow messages are no fault. Each severed pair's verdict holds a member's sen
 
 Later, a member that has answered a stand-in root also takes an invitation from the rest of its view, where it had waited for the install. Of 300 seeds 13 are late, against 18. The three that were traced then end in a tree five links deep or more, whose roll call alone takes over 2 s.
 
+That made a member give up its install for an invitation to a root that was gone, which it had held since before the call. It now heeds only those that come after its answer (no test of its own).
+
 **Test.** `BridgedCutTest`. Seeds 1 to 30 must all be in time. `wheneverTheCutComes`, under seeds 31 to 150, is expected to fail: when the cut may come at any point between heartbeats, 26 of 500 seeds are still late.
 
 **Found by** review.

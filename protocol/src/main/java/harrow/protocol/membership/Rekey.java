@@ -26,6 +26,7 @@ import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.session.TokenBucket;
+import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
@@ -91,6 +92,7 @@ final class Rekey {
   private final TokenBucket calls = new TokenBucket(32, CALLS_A_SECOND);
 
   private boolean calledAgain;
+  private long answeredUs;
   private boolean answeredSinceInstall;
 
   /** Calls can come again by a slower branch, and a second answer would put a second leaf in. */
@@ -288,6 +290,7 @@ final class Rekey {
         current.answer(caller, me, views.pause());
         phase = new Answered(attempt, me);
         answeredSinceInstall = true;
+        answeredUs = station.nowUs();
       }
     }
   }
@@ -465,6 +468,11 @@ final class Rekey {
 
   boolean isCollecting() {
     return phase instanceof Collecting;
+  }
+
+  /** T9: one that has answered is listed, so only a fresh invitation is worth its install. */
+  long heedsOffersSinceUs() {
+    return isCollecting() ? Agenda.LONG_AGO : awaitsInstall() ? answeredUs : Agenda.NEVER;
   }
 
   /** The roll call that this member has called and has yet to decide. */

@@ -501,9 +501,7 @@ final class Seat implements Rekey.Host {
     }
     reviewParent();
     selector.poll(
-        views.open() == null ? 0 : views.id(),
-        rekey.isUnderWay(),
-        rekey.isCollecting() || rekey.awaitsInstall());
+        views.open() == null ? 0 : views.id(), rekey.isUnderWay(), rekey.heedsOffersSinceUs());
     if (view != null) {
       muster(view);
     }

@@ -84,12 +84,14 @@ public final class ParentSelector {
   /**
    * The view is the one that is open here, or 0. A move would lose a roll call under way.
    *
-   * @param undecided whether this member has been called, and has yet to be sent the install
+   * @param heedsSinceUs it gives up its roll call for a way to the rest that is offered after then
    */
-  public void poll(long view, boolean inRollCall, boolean undecided) {
+  public void poll(long view, boolean inRollCall, long heedsSinceUs) {
     offers.poll(inRollCall);
     Tree.Edge parent = tree.parent();
-    if (undecided && offers.betterTree() instanceof Offer offer && isFromTheRest(offer)) {
+    if (offers.betterTree() instanceof Offer offer
+        && offer.atUs() > heedsSinceUs
+        && isFromTheRest(offer)) {
       tree.attach(offer);
       moveToBackup(parent);
       return;
