@@ -13,6 +13,8 @@ A listed joiner that does not exist, or a member that never acknowledges, looks 
 
 A tester then had a thief's honest parent convicted, by a voucher with the parent's incarnation or by 63 of its own, and an honest member named by listing it at the fifth failure. A voucher is now found by a hash of its whole entry, an answer may have two for a name, and only a child by which all five lies came is named.
 
+The fix at first kept each branch's list of members until the view had settled, outside the ration of O9. `GrantedHeapTest` ran out of memory on that, and the lists now go with the attempt.
+
 **Test.** `SpoilerTest`, of which the cases of a new lie each time and of a joiner that is not there are expected to fail. The saboteur of `UnlistedTest` now tells a new lie each time, since its old one is found out.
 
 **Found by** review.

@@ -30,6 +30,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,14 +60,10 @@ final class RollCall {
       Link link,
       long run,
       int slot,
-      List<Member> members,
+      int size,
       List<Holding> holdings,
       List<Roster> bases,
-      List<Proof> proofs) {
-    int size() {
-      return members.size();
-    }
-  }
+      List<Proof> proofs) {}
 
   /** A view that has passed every check. */
   record Decision(Terms terms, ViewKey key, List<Proof> proofs) {}
@@ -86,6 +83,10 @@ final class RollCall {
   private final Set<Link> declined = new HashSet<>();
   private final Set<Link> left = new HashSet<>();
   private final List<Branch> branches = new ArrayList<>();
+
+  /** Apart from the branches, which outlast the attempt. */
+  private final Map<Link, List<Member>> listedBy = new LinkedHashMap<>();
+
   private final long startUs;
   private final long passOnUs;
   private boolean answered;
@@ -206,12 +207,13 @@ final class RollCall {
     for (int i = 0; i < holdings.size(); i++) {
       tally.add(holdings.get(i), members.get(i));
     }
+    listedBy.put(child, members.stream().flatMap(List::stream).toList());
     branches.add(
         new Branch(
             child,
             child.run(),
             slot.getAsInt(),
-            members.stream().flatMap(List::stream).toList(),
+            count,
             holdings,
             bases.among(answer.bases()),
             answer.proofs()));
@@ -395,9 +397,9 @@ final class RollCall {
   }
 
   Stream<Link> childrenListing(Set<String> names) {
-    return branches.stream()
-        .filter(branch -> branch.members.stream().map(Member::name).anyMatch(names::contains))
-        .map(Branch::link);
+    return listedBy.entrySet().stream()
+        .filter(each -> each.getValue().stream().map(Member::name).anyMatch(names::contains))
+        .map(Map.Entry::getKey);
   }
 
   Set<Link> called() {
@@ -413,7 +415,7 @@ final class RollCall {
   int sizeBelow(Link child) {
     for (Branch branch : branches) {
       if (branch.link == child) {
-        return branch.size();
+        return branch.size;
       }
     }
     return 0;

@@ -6,7 +6,6 @@ import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Station;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,12 +20,15 @@ import java.util.Set;
 public final class Absentees {
   private static final int EVERYONE = -1;
 
+  /** Overflow forgets the oldest, which is then not told again if it has missed its first view. */
+  private static final int MAX_NEWCOMERS = 64;
+
   private final Station station;
   private final Tree tree;
   private final Scout scout;
 
   /** Those who are new to this member, until a view with them has reached all its members. */
-  private final Set<String> newcomers = new HashSet<>();
+  private final LinkedHashSet<String> newcomers = new LinkedHashSet<>();
 
   /** For each peer, from where on it is owed the scout's hearsay, or that it is owed everyone. */
   private final Map<Link, Integer> owed = new LinkedHashMap<>();
@@ -53,6 +55,9 @@ public final class Absentees {
       if (newcomers.contains(link.name())) {
         owed.put(link, EVERYONE);
       }
+    }
+    while (newcomers.size() > MAX_NEWCOMERS) {
+      newcomers.removeFirst();
     }
   }
 
