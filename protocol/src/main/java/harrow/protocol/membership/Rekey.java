@@ -284,6 +284,7 @@ final class Rekey {
       if (caller == null) {
         host.onAnswered(current.answerers(), disputes.names());
         disputes.onAnswers(current, current.offendingNames(me));
+        answeredSinceInstall = true;
         conclude(current, me, () -> current.decide(me, views.pause()));
         finishFlush();
       } else if (!caller.isFlooded()) {

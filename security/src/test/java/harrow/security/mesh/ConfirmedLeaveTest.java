@@ -10,6 +10,8 @@ import harrow.protocol.api.Event;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Install;
+import harrow.protocol.frame.RollCallFrame.Tail;
+import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.TreeFrame.Absent;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,6 +125,37 @@ class ConfirmedLeaveTest {
     mesh.split(List.of(sender));
     sender.freeze(false);
 
+    assertTrueEnding(mesh, leaver, sender, rivalsView);
+  }
+
+  /** The same, where the leaver is the rival, and is still fetching the last messages. */
+  @Test
+  void norIfThatViewIsTheLeaversOwn() {
+    Mesh mesh = new Mesh(1);
+    List<Host> hosts = mesh.sites(5, 1, 5 * SECOND);
+    Host root = hosts.get(0);
+    Host leaver = hosts.get(2);
+    Host sender = hosts.get(3);
+    Runnable release = holdUpFromTheNextCall(root, hosts.get(1));
+    new Implant(leaver)
+        .record(new ArrayList<>(), frame -> !(frame instanceof Ordered || frame instanceof Tail));
+    root.send(GROUP, "the tail");
+    mesh.runFor(50 * MS);
+    mesh.sever(root, leaver);
+    hosts.get(4).leave(GROUP);
+    mesh.runFor(50 * MS);
+    mesh.split(List.of(leaver, sender));
+    mesh.await(3 * SECOND, "the rival's view", () -> sender.view(GROUP) != null);
+    String rivalsView = sender.view(GROUP).view();
+    sender.freeze(true);
+    leaver.leave(GROUP);
+    mesh.runFor(900 * MS);
+    mesh.heal();
+    mesh.runFor(600 * MS);
+    release.run();
+    mesh.await(6 * SECOND, "the leave ends", () -> !leaver.isIn(GROUP));
+    mesh.split(List.of(sender));
+    sender.freeze(false);
     assertTrueEnding(mesh, leaver, sender, rivalsView);
   }
 
