@@ -8,6 +8,8 @@
 *Cost:* a byte in `Report` and in `Call` (wire version 4). A site's head waits 5.2 s for a silent child, not 5.6. A member that lies about its height can make a roll call wait for it for 53 s.
 A roll call still crosses the chain three times, so such a convoy cannot meet the deadlines: 22 hops of 600 ms take 20 s.
 
-**Test.** `ConvoyTest`, at 200 and 600 ms a hop.
+**Still open:** a convoy of 21 at 200 ms a hop that draws apart link by link falls into several views, and takes about 20 s to have one again, where the crossings explain 6. In a trace the turned-over tree grew from 12 levels to 18 under the merge's call, whose patience was for 12, so it needed a second.
+
+**Test.** `ConvoyTest`, at 200 and 600 ms a hop. Its case of a convoy that draws apart is expected to fail.
 
 **Found by** a tester.
