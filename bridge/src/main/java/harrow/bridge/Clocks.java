@@ -20,6 +20,9 @@ final class Clocks {
   /** Overflow forgets the bridge that has been silent longest. */
   private static final int MOST_BRIDGES = 1024;
 
+  /** A minute of the busiest bridge. Overflow forgets the millisecond that was first used. */
+  private static final int MOST_STAMPED_MS = 65_536;
+
   /** Two crystals drift apart by less than one part in this many. */
   private static final int DRIFT = 5000;
 
@@ -34,6 +37,7 @@ final class Clocks {
   private final String self = Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
   private final LongSupplier clock;
   private final SequencedMap<String, Reading> readings = new LinkedHashMap<>();
+  private final SequencedMap<Long, Long> lastUsByMs = new LinkedHashMap<>();
   private long lastUs = Long.MIN_VALUE;
   private long tickedMs;
 
@@ -89,14 +93,25 @@ final class Clocks {
     if (nowMs() - cameMs <= TICK_MS) {
       return stamp();
     }
-    long count = Math.max(after.count() + 1, cameMs * 1000);
-    lastUs = Math.max(lastUs, count);
-    return new Stamp(self, count);
+    return unused(Math.max(after.count() + 1, cameMs * 1000));
   }
 
   Stamp stamp() {
-    lastUs = Math.max(lastUs + 1, nowMs() * 1000);
-    return new Stamp(self, lastUs);
+    return unused(Math.max(lastUs + 1, nowMs() * 1000));
+  }
+
+  /** A stamp names one value, though two clients' bytes came in the same millisecond. */
+  private Stamp unused(long earliestUs) {
+    long us = earliestUs;
+    while (lastUsByMs.get(Math.floorDiv(us, 1000)) instanceof Long usedUs && usedUs >= us) {
+      us = usedUs + 1;
+    }
+    lastUsByMs.put(Math.floorDiv(us, 1000), us);
+    if (lastUsByMs.size() > MOST_STAMPED_MS) {
+      lastUsByMs.pollFirstEntry();
+    }
+    lastUs = Math.max(lastUs, us);
+    return new Stamp(self, us);
   }
 
   /** A frozen virtual machine's clock stands still, and such a freeze is followed by a view. */

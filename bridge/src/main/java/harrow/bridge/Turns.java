@@ -1,22 +1,29 @@
 package harrow.bridge;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Queue;
 
 /**
  * Lets each topic's retained publications leave their clients' outboxes in the order of their
- * stamps. One that was overtaken would be taken for a resend, and its successor heard twice.
+ * stamps. One that was overtaken would be taken for a resend, and its successor heard twice. One
+ * that is read late goes ahead of those that came after it. Each outbox is in that order too, so no
+ * two wait for each other.
  */
 final class Turns {
   private record Turn(Stamp stamp, Runnable wake) {}
+
+  private static final Comparator<Turn> BY_STAMP =
+      Comparator.comparingLong(turn -> turn.stamp().count());
 
   private final Map<String, Queue<Turn>> byTopic = new HashMap<>();
   private final Queue<Runnable> waking = new ArrayDeque<>();
 
   void await(String topic, Stamp stamp, Runnable wake) {
-    byTopic.computeIfAbsent(topic, _ -> new ArrayDeque<>()).add(new Turn(stamp, wake));
+    byTopic.computeIfAbsent(topic, _ -> new PriorityQueue<>(BY_STAMP)).add(new Turn(stamp, wake));
   }
 
   boolean isNext(String topic, Stamp stamp) {

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 /** A retained value is dated by when it reached the bridge's socket. The test plays the kernel. */
 class ArrivalsTest implements Groups, Arrivals.Kernel {
   private static final String CONNECT = "100d00044d51545404020000000161";
+  private static final String OTHER = "100d00044d51545404020000000162";
   private static final String READING = "300400016731";
   private static final String RETAINED = "310400016732";
 
@@ -107,6 +108,34 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
       heard.append(ByteBufUtil.hexDump(packet));
     }
     assertThat(heard.toString()).as("times heard").containsOnlyOnce("300400016733");
+  }
+
+  /** The first client's outbox is full of values on that topic, and its socket holds two more. */
+  @Test
+  void aLaterValueWaitsForTheRestOfItsTopicsBacklog() {
+    String atQos1 = "3306000167000132";
+    come(atQos1.repeat(200));
+    read();
+    come(atQos1.repeat(2));
+    pass(5000);
+    EmbeddedChannel other = new EmbeddedChannel();
+    Bridge.serve(other.pipeline(), broker, this);
+    other.writeInbound(Unpooled.wrappedBuffer(HexFormat.of().parseHex(OTHER + "310400016733")));
+    read();
+    outcome.complete(new Outcome.Stable("v", 1, List.of()));
+    assertThat(dates()).hasSize(203).isSorted();
+  }
+
+  @Test
+  void twoClientsWhoseBytesCameTogetherDoNotShareAStamp() {
+    Clocks clocks = broker.clocks();
+    Stamp connected = clocks.stamp();
+    nowMs += 2000;
+    Stamp fresh = clocks.stamp();
+    nowMs += 7000;
+    assertThat(List.of(fresh, clocks.stamp(2000, connected), clocks.stamp(2000, connected)))
+        .doesNotHaveDuplicates()
+        .allMatch(stamp -> stamp.madeMs() == 2000);
   }
 
   @Test
