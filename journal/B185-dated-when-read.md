@@ -8,10 +8,14 @@
 The end of a connection has no date, so a will that fell due unseen counts from the earliest that it can have. It then loses to a value that was published in that time, even one from before the client died.
 It costs two system calls, at most four times a second for each client that sends.
 
-**Still open.** Linux keeps one time for a socket's bytes. If the bridge is paused and the client goes on writing, all count from its last write. What a client writes once the socket is full, some thousands of readings, has not left its own machine.
-MQTT gives a publication no date, so the bridge cannot tell those from new ones. They are not yet acknowledged, and any broker would order them as it reads them.
-To date them early instead would let a value lose to one that was acknowledged before it was written, and the bridge sees the same in both cases. Refusing them was not tried. `ArrivalsTest.andThoughAPingCameBehindIt` is expected to fail.
+A value behind 300 readings of 4 kB still won, since it waited in the client's own send buffer. So the bridge now reads on beyond 128 publications, while the `Spare` of 16 MiB that its clients share has room.
+That costs the memory. A client that dies with thousands of readings queued has them all sent before its will, where most were lost before, and a stop waits up to 10 s longer for them.
 
-**Test.** `ArrivalsTest`, and `ReconciliationTest.aWillThatFellDueWhileItsBridgeWasPausedGivesWayToWhatCameMeanwhile`. In the first three cases both now retain `shut`.
+**Still open.** Linux keeps one time for a socket's bytes. If the bridge is paused and the client goes on writing, all count from its last write. What a client writes once the spare room and the socket are full, beyond 8,000 readings or 8 MiB, has not left its own machine.
+MQTT gives a publication no date, so the bridge cannot tell those from new ones. They are not yet acknowledged, and any broker would order them as it reads them.
+To date them early instead would let a value lose to one that was acknowledged before it was written, and the bridge sees the same in both cases. `SO_TIMESTAMP` was tried, to have the kernel date each read. It merges the packets that wait, and gave a value the time of a ping that came a second later.
+Refusing what cannot be dated was not built: a bridge that wakes does not yet know what others have published, so it would refuse them all, and lose those at QoS 0. `ArrivalsTest.andThoughAPingCameBehindIt` is expected to fail.
+
+**Test.** `ArrivalsTest`, and `ReconciliationTest.aWillThatFellDueWhileItsBridgeWasPausedGivesWayToWhatCameMeanwhile`. In the first three cases, and behind the 300 readings, both now retain `shut`.
 
 **Found by.** A tester.

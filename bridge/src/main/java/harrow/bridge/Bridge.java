@@ -62,7 +62,7 @@ public final class Bridge implements AutoCloseable {
   private Bridge(Path socket, InetSocketAddress listen, Passwords passwords, Consumer<String> log)
       throws IOException {
     Groups groups = new NodeGroups();
-    broker = new Broker(log, groups, Uptime::nowMs);
+    broker = new Broker(log, groups, Uptime::nowMs, new Spare(Spare.MOST_BYTES));
     client = Client.connect(socket, this::pass, Uptime::nowMs);
     var _ = loop.scheduleWithFixedDelay(broker::tick, 0, Clocks.TICK_MS, TimeUnit.MILLISECONDS);
     bound =
@@ -155,14 +155,14 @@ public final class Bridge implements AutoCloseable {
       return;
     }
     var _ = bound.channel().config().setAutoRead(false);
-    CompletableFuture<Void> drained = new CompletableFuture<>();
+    CompletableFuture<Boolean> drained = new CompletableFuture<>();
     CompletableFuture<Void> deserted = new CompletableFuture<>();
     var _ =
         loop.scheduleWithFixedDelay(
             () -> {
               if (broker.stop()) {
-                drained.complete(null);
-              } else if (!broker.hasClients()) {
+                drained.complete(true);
+              } else if (!broker.isBehind()) {
                 deserted.complete(null);
               }
             },
@@ -173,7 +173,9 @@ public final class Bridge implements AutoCloseable {
     CompletableFuture.anyOf(drained, deserted)
         .completeOnTimeout(null, Session.LAST_READING_MS, TimeUnit.MILLISECONDS)
         .join();
-    drained.completeOnTimeout(null, FINISH_S, TimeUnit.SECONDS).join();
+    if (!drained.completeOnTimeout(false, FINISH_S, TimeUnit.SECONDS).join()) {
+      broker.log("the bridge is stopping, and what has not gone out is lost");
+    }
   }
 
   @Override

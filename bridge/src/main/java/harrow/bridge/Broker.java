@@ -30,14 +30,21 @@ final class Broker {
   private final Map<String, Outbox> outboxes = new HashMap<>();
   private final SequencedMap<String, Publication> unsentWills = new LinkedHashMap<>();
   private final Set<String> used = new HashSet<>();
+  private final Spare spare;
   private final Values values;
   private final Guesses guesses = new Guesses();
   private final Turns turns = new Turns();
   private final Repeats repeats = new Repeats();
   private long stoppedMs = Long.MAX_VALUE;
 
-  /** The clock counts milliseconds from any start, and neither stops nor runs backwards. */
+  /** One that has no room to spare. */
   Broker(Consumer<String> log, Groups groups, LongSupplier clock) {
+    this(log, groups, clock, new Spare(0));
+  }
+
+  /** The clock counts milliseconds from any start, and neither stops nor runs backwards. */
+  Broker(Consumer<String> log, Groups groups, LongSupplier clock, Spare spare) {
+    this.spare = spare;
     this.log = log;
     this.groups = new OrderedJoins(groups);
     this.clocks = new Clocks(clock);
@@ -65,7 +72,9 @@ final class Broker {
   Outbox outbox(String clientId) {
     return outboxes.computeIfAbsent(
         clientId,
-        _ -> new Outbox(groups, turns, values, clocks::nowMs, () -> dropIdleOutbox(clientId)));
+        _ ->
+            new Outbox(
+                groups, turns, spare, values, clocks::nowMs, () -> dropIdleOutbox(clientId)));
   }
 
   private void dropIdleOutbox(String clientId) {
@@ -140,8 +149,9 @@ final class Broker {
     return values.stop() && outboxes.isEmpty();
   }
 
-  boolean hasClients() {
-    return !sessions.isEmpty();
+  /** Whether it still has a client, or much of one's to send. */
+  boolean isBehind() {
+    return !sessions.isEmpty() || outboxes.values().stream().anyMatch(Outbox::isLong);
   }
 
   List<Publication> retained(String filter) {

@@ -41,6 +41,11 @@ final class Outbox {
     final Consumer<Verdict> whenDone;
     @Nullable Verdict verdict;
 
+    /** What it holds of the {@link Spare} while it waits. */
+    long spareBytes;
+
+    boolean shed;
+
     Entry(
         Envelope.Stamped stamped,
         CompletableFuture<Optional<String>> joined,
@@ -55,6 +60,7 @@ final class Outbox {
 
   private final Groups groups;
   private final Turns turns;
+  private final Spare spare;
   private final Values values;
   private final LongSupplier clock;
   private final Runnable whenEmpty;
@@ -62,8 +68,17 @@ final class Outbox {
   private final Queue<Entry> inFlight = new ArrayDeque<>();
   private final Set<String> busyTopics = new HashSet<>();
   private final Set<Consumer<Boolean>> switches = new LinkedHashSet<>();
+  private long spareBytes;
+  private boolean advancing;
 
-  Outbox(Groups groups, Turns turns, Values values, LongSupplier clock, Runnable whenEmpty) {
+  Outbox(
+      Groups groups,
+      Turns turns,
+      Spare spare,
+      Values values,
+      LongSupplier clock,
+      Runnable whenEmpty) {
+    this.spare = spare;
     this.groups = groups;
     this.turns = turns;
     this.values = values;
@@ -82,7 +97,17 @@ final class Outbox {
   }
 
   private void showRoom() {
-    List.copyOf(switches).forEach(reading -> reading.accept(waiting.size() < MOST_QUEUED));
+    List.copyOf(switches)
+        .forEach(reading -> reading.accept(!isLong() || spare.hasRoomBeyond(spareBytes)));
+  }
+
+  boolean isLong() {
+    return waiting.size() >= MOST_QUEUED;
+  }
+
+  /** Gives up the end of a long queue, if at QoS 1: a client that is dropped sends that again. */
+  void shed() {
+    waiting.stream().skip(MOST_QUEUED).forEach(entry -> entry.shed = entry.publication.qos() == 1);
   }
 
   boolean isEmpty() {
@@ -97,7 +122,11 @@ final class Outbox {
         group.startsWith("$")
             ? CompletableFuture.completedFuture(Optional.of("topics under $ are read-only"))
             : groups.join(group);
-    waiting.add(new Entry(stamped, joined, whenDone));
+    Entry entry = new Entry(stamped, joined, whenDone);
+    entry.spareBytes = isLong() ? Spare.bytesOf(publication) : 0;
+    spareBytes += entry.spareBytes;
+    spare.take(entry.spareBytes);
+    waiting.add(entry);
     if (publication.retain()) {
       turns.await(publication.topic(), stamped.stamp(), this::advance);
     }
@@ -105,24 +134,41 @@ final class Outbox {
     showRoom();
   }
 
+  /** Only the outermost call works, or a long queue of refusals would overflow the stack. */
   private void advance() {
+    if (advancing) {
+      return;
+    }
+    advancing = true;
+    try {
+      advanceAll();
+    } finally {
+      advancing = false;
+    }
+    showRoom();
+    if (isEmpty()) {
+      whenEmpty.run();
+    }
+  }
+
+  private void advanceAll() {
     while (true) {
       Entry oldest = inFlight.peek();
       Entry next = waiting.peek();
       if (oldest != null && oldest.verdict != null) {
         inFlight.remove();
-        oldest.whenDone.accept(oldest.verdict);
+        if (!oldest.shed) {
+          oldest.whenDone.accept(oldest.verdict);
+        }
       } else if (next != null && mayStart(next)) {
         inFlight.add(waiting.remove());
+        spareBytes -= next.spareBytes;
+        spare.release(next.spareBytes);
         start(next);
         if (next.publication.retain()) {
           turns.pass(next.publication.topic());
         }
       } else {
-        showRoom();
-        if (isEmpty()) {
-          whenEmpty.run();
-        }
         return;
       }
     }
@@ -139,7 +185,9 @@ final class Outbox {
     Optional<String> refusal = entry.joined.join();
     Payload payload = Envelope.wrap(entry.publication);
     int room = Payload.MAX_BYTES - (entry.publication.retain() ? Envelope.AGAIN_BYTES : 0);
-    if (refusal.isPresent()) {
+    if (entry.shed) {
+      entry.verdict = new Verdict(PubAck.UNSPECIFIED_ERROR, "the bridge is stopping");
+    } else if (refusal.isPresent()) {
       boolean passing = Groups.PASSING.contains(refusal.get());
       entry.verdict =
           new Verdict(passing ? PubAck.UNSPECIFIED_ERROR : PubAck.NOT_AUTHORIZED, refusal.get());

@@ -129,6 +129,8 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   void stop(long stoppingForMs) {
     boolean owed = isBehind() && (quietAtMs != Long.MIN_VALUE || predecessor != null);
     if (!owed && (broker.nowMs() >= quietAtMs || stoppingForMs >= CATCH_UP_MS)) {
+      // Or its will would not go out in time.
+      outbox.shed();
       end(Disconnect.SERVER_SHUTTING_DOWN, "the bridge is stopping");
     } else if (stoppingForMs >= LAST_READING_MS) {
       end(Disconnect.SERVER_SHUTTING_DOWN, "the bridge is stopping, and what is unread is lost");

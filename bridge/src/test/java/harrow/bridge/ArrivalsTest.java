@@ -35,6 +35,7 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
   private final List<Send> sent = new ArrayList<>();
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
   private final Broker broker = new Broker(_ -> {}, this, () -> this.nowMs);
+  private final Broker roomy = new Broker(_ -> {}, this, () -> 0, new Spare(Spare.MOST_BYTES));
   private final EmbeddedChannel channel = new EmbeddedChannel(new Arrivals(this, broker::nowMs));
   private String unread = "";
   private long nowMs;
@@ -62,6 +63,41 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
     come(RETAINED);
     read();
     assertThat(dates()).containsExactly(2000L, 4000L, 6000L, 11_000L);
+  }
+
+  /** What is not read stays in the client's own buffer, where no date can be had. */
+  @Test
+  void aLongBacklogIsReadAsItComesUpToABound() {
+    EmbeddedChannel first = dialsWithRoomToSpare();
+    int read = 0;
+    for (; first.config().isAutoRead(); read++) {
+      first.writeInbound(Unpooled.wrappedBuffer(HexFormat.of().parseHex(READING)));
+    }
+    assertThat(read).isBetween(8000, 9000);
+    first.finishAndReleaseAll();
+    assertThat(roomy.isBehind()).as("a stop would wait for it").isTrue();
+    outcome.complete(new Outcome.Stable("v", 1, List.of()));
+    assertThat(sent).hasSize(read + 1);
+  }
+
+  @Test
+  void andAtAStopItsWillDoesNotWaitForAllThatItWillSendAgain() {
+    EmbeddedChannel first = dialsWithRoomToSpare();
+    first.writeInbound(
+        Unpooled.wrappedBuffer(HexFormat.of().parseHex("3206000167000131".repeat(1000))));
+    var _ = roomy.stop();
+    outcome.complete(new Outcome.Stable("v", 1, List.of()));
+    assertThat(roomy.stop()).isTrue();
+    assertThat(sent).hasSize(1 + 128 + 1);
+    assertThat(sent.getLast().payload().bytes()).containsExactly('w');
+  }
+
+  private EmbeddedChannel dialsWithRoomToSpare() {
+    EmbeddedChannel first = new EmbeddedChannel();
+    Bridge.serve(first.pipeline(), roomy, this);
+    String withAWill = "101300044d515454040e0000000161000167000177";
+    first.writeInbound(Unpooled.wrappedBuffer(HexFormat.of().parseHex(withAWill)));
+    return first;
   }
 
   @Test
