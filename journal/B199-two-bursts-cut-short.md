@@ -2,10 +2,11 @@
 
 **How it showed.** A client that was also subscribed wrote 2,000 QoS 0 publications and closed. About 70 arrived, and its will fired. And of 600 lines of 10 kB, `harrow pub` had 365 refused, and said so.
 
-**Cause.** By reading: a failed write closes the bridge's socket with the rest unread, and the library's window counts sends, not bytes.
+**Cause.** A failed write closed the bridge's socket with the rest unread, and the library's window counted sends, not bytes.
 
-**Fix.** None was tried.
+**Fix.** Once a client has published at QoS 0, a failed write ends only the writing, and what has come is read to its end. The bridge also reads further ahead (B185), since a client's own kernel discards what it has not sent when it closes so.
+The library's `send` waits for `Room` in bytes too. It can now block where it was refused, and has at most 768 KiB a round trip open in a group.
 
-**Test.** None.
+**Test.** `AbruptCloseTest` and `ClientTest.largeSendsFillTheWindowByTheirBytes`. In the first cases all 2,000 now arrive, with no will, and no line is refused.
 
 **Found by.** A tester.

@@ -196,7 +196,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
         return;
       }
     }
-    if (successor == null && channel.bytesBeforeWritable() > MOST_UNREAD_BYTES) {
+    if (successor == null && !isMute() && channel.bytesBeforeWritable() > MOST_UNREAD_BYTES) {
       end(Disconnect.QUOTA_EXCEEDED, "it asks, but does not read the answers");
       return;
     }
@@ -223,10 +223,17 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     }
   }
 
+  /** Whether nothing more can be written to it. */
+  private boolean isMute() {
+    return channel instanceof DuplexChannel socket && socket.isOutputShutdown();
+  }
+
   private void publish(MqttPublishMessage message) {
     if (successor == null && message.fixedHeader().qosLevel().value() == 0) {
       // Large ones take many reads without filling the outbox, and their client awaits no answer.
       quietAtMs = broker.nowMs() + CATCH_UP_MS;
+      // So it may have closed. A write that fails must then not discard what is still to be read.
+      var _ = channel.config().setAutoClose(false);
     }
     var header = message.variableHeader();
     int qos = message.fixedHeader().qosLevel().value();
@@ -286,7 +293,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   }
 
   void offer(Publication publication) {
-    if (!ended && successor == null) {
+    if (!ended && successor == null && !isMute()) {
       subscriber.offer(publication);
     }
   }

@@ -29,7 +29,7 @@ import java.util.function.LongSupplier;
  * <p><b>Back-pressure.</b> While the listener runs, nothing more is read. One that falls too far
  * behind gets all that the node buffered and then {@link Event.Left}, never a silent gap. In the
  * other direction, {@link #send} waits while {@value #WINDOW} sends of the same priority have no
- * outcome.
+ * outcome, or while more of their bytes would be more than the node holds.
  *
  * <p><b>Reconnection.</b> If the node goes away, politely or not, open sends end {@link
  * Outcome.Unknown} and each group ends with {@link Event.Left}. When the node is back the client
@@ -45,6 +45,7 @@ public final class Client implements AutoCloseable {
   private final Consumer<Event> listener;
   private final LongSupplier clock;
   private final Map<Priority, Semaphore> windows = new ConcurrentHashMap<>();
+  private final Map<Priority, Room> rooms = new ConcurrentHashMap<>();
   private final Set<String> wanted = ConcurrentHashMap.newKeySet();
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread reader =
@@ -112,13 +113,28 @@ public final class Client implements AutoCloseable {
     if (Thread.currentThread().equals(reader)) {
       return trySend(send);
     }
+    Room room = rooms.computeIfAbsent(send.priority(), Room::new);
+    int bytes = Room.bytesOf(send);
+    try {
+      room.take(send.group(), bytes);
+    } catch (InterruptedException e) {
+      return interrupted();
+    }
+    return inWindow(send).whenComplete((_, _) -> room.release(send.group(), bytes)).copy();
+  }
+
+  private CompletableFuture<Outcome> inWindow(Send send) {
     try {
       window(send).acquire();
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      return refused("interrupted while waiting to send");
+      return interrupted();
     }
     return start(send);
+  }
+
+  private static CompletableFuture<Outcome> interrupted() {
+    Thread.currentThread().interrupt();
+    return refused("interrupted while waiting to send");
   }
 
   /** Sends like {@link #send}, but ends {@link Outcome.Refused} rather than wait for room. */

@@ -181,6 +181,29 @@ class ClientTest {
     assertThat(waiting.get()).isNotDone();
   }
 
+  /** A node would refuse the last of these. */
+  @Test
+  void largeSendsFillTheWindowByTheirBytes() throws Exception {
+    Send large = Send.text("g", "x".repeat(60_000));
+    Thread sender =
+        Thread.ofPlatform()
+            .start(() -> {
+              for (int i = 0; i < 14; i++) {
+                client.send(large);
+              }
+            });
+    String first = request().get("ref").toString();
+    for (int i = 1; i < 13; i++) {
+      request();
+    }
+    assertThat(sender.join(Duration.ofMillis(200))).as("all were sent at once").isFalse();
+    client.send(Send.text("g", "now").withPriority(Priority.URGENT));
+    assertThat(request().get("text").asText()).isEqualTo("now");
+    say("{'event':'outcome','group':'g','view':'v','ref':" + first + ",'result':'stable'}");
+    request();
+    sender.join();
+  }
+
   @Test
   void aResendRepeatsItsMarkAndReceiversDropIt() throws Exception {
     var outcome = client.send(Send.text("g", "x").resending(2));
