@@ -6,11 +6,15 @@
 
 **Fix.** On overflow expired values lose their bodies first. If clearings then take most of the group's bytes, the oldest are dropped, under a horizon of their own. A bridge that hears of a later one than its own drops its older values,
 which may have been cleared, and takes back those that a bridge with that horizon sends again.
-At first it also dropped what its own side had published during the split. It now keeps that, and asks for another round (`norDoTheyCostTheOtherSideWhatItPublishedInTheSplit`).
+At first it also dropped what its own side had published during the split, and then still did if it had been out of the group, or had never met the other. Now the horizon comes with a version vector of what the dropped clearings had replaced (`Buried`),
+so only values that the clearing side had seen are dropped. That takes the place of the dates at which nodes were parted.
 
-It costs a field in digests and in values that are sent again. A bridge that was away serves none of its older values until they have come again.
-If both sides of one split drop over 4 MiB of clearings, the side that dropped the younger decides which older values stand, and may hold one that the other had cleared. So may a side that set a topic which the other then cleared and forgot. Before, both lost all of them.
+It costs a field in values that are sent again, and two in digests, of up to 256 stamps. A bridge that was away serves none of its older values until they have come again.
 
-**Test.** `ReconciliationTest.valuesThatHaveExpiredDoNotPushALiveOneOut`, and the two tests after it. In both first cases `ops/config` is now served.
+**Still open.** A forgotten clearing cannot beat a value that it had not seen, which the other side set earlier in the split. Nor is it heeded by a side that has dropped younger clearings itself.
+A topic that was cleared and forgotten looks just like one that was never set, so no bridge with bounded memory can tell. The first fix, which dropped all such values, lost live ones. A hash of each topic would only put the bound off.
+`aForgottenClearingBeatsWhatTheOtherSideSetEarlierInTheSplit` is expected to fail.
+
+**Test.** `ReconciliationTest.valuesThatHaveExpiredDoNotPushALiveOneOut`, and the five tests after it. In both first cases `ops/config` is now served.
 
 **Found by.** A tester.

@@ -60,9 +60,15 @@ final class Envelope {
    *
    * @param droppedAgeMs the age then of the youngest that it knows was dropped for room
    * @param clearedAgeMs the same for clearings that were dropped ahead of older values
+   * @param buried the last stamps that those had replaced
    */
   record Digest(
-      long round, String digest, Stamp stamp, OptionalLong droppedAgeMs, OptionalLong clearedAgeMs)
+      long round,
+      String digest,
+      Stamp stamp,
+      OptionalLong droppedAgeMs,
+      OptionalLong clearedAgeMs,
+      List<Stamp> buried)
       implements Content {}
 
   /**
@@ -140,6 +146,7 @@ final class Envelope {
     json.put("retained_digest", digest.digest()).put("stamp", digest.stamp().toString());
     digest.droppedAgeMs().ifPresent(ageMs -> json.put("dropped_age_ms", ageMs));
     digest.clearedAgeMs().ifPresent(ageMs -> json.put("cleared_age_ms", ageMs));
+    digest.buried().forEach(s -> json.withArrayProperty("cleared").add(s.toString()));
     return new Payload.Text(json.toString());
   }
 
@@ -188,7 +195,12 @@ final class Envelope {
             json.get("retained_digest").asText(),
             stamp,
             age(json, "dropped_age_ms"),
-            age(json, "cleared_age_ms"));
+            age(json, "cleared_age_ms"),
+            json.path("cleared")
+                .valueStream()
+                .limit(Buried.MOST_AUTHORS)
+                .map(Envelope::stamp)
+                .toList());
       }
       Publication publication =
           new Publication(

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harrow.bridge.Retained.Value;
 import harrow.client.Event;
-import harrow.client.Member;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Priority;
@@ -199,10 +198,6 @@ final class Reconciliation {
     return view.view() + "/" + round;
   }
 
-  List<String> nodes() {
-    return view.members().stream().map(Member::name).toList();
-  }
-
   String view() {
     return view.view();
   }
@@ -237,7 +232,13 @@ final class Reconciliation {
     send(
         Envelope.wrap(
             view.group(),
-            new Envelope.Digest(round, digest, stamp, droppedAgeMs, beforeBeginning(clearedMs))),
+            new Envelope.Digest(
+                round,
+                digest,
+                stamp,
+                droppedAgeMs,
+                beforeBeginning(clearedMs),
+                retained.buried(view.group()))),
         stamp.madeMs(),
         () -> {});
   }
@@ -255,7 +256,7 @@ final class Reconciliation {
     return heard.digest().equals(digest);
   }
 
-  void onDigest(Envelope.Digest heard, long dateMs, long partedMs) {
+  void onDigest(Envelope.Digest heard, long dateMs) {
     askIfMissed();
     if (heard.round() != round) {
       return;
@@ -267,7 +268,7 @@ final class Reconciliation {
       heard.droppedAgeMs().ifPresent(ageMs -> retained.dropBefore(view.group(), beganMs - ageMs));
       if (heard.clearedAgeMs().isPresent()
           && retained.clearBefore(
-              view.group(), beganMs - heard.clearedAgeMs().getAsLong(), partedMs)) {
+              view.group(), beganMs - heard.clearedAgeMs().getAsLong(), heard.buried())) {
         // Only in another round can this bridge vouch for what it has kept.
         ask();
       }

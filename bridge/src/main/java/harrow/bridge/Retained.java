@@ -103,6 +103,8 @@ final class Retained {
     /** The date of the youngest clearing that was dropped, here or at another bridge. */
     long clearedMs = Long.MIN_VALUE;
 
+    final Buried buried = new Buried();
+
     /** When each topic last had its turn to be sent again, as a count of such turns. */
     final Map<String, Long> turns = new HashMap<>();
 
@@ -113,6 +115,10 @@ final class Retained {
 
     /** The latest such date of any bridge. */
     long horizonMs = Long.MIN_VALUE;
+
+    boolean mayHaveCleared(Value value) {
+      return value.sinceMs() < clearedMs && buried.covers(value.lineage().stamp());
+    }
   }
 
   private final Map<String, Shelf> byGroup = new TreeMap<>();
@@ -181,8 +187,7 @@ final class Retained {
     boolean vouched =
         clearedMs.stream().anyMatch(atMs -> atMs + Clocks.PRECISION_MS >= shelf.clearedMs);
     if (on(value.topic()).isPresent()
-        || (value.sinceMs() >= shelf.horizonMs
-            && (vouched || value.sinceMs() >= shelf.clearedMs))) {
+        || (value.sinceMs() >= shelf.horizonMs && (vouched || !shelf.mayHaveCleared(value)))) {
       keep(value);
     }
   }
@@ -192,17 +197,25 @@ final class Retained {
     return atMs == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(atMs);
   }
 
+  List<Stamp> buried(String group) {
+    return shelf(group).buried.stamps();
+  }
+
   /**
-   * A bridge has dropped clearings up to that date. It sends again what they did not clear, but it
-   * has never seen what came since the two were parted. Returns whether that date is news.
+   * A bridge has dropped clearings up to that date, which had replaced values up to those stamps.
+   * It sends again what they did not clear. Returns whether that date is news.
    */
-  boolean clearBefore(String group, long clearedMs, long partedMs) {
+  boolean clearBefore(String group, long clearedMs, List<Stamp> buried) {
     Shelf shelf = shelf(group);
     if (clearedMs - Clocks.PRECISION_MS <= shelf.clearedMs) {
       return false;
     }
     shelf.clearedMs = clearedMs;
-    forgetBefore(shelf, Math.min(clearedMs, partedMs));
+    buried.forEach(shelf.buried::add);
+    shelf.values.values().stream()
+        .filter(shelf::mayHaveCleared)
+        .toList()
+        .forEach(value -> forget(shelf, value.topic()));
     return true;
   }
 
@@ -240,6 +253,8 @@ final class Retained {
       Value clearing = shelf.clearings.firstEntry().getValue();
       forget(shelf, clearing.topic());
       shelf.clearedMs = Math.max(shelf.clearedMs, clearing.sinceMs());
+      clearing.lineage().replaced().forEach(shelf.buried::add);
+      shelf.buried.add(clearing.lineage().stamp());
       return;
     }
     Value oldest = shelf.values.firstEntry().getValue();

@@ -4,12 +4,10 @@ import harrow.bridge.Retained.Value;
 import harrow.client.Event;
 import harrow.client.Outcome;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -35,9 +33,6 @@ final class Values {
 
   /** What it had yet to undo then. */
   private final Map<String, List<Reconciliation.Undoing>> owed = new HashMap<>();
-
-  /** By group and node, when that last left this bridge's view. A group has few enough names. */
-  private final Map<String, Map<String, Long>> parted = new HashMap<>();
 
   private boolean stopping;
 
@@ -133,10 +128,6 @@ final class Values {
         last.map(Reconciliation::end)
             .or(() -> Optional.ofNullable(owed.remove(view.group())))
             .orElse(List.of());
-    Set<String> gone = new HashSet<>(last.map(Reconciliation::nodes).orElse(List.of()));
-    view.members().forEach(member -> gone.remove(member.name()));
-    gone.forEach(node ->
-        parted.computeIfAbsent(view.group(), _ -> new HashMap<>()).put(node, clocks.nowMs()));
     clocks.onView();
     begin(
         view.group(), Reconciliation.in(view, last.isEmpty(), undoings, clocks, retained, groups));
@@ -144,7 +135,6 @@ final class Values {
 
   void onLeft(String group) {
     left.put(group, clocks.stamp());
-    parted.remove(group);
     Optional.ofNullable(rounds.remove(group)).ifPresent(last -> owed.put(group, last.end()));
     for (Value own : late.owed(group)) {
       settle(own);
@@ -190,11 +180,7 @@ final class Values {
             .ifPresent(each ->
                 displaced(message.group())
                     .onDigest(digest.stamp().author(), each.agreesWith(digest), round));
-        long partedMs =
-            parted
-                .getOrDefault(message.group(), Map.of())
-                .getOrDefault(message.from().name(), Long.MAX_VALUE);
-        current.ifPresent(each -> each.onDigest(digest, madeMs, partedMs));
+        current.ifPresent(each -> each.onDigest(digest, madeMs));
       }
       case Envelope.Undo undo ->
           current.ifPresent(

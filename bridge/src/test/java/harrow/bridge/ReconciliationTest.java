@@ -1013,6 +1013,43 @@ class ReconciliationTest {
     assertThat(List.of(ana, cho)).allMatch(peer -> peer.serves("shut", "42"));
   }
 
+  @Test
+  void norIfThatSidesBridgeWasOutOfTheGroupMeanwhile() {
+    deliver(cho.publishes("shut"), cho);
+    cho.broker.on(new Event.Left("g", "shutdown", true));
+    view(cho);
+    deliverAll(cho);
+    clearMany(ana);
+    view(ana, cho);
+    deliverAll(ana, cho);
+    assertThat(List.of(ana, cho)).allMatch(peer -> peer.serves("shut"));
+  }
+
+  @Test
+  void norIfTheSidesHaveNeverMet() {
+    Peer dev = new Peer("dev", 0);
+    view(dev);
+    deliverAll(dev);
+    deliver(dev.publishes("shut"), dev);
+    clearMany(ana);
+    view(ana, dev);
+    deliverAll(ana, dev);
+    assertThat(List.of(ana, dev)).allMatch(peer -> peer.serves("shut"));
+  }
+
+  /** Ana had not seen it, so only the clearing's date could beat it. */
+  @Test
+  @OpenBug(id = "B188", failsWith = "it stays cleared")
+  void aForgottenClearingBeatsWhatTheOtherSideSetEarlierInTheSplit() {
+    deliver(cho.publishes("shut"), cho);
+    nowMs += 5000;
+    publish("", ana);
+    clearMany(ana);
+    view(ana, cho);
+    deliverAll(ana, cho);
+    assertThat(cho.serves()).as("it stays cleared").isTrue();
+  }
+
   private void clearMany(Peer... side) {
     String clearing = "{\"mqtt\":\"g/%d/%s\",\"text\":\"\",\"retain\":true}";
     for (int i = 0; i < 300; i++) {
