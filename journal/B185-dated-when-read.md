@@ -5,7 +5,7 @@
 **Cause.** A publication was stamped as it was read. A socket is not read while 128 publications wait, or by a paused process.
 
 **Fix.** It is stamped by its `Arrivals`. While a socket is not read the bridge asks the kernel four times a second how much has come, and before a read it asks when the last bytes did. No such date is too early.
-The end of a connection has no date, so a will that fell due unseen counts from the earliest that it can have. It then loses to a value that was published in that time, even one from before the client died.
+A will that fell due unseen counts from the earliest that it can have (see B202).
 It costs two system calls, at most four times a second for each client that sends.
 
 A value behind 300 readings of 4 kB still won, since it waited in the client's own send buffer. So the bridge now reads on beyond 128 publications, while the `Spare` of 16 MiB that its clients share has room.

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -17,12 +18,15 @@ final class Arrivals extends ChannelInboundHandlerAdapter {
   /** Twenty minutes of a steady stream. Beyond it, bytes are dated by a later look. */
   private static final int MOST_LOOKS = 4800;
 
-  /** What the kernel knows of a socket. Each is 0 if it does not say. */
+  /** What the kernel knows of a socket. The counts are 0 if it does not say. */
   interface Kernel {
     long unreadBytes();
 
     /** For at least this long nothing has come. */
     long quietMs();
+
+    /** At most this long ago the connection still stood. Empty if it does not say. */
+    OptionalLong brokenMs();
   }
 
   /** So many bytes of the stream had come by then. */
@@ -33,6 +37,7 @@ final class Arrivals extends ChannelInboundHandlerAdapter {
   private final Deque<Look> looks = new ArrayDeque<>(2);
   private long passedBytes;
   private long lookedMs;
+  private long stoodMs = Long.MIN_VALUE;
   private boolean watching;
 
   Arrivals(Kernel kernel, LongSupplier clock) {
@@ -44,6 +49,11 @@ final class Arrivals extends ChannelInboundHandlerAdapter {
   /** The latest that the packet in hand can have come. */
   long cameMs() {
     return looks.isEmpty() ? clock.getAsLong() : looks.getFirst().byMs();
+  }
+
+  /** The connection is known to have stood until then. */
+  long stoodMs() {
+    return stoodMs;
   }
 
   @Override
@@ -69,6 +79,10 @@ final class Arrivals extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    if (clock.getAsLong() - lookedMs >= Clocks.TICK_MS) {
+      // It may have read only the end, and the socket is about to be closed.
+      look(0);
+    }
     context.fireChannelReadComplete();
     watch(context);
   }
@@ -88,6 +102,8 @@ final class Arrivals extends ChannelInboundHandlerAdapter {
 
   /** In this order, a pause or a packet between two steps can only make the date later. */
   private void look(long inHandBytes) {
+    long beforeMs = clock.getAsLong();
+    kernel.brokenMs().ifPresent(ms -> stoodMs = Math.max(stoodMs, beforeMs - ms));
     long bytes = passedBytes + inHandBytes + kernel.unreadBytes();
     long quietMs = kernel.quietMs();
     lookedMs = clock.getAsLong();

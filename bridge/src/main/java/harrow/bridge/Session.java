@@ -330,7 +330,8 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
    * came since, which is most likely its client at another bridge.
    */
   private long brokeMs() {
-    return isBehind() ? cameMs : Math.max(cameMs, broker.clocks().lookedMs());
+    long stoodMs = arrivals == null ? cameMs : Math.max(cameMs, arrivals.stoodMs());
+    return isBehind() ? stoodMs : Math.max(stoodMs, broker.clocks().lookedMs());
   }
 
   /** Queues the will at once, ahead of anything from the client's next connection. */

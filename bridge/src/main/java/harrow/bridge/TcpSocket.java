@@ -1,6 +1,7 @@
 package harrow.bridge;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.io.IOException;
@@ -10,14 +11,20 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.channels.SocketChannel;
+import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Asks Linux about a client's socket. Java alone cannot tell when its last bytes came. */
 record TcpSocket(SocketChannel channel) implements Arrivals.Kernel {
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_INFO = 11;
 
-  /** The offset of tcpi_last_data_recv in struct tcp_info. */
+  // The offsets of tcpi_state, tcpi_last_data_recv and tcpi_last_ack_recv in struct tcp_info.
+  private static final int STATE = 0;
   private static final int LAST_DATA = 52;
+  private static final int LAST_ACK = 56;
+
+  private static final int ESTABLISHED = 1;
 
   /** The kernel's clock and the bridge's each move in steps of up to 10 ms. */
   private static final long STEPS_MS = 20;
@@ -39,18 +46,35 @@ record TcpSocket(SocketChannel channel) implements Arrivals.Kernel {
 
   @Override
   public long quietMs() {
+    return info().map(info -> Math.max(0, info.get(JAVA_INT, LAST_DATA) - STEPS_MS)).orElse(0L);
+  }
+
+  /** Every segment but a reset bears an acknowledgement, the one that closes too. */
+  @Override
+  public OptionalLong brokenMs() {
+    return info().stream()
+        .mapToLong(info ->
+            info.get(JAVA_BYTE, STATE) == ESTABLISHED
+                ? 0
+                : Integer.toUnsignedLong(info.get(JAVA_INT, LAST_ACK)) + STEPS_MS)
+        .findAny();
+  }
+
+  private Optional<MemorySegment> info() {
     if (!channel.isOpen()) {
-      return 0;
+      return Optional.empty();
     }
     try (Arena arena = Arena.ofConfined()) {
       int socket =
           (Integer) Class.forName("sun.nio.ch.SelChImpl").getMethod("getFDVal").invoke(channel);
-      MemorySegment info = arena.allocate(LAST_DATA + Integer.BYTES, Integer.BYTES);
+      MemorySegment info = arena.allocate(LAST_ACK + Integer.BYTES, Integer.BYTES);
       MemorySegment length = arena.allocateFrom(JAVA_INT, (int) info.byteSize());
       int failed = (int) GETSOCKOPT.invokeExact(socket, IPPROTO_TCP, TCP_INFO, info, length);
-      return failed == 0 ? Math.max(0, info.get(JAVA_INT, LAST_DATA) - STEPS_MS) : 0;
+      return failed == 0
+          ? Optional.of(MemorySegment.ofArray(info.toArray(JAVA_INT)))
+          : Optional.empty();
     } catch (Throwable notExported) {
-      return 0;
+      return Optional.empty();
     }
   }
 }

@@ -20,10 +20,13 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A retained value is dated by when it reached the bridge's socket. The test plays the kernel. */
 class ArrivalsTest implements Groups, Arrivals.Kernel {
@@ -40,6 +43,7 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
   private String unread = "";
   private long nowMs;
   private long cameMs;
+  private long closedMs = Long.MAX_VALUE;
 
   ArrivalsTest() {
     channel.freezeTime();
@@ -162,6 +166,33 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
     assertThat(dates()).hasSize(203).isSorted();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWillIsDatedByTheEndOfItsConnection(boolean paused) {
+    EmbeddedChannel plc = dialsWithARetainedWill(paused ? "" : READING.repeat(200));
+    closedMs = 6000;
+    for (; nowMs < 9000; nowMs += Clocks.TICK_MS) {
+      if (!paused) {
+        broker.tick();
+        plc.advanceTimeBy(Clocks.TICK_MS, TimeUnit.MILLISECONDS);
+        plc.runPendingTasks();
+      }
+    }
+    plc.pipeline().fireChannelReadComplete();
+    plc.finishAndReleaseAll();
+    outcome.complete(new Outcome.Stable("v", 1, List.of()));
+    assertThat(dates()).containsExactly(6000L);
+  }
+
+  private EmbeddedChannel dialsWithARetainedWill(String packets) {
+    EmbeddedChannel plc = new EmbeddedChannel(new Arrivals(this, broker::nowMs));
+    plc.freezeTime();
+    Bridge.serve(plc.pipeline(), broker, this);
+    String connect = "101300044d51545404260000000162000167000177";
+    plc.writeInbound(Unpooled.wrappedBuffer(HexFormat.of().parseHex(connect + packets)));
+    return plc;
+  }
+
   @Test
   void twoClientsWhoseBytesCameTogetherDoNotShareAStamp() {
     Clocks clocks = broker.clocks();
@@ -189,6 +220,14 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
         Thread.sleep(10);
       }
       assertThat(socket.quietMs()).isLessThanOrEqualTo((System.nanoTime() - beforeNs) / 1_000_000);
+      assertThat(socket.brokenMs()).hasValue(0);
+      long closingNs = System.nanoTime();
+      client.shutdownOutput();
+      while (socket.brokenMs().orElseThrow() == 0) {
+        Thread.sleep(10);
+      }
+      assertThat(socket.brokenMs().orElseThrow())
+          .isLessThan(50 + (System.nanoTime() - closingNs) / 1_000_000);
     }
   }
 
@@ -218,6 +257,11 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
   @Override
   public long unreadBytes() {
     return unread.length() / 2;
+  }
+
+  @Override
+  public OptionalLong brokenMs() {
+    return OptionalLong.of(nowMs - Math.min(nowMs, closedMs));
   }
 
   @Override
