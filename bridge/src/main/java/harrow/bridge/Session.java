@@ -63,6 +63,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   private boolean throttled;
   private long caughtUpAtMs = Long.MIN_VALUE;
   private long quietAtMs = Long.MIN_VALUE;
+  private long stoppedMs = Long.MAX_VALUE;
   private long leftBytes;
   private long packets;
   private final @Nullable Arrivals arrivals;
@@ -127,6 +128,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
    * then the client is not told, or what it went on to publish elsewhere would seem the earlier.
    */
   void stop(long stoppingForMs) {
+    stoppedMs = Math.min(stoppedMs, broker.nowMs() - stoppingForMs);
     boolean owed = isBehind() && (quietAtMs != Long.MIN_VALUE || predecessor != null);
     if (!owed && (broker.nowMs() >= quietAtMs || stoppingForMs >= CATCH_UP_MS)) {
       // Or its will would not go out in time.
@@ -342,7 +344,8 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     Publication last = will;
     will = null;
     if (last != null) {
-      broker.publishWill(clientId, last, stamp(atMs));
+      // While a stop reads on, the client may have gone elsewhere unseen.
+      broker.publishWill(clientId, last, stamp(Math.min(atMs, stoppedMs)));
     }
     Session next = successor;
     successor = null;

@@ -184,6 +184,25 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
     assertThat(dates()).containsExactly(6000L);
   }
 
+  /** Its client may go elsewhere at any time after that, and its end is behind its readings. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orByTheSignalThatStopsTheBridge(boolean readToItsEnd) {
+    EmbeddedChannel gauge = dialsWithARetainedWill(READING.repeat(200));
+    for (nowMs = 2000; nowMs < 2000 + Session.LAST_READING_MS; nowMs += Clocks.TICK_MS) {
+      broker.tick();
+      var _ = broker.stop();
+      gauge.advanceTimeBy(Clocks.TICK_MS, TimeUnit.MILLISECONDS);
+      gauge.runPendingTasks();
+    }
+    if (!readToItsEnd) {
+      var _ = broker.stop();
+    }
+    gauge.finishAndReleaseAll();
+    outcome.complete(new Outcome.Stable("v", 1, List.of()));
+    assertThat(dates()).containsExactly(2000L);
+  }
+
   private EmbeddedChannel dialsWithARetainedWill(String packets) {
     EmbeddedChannel plc = new EmbeddedChannel(new Arrivals(this, broker::nowMs));
     plc.freezeTime();
