@@ -8,13 +8,15 @@
 which may have been cleared, and takes back those that a bridge with that horizon sends again.
 At first it also dropped what its own side had published during the split, and then still did if it had been out of the group, or had never met the other. Now the horizon comes with a version vector of what the dropped clearings had replaced (`Buried`),
 so only values that the clearing side had seen are dropped. That takes the place of the dates at which nodes were parted.
+A bridge that had never been away still dropped its older values, if another had less room. Now a digest also stands for the live values within that vector, and a bridge that has the same keeps them. Live values are sent again before old clearings.
+Clearings also go first if they take most of the bytes of all groups together.
 
-It costs a field in values that are sent again, and two in digests, of up to 256 stamps. A bridge that was away serves none of its older values until they have come again.
+It costs a field in values that are sent again, and three in digests, with up to 256 stamps. A bridge that was away serves none of its older values until they have come again.
 
 **Still open.** A forgotten clearing cannot beat a value that it had not seen, which the other side set earlier in the split. Nor is it heeded by a side that has dropped younger clearings itself.
 A topic that was cleared and forgotten looks just like one that was never set, so no bridge with bounded memory can tell. The first fix, which dropped all such values, lost live ones. A hash of each topic would only put the bound off.
 `aForgottenClearingBeatsWhatTheOtherSideSetEarlierInTheSplit` is expected to fail.
 
-**Test.** `ReconciliationTest.valuesThatHaveExpiredDoNotPushALiveOneOut`, and the five tests after it. In both first cases `ops/config` is now served.
+**Test.** `ReconciliationTest.valuesThatHaveExpiredDoNotPushALiveOneOut`, and the tests after it. In both first cases `ops/config` is now served.
 
 **Found by.** A tester.

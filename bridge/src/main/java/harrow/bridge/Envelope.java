@@ -61,6 +61,7 @@ final class Envelope {
    * @param droppedAgeMs the age then of the youngest that it knows was dropped for room
    * @param clearedAgeMs the same for clearings that were dropped ahead of older values
    * @param buried the last stamps that those had replaced
+   * @param survivors stands for the live values up to those stamps
    */
   record Digest(
       long round,
@@ -68,7 +69,8 @@ final class Envelope {
       Stamp stamp,
       OptionalLong droppedAgeMs,
       OptionalLong clearedAgeMs,
-      List<Stamp> buried)
+      List<Stamp> buried,
+      String survivors)
       implements Content {}
 
   /**
@@ -146,7 +148,10 @@ final class Envelope {
     json.put("retained_digest", digest.digest()).put("stamp", digest.stamp().toString());
     digest.droppedAgeMs().ifPresent(ageMs -> json.put("dropped_age_ms", ageMs));
     digest.clearedAgeMs().ifPresent(ageMs -> json.put("cleared_age_ms", ageMs));
-    digest.buried().forEach(s -> json.withArrayProperty("cleared").add(s.toString()));
+    if (!digest.buried().isEmpty()) {
+      digest.buried().forEach(s -> json.withArrayProperty("cleared").add(s.toString()));
+      json.put("survivors", digest.survivors());
+    }
     return new Payload.Text(json.toString());
   }
 
@@ -200,7 +205,8 @@ final class Envelope {
                 .valueStream()
                 .limit(Buried.MOST_AUTHORS)
                 .map(Envelope::stamp)
-                .toList());
+                .toList(),
+            json.path("survivors").asText());
       }
       Publication publication =
           new Publication(

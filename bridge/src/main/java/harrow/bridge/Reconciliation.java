@@ -229,6 +229,7 @@ final class Reconciliation {
     announced = true;
     OptionalLong droppedAgeMs = beforeBeginning(retained.droppedMs(view.group()));
     Stamp stamp = clocks.stamp();
+    List<Stamp> buried = retained.buried(view.group());
     send(
         Envelope.wrap(
             view.group(),
@@ -238,7 +239,8 @@ final class Reconciliation {
                 stamp,
                 droppedAgeMs,
                 beforeBeginning(clearedMs),
-                retained.buried(view.group()))),
+                buried,
+                Buried.of(buried).survivors(brought, beganMs))),
         stamp.madeMs(),
         () -> {});
   }
@@ -266,12 +268,7 @@ final class Reconciliation {
     if (!agreesWith(heard)) {
       differs = true;
       heard.droppedAgeMs().ifPresent(ageMs -> retained.dropBefore(view.group(), beganMs - ageMs));
-      if (heard.clearedAgeMs().isPresent()
-          && retained.clearBefore(
-              view.group(), beganMs - heard.clearedAgeMs().getAsLong(), heard.buried())) {
-        // Only in another round can this bridge vouch for what it has kept.
-        ask();
-      }
+      heard.clearedAgeMs().ifPresent(ageMs -> onCleared(heard, beganMs - ageMs));
     } else if (speaker.isEmpty()) {
       speaker = Optional.of(heard.stamp().author());
     }
@@ -281,6 +278,14 @@ final class Reconciliation {
     if (differs && !resending && speaker.equals(Optional.of(clocks.self()))) {
       resending = true;
       resend();
+    }
+  }
+
+  private void onCleared(Envelope.Digest heard, long atMs) {
+    boolean same = Buried.of(heard.buried()).survivors(brought, beganMs).equals(heard.survivors());
+    if (retained.clearBefore(view.group(), atMs, heard.buried(), same) && same) {
+      // The two may now agree, which saves sending all again.
+      ask();
     }
   }
 

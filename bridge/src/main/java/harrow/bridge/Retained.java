@@ -1,5 +1,6 @@
 package harrow.bridge;
 
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,9 +19,9 @@ import java.util.function.LongSupplier;
  * group that holds the most. What that had replaced is forgotten with it, so from then on the group
  * has a horizon, and takes no value from before it.
  *
- * <p>If most of that group's bytes are clearings, it drops the oldest of those instead. The values
- * that it holds are then known not to have been cleared, so that horizon keeps out only others, and
- * not those of a bridge that has the same.
+ * <p>If most of that group's bytes are clearings, or most of all, it drops the oldest of those
+ * instead. The values that it holds are then known not to have been cleared, so that horizon keeps
+ * out only others, and not those of a bridge that has the same.
  */
 final class Retained {
   private static final long MOST_BYTES = 8 << 20;
@@ -73,6 +74,10 @@ final class Retained {
     /** Returns it with the time that it has left, or nothing if it has expired. */
     Optional<Publication> servedAt(long nowMs) {
       return publication.after(nowMs - sinceMs).filter(left -> left.expiryS().orElse(1) > 0);
+    }
+
+    boolean isLiveAt(long nowMs) {
+      return !clears() && servedAt(nowMs).isPresent();
     }
 
     boolean clears() {
@@ -149,7 +154,7 @@ final class Retained {
                 expired.sinceMs(),
                 expired.round()));
       } else {
-        dropOldest(Collections.max(byGroup.values(), Comparator.comparingLong(each -> each.bytes)));
+        makeRoom();
       }
     }
   }
@@ -204,8 +209,10 @@ final class Retained {
   /**
    * A bridge has dropped clearings up to that date, which had replaced values up to those stamps.
    * It sends again what they did not clear. Returns whether that date is news.
+   *
+   * @param sameSurvivors whether this bridge has just the same of those, and so missed no clearing
    */
-  boolean clearBefore(String group, long clearedMs, List<Stamp> buried) {
+  boolean clearBefore(String group, long clearedMs, List<Stamp> buried, boolean sameSurvivors) {
     Shelf shelf = shelf(group);
     if (clearedMs - Clocks.PRECISION_MS <= shelf.clearedMs) {
       return false;
@@ -214,6 +221,7 @@ final class Retained {
     buried.forEach(shelf.buried::add);
     shelf.values.values().stream()
         .filter(shelf::mayHaveCleared)
+        .filter(value -> !sameSurvivors || !value.isLiveAt(clock.getAsLong()))
         .toList()
         .forEach(value -> forget(shelf, value.topic()));
     return true;
@@ -248,15 +256,28 @@ final class Retained {
     }
   }
 
-  private void dropOldest(Shelf shelf) {
-    if (2 * shelf.clearingBytes > shelf.bytes) {
-      Value clearing = shelf.clearings.firstEntry().getValue();
-      forget(shelf, clearing.topic());
-      shelf.clearedMs = Math.max(shelf.clearedMs, clearing.sinceMs());
-      clearing.lineage().replaced().forEach(shelf.buried::add);
-      shelf.buried.add(clearing.lineage().stamp());
-      return;
+  private void makeRoom() {
+    Collection<Shelf> shelves = byGroup.values();
+    Shelf fullest = Collections.max(shelves, Comparator.comparingLong(each -> each.bytes));
+    if (2 * fullest.clearingBytes > fullest.bytes) {
+      dropOldestClearing(fullest);
+    } else if (2 * shelves.stream().mapToLong(each -> each.clearingBytes).sum() > bytes) {
+      dropOldestClearing(
+          Collections.max(shelves, Comparator.comparingLong(each -> each.clearingBytes)));
+    } else {
+      dropOldest(fullest);
     }
+  }
+
+  private void dropOldestClearing(Shelf shelf) {
+    Value clearing = shelf.clearings.firstEntry().getValue();
+    forget(shelf, clearing.topic());
+    shelf.clearedMs = Math.max(shelf.clearedMs, clearing.sinceMs());
+    clearing.lineage().replaced().forEach(shelf.buried::add);
+    shelf.buried.add(clearing.lineage().stamp());
+  }
+
+  private void dropOldest(Shelf shelf) {
     Value oldest = shelf.values.firstEntry().getValue();
     forget(shelf, oldest.topic());
     shelf.droppedMs =
@@ -293,7 +314,10 @@ final class Retained {
     List<Value> young = List.copyOf(shelf.values.reversed().values());
     List<Value> overdue =
         young.stream()
-            .sorted(Comparator.comparingLong(value -> shelf.turns.getOrDefault(value.topic(), 0L)))
+            .sorted(
+                Comparator.comparingLong(
+                        (Value value) -> shelf.turns.getOrDefault(value.topic(), 0L))
+                    .thenComparing(Value::clears))
             .toList();
     Map<String, Value> order = new LinkedHashMap<>();
     for (int i = 0; i < young.size(); i++) {

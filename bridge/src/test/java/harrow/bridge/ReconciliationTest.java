@@ -1050,6 +1050,33 @@ class ReconciliationTest {
     assertThat(cho.serves()).as("it stays cleared").isTrue();
   }
 
+  /** Ana has less room, so she has forgotten more. Her set would take long to send again. */
+  @Test
+  void aBridgeThatMissedNoClearingKeepsItsValues() {
+    fill("h", ana, 10);
+    deliver(new Payload.Text("{\"mqtt\":\"g/job\",\"text\":\"due\",\"retain\":true}"), ana, ben);
+    deliver(new Payload.Text("{\"mqtt\":\"g/job\",\"text\":\"\",\"retain\":true}"), ana, ben);
+    publish("4.3", ana, ben);
+    clearMany(ana, ben);
+    view(ana, ben);
+    while (!sent.isEmpty()) {
+      deliverNext(ana, ben);
+      assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("4.3"));
+    }
+  }
+
+  @Test
+  void clearingsInOtherGroupsDoNotPushALiveValueOut() {
+    fill("g", ana, 50);
+    String clearing = "{\"mqtt\":\"%s/%d/%s\",\"text\":\"\",\"retain\":true}";
+    for (int i = 0; i < 300; i++) {
+      String group = "h" + i % 3;
+      Payload payload = new Payload.Text(clearing.formatted(group, i, "x".repeat(50_000)));
+      ana.broker.on(new Event.Message(group, ana.view, ++seq, ana.me, payload));
+    }
+    assertThat(ana.broker.retained("g/#")).hasSize(51);
+  }
+
   private void clearMany(Peer... side) {
     String clearing = "{\"mqtt\":\"g/%d/%s\",\"text\":\"\",\"retain\":true}";
     for (int i = 0; i < 300; i++) {
