@@ -52,6 +52,7 @@ public record Status(
    * @param waitingFor names whose answer a rekey is waiting for
    * @param unlisted names that keep taking part in the group without coming into a view, and so may
    *     be holding it up
+   * @param addresses where the view says that each name is, though there may be no link to it
    */
   public record Group(
       String group,
@@ -63,7 +64,8 @@ public record Status(
       int heldSends,
       String heldBecause,
       List<String> waitingFor,
-      List<String> unlisted) {}
+      List<String> unlisted,
+      Map<String, String> addresses) {}
 
   /**
    * Another node. Its name, site and grants are empty until it has proved them.

@@ -119,6 +119,10 @@ final class Wire {
   }
 
   private static Status.Group group(JsonNode json) {
+    Map<String, String> addresses = new TreeMap<>();
+    json.path("addresses")
+        .properties()
+        .forEach(a -> addresses.put(a.getKey(), a.getValue().asText()));
     return new Status.Group(
         text(json, "group"),
         text(json, "phase"),
@@ -129,7 +133,8 @@ final class Wire {
         json.path("held_sends").asInt(),
         text(json, "held_because"),
         texts(json, "waiting_for"),
-        texts(json, "unlisted"));
+        texts(json, "unlisted"),
+        Collections.unmodifiableMap(addresses));
   }
 
   private static Status.Peer peer(JsonNode json) {

@@ -7,12 +7,16 @@ import harrow.cli.front.Words;
 import harrow.client.Client;
 import harrow.client.Event;
 import harrow.client.Status;
+import harrow.node.udp.Addresses;
+import harrow.node.udp.Interfaces;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -65,9 +69,8 @@ public final class NetcheckCommand implements Callable<Integer> {
       Status status = NodeOption.await(client.status());
       List<String> addresses = addresses(status);
       List<Status.Peer> meant =
-          status.peers().stream()
-              .filter(peer -> targets.isEmpty() || targets.contains(peer.name()))
-              .toList();
+          (targets.isEmpty() ? status.peers() : known(status))
+              .stream().filter(peer -> targets.isEmpty() || targets.contains(peer.name())).toList();
       Findings findings = new Findings(addresses, meant);
       List<Diagnosis> found = diagnose(client, addresses, findings);
       found.forEach(this::print);
@@ -86,9 +89,6 @@ public final class NetcheckCommand implements Callable<Integer> {
     for (String target : targets) {
       addresses.add(resolve(status, target));
     }
-    if (addresses.contains(status.listen())) {
-      throw new IOException(status.listen() + " is this node; name another");
-    }
     if (targets.isEmpty()) {
       status.peers().stream().limit(MOST_PEERS).forEach(peer -> addresses.add(peer.address()));
       if (status.peers().size() > MOST_PEERS) {
@@ -101,15 +101,38 @@ public final class NetcheckCommand implements Callable<Integer> {
     return addresses;
   }
 
-  private static String resolve(Status status, String target) throws IOException {
-    for (Status.Peer peer : status.peers()) {
+  /** The peers, and the fellow members to which the node has needed no link. */
+  private static List<Status.Peer> known(Status status) {
+    List<Status.Peer> known = new ArrayList<>(status.peers());
+    Set<String> names = new HashSet<>(List.of(status.node()));
+    known.forEach(peer -> names.add(peer.name()));
+    for (Status.Group group : status.groups()) {
+      group
+          .addresses()
+          .forEach((name, address) -> {
+            if (names.add(name)) {
+              known.add(new Status.Peer(name, "", address, "idle", 0, 0, List.of()));
+            }
+          });
+    }
+    return known;
+  }
+
+  static String resolve(Status status, String target) throws IOException {
+    for (Status.Peer peer : known(status)) {
       if (peer.name().equals(target) || peer.address().equals(target)) {
         return peer.address();
       }
     }
-    if (target.equals(status.node())) {
-      return status.listen();
+    String address = target.equals(status.node()) ? status.listen() : lookUp(target);
+    if (address.equals(status.listen())
+        || Interfaces.leadsTo(Addresses.parse(address), Addresses.parse(status.listen()))) {
+      throw new IOException(address + " is this node; name another");
     }
+    return address;
+  }
+
+  private static String lookUp(String target) throws IOException {
     if (target.matches("\\d+")) {
       // The JDK would read 7400 as the address 0.0.28.232.
       throw new IOException(target + " is a port alone; give IP:PORT");

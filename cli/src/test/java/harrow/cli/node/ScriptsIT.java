@@ -163,6 +163,12 @@ class ScriptsIT {
   }
 
   @Test
+  void statusSaysWhereEachMemberIs() throws Exception {
+    assertThat(shell("harrow status --json").output())
+        .contains("\"addresses\":{\"ana\":\"" + ana.listen + "\"}");
+  }
+
+  @Test
   void aNodeThatHasNoRoomForAClientIsNotCalledStopped() throws Exception {
     List<Line> crowd = new ArrayList<>();
     try {

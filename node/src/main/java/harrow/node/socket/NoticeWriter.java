@@ -181,6 +181,11 @@ public final class NoticeWriter {
     json.writeStringField("held_because", group.heldBecause());
     strings("waiting_for", group.waitingFor());
     strings("unlisted", group.unlisted());
+    json.writeObjectFieldStart("addresses");
+    for (var member : group.addresses().entrySet()) {
+      json.writeStringField(member.getKey(), member.getValue().toString());
+    }
+    json.writeEndObject();
     json.writeEndObject();
   }
 

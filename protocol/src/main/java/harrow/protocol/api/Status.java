@@ -38,6 +38,7 @@ public record Status(
    * @param heldBecause what is holding sends back, in words; empty if none is held
    * @param waitingFor names whose answer a rekey is waiting for at this node
    * @param unlisted names that keep taking part here without coming into a view (V13)
+   * @param addresses where the view says that each name is, though there may be no link to it
    */
   public record Group(
       String group,
@@ -49,7 +50,8 @@ public record Status(
       int heldSends,
       String heldBecause,
       List<String> waitingFor,
-      List<String> unlisted) {}
+      List<String> unlisted,
+      Map<String, Address> addresses) {}
 
   /**
    * Another node. Its name and site label are empty until it has proved them.

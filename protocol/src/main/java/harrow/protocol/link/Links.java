@@ -262,8 +262,7 @@ public final class Links {
       }
       peers.add(peer);
     }
-    peers.addAll(strangers.status(station.nowUs()));
-    return peers;
+    return strangers.beside(peers, station.nowUs());
   }
 
   /** L8: links seldom fail alone, so the idle ones like it are asked now, and not in their turn. */

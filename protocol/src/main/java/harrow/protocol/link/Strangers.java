@@ -6,6 +6,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Status;
 import harrow.protocol.api.Status.Reach;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 
@@ -41,7 +42,33 @@ final class Strangers {
     byAddress.remove(address);
   }
 
-  List<Status.Peer> status(long nowUs) {
+  /** Adds them to the named peers. A revocation that parts a named one from us is said of it. */
+  List<Status.Peer> beside(List<Status.Peer> named, long nowUs) {
+    List<Status.Peer> peers = new ArrayList<>(named);
+    for (Status.Peer stranger : status(nowUs)) {
+      int at = 0;
+      while (at < named.size() && !explains(stranger, named.get(at))) {
+        at++;
+      }
+      if (at == named.size()) {
+        peers.add(stranger);
+      } else {
+        Status.Peer peer = named.get(at);
+        peers.set(
+            at,
+            new Status.Peer(
+                peer.name(), peer.site(), peer.address(), stranger.reach(), 0, 0, peer.grants()));
+      }
+    }
+    return peers;
+  }
+
+  private static boolean explains(Status.Peer stranger, Status.Peer named) {
+    return stranger.address().equals(named.address())
+        && stranger.reach() == (named.reach() == Reach.REVOKED ? Reach.REVOKED : Reach.REFUSES_US);
+  }
+
+  private List<Status.Peer> status(long nowUs) {
     return byAddress.entrySet().stream()
         .map(each -> {
           Reach reach = nowUs < each.getValue().untilUs ? each.getValue().reach : Reach.NO_ANSWER;

@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Send;
@@ -27,6 +28,8 @@ import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -311,6 +314,8 @@ public final class Group {
         leaveUs != NEVER
             ? "leaving"
             : view == null ? "joining" : views.open() == null ? "rekeying" : "open";
+    Map<String, Address> addresses = new TreeMap<>();
+    members().forEach(member -> addresses.put(member.name(), member.contact().address()));
     return new Status.Group(
         name,
         phase,
@@ -321,6 +326,7 @@ public final class Group {
         outbox.size(),
         outbox.obstacle(),
         seat.waitingFor(),
-        seat.unlisted());
+        seat.unlisted(),
+        addresses);
   }
 }

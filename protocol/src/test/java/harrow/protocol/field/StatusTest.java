@@ -164,6 +164,21 @@ class StatusTest {
     return reaches(ben);
   }
 
+  @Test
+  void aPeerThatWasMetAndIsThenRefusedIsListedOnce() {
+    List<Machine> both = field.group(1, 2);
+    Machine ana = both.getFirst();
+    Machine ben = both.getLast();
+    ana.revoke(ben);
+    for (int i = 0; i < 20; i++) {
+      ben.engine().probe(field.nowUs(), ana.address());
+      field.run(SECOND);
+    }
+    assertThat(reaches(ben)).containsExactly("REFUSES_US");
+    assertThat(ben.status().peers().getFirst().name()).isEqualTo(ana.name);
+    assertThat(reaches(ana)).containsExactly("REVOKED");
+  }
+
   private static List<String> reaches(Machine machine) {
     return machine.status().peers().stream().map(Status.Peer::reach).map(Enum::name).toList();
   }
