@@ -163,6 +163,18 @@ class ScriptsIT {
   }
 
   @Test
+  void subEndsWellAfterItsCountThoughMoreIsComing() throws Exception {
+    Path output = directory.resolve("told");
+    Process sub = machine.start(output, bash("harrow sub ops --count 2 > '" + directory + "/got'"));
+    while (!Files.readString(output).contains("You are")) {
+      Thread.sleep(20);
+    }
+    member.send("one").send("two").send("three");
+    assertThat(sub.waitFor()).isZero();
+    assertThat(directory.resolve("got")).hasContent("one\ntwo\n");
+  }
+
+  @Test
   void statusSaysWhereEachMemberIs() throws Exception {
     assertThat(shell("harrow status --json").output())
         .contains("\"addresses\":{\"ana\":\"" + ana.listen + "\"}");
