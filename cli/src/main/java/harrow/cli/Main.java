@@ -9,6 +9,7 @@ import harrow.cli.talk.ChatCommand;
 import harrow.cli.talk.MqttCommand;
 import harrow.cli.talk.PubCommand;
 import harrow.cli.talk.SubCommand;
+import harrow.protocol.api.Protocol;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -102,7 +103,10 @@ public final class Main {
     @Override
     public String[] getVersion() {
       String version = Main.class.getPackage().getImplementationVersion();
-      return new String[] {"harrow " + Objects.requireNonNullElse(version, "(unpackaged)")};
+      return new String[] {
+        "harrow " + Objects.requireNonNullElse(version, "(unpackaged)"),
+        "wire version " + Protocol.WIRE_VERSION
+      };
     }
   }
 }

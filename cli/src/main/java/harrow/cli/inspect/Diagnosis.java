@@ -38,7 +38,7 @@ record Diagnosis(
           about(
               peer,
               "other_version",
-              "it answers, but in another version of the protocol; install the same Harrow on both");
+              "it answers, but in another version of the protocol; install the same Harrow on both (see harrow --version)");
       case "revoked" -> about(peer, "revoked", "its credential was revoked; enrol it anew");
       case "refuses_us" ->
           about(

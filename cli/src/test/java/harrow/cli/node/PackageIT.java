@@ -35,6 +35,13 @@ class PackageIT {
       sender.send("hello");
       assertThat(receiver.await("message").get("text").asText()).isEqualTo("hello");
       assertThat(ana.log() + bo.log()).doesNotContain("warning", "error");
+      assertThat(files.get(0)).matches(".*/harrow_[0-9.]+_\\w+\\.deb");
+      assertThat(machine.run("", machine.launcher, "--version").output()).contains("wire version ");
+
+      Path awkward = Files.move(tar, directory.resolve("12:00"));
+      assertThat(machine.run("", awkward + "/bin/harrow", "--version").output())
+          .hasLineCount(1)
+          .contains("a colon");
     }
   }
 }

@@ -5,6 +5,9 @@ package harrow.protocol.api;
  * of inputs, then {@link #advance}. Times are microseconds on any clock that never runs backwards.
  */
 public interface Protocol {
+  /** Raise it with any change to what nodes say to each other (S15). */
+  byte WIRE_VERSION = 5;
+
   /** No datagram is longer: it fits a 1,500-byte MTU under IPv6. */
   int MAX_DATAGRAM_BYTES = 1452;
 

@@ -2,6 +2,8 @@ package harrow.protocol.session;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import harrow.protocol.api.Protocol;
+
 /**
  * The layout of the datagrams, in bytes. Numbers are big-endian.
  *
@@ -20,8 +22,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
  * comes back unchanged, so that it can tell which of its repeats was answered.
  */
 final class Packets {
-  /** Raise it with any change to what nodes say to each other (S15). */
-  static final byte VERSION = 5;
+  static final byte VERSION = Protocol.WIRE_VERSION;
 
   static final byte INITIATION = 1;
   static final byte RESPONSE = 2;
