@@ -7,6 +7,7 @@
 **Fix.** Once a client has published at QoS 0, a failed write ends only the writing, and what has come is read to its end. The bridge also reads further ahead (B185), since a client's own kernel discards what it has not sent when it closes so.
 The library's `send` waits for `Room` in bytes too. It can now block where it was refused, and has at most 768 KiB a round trip open in a group.
 
-**Test.** `AbruptCloseTest` and `ClientTest.largeSendsFillTheWindowByTheirBytes`. In the first cases all 2,000 now arrive, with no will, and no line is refused.
+**Test.** `AbruptCloseTest` and `ClientTest.largeSendsFillTheWindowByTheirBytes`. No line is now refused, and about 1,600 of the 2,000 arrive.
+The rest, and the DISCONNECT, never leave the client: 128 kB were still unsent when it closed, and TCP discards those once anything comes to a closed socket. No server can read them, so the will still fires there.
 
 **Found by.** A tester.

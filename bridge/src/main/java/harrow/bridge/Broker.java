@@ -90,6 +90,7 @@ final class Broker {
     outbox(clientId)
         .add(
             stamped,
+            false,
             verdict -> {
               if (verdict.code() == PubAck.UNSPECIFIED_ERROR
                   && publication.retain()
@@ -106,6 +107,7 @@ final class Broker {
     outbox(clientId)
         .add(
             stamped,
+            true,
             verdict -> {
               if (verdict.code() != PubAck.SUCCESS) {
                 log(clientId + "'s will could not go to " + will.topic() + ": " + verdict.reason());
@@ -146,7 +148,17 @@ final class Broker {
   boolean stop() {
     stoppedMs = Math.min(stoppedMs, nowMs());
     List.copyOf(sessions.values()).forEach(session -> session.stop(nowMs() - stoppedMs));
+    if (nowMs() - stoppedMs >= Session.LAST_READING_MS) {
+      outboxes.forEach(this::makeWayForWill);
+    }
     return values.stop() && outboxes.isEmpty();
+  }
+
+  private void makeWayForWill(String clientId, Outbox outbox) {
+    boolean atQos0 = outbox.shed(0);
+    if (outbox.shed(1) || atQos0) {
+      log("the bridge is stopping, and the last of " + clientId + "'s publications are lost");
+    }
   }
 
   /** Whether it still has a client, or much of one's to send. */

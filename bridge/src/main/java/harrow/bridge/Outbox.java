@@ -44,6 +44,7 @@ final class Outbox {
     /** What it holds of the {@link Spare} while it waits. */
     long spareBytes;
 
+    boolean isWill;
     boolean shed;
 
     Entry(
@@ -105,9 +106,15 @@ final class Outbox {
     return waiting.size() >= MOST_QUEUED;
   }
 
-  /** Gives up the end of a long queue, if at QoS 1: a client that is dropped sends that again. */
-  void shed() {
-    waiting.stream().skip(MOST_QUEUED).forEach(entry -> entry.shed = entry.publication.qos() == 1);
+  /** Gives up the end of a long queue at that QoS, but for wills. Returns whether there was any. */
+  boolean shed(int qos) {
+    List<Entry> end =
+        waiting.stream()
+            .skip(MOST_QUEUED)
+            .filter(entry -> entry.publication.qos() == qos && !entry.isWill && !entry.shed)
+            .toList();
+    end.forEach(entry -> entry.shed = true);
+    return !end.isEmpty();
   }
 
   boolean isEmpty() {
@@ -115,7 +122,7 @@ final class Outbox {
   }
 
   /** Verdicts are given in the order of the calls, as PUBACKs must be (MQTT-4.6.0-2). */
-  void add(Envelope.Stamped stamped, Consumer<Verdict> whenDone) {
+  void add(Envelope.Stamped stamped, boolean isWill, Consumer<Verdict> whenDone) {
     Publication publication = stamped.publication();
     String group = publication.group();
     CompletableFuture<Optional<String>> joined =
@@ -123,6 +130,7 @@ final class Outbox {
             ? CompletableFuture.completedFuture(Optional.of("topics under $ are read-only"))
             : groups.join(group);
     Entry entry = new Entry(stamped, joined, whenDone);
+    entry.isWill = isWill;
     entry.spareBytes = isLong() ? Spare.bytesOf(publication) : 0;
     spareBytes += entry.spareBytes;
     spare.take(entry.spareBytes);

@@ -131,8 +131,8 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     stoppedMs = Math.min(stoppedMs, broker.nowMs() - stoppingForMs);
     boolean owed = isBehind() && (quietAtMs != Long.MIN_VALUE || predecessor != null);
     if (!owed && (broker.nowMs() >= quietAtMs || stoppingForMs >= CATCH_UP_MS)) {
-      // Or its will would not go out in time.
-      outbox.shed();
+      // It will send those again, and its will must go out in time.
+      var _ = outbox.shed(1);
       end(Disconnect.SERVER_SHUTTING_DOWN, "the bridge is stopping");
     } else if (stoppingForMs >= LAST_READING_MS) {
       end(Disconnect.SERVER_SHUTTING_DOWN, "the bridge is stopping, and what is unread is lost");

@@ -38,7 +38,8 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
   private final List<Send> sent = new ArrayList<>();
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
   private final Broker broker = new Broker(_ -> {}, this, () -> this.nowMs);
-  private final Broker roomy = new Broker(_ -> {}, this, () -> 0, new Spare(Spare.MOST_BYTES));
+  private final Broker roomy =
+      new Broker(_ -> {}, this, () -> this.nowMs, new Spare(Spare.MOST_BYTES));
   private final EmbeddedChannel channel = new EmbeddedChannel(new Arrivals(this, broker::nowMs));
   private String unread = "";
   private long nowMs;
@@ -93,6 +94,22 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
     outcome.complete(new Outcome.Stable("v", 1, List.of()));
     assertThat(roomy.stop()).isTrue();
     assertThat(sent).hasSize(1 + 128 + 1);
+    assertThat(sent.getLast().payload().bytes()).containsExactly('w');
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norForMoreAtQos0ThanTheStopHasTimeFor(boolean gone) {
+    EmbeddedChannel first = dialsWithRoomToSpare();
+    first.writeInbound(Unpooled.wrappedBuffer(HexFormat.of().parseHex(READING.repeat(1000))));
+    if (gone) {
+      first.finishAndReleaseAll();
+    }
+    var _ = roomy.stop();
+    nowMs += Session.LAST_READING_MS;
+    var _ = roomy.stop();
+    outcome.complete(new Outcome.Stable("v", 1, List.of()));
+    assertThat(sent.size()).isEqualTo(32 + 128 + 1);
     assertThat(sent.getLast().payload().bytes()).containsExactly('w');
   }
 
