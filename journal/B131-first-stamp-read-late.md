@@ -12,9 +12,12 @@ So a wait in the bridge, in either socket, or for a view is counted exactly, and
 It changes the wire: a dated message has up to 12 more bytes, and others are as they were. The socket has `date_ms`, and two more fields in `hello`. In the library `Send` and `Event.Message` each have one more component.
 The envelope is about 25 bytes shorter.
 
-**Still open.** To a receiver, a wait in the network after sealing looks like a sender's clock that runs slow. It is bounded by the last time that the two clocks were compared, at the beginning of the view or at that bridge's last stamp,
-and clocks drift by up to 0.7 s an hour. So after hours of silence, a value that waits for seconds in the network is dated by its arrival. Its own bridge puts that right unless it is gone.
-Two histories, one with the wait and one with the drift, give the receiver the same message at the same time, so only more traffic could tell them apart: stamps from idle bridges, or a time from every hop. Neither was built.
+To a receiver, a wait in the network after sealing looks like a sender's clock that runs slow, and clocks drift by up to 0.7 s an hour. So in a group that retains anything, each bridge now sends a stamp every half hour
+(`andThoughItsBridgeHadPublishedNothingForADay`). That costs an envelope of about 100 bytes, which `harrow sub` and `chat` show.
+
+**Still open.** A bridge from which no stamp has come, since the group retained nothing.
+Its value is then dated by its arrival, if it waits for seconds in the network. Its own bridge puts that right unless it is gone.
+Two histories, one with the wait and one with the drift, give the receiver the same message at the same time, so only more traffic could tell them apart. Stamps in every group would put envelopes before people who use no retained values, and were not built.
 `ReconciliationTest.andThoughThereAreNone` is expected to fail.
 
 **Test.** `DatesTest`, `ClientTest.datesAreOnTheClientsClockHoweverLateItReadsTheHello`, and the four in `ReconciliationTest` that were expected to fail:

@@ -38,6 +38,9 @@ final class Reconciliation {
   /** Matches no digest or value, since their ages count from a moment that this bridge missed. */
   private static final long MISSED = -1;
 
+  /** The round of a digest that only bears a stamp. */
+  private static final long NONE = -2;
+
   /** In place of a round, marks a value that was restored, and up to which stamp. */
   private static final String RESTORED = "restored ";
 
@@ -46,6 +49,9 @@ final class Reconciliation {
 
   /** In a quiet group no delivery shows that the node has room again. */
   private static final long RETRY_MS = 1000;
+
+  /** Clocks drift by a third of a second in this time, so that ages stay within their precision. */
+  private static final long SILENCE_MS = 30 * 60_000;
 
   private record Redating(Stamp stamp, long dateMs) {}
 
@@ -91,6 +97,7 @@ final class Reconciliation {
 
   private long progressMs;
   private long refusedMs;
+  private long stampedMs;
   private boolean asked;
   private boolean announced;
   private Optional<String> speaker = Optional.empty();
@@ -113,6 +120,7 @@ final class Reconciliation {
     this.clocks = clocks;
     this.beganMs = clocks.nowMs();
     refusedMs = beganMs;
+    stampedMs = beganMs;
     this.retained = retained;
     this.groups = groups;
     brought = retained.of(view.group());
@@ -296,11 +304,28 @@ final class Reconciliation {
     if (clocks.nowMs() - refusedMs >= RETRY_MS) {
       retry();
     }
+    if (clocks.nowMs() - stampedMs >= SILENCE_MS) {
+      showClock();
+    }
     long patienceMs = PATIENCE_MS + Math.floorMod(clocks.self().hashCode(), PATIENCE_MS);
     if (differs && !resending && !unheard.isEmpty() && clocks.nowMs() - progressMs > patienceMs) {
       resending = true;
       unsent.keySet().retainAll(unheard.keySet());
       resend();
+    }
+  }
+
+  /**
+   * Only by a recent stamp can the others tell that a later one has waited in the network. It goes
+   * as a digest of no round, and not in a group that retains nothing.
+   */
+  private void showClock() {
+    Stamp stamp = clocks.stamp();
+    stampedMs = stamp.madeMs();
+    if (view.members().size() > 1 && retained.holdsAny(view.group())) {
+      OptionalLong none = OptionalLong.empty();
+      Envelope.Digest bare = new Envelope.Digest(NONE, "", stamp, none, none, List.of(), "");
+      send(Envelope.wrap(view.group(), bare), stampedMs, () -> {});
     }
   }
 

@@ -300,6 +300,10 @@ final class Retained {
     }
   }
 
+  boolean holdsAny(String group) {
+    return !shelf(group).values.isEmpty();
+  }
+
   Optional<Value> on(String topic) {
     return Optional.ofNullable(byGroup.get(Topics.firstLevel(topic)))
         .flatMap(shelf -> Optional.ofNullable(shelf.places.get(topic)).map(shelf.values::get));

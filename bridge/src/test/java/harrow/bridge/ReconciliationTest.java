@@ -769,6 +769,20 @@ class ReconciliationTest {
   }
 
   @Test
+  void andThoughItsBridgeHadPublishedNothingForADay() {
+    for (int s = 0; s < 24 * 3600; s++) {
+      nowMs += 1000;
+      ana.broker.tick();
+      ben.broker.tick();
+      cho.broker.tick();
+      sent.removeIf(each -> each.send().view().equals(Optional.of(cho.view)));
+      deliverAll(ana, ben);
+    }
+    assertThat(ana.sends).hasSizeLessThan(60);
+    aValueThatWaitedInTheNetworkIsDatedByItsBridgesEarlierStamps();
+  }
+
+  @Test
   @OpenBug(id = "B131", failsWith = "the later value is served")
   void andThoughThereAreNone() {
     Payload open = new Peer("dev", 0).publishes("open");
