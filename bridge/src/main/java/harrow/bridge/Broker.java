@@ -155,6 +155,9 @@ final class Broker {
   }
 
   private void makeWayForWill(String clientId, Outbox outbox) {
+    if (!outbox.holdsAWill()) {
+      return;
+    }
     boolean atQos0 = outbox.shed(0);
     if (outbox.shed(1) || atQos0) {
       log("the bridge is stopping, and the last of " + clientId + "'s publications are lost");

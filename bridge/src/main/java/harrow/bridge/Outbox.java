@@ -106,6 +106,10 @@ final class Outbox {
     return waiting.size() >= MOST_QUEUED;
   }
 
+  boolean holdsAWill() {
+    return waiting.stream().anyMatch(entry -> entry.isWill);
+  }
+
   /** Gives up the end of a long queue at that QoS, but for wills. Returns whether there was any. */
   boolean shed(int qos) {
     List<Entry> end =

@@ -113,6 +113,17 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
     assertThat(sent.getLast().payload().bytes()).containsExactly('w');
   }
 
+  @Test
+  void butWithoutAWillTheStopSendsWhatItCan() {
+    String packets = READING.repeat(1000) + "e000";
+    dialsWithRoomToSpare().writeInbound(Unpooled.wrappedBuffer(HexFormat.of().parseHex(packets)));
+    var _ = roomy.stop();
+    nowMs += Session.LAST_READING_MS;
+    var _ = roomy.stop();
+    outcome.complete(new Outcome.Stable("v", 1, List.of()));
+    assertThat(sent.size()).isEqualTo(1000);
+  }
+
   private EmbeddedChannel dialsWithRoomToSpare() {
     EmbeddedChannel first = new EmbeddedChannel();
     Bridge.serve(first.pipeline(), roomy, this);
