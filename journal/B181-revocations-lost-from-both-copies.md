@@ -4,7 +4,7 @@
 
 **Cause.** Only the first copy was tried again. And a node saved only the statements that it could verify.
 
-**Fix.** The second copy is tried every second, and at the stop. It is written after the first. Statements that do not verify are saved as they were. *Cost:* the warning about one that is damaged may recur at each start, until its line is deleted from both copies.
+**Fix.** The second copy is tried every second, and at the stop. Statements that do not verify are saved as they were. *Cost:* the warning about one that is damaged may recur at each start, until its line is deleted from both copies.
 
 **Test.** `StateDirectoryTest.andIsTriedAgain` and `ForgottenRevocationTest.aRunUnderAnotherAuthorityLosesNone`. On real processes the revoked device now stays out in both cases.
 

@@ -1,5 +1,6 @@
 package harrow.node.state;
 
+import static harrow.node.state.StateDirectory.RETRY_S;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -18,11 +19,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A second copy of a node's revocations, outside its state directory. Whoever empties that, or puts
- * an old one back, would otherwise let the revoked devices in again.
+ * an old one back, would otherwise let the revoked devices in again. It has a writer of its own, so
+ * that a disk which hangs under one copy does not keep the other unwritten.
  */
 final class Spare {
   private static final String NAME = "revocations";
@@ -32,10 +39,16 @@ final class Spare {
   private final Path file;
   private final Consumer<String> warn;
 
+  private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor();
+
+  /** A queue of one, which also holds what the disk has refused. */
+  private final AtomicReference<@Nullable List<byte[]>> unsaved = new AtomicReference<>();
+
   /** What this node last read from the file, or wrote to it. */
   private byte[] kept = new byte[0];
 
   private boolean failing;
+  private boolean released;
 
   /** It is written in the first place, and read in all: which is writable can change. */
   Spare(List<Path> places, Consumer<String> warn) {
@@ -43,9 +56,10 @@ final class Spare {
     this.warn = warn;
     directory = places.getFirst();
     file = directory.resolve(NAME);
+    var _ = writer.scheduleWithFixedDelay(this::flush, RETRY_S, RETRY_S, TimeUnit.SECONDS);
   }
 
-  List<byte[]> load() {
+  synchronized List<byte[]> load() {
     List<byte[]> revocations = new ArrayList<>();
     for (Path place : places) {
       for (Path source : Aside.with(place.resolve(NAME))) {
@@ -86,12 +100,37 @@ final class Spare {
     }
   }
 
-  boolean isFailing() {
-    return failing;
+  /** Returns at once. */
+  void save(List<byte[]> revocations) {
+    if (unsaved.getAndSet(revocations) == null) {
+      writer.execute(this::flush);
+    }
   }
 
-  /** A run of failures earns one warning. */
-  void save(List<byte[]> revocations) {
+  /** Runs that on the writer's thread, after a {@link #flush}. */
+  void whenTried(Runnable then) {
+    writer.execute(() -> {
+      flush();
+      then.run();
+    });
+  }
+
+  /** After one last try, the file is left to another node. */
+  synchronized void release() {
+    flush();
+    released = true;
+  }
+
+  void close() {
+    writer.close();
+  }
+
+  /** Waits for the disk. A run of failures earns one warning. */
+  synchronized void flush() {
+    List<byte[]> revocations = unsaved.getAndSet(null);
+    if (revocations == null || released) {
+      return;
+    }
     byte[] bytes = MemoryFormat.encode(new Memory(List.of(), revocations));
     if (Arrays.equals(bytes, kept)) {
       return;
@@ -110,6 +149,7 @@ final class Spare {
       kept = bytes;
       failing = false;
     } catch (IOException e) {
+      unsaved.compareAndSet(null, revocations);
       if (!failing) {
         warn.accept("only the state directory has the revocations, so do not empty it: " + e);
       }

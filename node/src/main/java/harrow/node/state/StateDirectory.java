@@ -43,7 +43,7 @@ public final class StateDirectory implements Closeable {
   /** Room for as many revocations as a link can queue for a node that has none. */
   static final int MAX_BYTES = 18 << 20;
 
-  private static final int RETRY_S = 1;
+  static final int RETRY_S = 1;
 
   private final Path directory;
   private final Path file;
@@ -60,7 +60,7 @@ public final class StateDirectory implements Closeable {
   private Optional<Version> known = Optional.empty();
 
   private @Nullable Memory latest;
-  private @Nullable Spare spare;
+  private volatile @Nullable Spare spare;
   private @Nullable FileChannel lock;
   private @Nullable Future<?> retries;
   private boolean released;
@@ -93,7 +93,6 @@ public final class StateDirectory implements Closeable {
   /** From now on the revocations are kept in the first of these too, and loaded from all. */
   public synchronized StateDirectory withSpareIn(Path... others) {
     spare = new Spare(List.of(others), warn);
-    var _ = writer.scheduleWithFixedDelay(this::retrySpare, RETRY_S, RETRY_S, TimeUnit.SECONDS);
     return this;
   }
 
@@ -166,17 +165,35 @@ public final class StateDirectory implements Closeable {
   /** Returns at once. */
   public void save(Memory memory) {
     if (unsaved.getAndSet(memory) == null) {
-      writer.execute(this::flush);
+      writer.execute(this::flushFile);
+    }
+    if (spare != null) {
+      spare.save(memory.revocations());
     }
   }
 
   /** Returns at once, and later gives the result of a {@link #flush}, on another thread. */
   public void whenSaved(Consumer<Boolean> saved) {
-    writer.execute(() -> saved.accept(flush()));
+    writer.execute(() -> {
+      boolean ok = flushFile();
+      if (spare == null) {
+        saved.accept(ok);
+      } else {
+        spare.whenTried(() -> saved.accept(ok));
+      }
+    });
   }
 
   /** Waits for the disk, and returns whether all that was given to {@link #save} is on it. */
-  public synchronized boolean flush() {
+  public boolean flush() {
+    boolean saved = flushFile();
+    if (spare != null) {
+      spare.flush();
+    }
+    return saved;
+  }
+
+  private synchronized boolean flushFile() {
     if (released) {
       return false;
     }
@@ -198,23 +215,12 @@ public final class StateDirectory implements Closeable {
         unsaved.compareAndSet(null, memory);
         if (retries == null) {
           warn.accept("cannot save peers and revocations, and will keep trying: " + e);
-          retries = writer.scheduleWithFixedDelay(this::flush, RETRY_S, RETRY_S, TimeUnit.SECONDS);
+          retries =
+              writer.scheduleWithFixedDelay(this::flushFile, RETRY_S, RETRY_S, TimeUnit.SECONDS);
         }
       }
     }
-    // Second, so that a disk which hangs under the spare does not keep the first copy unwritten.
-    if (spare != null && memory != null) {
-      spare.save(memory.revocations());
-    } else {
-      retrySpare();
-    }
     return retries == null;
-  }
-
-  private synchronized void retrySpare() {
-    if (spare != null && spare.isFailing() && latest != null && !released) {
-      spare.save(latest.revocations());
-    }
   }
 
   /** Returns at once. If all can be saved, the directory is then left to another node for good. */
@@ -223,7 +229,10 @@ public final class StateDirectory implements Closeable {
   }
 
   private synchronized void unlockIfSaved() {
-    released = flush();
+    released = flushFile();
+    if (released && spare != null) {
+      spare.release();
+    }
     try {
       if (released && lock != null) {
         lock.close();
@@ -237,6 +246,9 @@ public final class StateDirectory implements Closeable {
   public void close() throws IOException {
     flush();
     writer.close();
+    if (spare != null) {
+      spare.close();
+    }
     if (lock != null) {
       lock.close();
     }

@@ -10,9 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -129,6 +131,39 @@ class StateDirectoryTest {
       }
     }
     assertThat(later.resolve("revocations")).isNotEmptyFile();
+  }
+
+  /** A warning that does not return holds up that copy's writer, as a disk that hangs would. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(20)
+  void neitherCopyWaitsForTheOthersDisk(boolean spareHangs, @TempDir Path spare) throws Exception {
+    Path first = directory.resolve("memory");
+    Path second = spare.resolve("revocations");
+    Files.createDirectories(Path.of((spareHangs ? second : first) + ".new", "obstacle"));
+    CompletableFuture<Void> hung = new CompletableFuture<>();
+    CompletableFuture<Void> thawed = new CompletableFuture<>();
+    Consumer<String> hang =
+        _ -> {
+          hung.complete(null);
+          thawed.join();
+        };
+    try (var state = StateDirectory.open(directory, hang).withSpareIn(spare)) {
+      try {
+        state.save(MEMORY);
+        state.whenSaved(_ -> {});
+        hung.get();
+        state.save(ANOTHER);
+
+        Path healthy = spareHangs ? first : second;
+        while (!Files.exists(healthy)
+            || !Arrays.equals(Files.readAllBytes(healthy), MemoryFormat.encode(ANOTHER))) {
+          Thread.sleep(10);
+        }
+      } finally {
+        thawed.complete(null);
+      }
+    }
   }
 
   @Test
