@@ -89,6 +89,26 @@ class OnePairTest {
     assertThat(perSiteAndSecond).as("local traffic included").isLessThan(4000);
   }
 
+  /** One member there is still on, and needs the link. */
+  @Test
+  void norDoTheyFillTheLinkOfASiteWhoseMachinesAreOff() {
+    Field field = new Field(1);
+    List<Machine> members = field.group(2, 10);
+    List<Machine> off = members.subList(11, 20);
+    off.forEach(Machine::kill);
+    field.run(20 * SECOND);
+    field.awaitView(0, members.subList(0, 11));
+    long[] bytes = {0};
+    for (Machine far : members.subList(0, 10)) {
+      far.tap =
+          (to, datagram) ->
+              bytes[0] += off.stream().anyMatch(each -> each.isAt(to, far)) ? datagram.length : 0;
+    }
+    field.run(MINUTE);
+
+    assertThat(bytes[0] / 60).as("bytes a second: a quarter of 64 kbit/s (T8)").isLessThan(2000);
+  }
+
   private static final class Sides {
     final Field field;
     final Random dice;
