@@ -7,7 +7,7 @@
 **Fix.** A dialler countersigns its cookie with the authority's public key, and those who cannot share a small budget of their own (S10). A peer that has moved is known by its session's keys, and gets its notice whatever the junk (S17).
 The cost: a change to the cookie, which now proves an address with 56 bits; a hash for each dial under load; and under attack a decryption for each packet that names a session.
 
-A node that has lost its disk and was given no peer has nothing by which to tell its peers' packets from junk. So until it has met one, it gives as many notices as it would give cookies. The cost: junk at such a node draws up to 10,000 replies a second, each of one byte, as junk of another kind always could.
+A node that has lost its disk and was given no peer has nothing by which to tell its peers' packets from junk. So until it has met one, or has one to dial ([B211](B211-notices-fill-an-uplink.md)), it gives as many notices as it would give cookies. The cost: junk at such a node draws up to 10,000 replies a second, each of one byte, as junk of another kind always could.
 
 **Still open.** A revoked device holds the authority's public key, so behind a site's NAT it can use up that site's share. Only public-key work tells its dials from those of a neighbour that has never met the node, and that is the work which the share bounds. A secret for each pair would serve those that have met; it was not tried.
 And once a blank node has met one peer, junk can again delay others that are cut off from that one.

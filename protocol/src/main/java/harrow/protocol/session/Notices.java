@@ -11,7 +11,7 @@ final class Notices {
   /** With their headers, these take a sixteenth of the thinnest uplink at most. */
   private final TokenBucket all = new TokenBucket(64, 16);
 
-  /** For a node that has met nobody: as many as the cookies that anyone can draw (S10). */
+  /** For a node that knows nobody: as many as the cookies that anyone can draw (S10). */
   private final TokenBucket whileAlone = new TokenBucket(Gate.BURST, Gate.COOKIES_PER_SECOND);
 
   private final TokenBucket movers = new TokenBucket(64, 16);
@@ -23,7 +23,7 @@ final class Notices {
     return movers.take(nowUs);
   }
 
-  /** A node that is alone may know no peer, and then only a notice leads one to dial it. */
+  /** A node that is alone knows no peer, so only a notice leads one to dial it. */
   boolean take(long nowUs, Address to, boolean alone) {
     long machine = Gate.machineOf(to);
     TokenBucket share = byMachine.computeIfAbsent(machine, _ -> new TokenBucket(48, 12));

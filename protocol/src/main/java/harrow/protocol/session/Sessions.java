@@ -75,7 +75,9 @@ public final class Sessions {
   private final Responder responder;
   private final Notices notices = new Notices();
   private final byte[] plain = new byte[Session.MAX_PLAINTEXT_BYTES];
-  private boolean hasMetPeer;
+
+  /** Whether it has had anybody to dial, or has met anybody. */
+  private boolean knowsPeer;
 
   /** The greeting is given, authenticated but not secret, to every peer. */
   public Sessions(
@@ -98,6 +100,7 @@ public final class Sessions {
    * work; after that, it begins a further session. Our own address never answers.
    */
   public void dial(long nowUs, Address address) {
+    knowsPeer = true;
     dialer.dial(nowUs, address, null);
   }
 
@@ -162,7 +165,7 @@ public final class Sessions {
         endpoint.table.get(Packets.readUnsignedShort(packet, Packets.TRANSPORT_INDEX));
     if (session == null || !session.address().equals(from)) {
       endpoint.counters.count(Counter.PACKETS_STRAY);
-      if (notices.take(nowUs, from, !hasMetPeer)
+      if (notices.take(nowUs, from, !knowsPeer)
           || (session != null
               && session.showsMove(nowUs, packet, length, plain)
               && notices.takeForMover(nowUs))) {
@@ -178,7 +181,7 @@ public final class Sessions {
       responder.prove(nowUs, session.unproven, first);
     }
     if (!session.closed()) {
-      hasMetPeer = true;
+      knowsPeer = true;
       endpoint.host.received(nowUs, session, plain, 0, length - Session.OVERHEAD_BYTES);
     }
   }

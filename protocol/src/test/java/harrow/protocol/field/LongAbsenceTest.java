@@ -5,6 +5,7 @@ import static harrow.protocol.field.Field.MINUTE;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.station.Promised.HEAL_US;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Memory;
@@ -58,6 +59,23 @@ class LongAbsenceTest {
     }
 
     field.awaitView(HEAL_US, members);
+  }
+
+  @Test
+  void aNodeThatWasGivenAPeerKeepsItsUplinkForItsOwnDials() {
+    Machine node = field.add("ana", "east").start(field.add("hq", "west")).join(GROUP);
+    field.run(SECOND);
+    int[] sent = {0};
+    node.tap = (_, _) -> sent[0]++;
+    byte[] junk = new byte[41];
+    junk[0] = 8;
+    for (int ms = 0; ms < 5000; ms++) {
+      Address from = Address.v4(0x0b000001 + ms % 200, 1 + ms);
+      field.at(field.nowUs() + ms * MS, () -> node.receive(from, junk));
+    }
+    field.run(5 * SECOND);
+
+    assertThat(sent[0]).as("datagrams in 5 s").isLessThan(250);
   }
 
   /** Each member gets a thousand packets a second that name no session. */
