@@ -5,6 +5,7 @@ import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Roster;
+import harrow.protocol.session.TokenBucket;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
@@ -47,6 +48,9 @@ public final class Rivals {
   private final Scout scout;
   private final LinkedHashMap<String, Rival> byName = new LinkedHashMap<>();
 
+  /** A parent can name any address as its twin's. */
+  private final TokenBucket twinDials = new TokenBucket(MAX_RIVALS, 1);
+
   public Rivals(Station station, Links links, Tree tree, Offers offers, Scout scout) {
     this.station = station;
     this.links = links;
@@ -68,7 +72,9 @@ public final class Rivals {
   /** The parent has passed it down. */
   public void onSighted(Contact contact, Roster roster) {
     if (tree.parentLink() instanceof Link parent && parent.name().equals(contact.name())) {
-      links.probe(contact.address());
+      if (twinDials.take(station.nowUs())) {
+        links.probe(contact.address());
+      }
       return;
     }
     // In turn by their places, and soonest in a small group.
