@@ -109,7 +109,7 @@ final class Seat implements Rekey.Host {
     reporter = new Reporter(station.agenda, group, tree, views, muster, proofs, probation);
     alarms = new Alarms(station.agenda);
     coordinator = new Coordinator(station, tree, muster, alarms, knowsPeers);
-    unlisted = new Unlisted(station, group, tree, views);
+    unlisted = new Unlisted(station, group, tree, views, farewells);
     twins = new Twins(station, group, tree, offers);
   }
 

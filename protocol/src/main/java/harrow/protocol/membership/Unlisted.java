@@ -7,10 +7,12 @@ import static harrow.protocol.station.Agenda.SECOND;
 import harrow.crypto.Credential;
 import harrow.protocol.api.Counter;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.TreeFrame.Absent;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Hello;
+import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Link;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Tree;
@@ -57,22 +59,28 @@ final class Unlisted {
   private final String group;
   private final Tree tree;
   private final Views views;
+  private final Farewells farewells;
 
   /** In the order of their latest marks. Time clears none, or a slow attack would go unseen. */
   private final LinkedHashMap<Device, Marks> devices = new LinkedHashMap<>();
 
-  Unlisted(Station station, String group, Tree tree, Views views) {
+  Unlisted(Station station, String group, Tree tree, Views views, Farewells farewells) {
     this.station = station;
     this.group = group;
     this.tree = tree;
     this.views = views;
+    this.farewells = farewells;
   }
 
   /** These frames can do harm though their sender is no neighbour by the next poll. */
   void onFrame(Link from, Frame.ForGroup frame) {
     boolean parental = tree.isParent(from) && !(frame instanceof Absent);
     boolean invites = frame instanceof Hello hello && hello.invites();
-    if (parental || frame instanceof Attach || frame instanceof Call || invites) {
+    // It may hang from a member that it has not told, and which takes it for one of the view.
+    boolean stays =
+        (frame instanceof Report || frame instanceof Answer)
+            && farewells.unanswered().contains(from);
+    if (parental || frame instanceof Attach || frame instanceof Call || invites || stays) {
       mark(from);
     }
   }

@@ -186,8 +186,6 @@ class UnlistedTest {
   /** The last view lists it for as long as it can keep the next from being installed. */
   @Test
   void aLeaverThatStaysIsNamed() {
-    // Until it hangs from the root, which is the member that it tells.
-    mesh.runFor(SECOND);
     Host leaver = members.getLast();
     members = members.subList(0, 2);
     Implant hand = new Implant(leaver);
