@@ -86,7 +86,7 @@ public final class Node {
                   + (" listen=" + settings.listen())
                   + (" socket=" + settings.socket()));
           names.follow(
-              peer -> !isAnother(peer, settings) || seek(loop, switchboard.protocol(), peer));
+              peer -> isAnother(peer, settings) && seek(loop, switchboard.protocol(), peer));
           warmUp();
           try {
             loop.run();

@@ -42,6 +42,22 @@ class LifecycleIT {
   }
 
   @Test
+  void aNameThatLeadsToItselfIsLookedUpAgain() throws Exception {
+    Device ana = machine.device("ana");
+    Device hq = machine.device("hq").with("listen", ana.listen.replace("127.0.0.1", "127.0.0.2"));
+    Path hosts = Files.writeString(ana.home.resolve("hosts"), "127.0.0.1 hq.example\n");
+    ana.environment.put("JAVA_TOOL_OPTIONS", "-Djdk.net.hosts.file=" + hosts);
+    ana.with("peer", ana.listen.replace("127.0.0.1", "hq.example"));
+    try (Line here = ana.start().connect().join();
+        Line there = hq.start().connect().join()) {
+      here.awaitMembers(1);
+      Files.writeString(hosts, "127.0.0.2 hq.example\n");
+
+      there.awaitMembers(2);
+    }
+  }
+
+  @Test
   void whatIsInUseOrWrongEndsTheStartWithOneLine() throws Exception {
     Device ana = machine.device("ana").start();
     refused(machine.device("a").with("listen", ana.listen), "in use");
