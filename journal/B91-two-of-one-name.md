@@ -17,10 +17,11 @@ If both were roots of one rank and their members had never met, the directory to
 
 A stranger that replayed a dial of an earlier run caused a false `twin` warning, since a refused dial is never proved. The node now dials that address back, and warns only if that handshake succeeds. The cost: a dial every 10 s to a twin that keeps trying.
 
+Once the twin that was in had been switched off, the other could take 16 s to get in: its dials had gone unanswered, and so had grown rare. Whoever refused it now dials it at the verdict on the first. At 200 ms and 2% loss, 22 of 200 simulated takeovers had taken over 10 s, and now the slowest takes 8.4 s. The cost: that one dial.
+
 **Still open.** The other six of those 40 took up to 32 s, since a root repeats its claim only every 20 s.
 In 1,500 random pairs, the last change of view came after 20 to 32 s in three. None went on rekeying.
-Once the twin that is in has been switched off, the other took 11 to 16 s to get in, in 3 rounds of about 70 on real processes. In 450 simulated rounds, with a crash or a leave, it never took over 10 s, so that has no test.
 
-**Test.** `TwinTest`. Its `butNotAlwaysInTime` is expected to fail. On four real processes, a replacement and a copy each cost a bystander one view in 25 s, and all its 400 sends were `stable`. The last two fixes were run on simulated time only.
+**Test.** `TakeoverTest`, and `TwinTest`, whose `butNotAlwaysInTime` is expected to fail. On four real processes, a replacement and a copy each cost a bystander one view in 25 s, and all its 400 sends were `stable`. The fixes for twin roots and for replays were run on simulated time only.
 
 **Found by** a tester.

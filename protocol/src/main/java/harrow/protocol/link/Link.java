@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
+import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Status;
@@ -79,6 +80,9 @@ public final class Link {
   private long contestedUs;
   private boolean namesakeProved;
   private long dialledBackUs = LONG_AGO;
+
+  /** Where the namesake that was last refused is. Its own dials grow rare while it is kept out. */
+  private @Nullable Address namesake;
 
   /** Whether {@link Links} has it among those that it polls. */
   boolean active;
@@ -423,6 +427,7 @@ public final class Link {
     contestedUs = contested ? contestedUs : agenda.nowUs();
     contested = true;
     namesakeProved |= proved;
+    namesake = session.address();
     if (!proved && agenda.nowUs() - dialledBackUs >= Promised.HEAL_US) {
       // To answer would be a sign of life, so this is how we learn that it is no recording.
       dialledBackUs = agenda.nowUs();
@@ -600,6 +605,10 @@ public final class Link {
       abandon();
       // If it still hears us, this is how it learns that the link is one-way.
       sender.acknowledgeAtOnce();
+      if (namesake != null) {
+        links.sessions.dialBack(agenda.nowUs(), namesake);
+        namesake = null;
+      }
     }
   }
 
