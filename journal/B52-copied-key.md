@@ -7,9 +7,12 @@
 **Fix.** A leaver takes the word only of the run that its view lists, and a member takes a `Gone` only for the run that sent it (R4).
 *Cost:* if another member crashes and restarts during a leave, that leave ends unconfirmed after 5 s. A new run cannot show that the old one is dead.
 
-The delay is open, and no fix was written. A lane sends its frames whole and in order, and a message waits for every control frame that was queued ahead of it, whatever its group (L1).
-Each group would need lanes of its own, which changes the chunk, the receipts, and the hold for revocations (R1). A lower limit on frames would not do: an honest roster of 4,096 takes over 20 s on the thinnest uplink.
+A group's long control frames, and its tails beyond a burst, now wait in a siding with all that the group says after them, and share the link with the others' messages a packet each (L17). A frame of 1 MB on 64 kbit/s kept another group from any outcome or view; it now has a new view within 5 s.
+A courier queued whatever its parent gave it, up to 512 KiB. It now stops at 20 KiB and a second's worth, and the parent sends the rest itself.
+*Cost:* a change of protocol, for a long frame travels in slices. Where a node is in several groups, a roster of over 8 kB shares a far link with messages and starts slowly: by reckoning, two more round trips for 4,096 members.
 
-**Test.** `CopiedKeyTest`. A case of `ManyLeavesTest` expected a restarted node's word to confirm a leave, and now loses the leaver's word in a reset instead. `ThinLinkTest.aLongFrameOfAnotherGroupHoldsNoMessageUp` shows the delay, and is expected to fail.
+**Still open.** The peer puts one long frame together at a time, so another group's long frame waits for a hostile one. A buffer for each group would let a peer make a node hold a megabyte for each. Near links have no siding.
+
+**Test.** `CopiedKeyTest`. A case of `ManyLeavesTest` expected a restarted node's word to confirm a leave, and now loses the leaver's word in a reset instead. `ThinLinkTest.aLongFrameOfAnotherGroupHoldsNoMessageUp` and `LongFrameTest`, whose `aLongFramePassesTheLongest` is expected to fail.
 
 **Found by** review.

@@ -281,7 +281,7 @@ public final class Engine implements Protocol {
       hurried = links.isStirred();
       for (int i = 0; i < groups.size(); i++) {
         Group group = groups.get(i);
-        boolean lives = group.poll();
+        boolean lives = links.actFor(group.name(), group::poll);
         hurried |= group.isChanging();
         directory.stand(group.name(), lives && group.isRoot() && station.isBriefed());
         if (!lives) {
@@ -462,6 +462,11 @@ public final class Engine implements Protocol {
       }
     }
 
+    @Override
+    public @Nullable String groupOf(byte[] frame) {
+      return Codec.groupOf(frame);
+    }
+
     private void act(Link link, Reader bytes) {
       station.agenda.soon();
       try {
@@ -481,11 +486,11 @@ public final class Engine implements Protocol {
 
     private void onStreamFrame(Link link, StreamFrame frame) {
       Group likely = byView.get(frame.view());
-      if (likely != null && likely.receive(link, frame)) {
+      if (likely != null && offer(likely, link, frame)) {
         return;
       }
       for (Group group : groups) {
-        if (group.receive(link, frame)) {
+        if (offer(group, link, frame)) {
           byView.values().remove(group);
           byView.put(frame.view(), group);
           return;
@@ -494,6 +499,10 @@ public final class Engine implements Protocol {
       if (frame instanceof StreamFrame.Ordered run) {
         groups.forEach(group -> group.keepEarly(link, run));
       }
+    }
+
+    private boolean offer(Group group, Link link, StreamFrame frame) {
+      return links.actFor(group.name(), () -> group.receive(link, frame));
     }
 
     private void onGroupFrame(Link link, Frame.ForGroup frame) {
@@ -505,7 +514,10 @@ public final class Engine implements Protocol {
       if (frame.urgency() == Urgency.URGENT) {
         station.agenda.urgent();
       }
-      group.receive(link, frame);
+      links.actFor(group.name(), () -> {
+        group.receive(link, frame);
+        return true;
+      });
     }
 
     private void onNodeFrame(Link link, NodeFrame frame) {

@@ -164,6 +164,13 @@ public final class Codec {
     return type >= 0 && type < KINDS.size() ? KINDS.get(type) : null;
   }
 
+  /** The group that the bytes name, if they are of a kind that names one. */
+  public static @Nullable String groupOf(byte[] bytes) {
+    return kindOf(bytes) instanceof Class<?> kind && Frame.ForGroup.class.isAssignableFrom(kind)
+        ? new Reader(bytes, 1, bytes.length - 1).text()
+        : null;
+  }
+
   @SuppressWarnings("EnumOrdinal")
   static int codeOf(Enum<?> value) {
     return value.ordinal();

@@ -22,7 +22,7 @@ final class Hoard {
       long worst = 0;
       Link heaviest = null;
       for (Link link : links) {
-        long queued = link.waitingBytes() - (link.isBystander() ? 0 : HONEST_QUEUE_BYTES);
+        long queued = link.queuedBytes() - (link.isBystander() ? 0 : HONEST_QUEUE_BYTES);
         long bytes = link.heldBytes() + above.heldBytes(link) + Math.max(link.replyBytes(), queued);
         long score = bytes * (link.isBystander() ? BYSTANDER_BIAS : 1);
         total += bytes;

@@ -68,6 +68,7 @@ public final class Link {
   private boolean detecting;
   private boolean wasSuspect;
   private boolean wasFlooded;
+  private long asideBefore;
   private boolean wasFar = true;
   private boolean down;
 
@@ -104,22 +105,49 @@ public final class Link {
    * Queues a frame, whose array may be shared and is never changed. One that is too long is counted
    * and dropped, since the peer would reset the link for all its groups (V15).
    */
-  public void send(byte[] frame, Urgency urgency) {
+  public void send(byte[] bytes, Urgency urgency) {
+    byte[] frame = Slices.escape(bytes);
     if (frame.length > MAX_FRAME_BYTES) {
       links.station.counters.count(Counter.FRAMES_REJECTED);
       return;
     }
     begin();
-    stream.add(frame, urgency);
-    if (drawsOnBudget()) {
-      links.uplink.budget.addQueued(frame.length);
-      if (urgency == Urgency.URGENT) {
-        links.uplink.onUrgent(agenda.nowUs());
+    if (asideFor(frame, urgency) instanceof String group) {
+      stream.putAside(group, new Siding.Waiting(frame, urgency, null));
+    } else {
+      stream.add(frame, urgency);
+      if (drawsOnBudget()) {
+        links.uplink.budget.addQueued(frame.length);
       }
+    }
+    if (urgency == Urgency.URGENT && drawsOnBudget()) {
+      links.uplink.onUrgent(agenda.nowUs());
     }
     if (urgency == Urgency.URGENT || urgency == Urgency.EXPRESS) {
       agenda.urgent();
     }
+  }
+
+  /** L17: the group in whose name the frame must wait in the siding, if it must. */
+  private @Nullable String asideFor(byte[] frame, Urgency urgency) {
+    if (urgency == Urgency.MESSAGES) {
+      return asideBytes() > 0 ? links.actingFor : null;
+    }
+    boolean counts = frame.length > Siding.SHORT_BYTES && isFar();
+    if ((counts || stream.siding.bytes() > 0)
+        && links.listener.groupOf(frame) instanceof String group) {
+      boolean shared = !links.groups.stream().allMatch(group::equals);
+      return stream.siding.bytesOf(group) > 0
+              || (counts && shared && stream.siding.exceedsShare(agenda.nowUs(), group, frame.length))
+          ? group
+          : null;
+    }
+    return null;
+  }
+
+  /** What the group for which the node is acting has waiting in the siding. */
+  private long asideBytes() {
+    return stream.siding.bytesOf(links.actingFor);
   }
 
   /** V15: passes on a hint that came that way. If this one is far, it waits for its turn. */
@@ -140,9 +168,14 @@ public final class Link {
    * Queues a small frame for the message lane, in place of any of that key that has not left yet.
    * On a thin uplink it waits a little for a packet that is going anyway (L5).
    */
-  public void post(long key, byte[] note) {
+  public void post(long key, byte[] bytes) {
+    byte[] note = Slices.escape(bytes);
     begin();
-    stream.post(key, note);
+    if (links.actingFor instanceof String group && asideBytes() > 0) {
+      stream.putAside(group, new Siding.Waiting(note, Urgency.MESSAGES, key));
+    } else {
+      stream.post(key, note);
+    }
   }
 
   private void begin() {
@@ -168,7 +201,7 @@ public final class Link {
    * where it is dropped if the child moves, or at the sender, where it can still be refused.
    */
   public int room() {
-    if (stream.fillsPeersHold()) {
+    if (stream.fillsPeersHold() || asideBytes() > 0) {
       return 0;
     }
     long room =
@@ -182,12 +215,12 @@ public final class Link {
 
   /** O14: urgent messages may be queued a little beyond that, whatever else fills the uplink. */
   public boolean hasRoomForUrgent() {
-    return !isFlooded() && (room() > 0 || stream.messagesOut.queuedBytes() < URGENT_BYTES);
+    return !isFlooded() && asideBytes() == 0 && (room() > 0 || stream.messagesOut.queuedBytes() < URGENT_BYTES);
   }
 
   /** O14: something that ranks above bulk waits, for this link or for the uplink, if it is full. */
   public void claimRoom() {
-    if (room() == 0) {
+    if (room() == 0 && asideBytes() == 0) {
       claimedUs = agenda.nowUs();
       if (isFar() && links.uplink.budget.room() <= 0) {
         links.uplink.claimedUs = claimedUs;
@@ -206,7 +239,13 @@ public final class Link {
    * up every group.
    */
   public boolean isFlooded() {
-    return stream.isFlooded() || (isFar() && stream.controlOut.queuedBytes() > FAR_CONTROL_BYTES);
+    return stream.isFlooded() || asideBytes() > FAR_CONTROL_BYTES || (isFar() && stream.controlOut.queuedBytes() > FAR_CONTROL_BYTES);
+  }
+
+  /** O10: whether errands must stop. They cannot wait for room, and other groups wait behind them. */
+  public boolean isBacklogged() {
+    double rate = Math.min(links.uplink.budget.knownRate(), path.peerRate());
+    return isFlooded() || (isFar() && stream.messagesOut.queuedBytes() > 2 * URGENT_BYTES + rate);
   }
 
   /** R1: the peer may acknowledge what arrives from now on and yet keep it, until it says so. */
@@ -640,6 +679,7 @@ public final class Link {
   /** The first step of a flush. */
   void prepare() {
     wasFlooded |= isFlooded();
+    asideBefore = stream.siding.bytes();
     path.review();
     detecting = watch.review(contested || !stream.isIdle());
   }
@@ -692,7 +732,7 @@ public final class Link {
    * says. Returns whether the link needs further polls.
    */
   boolean finish() {
-    if (wasFlooded && !isFlooded()) {
+    if ((wasFlooded && !isFlooded()) || stream.siding.bytes() < asideBefore) {
       // What has waited for room (V15) should not wait for its group's next turn as well.
       wasFlooded = false;
       links.stir();
@@ -742,6 +782,11 @@ public final class Link {
   /** Roughly what it will cost to send what is queued. */
   long waitingBytes() {
     return stream.queuedBytes() + (stream.hasRepairs() ? Chunk.MAX_BYTES : 0);
+  }
+
+  /** The same with what waits in the siding, which costs the budget nothing yet. */
+  long queuedBytes() {
+    return waitingBytes() + stream.siding.bytes();
   }
 
   boolean isOverdue() {

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** All of a node's links, by the name of the peer. */
@@ -51,6 +52,11 @@ public final class Links {
     /** The frame that goes before all others in a stream. */
     byte[] preamble(Link link);
 
+    /** The group that a frame names, if any. */
+    default @Nullable String groupOf(byte[] frame) {
+      return null;
+    }
+
     /** How much it keeps of that link's frames, which a reset would free. */
     default long heldBytes(Link link) {
       return 0;
@@ -73,6 +79,10 @@ public final class Links {
   final Sessions sessions;
   final Listener listener;
   final Uplink uplink;
+
+  /** The group whose turn it is, or whose frame is being acted on (L17). */
+  @Nullable String actingFor;
+
   final Hearsay hearsay;
   final NetworkHealth nearHealth = new NetworkHealth();
   private final Scheduler scheduler;
@@ -311,6 +321,16 @@ public final class Links {
   /** What this node may send through its site's uplink. */
   public Budget budget() {
     return uplink.budget;
+  }
+
+  /** Whatever that step sends, or asks of a link's room, is on that group's account (L17). */
+  public boolean actFor(String group, BooleanSupplier step) {
+    actingFor = group;
+    try {
+      return step.getAsBoolean();
+    } finally {
+      actingFor = null;
+    }
   }
 
   /** What the links within this site have lately survived. */

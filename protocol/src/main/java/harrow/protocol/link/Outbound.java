@@ -9,7 +9,7 @@ final class Outbound {
   static final int MAX_IN_FLIGHT = 2048;
 
   /** What a queued frame costs beyond its bytes, in memory and roughly on the wire. */
-  private static final int QUEUED_OVERHEAD_BYTES = 32;
+  static final int QUEUED_OVERHEAD_BYTES = 32;
 
   /** A frame is not cut to fill less room than this. */
   static final int MIN_PIECE_BYTES = 64;
@@ -93,6 +93,11 @@ final class Outbound {
       return inFlightBytes - departedBytes < windowBytes || inFlight.element().lost;
     }
     return inFlightBytes < windowBytes && !queue.isEmpty() && inFlight.size() < MAX_IN_FLIGHT;
+  }
+
+  /** Whether a frame that was added now would be begun at once. */
+  boolean isClear(int windowBytes) {
+    return queue.isEmpty() && inFlightBytes < windowBytes && inFlight.size() < MAX_IN_FLIGHT;
   }
 
   boolean hasRepairs() {

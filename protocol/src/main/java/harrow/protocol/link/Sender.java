@@ -50,6 +50,7 @@ final class Sender {
   private long chunksUs = LONG_AGO;
   private long notesUs = LONG_AGO;
   private int burstBytes;
+  private boolean sidingsTurn;
 
   Sender(Station station, Uplink uplink, Path path, Watch watch, Writer scratch) {
     this.station = station;
@@ -95,7 +96,8 @@ final class Sender {
     if (!control && stream.repeats.due(agenda) != null) {
       return Need.REPEATS;
     }
-    if (!control && !stream.messagesOut.isReady(window)) {
+    boolean aside = stream.isSidingReady(window);
+    if (!control && !aside && !stream.messagesOut.isReady(window)) {
       return hasCopies(stream) && agenda.due(packetUs + TICK_US) ? Need.COPIES : Need.NOTHING;
     }
     if (packetUs == agenda.nowUs() && burstBytes >= burstLimit()) {
@@ -104,6 +106,9 @@ final class Sender {
     }
     if (control) {
       return express ? Need.EXPRESS : Need.CONTROL;
+    }
+    if (aside) {
+      return Need.MESSAGES;
     }
     return isGathering(stream) || (startsSlowly() && !agenda.due(path.slowStart.openAtUs()))
         ? Need.NOTHING
@@ -178,6 +183,7 @@ final class Sender {
         && repeat.chunk.length() <= room(limit)) {
       pack(stream, repeat);
     }
+    fillFromSiding(stream, limit);
     fill(stream, stream.messagesOut, limit);
     while (hasCopies(stream)
         && stream.copies.element().sentUs < agenda.nowUs()
@@ -185,7 +191,7 @@ final class Sender {
       pack(stream, stream.copies.remove());
     }
     finish(session);
-    if (!careful && limit < suitableBytes() && stream.queuedBytes() > 0) {
+    if (!careful && limit < suitableBytes() && stream.queuedBytes() + stream.siding.bytes() > 0) {
       path.mtu.onWaste(Budget.HEADER_BYTES);
       probeSize(session, stream);
     }
@@ -196,6 +202,16 @@ final class Sender {
     return path.isFar() && controller.isLimited()
         ? UplinkController.packetBytes(controller.capacity())
         : Protocol.MAX_DATAGRAM_BYTES;
+  }
+
+  /** L17: the siding and the messages have a packet each in turn. */
+  private void fillFromSiding(Stream stream, int limit) {
+    int window = path.window.bytes();
+    sidingsTurn = !sidingsTurn || !stream.messagesOut.isReady(window);
+    while (sidingsTurn && stream.isSidingReady(window) && room(limit) >= Chunk.MAX_BYTES) {
+      stream.takeFromSiding();
+      fill(stream, stream.controlOut, limit);
+    }
   }
 
   private void fill(Stream stream, Outbound lane, int limit) {

@@ -29,10 +29,12 @@ final class Stream {
   final ArrayDeque<Outbound.Sent> copies = new ArrayDeque<>(0);
 
   final Repeats repeats = new Repeats();
+  final Siding siding = new Siding();
 
   private final Inbound expressIn = new Inbound(true);
   private final Inbound controlIn = new Inbound(true);
   private final Inbound messagesIn = new Inbound(false);
+  private final Slices slices = new Slices();
 
   /** Small frames that wait for a packet, each of which a later one of its key replaces. */
   private final Map<Long, byte[]> notes = new LinkedHashMap<>();
@@ -66,6 +68,29 @@ final class Stream {
       // What a note says should not be overtaken by a frame that, say, takes leave.
       releaseNotes();
       controlOut.add(frame, urgency, expressOut.endNumber());
+    }
+  }
+
+  void putAside(String group, Siding.Waiting waiting) {
+    overflowed |= queuedBytes() + siding.bytes() > MAX_QUEUED_BYTES;
+    if (!overflowed) {
+      siding.add(group, waiting);
+    }
+  }
+
+  /** L17: whether something may leave the siding. It is never queued ahead of another frame. */
+  boolean isSidingReady(int windowBytes) {
+    return siding.isReady(controlOut.inFlightBytes())
+        && controlOut.isClear(windowBytes)
+        && !fillsPeersHold();
+  }
+
+  void takeFromSiding() {
+    Siding.Waiting next = siding.next();
+    if (next.key() instanceof Long key) {
+      post(key, next.frame());
+    } else {
+      add(next.frame(), next.urgency());
     }
   }
 
@@ -104,6 +129,15 @@ final class Stream {
 
   /** The next frame for the layers above. Messages go first where they may, as they were first. */
   byte @Nullable [] nextFrame() {
+    for (byte[] next = nextOfLanes(); next != null; next = nextOfLanes()) {
+      if (slices.take(next) instanceof byte[] frame) {
+        return frame;
+      }
+    }
+    return null;
+  }
+
+  private byte @Nullable [] nextOfLanes() {
     byte[] frame = messagesIn.nextFrame(controlDelivered);
     frame = frame != null || !hadPreamble ? frame : expressIn.nextFrame(0);
     if (frame == null) {
@@ -124,7 +158,8 @@ final class Stream {
   boolean isReady(int windowBytes) {
     return expressOut.isReady(windowBytes)
         || controlOut.isReady(windowBytes)
-        || messagesOut.isReady(windowBytes);
+        || messagesOut.isReady(windowBytes)
+        || isSidingReady(windowBytes);
   }
 
   boolean hasRepairs() {
@@ -136,7 +171,7 @@ final class Stream {
   }
 
   long heldBytes() {
-    return (long) expressIn.heldBytes() + controlIn.heldBytes() + messagesIn.heldBytes();
+    return (long) expressIn.heldBytes() + controlIn.heldBytes() + messagesIn.heldBytes() + slices.heldBytes();
   }
 
   long queuedBytes() {
@@ -207,7 +242,7 @@ final class Stream {
 
   /** Whether all that was sent has arrived. */
   boolean isIdle() {
-    return expressOut.isIdle() && controlOut.isIdle() && messagesOut.isIdle() && notes.isEmpty();
+    return expressOut.isIdle() && controlOut.isIdle() && messagesOut.isIdle() && notes.isEmpty() && siding.bytes() == 0;
   }
 
   boolean isInUse() {

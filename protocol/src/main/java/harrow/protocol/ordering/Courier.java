@@ -52,7 +52,7 @@ final class Courier {
     onward.clear(me);
     for (int place = onward.nextSetBit(0); place >= 0; place = onward.nextSetBit(place + 1)) {
       Link link = used.computeIfAbsent(place, at -> linkTo(roster.get(at)));
-      if (link.isFlooded() || link.isDown()) {
+      if (link.isBacklogged() || link.isDown()) {
         fail(place);
       } else if (!unreachable.get(place)) {
         link.send(frame, Urgency.MESSAGES);
@@ -110,7 +110,7 @@ final class Courier {
       if (unreachable.get(place)
           && link.hasAnswered(retriedUs)
           && !link.isSuspect()
-          && !link.isFlooded()) {
+          && !link.isBacklogged()) {
         unreachable.clear(place);
         mustTell = true;
       } else if (unreachable.get(place) && due) {

@@ -28,7 +28,6 @@ import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
-import harrow.testing.OpenBug;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -151,7 +150,6 @@ class ThinLinkTest {
 
   /** A member of the other group can have such a frame passed on, by padding an answer. */
   @Test
-  @OpenBug(id = "B52", failsWith = "outcomes behind another group's frame")
   void aLongFrameOfAnotherGroupHoldsNoMessageUp() {
     Entry entry = new Entry(0, 1, new byte[16_000]);
     new Implant(ana).say(bo, new Tail(OTHER, 0, 0, 1, Collections.nCopies(10, entry)));

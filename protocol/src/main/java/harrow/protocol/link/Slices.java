@@ -1,0 +1,60 @@
+package harrow.protocol.link;
+
+import static harrow.protocol.wire.MalformedException.require;
+
+import harrow.protocol.wire.Writer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A long control frame as a run of short ones, between which others may come (L17). */
+final class Slices {
+  /** With its mark, a slice fills one chunk. */
+  static final int BYTES = Chunk.MAX_BYTES - 1;
+
+  /** No kind of frame begins with these. Bytes that do are escaped. */
+  private static final byte ESCAPE = (byte) 0xfd;
+
+  private static final byte MORE = (byte) 0xfe;
+
+  private static final byte LAST = (byte) 0xff;
+
+  private Writer begun = new Writer(0);
+
+  static byte[] escape(byte[] frame) {
+    return isMarked(frame) ? new Writer(frame.length + 1).u8(ESCAPE & 0xff).raw(frame).toBytes() : frame;
+  }
+
+  private static byte[] unescape(byte[] frame) {
+    return isMarked(frame) ? Arrays.copyOfRange(frame, 1, frame.length) : frame;
+  }
+
+  private static boolean isMarked(byte[] frame) {
+    return frame.length > 0 && frame[0] >= ESCAPE && frame[0] <= LAST;
+  }
+
+  static byte[] cut(byte[] frame, int from, int to) {
+    byte[] slice = new byte[1 + to - from];
+    slice[0] = to < frame.length ? MORE : LAST;
+    System.arraycopy(frame, from, slice, 1, to - from);
+    return slice;
+  }
+
+  /** Returns the frame, unless it is a slice: then the whole that it completes, if any. */
+  byte @Nullable [] take(byte[] frame) {
+    if (!isMarked(frame) || frame[0] == ESCAPE) {
+      return unescape(frame);
+    }
+    require(begun.size() + frame.length - 1 <= Link.MAX_FRAME_BYTES, "frame too long");
+    begun.raw(frame, 1, frame.length - 1);
+    if (frame[0] == MORE) {
+      return null;
+    }
+    byte[] whole = begun.toBytes();
+    begun = new Writer(0);
+    return unescape(whole);
+  }
+
+  int heldBytes() {
+    return begun.size();
+  }
+}
