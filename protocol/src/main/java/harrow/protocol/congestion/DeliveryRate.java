@@ -40,8 +40,17 @@ final class DeliveryRate {
 
   /** In bytes a second, over the last three seconds or so, on an uplink of about that rate. */
   double peak(long nowUs, double expected) {
+    return peak(nowUs, expected, MIN_WINDOW);
+  }
+
+  /** The same over a whole second, of which a queue that swallows a burst explains little. */
+  double sustained(long nowUs, double expected) {
+    return peak(nowUs, expected, (int) (SECOND / BIN_US));
+  }
+
+  private double peak(long nowUs, double expected, int leastWindow) {
     int window =
-        Math.clamp((long) (WINDOW_BYTES / expected * SECOND / BIN_US), MIN_WINDOW, BINS / 2);
+        Math.clamp((long) (WINDOW_BYTES / expected * SECOND / BIN_US), leastWindow, BINS / 2);
     advanceTo(Math.floorDiv(nowUs, BIN_US));
     long sum = 0;
     long most = 0;

@@ -27,6 +27,9 @@ public final class UplinkController {
   private static final double LOSS_WEIGHT = 1 / 32.0;
   private static final double CONGESTIVE_LOSS = 4 * Promised.WORST_LOSS;
 
+  /** Less will do while a known limit is pressed: a short queue shows it by nothing but loss. */
+  private static final double PROBING_LOSS = CONGESTIVE_LOSS / 2;
+
   private static final double DECREASE = 0.8;
   private static final double MIN_GAIN = 1 / 16.0;
 
@@ -95,7 +98,8 @@ public final class UplinkController {
   public void onLoss(long nowUs, long sentUs, double share) {
     if (sentUs > decreasedUs) {
       loss += (share - loss) * LOSS_WEIGHT;
-      if (loss > CONGESTIVE_LOSS) {
+      boolean probing = isNearLimit(nowUs) && isSaturated(nowUs);
+      if (loss > (probing ? PROBING_LOSS : CONGESTIVE_LOSS)) {
         decrease(nowUs, DECREASE, false);
       }
     }
@@ -105,9 +109,9 @@ public final class UplinkController {
   private void decrease(long nowUs, double factor, boolean queueing) {
     capacity = doubted ? Math.min(capacity, Promised.LEAST_UPLINK_RATE) : capacity;
     doubted = false;
-    double peak = delivery.peak(nowUs, capacity);
+    double peak = delivered(nowUs);
     // A node that sends little is not the cause, and what it delivers is no measure of the uplink.
-    boolean heavy = nowUs - saturatedUs < SECOND || peak > capacity / 2;
+    boolean heavy = isSaturated(nowUs) || peak > capacity / 2;
     double believed = heavy && queueing && gain < SHARED_GAIN ? DECREASE * capacity : capacity;
     capacity = Math.max(MIN_CAPACITY, Math.max(peak, believed));
     gain = Math.max(MIN_GAIN, factor * Math.min(1, gain));
@@ -118,6 +122,22 @@ public final class UplinkController {
     loss = 0;
   }
 
+  /** Slow start needs a quick measure. Near a known limit that would be too high, and stay so. */
+  private double delivered(long nowUs) {
+    return isNearLimit(nowUs)
+        ? delivery.sustained(nowUs, capacity)
+        : delivery.peak(nowUs, capacity);
+  }
+
+  private boolean isNearLimit(long nowUs) {
+    return nowUs - congestedUs < DOUBLING_US;
+  }
+
+  /** Whether the rate is what holds this node back. */
+  private boolean isSaturated(long nowUs) {
+    return nowUs - saturatedUs < SECOND;
+  }
+
   /** The capacity may rest on a lie. It is measured afresh at the next congestion, if any comes. */
   public void doubt() {
     doubted = true;
@@ -125,7 +145,7 @@ public final class UplinkController {
 
   /** Another node of the site has found this of the uplink, which was congested at that time. */
   public void adopt(long nowUs, double bytesPerSecond, long sinceUs) {
-    capacity = Math.max(MIN_CAPACITY, Math.max(bytesPerSecond, delivery.peak(nowUs, capacity)));
+    capacity = Math.max(MIN_CAPACITY, Math.max(bytesPerSecond, delivered(nowUs)));
     congestedCapacity = sinceUs > congestedUs + SECOND ? capacity : congestedCapacity;
     congestedUs = Math.max(congestedUs, sinceUs);
     updatedUs = Math.min(updatedUs, nowUs - REPORT_US);
@@ -133,7 +153,7 @@ public final class UplinkController {
 
   void update(long nowUs) {
     if (nowUs - updatedUs >= REPORT_US) {
-      capacity = Math.max(capacity, delivery.peak(nowUs, capacity));
+      capacity = Math.max(capacity, delivered(nowUs));
       double doublings =
           Math.min((nowUs - congestedUs) / (double) DOUBLING_US, DOUBLINGS_REMEMBERED);
       trust = StrictMath.pow(2, doublings);
@@ -142,7 +162,10 @@ public final class UplinkController {
       double step = GAIN_PER_SECOND * Math.max(0, recoveryUs) / SECOND;
       // Like CUBIC it lingers near the rate that was too much, unless that has been far outgrown.
       boolean outgrown = capacity > 2 * congestedCapacity;
-      gain += gain > DECREASE && !outgrown ? step / LINGER : step;
+      // As in RFC 7661, a rate that is not used is not raised: the next burst would overflow.
+      if (gain <= DECREASE || isSaturated(nowUs) || !isNearLimit(nowUs)) {
+        gain += gain > DECREASE && !outgrown ? step / LINGER : step;
+      }
       gain = Math.min(gain, PROBING_GAIN * (outgrown ? 2 * trust : trust));
       updatedUs = nowUs;
     }

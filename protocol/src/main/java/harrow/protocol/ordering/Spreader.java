@@ -72,6 +72,15 @@ final class Spreader {
     }
   }
 
+  /** A child's own messages take its uplink as errands do, so a busy sender is given fewer. */
+  void onSubmitted(Link from, int weight) {
+    if (from.isFar() && followers.find(from) instanceof Follower child) {
+      child.busyUntilUs =
+          Math.max(child.busyUntilUs, agenda.nowUs())
+              + Broadcast.timeUs(weight + PACKET_BYTES, from.peerRate());
+    }
+  }
+
   /** How much more the sequencer should number. What cannot be sent yet is better left waiting. */
   long appetite() {
     long most = appetiteOfUplink();

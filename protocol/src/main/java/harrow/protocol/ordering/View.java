@@ -115,6 +115,7 @@ public final class View {
       case StreamFrame.Submit _ when shedding -> {}
       case StreamFrame.Submit submit -> {
         dating.onSubmit();
+        spreader.onSubmitted(from, Entry.weightOf(submit.entries()));
         submit.entries().forEach(this::submit);
       }
     }

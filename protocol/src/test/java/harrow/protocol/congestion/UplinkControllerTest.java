@@ -46,6 +46,49 @@ class UplinkControllerTest {
   }
 
   @Test
+  void andWhileTheLimitIsPressedLessLossWillDo() {
+    UplinkController controller = justCongested();
+    controller.onSaturated(SECOND);
+
+    for (int i = 0; i < 100; i++) {
+      controller.onLoss(SECOND + i * MS, SECOND, 0.1);
+    }
+
+    assertThat(controller.congestedUs()).isGreaterThan(SECOND);
+  }
+
+  @Test
+  void aPauseDoesNotRaiseTheRateAboveALimit() {
+    UplinkController controller = justCongested();
+
+    for (long nowUs = 0; nowUs < 20 * SECOND; nowUs += 100 * MS) {
+      controller.update(nowUs);
+    }
+
+    assertThat(controller.rate()).isLessThan(RATE);
+  }
+
+  @Test
+  void norDoesABurstThatAQueueSwallows() {
+    UplinkController controller = justCongested();
+
+    controller.onDelivered(SECOND, (int) RATE / 2);
+    controller.update(2 * SECOND);
+
+    assertThat(controller.capacity()).isEqualTo(RATE);
+  }
+
+  private static UplinkController justCongested() {
+    UplinkController controller = new UplinkController();
+    controller.update(0);
+    controller.adopt(0, RATE, 0);
+    for (int i = 0; i < 5; i++) {
+      controller.onQueue(0, 0, 200 * MS);
+    }
+    return controller;
+  }
+
+  @Test
   void aRadiosLossSetsNoLimit() {
     uplink.randomLoss = Promised.WORST_LOSS;
     UplinkController controller = uplink.add(RATE / 2).budget.controller;

@@ -1,0 +1,15 @@
+# B205: near its uplinks' limit, a group's backlog drains too slowly
+
+**How it showed.** Ten sites on 348 kbit/s and 572 ms, 44% full, with ten crashes in ten seconds. In three draws of four, from 11 to 594 sends were still unconfirmed half a minute after the last restart.
+
+**Cause.** The capacity was the highest rate ever seen in a quarter of a second, of which a queue can swallow much: 50 to 66 kB/s, where the uplinks carried 43. And the gain rose with time even while a node was idle, to over twice that.
+Each burst of a courier's therefore overflowed its queue. Repairs made a message take as long to become stable as the sequencer may run ahead, so the pace could not grow. A site that had much of its own to send was given as many errands as the rest.
+
+**Fix.** For 30 s after congestion the delivery rate is taken over a second, and the gain passes 0.8 only while the rate holds something back (L11). A child's own messages count against its errands (O10).
+Of 24 draws with the first two in three variants, and 8 with all of it, none left a send unconfirmed. The slowest sends still wait half a minute: little is numbered during the churn, and there is little room to catch up. A view is still late in some draws.
+A longer backlog also left none unconfirmed, but made views late more often. Pacing the sequencer, larger batches, and more generous windows at links or senders did not cure it.
+*Cost:* a burst soon after congestion starts at 0.8 of the capacity. Sixteen random networks were about as before: the slowest sends waited less on seven, and more on five.
+
+**Test.** `UplinkControllerTest.aPauseDoesNotRaiseTheRateAboveALimit` and `norDoesABurstThatAQueueSwallows`. The errands' share has no test of its own.
+
+**Found by** a tester.
