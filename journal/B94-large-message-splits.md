@@ -15,8 +15,10 @@ A start that was twice as steep ended views at 256 kbit/s, and one that grew ste
 
 A long message that was followed by a leave ended `unknown`, since a leaver waited only 0.8 s for its outcomes. It now waits while they make progress, for up to 2.5 s less three round trips. That cures it at 150 ms, and not at 600, where the leave would be late. *Cost:* such a leave takes that much longer.
 
-**Still open.** The stream and the leave at 600 ms (`SlowStartCostTest`). Several nodes of a site that each send their first large message at once. To divide every start among a site's nodes would slow all sites, and was not tried. The 5 s after a roll call of any of the node's groups. A way in of 64 kbit/s, where the view ended under two seeds of three at 150 ms. And on 128 kbit/s the promise check found one message of 64 KiB `stable` only after 18 to 30 s, and three at once still splitting the group; that was not traced.
+A roll call now lifts a link's slow start only if it used that link, so a change of view elsewhere no longer unguards a thin site.
 
-**Test.** `LargeMessageTest`. It failed under ten seeds of ten. Its `norDoesOneJustAfterAChangeOfView` and `evenIfNoneOfThemHasMetTheLimitYet` are expected to fail.
+**Still open.** The stream and the leave at 600 ms (`SlowStartCostTest`). Several nodes of a site that each send their first large message at once. To divide every start among a site's nodes would slow all sites, and was not tried. The 5 s after a roll call on the same link, which a new parent needs to catch its children up. A way in of 64 kbit/s, where the view ended under two seeds of three at 150 ms. And on 128 kbit/s the promise check found one message of 64 KiB `stable` only after 18 to 30 s, and three at once still splitting the group; that was not traced. On simulated time one takes 9 to 15 s among five sites, and three at once 19 s among three.
+
+**Test.** `LargeMessageTest`. It failed under ten seeds of ten. Four of its cases show what is open, and are expected to fail.
 
 **Found by** the promise check.

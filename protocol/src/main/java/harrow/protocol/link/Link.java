@@ -122,6 +122,7 @@ public final class Link {
     }
     if (urgency == Urgency.URGENT && drawsOnBudget()) {
       links.uplink.onUrgent(agenda.nowUs());
+      sender.onUrgent();
     }
     if (urgency == Urgency.URGENT || urgency == Urgency.EXPRESS) {
       agenda.urgent();

@@ -49,6 +49,7 @@ final class Sender {
   private long packetUs = LONG_AGO;
   private long chunksUs = LONG_AGO;
   private long notesUs = LONG_AGO;
+  private long urgentUs = LONG_AGO;
   private int burstBytes;
   private boolean sidingsTurn;
 
@@ -115,9 +116,14 @@ final class Sender {
         : Need.MESSAGES;
   }
 
+  /** A frame of a view change has been queued on this link. */
+  void onUrgent() {
+    urgentUs = agenda.nowUs();
+  }
+
   /** L12. Not just after a roll call: a new parent must catch its children up by the deadline. */
   private boolean startsSlowly() {
-    return path.measuresUplink() && uplink.isCalm(agenda.nowUs());
+    return path.measuresUplink() && agenda.nowUs() - urgentUs > Promised.SPLIT_US;
   }
 
   /** How much more slow start lets out soon. Whatever is queued beyond that, nothing can pass. */

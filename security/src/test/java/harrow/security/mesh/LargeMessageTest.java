@@ -48,11 +48,54 @@ class LargeMessageTest {
   }
 
   @Test
-  @OpenBug(id = "B94", failsWith = "seeds whose view ended")
   void norDoesOneJustAfterAChangeOfView() {
     assertThat(IntStream.rangeClosed(1, 3).filter(seed -> endsTheFieldsView(seed, 0)))
         .as("seeds whose view ended")
         .isEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B94", failsWith = "seeds whose view ended")
+  void evenIfThatWasInItsOwnGroup() {
+    assertThat(IntStream.rangeClosed(1, 3).filter(seed -> endsTheFieldsView(seed, 0, GROUP, BYTES_PER_S)))
+        .as("seeds whose view ended")
+        .isEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B94", failsWith = "seeds whose view ended")
+  void norDoesOneIntoTheThinnestWayIn() {
+    assertThat(IntStream.rangeClosed(1, 3).filter(seed -> endsTheFieldsView(seed, 12 * SECOND, "fast", 8_000)))
+        .as("seeds whose view ended")
+        .isEmpty();
+  }
+
+  /** It takes 4 s to go up, and with couriers little more to come down. */
+  @Test
+  @OpenBug(id = "B94", failsWith = "seeds that took over 10 s")
+  void oneAmongFiveSitesHoldsNoSendUpForLong() {
+    assertThat(IntStream.rangeClosed(1, 4).filter(LargeMessageTest::holdsASendUp))
+        .as("seeds that took over 10 s")
+        .isEmpty();
+  }
+
+  private static boolean holdsASendUp(int seed) {
+    Mesh mesh = new Mesh(seed, MS);
+    List<Host> hosts = sitesOfTwo(mesh, 5);
+    Queue<Queued> queued = throttle(mesh, hosts);
+    run(mesh, queued, 50 * SECOND);
+    Host sender = hosts.get(2 * seed);
+    sender.send(GROUP, "x".repeat(64 << 10));
+    sender.send(GROUP, "behind it");
+    run(mesh, queued, 10 * SECOND);
+
+    return sender.results().size() < 2;
+  }
+
+  private static List<Host> sitesOfTwo(Mesh mesh, int sites) {
+    return IntStream.range(0, 2 * sites)
+        .mapToObj(i -> mesh.start(mesh.enrol("n" + i, GROUP), "site-" + i / 2).join(GROUP))
+        .toList();
   }
 
   @Test
@@ -74,10 +117,14 @@ class LargeMessageTest {
    * Only the ways into two field sites are thin. Another group of the sender's changes its view.
    */
   private static boolean endsTheFieldsView(int seed, long calmUs) {
+    return endsTheFieldsView(seed, calmUs, "fast", BYTES_PER_S);
+  }
+
+  private static boolean endsTheFieldsView(int seed, long calmUs, String changing, long rate) {
     Mesh mesh = new Mesh(seed, 40 * MS);
     Host hq = mesh.start(mesh.enrol("hq", GROUP, "fast"), "hq").join(GROUP).join("fast");
     Host depot = mesh.start(mesh.enrol("depot", "fast"), "depot").join("fast");
-    Host late = mesh.start(mesh.enrol("late", "fast"), "depot");
+    Host late = mesh.start(mesh.enrol("late", changing), "depot");
     List<Host> field =
         List.of("f1", "f2").stream()
             .map(name -> mesh.start(mesh.enrol(name, GROUP), name).join(GROUP))
@@ -93,7 +140,7 @@ class LargeMessageTest {
       if (freeUs.get(sent.to()) instanceof Long free) {
         if (free < mesh.nowUs() + QUEUE_US) {
           long leavesUs =
-              Math.max(free, mesh.nowUs()) + (sent.bytes().length + 28) * SECOND / BYTES_PER_S;
+              Math.max(free, mesh.nowUs()) + (sent.bytes().length + 28) * SECOND / rate;
           freeUs.put(sent.to(), leavesUs);
           queued.add(new Queued(leavesUs + 40 * MS, sent));
         }
@@ -106,9 +153,11 @@ class LargeMessageTest {
       hq.send("fast", "x".repeat(50_000));
     }
     run(mesh, queued, 15 * SECOND);
-    late.join("fast");
+    late.join(changing);
     run(mesh, queued, 2 * SECOND + calmUs);
-    mesh.awaitView(0, List.of(hq, field.getFirst(), field.getLast()));
+    List<Host> members = new ArrayList<>(field);
+    members.addAll(late.isIn(GROUP) ? List.of(hq, late) : List.of(hq));
+    mesh.awaitView(0, members);
     field.forEach(Host::forgetEvents);
     hq.send(GROUP, "x".repeat(60_000));
     run(mesh, queued, 20 * SECOND);
@@ -118,10 +167,7 @@ class LargeMessageTest {
 
   private static boolean endsTheView(int seed, int bytes) {
     Mesh mesh = new Mesh(seed, MS);
-    List<Host> hosts =
-        IntStream.range(0, 6)
-            .mapToObj(i -> mesh.start(mesh.enrol("n" + i, GROUP), "site-" + i / 2).join(GROUP))
-            .toList();
+    List<Host> hosts = sitesOfTwo(mesh, 3);
     Queue<Queued> queued = throttle(mesh, hosts);
     run(mesh, queued, 50 * SECOND);
     mesh.awaitView(0, hosts);
