@@ -228,6 +228,11 @@ final class Outbound {
     return addedBytes;
   }
 
+  /** Of those, what has left the queue. */
+  long takenBytes() {
+    return addedBytes - queuedBytes;
+  }
+
   boolean isIdle() {
     return queue.isEmpty() && inFlight.isEmpty();
   }

@@ -50,6 +50,7 @@ final class Sender {
   private long chunksUs = LONG_AGO;
   private long notesUs = LONG_AGO;
   private long urgentUs = LONG_AGO;
+  private long notesPaidUpUs = LONG_AGO;
   private int burstBytes;
   private boolean sidingsTurn;
 
@@ -147,9 +148,16 @@ final class Sender {
         && !agenda.due(chunksUs + TICK_US + Pressure.restUs(path.peerPressure()));
   }
 
+  /** L5: notes take half of a link or an uplink at most. While they wait, later ones replace them. */
   private void releaseNotes(Stream stream) {
-    notesUs = stream.hasNotes() ? agenda.nowUs() : notesUs;
-    stream.releaseNotes();
+    if (stream.hasNotes() && stream.isNotesTurn() && agenda.due(notesPaidUpUs)) {
+      long bytes = stream.releaseNotes();
+      UplinkController controller = uplink.budget.controller;
+      notesUs = notesPaidUpUs = agenda.nowUs();
+      if (path.isFar() && controller.isLimited() && bytes > Chunk.MAX_BYTES) {
+        notesPaidUpUs += (long) (2 * bytes * Agenda.SECOND / controller.rate());
+      }
+    }
   }
 
   /** Whether one may go now. It drops those that have arrived, or that a repair would beat. */

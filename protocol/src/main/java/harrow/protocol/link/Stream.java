@@ -39,6 +39,7 @@ final class Stream {
   /** Small frames that wait for a packet, each of which a later one of its key replaces. */
   private final Map<Long, byte[]> notes = new LinkedHashMap<>();
 
+  private long notesTurnBytes;
   private boolean hadPreamble;
   private long controlDelivered;
   private boolean overflowed;
@@ -102,12 +103,24 @@ final class Stream {
     return !notes.isEmpty();
   }
 
-  /** They go first: every group on the link stands still while its acknowledgements wait. */
-  void releaseNotes() {
+  /** Whether the last notes have left, and as much of whatever messages were behind them. */
+  boolean isNotesTurn() {
+    return messagesOut.queuedBytes() == 0 || messagesOut.takenBytes() >= notesTurnBytes;
+  }
+
+  /**
+   * They go first: every group on the link stands still while its acknowledgements wait. Returns
+   * their bytes.
+   */
+  long releaseNotes() {
+    long before = messagesOut.addedBytes();
     for (byte[] note : notes.values()) {
       messagesOut.addFirst(note, controlOut.endNumber());
     }
     notes.clear();
+    long bytes = messagesOut.addedBytes() - before;
+    notesTurnBytes = Math.max(notesTurnBytes, messagesOut.takenBytes() + 2 * bytes);
+    return bytes;
   }
 
   void take(Chunk chunk) {

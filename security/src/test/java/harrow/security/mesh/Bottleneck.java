@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Address;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,11 +18,11 @@ public final class Bottleneck {
   private final Map<Address, Integer> sides = new HashMap<>();
   private final List<ArrayDeque<Queued>> queues = List.of(new ArrayDeque<>(), new ArrayDeque<>());
   private final long[] freeUs = new long[2];
-  private long bytesPerSecond;
+  private final long[] bytesPerSecond = new long[2];
   private long delayUs;
 
   public Bottleneck(Mesh mesh, List<Host> here, List<Host> there, long rate) {
-    bytesPerSecond = rate;
+    Arrays.fill(bytesPerSecond, rate);
     this.mesh = mesh;
     here.forEach(host -> sides.put(host.address(), 0));
     there.forEach(host -> sides.put(host.address(), 1));
@@ -30,8 +31,8 @@ public final class Bottleneck {
       Integer from = sides.get(sent.from());
       Integer to = sides.get(sent.to());
       boolean crosses = from != null && to != null && !from.equals(to);
-      if (crosses && bytesPerSecond > 0 && freeUs[from] < mesh.nowUs() + SECOND) {
-        long takesUs = (sent.bytes().length + 28) * SECOND / bytesPerSecond;
+      if (crosses && bytesPerSecond[from] > 0 && freeUs[from] < mesh.nowUs() + SECOND) {
+        long takesUs = (sent.bytes().length + 28) * SECOND / bytesPerSecond[from];
         freeUs[from] = Math.max(freeUs[from], mesh.nowUs()) + takesUs;
         queues.get(from).add(new Queued(freeUs[from] + delayUs, sent));
       }
@@ -40,7 +41,12 @@ public final class Bottleneck {
 
   /** At 0 it is cut. */
   public void setRate(long rate) {
-    bytesPerSecond = rate;
+    Arrays.fill(bytesPerSecond, rate);
+  }
+
+  /** Only from there to here. */
+  public void setRateBack(long rate) {
+    bytesPerSecond[1] = rate;
   }
 
   public Bottleneck withDelay(long oneWayUs) {
