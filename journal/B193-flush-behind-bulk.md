@@ -2,10 +2,12 @@
 
 **How it showed.** Four groups were flooded with `bulk`, and a node was killed. A site on 512 kbit/s had its last key after 10 s. With the same flood in one group it took 2.8 s.
 
-**Cause.** By reading: a flush is sent like any messages, and groups that have their key already flood the link again.
+**Cause.** Each group kept at least 24 KiB numbered ahead, however small its share of the link, and all of that must be flushed. Groups that have their key already flood the link again meanwhile.
 
-**Fix.** None. With [B192](B192-groups-take-turns.md)'s turns, and a trial in which a flush made its own node's bulk yield, the tester's script took 7.1 s. The trial alone gained at most a second in a test, and often nothing, and was not kept: the floods come from other roots, which do not know of the flush.
+**Fix.** Bulk's backlog starts from 2 KiB, and is a second shorter while a far link is congested (O8). With ten groups on 256 kbit/s, a crash was settled in 2.3 to 4.4 s under 24 seeds. Before, after a longer flood, it took 5.7 to 12.4 s under eight.
+To make a flush's own node's bulk yield was tried first, and gained little: the floods come from other roots.
+*Cost:* a flood of bulk takes a few more round trips to reach its pace.
 
-**Test.** `FlushBeforeBulkTest`, expected to fail.
+**Test.** `FlushBeforeBulkTest`.
 
 **Found by** a tester.

@@ -243,6 +243,11 @@ public final class Link {
     return stream.isFlooded() || asideBytes() > FAR_CONTROL_BYTES || (isFar() && stream.controlOut.queuedBytes() > FAR_CONTROL_BYTES);
   }
 
+  /** Whether a far path, or the uplink that it leaves by, has lately shown congestion. */
+  public boolean isCongested() {
+    return isFar() && (!path.window.isCalm(agenda.nowUs()) || links.uplink.budget.controller.isLimited());
+  }
+
   /** O10: whether errands must stop. They cannot wait for room, and other groups wait behind them. */
   public boolean isBacklogged() {
     double rate = Math.min(links.uplink.budget.knownRate(), path.peerRate());

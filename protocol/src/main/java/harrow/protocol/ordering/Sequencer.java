@@ -62,6 +62,7 @@ final class Sequencer {
   private long emptiedUs;
   private long urgentUs = Agenda.LONG_AGO;
   private int streak;
+  private boolean congested;
 
   Sequencer(Log log, int members, long nowUs) {
     this.log = log;
@@ -104,15 +105,16 @@ final class Sequencer {
   /** Numbers what there is room and appetite for, and returns whether more is waiting. */
   boolean poll(long nowUs, long roundTripUs, long appetite) {
     stableRate.reach(nowUs, log.freed(), log.carried());
-    double room =
-        Math.clamp(
-            stableRate.perSecond() * backlogUs(nowUs, roundTripUs) / SECOND,
-            MIN_BACKLOG_WEIGHT,
-            MAX_BACKLOG_WEIGHT);
+    long backlogUs = backlogUs(nowUs, roundTripUs);
+    double room = room(backlogUs, MIN_BACKLOG_WEIGHT);
+    // The flushes of all groups share a link, and bulk is not worth a late key.
+    long shortUs = Math.min(backlogUs, Promised.FADE_US + BACKLOG_ROUND_TRIPS * roundTripUs);
+    double bulkRoom = room(congested ? shortUs : backlogUs, Log.BATCH_WEIGHT);
     long before = log.carried();
     for (ArrayDeque<Integer> lanes : turns.values()) {
+      double most = lanes == turns.get(Priority.BULK) ? bulkRoom : room;
       while (!lanes.isEmpty()) {
-        boolean fits = log.carried() - before < appetite && log.weight() < room;
+        boolean fits = log.carried() - before < appetite && log.weight() < most;
         if (!fits && !(lanes == turns.get(Priority.URGENT) && mayOverdraw())) {
           return true;
         }
@@ -145,6 +147,15 @@ final class Sequencer {
     long fullUs = BACKLOG_US + BACKLOG_ROUND_TRIPS * roundTripUs;
     long leanUs = Math.clamp(2 * stableRate.shortestSampleUs(), fullUs / 2, fullUs);
     return nowUs - emptiedUs > leanUs && nowUs - urgentUs < Promised.HEAL_US ? leanUs : fullUs;
+  }
+
+  private double room(long backlogUs, int leastWeight) {
+    return Math.clamp(stableRate.perSecond() * backlogUs / SECOND, leastWeight, MAX_BACKLOG_WEIGHT);
+  }
+
+  /** Whether the way to some far child has lately shown congestion. */
+  void setCongested(boolean on) {
+    congested = on;
   }
 
   /** A few urgent messages need not wait for the others to make room. */

@@ -272,6 +272,7 @@ public final class View {
       // O8: a second view in a row may fail to reach everybody, and its flush should then be short.
       appetite = Math.min(appetite, Log.BATCH_WEIGHT - log.carried());
     }
+    sequencer.setCongested(followers.anyLink(Link::isCongested));
     boolean yields = !sequencer.hasMoreThanBulk() && followers.anyLink(Link::isClaimed);
     if (sequencer.poll(station.nowUs(), roundTripUs, yields ? 0 : appetite)) {
       station.agenda.soon();

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Send;
-import harrow.testing.OpenBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,7 +24,6 @@ class FlushBeforeBulkTest {
   private long token;
 
   @Test
-  @OpenBug(id = "B193", failsWith = "groups without a key")
   void aCrashIsSettledInTime() {
     hosts.forEach(host -> groups.forEach(host::join));
     link.runFor(20 * SECOND);
