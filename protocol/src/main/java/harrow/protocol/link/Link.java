@@ -6,9 +6,11 @@ import static harrow.protocol.station.Agenda.SECOND;
 import harrow.crypto.Credential;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
+import harrow.protocol.api.Payload;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Status;
 import harrow.protocol.liveness.Outage;
+import harrow.protocol.path.PathEstimator;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
@@ -246,6 +248,14 @@ public final class Link {
   /** Whether a far path, or the uplink that it leaves by, has lately shown congestion. */
   public boolean isCongested() {
     return isFar() && (!path.window.isCalm(agenda.nowUs()) || links.uplink.budget.controller.isLimited());
+  }
+
+  /** O8: whether a fast stream's receipts are overdue, which is the first sign that it has slowed. */
+  public boolean isOverrun() {
+    long dueUs = Math.min(longRttUs(), minRttUs() + PathEstimator.JITTER_US) + Watch.ACK_DELAY_US;
+    return stream.messagesOut.inFlightBytes() > Payload.MAX_BYTES
+        && stream.messagesOut.oldestOpen() instanceof Outbound.Sent oldest
+        && agenda.nowUs() - oldest.sentUs > dueUs;
   }
 
   /** O10: whether errands must stop. They cannot wait for room, and other groups wait behind them. */

@@ -109,8 +109,9 @@ final class Spreader {
    * and on, so only a child that was keeping up is taken for cut off, and not waited for.
    */
   private long appetiteOf(Follower follower) {
-    boolean suspect = follower.link.isSuspect();
-    if (suspect && !follower.outrun) {
+    if (follower.link.isOverrun()) {
+      return 0;
+    } else if (follower.link.isSuspect() && !follower.outrun) {
       return Long.MAX_VALUE;
     }
     long after = Math.clamp(follower.sent, log.start(), log.end());

@@ -51,9 +51,32 @@ class OutrunSiteTest {
   }
 
   @Test
-  @OpenBug(id = "B176", failsWith = "bytes that the site lacks")
   void andNoMoreIsNumberedThanItTakesByADeadline() {
     assertThat(leadAfterAFall()).as("bytes that the site lacks").isLessThan(5 * THIN);
+  }
+
+  /** The thin site hangs from the root's child. */
+  @Test
+  @OpenBug(id = "B176", failsWith = "bytes that the site lacks")
+  void evenIfTheSequencerIsNotAtThatLink() {
+    Mesh chain = new Mesh(1, 10 * MS);
+    List<Host> three =
+        IntStream.range(0, 3)
+            .mapToObj(i -> chain.start(chain.enrol("n" + i, GROUP), "site-" + i).join(GROUP))
+            .sorted(Comparator.comparingLong(Host::rank))
+            .toList();
+    chain.sever(three.getFirst(), three.getLast());
+    Bottleneck link = new Bottleneck(chain, three.subList(1, 2), three.subList(2, 3), FAST).withDelay(40 * MS);
+    link.runFor(20 * SECOND);
+    chain.awaitView(0, three);
+    String view = three.getFirst().view(GROUP).view();
+    stream(chain, three.getFirst(), link, 10 * SECOND);
+
+    link.setRate(THIN);
+    stream(chain, three.getFirst(), link, 4 * SECOND);
+
+    long lead = heardIn(view, three.getFirst()) - heardIn(view, three.getLast());
+    assertThat(lead * PART.bytes().length).as("bytes that the site lacks").isLessThan(5 * THIN);
   }
 
   private long leadAfterAFall() {
@@ -84,9 +107,13 @@ class OutrunSiteTest {
 
   /** A megabyte a second, of which each part may be held for one. */
   private void stream(Bottleneck link, long forUs) {
+    stream(mesh, hosts.getFirst(), link, forUs);
+  }
+
+  private void stream(Mesh mesh, Host root, Bottleneck link, long forUs) {
     for (long endUs = mesh.nowUs() + forUs; mesh.nowUs() < endUs; link.runFor(4 * MS)) {
       Send send = new Send(++token, 1, PART, 1000, 0, Priority.BULK, "");
-      hosts.getFirst().engine().send(mesh.nowUs(), GROUP, send);
+      root.engine().send(mesh.nowUs(), GROUP, send);
     }
   }
 }
