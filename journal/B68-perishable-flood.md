@@ -15,6 +15,6 @@ A `normal` send waited up to 6 s behind another group's `bulk` on 128 kbit/s. No
 
 **Still open.** What is sealed before the first message can be late is carried however long that takes, whatever its `hold_ms`. Slow start would cure that, and broke plain use when it was tried for B67. The first urgent message in 10 s still waits behind the whole backlog.
 
-**Test.** `SequencerTest`, `FloodAtTheSourceTest`, `SharedLinkTest` and `scenarios/known-failures/flood-on-satellite.toml`. `SharedLinkTest.whatCannotGoOutWithinItsHoldIsRefused` is expected to fail.
+**Test.** `SequencerTest`, `FloodAtTheSourceTest`, `SharedLinkTest` and `scenarios/known-failures/flood-on-satellite.toml`. `SharedLinkTest.whatCannotGoOutWithinItsHoldIsRefused` and `theFirstUrgentSendUnderAFloodOnASatelliteLink` are expected to fail.
 
 **Found by** review.

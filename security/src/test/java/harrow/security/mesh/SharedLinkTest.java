@@ -88,6 +88,26 @@ class SharedLinkTest {
     assertThat(valley.results().size()).as("outcomes of a perishable burst").isEqualTo(150);
   }
 
+  @Test
+  @OpenBug(id = "B68", failsWith = "floods that kept it waiting")
+  void theFirstUrgentSendUnderAFloodOnASatelliteLink() {
+    assertThat(IntStream.of(2, 8, 12).filter(seconds -> new SharedLinkTest().urgentWaitUs(seconds) > 3 * SECOND))
+        .as("seconds of the floods that kept it waiting over 3 s")
+        .isEmpty();
+  }
+
+  private long urgentWaitUs(int floodSeconds) {
+    link.withDelay(300 * MS);
+    String group = join(hq, hq).getFirst();
+    link.setRateBack(31_000);
+    for (int i = 0; i < 10 * floodSeconds; i++) {
+      send(hq, group, Priority.NORMAL, 4000);
+      send(valley, group, Priority.NORMAL, 4000);
+      link.runFor(100 * MS);
+    }
+    return waitUs(valley, group, Priority.URGENT, 20);
+  }
+
   /** Two groups that have those roots. */
   private List<String> join(Host oneRoot, Host otherRoot) {
     List<String> groups = List.of(rootedAt(oneRoot, "a"), rootedAt(otherRoot, "b"));
@@ -109,8 +129,12 @@ class SharedLinkTest {
 
   /** Until a normal message has its outcome, or half a minute. */
   private long waitUs(Host sender, String group, int bytes) {
+    return waitUs(sender, group, Priority.NORMAL, bytes);
+  }
+
+  private long waitUs(Host sender, String group, Priority priority, int bytes) {
     long sentUs = mesh.nowUs();
-    send(sender, group, Priority.NORMAL, bytes);
+    send(sender, group, priority, bytes);
     while (mesh.nowUs() < sentUs + 30 * SECOND
         && sender.all(Event.Outcome.class).stream().noneMatch(each -> each.token() == token)) {
       link.runFor(50 * MS);
