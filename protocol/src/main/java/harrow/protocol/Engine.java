@@ -514,10 +514,12 @@ public final class Engine implements Protocol {
       if (frame.urgency() == Urgency.URGENT) {
         station.agenda.urgent();
       }
-      links.actFor(group.name(), () -> {
-        group.receive(link, frame);
-        return true;
-      });
+      links.actFor(
+          group.name(),
+          () -> {
+            group.receive(link, frame);
+            return true;
+          });
     }
 
     private void onNodeFrame(Link link, NodeFrame frame) {

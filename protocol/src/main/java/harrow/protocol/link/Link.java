@@ -141,7 +141,9 @@ public final class Link {
         && links.listener.groupOf(frame) instanceof String group) {
       boolean shared = !links.groups.stream().allMatch(group::equals);
       return stream.siding.bytesOf(group) > 0
-              || (counts && shared && stream.siding.exceedsShare(agenda.nowUs(), group, frame.length))
+              || (counts
+                  && shared
+                  && stream.siding.exceedsShare(agenda.nowUs(), group, frame.length))
           ? group
           : null;
     }
@@ -218,7 +220,9 @@ public final class Link {
 
   /** O14: urgent messages may be queued a little beyond that, whatever else fills the uplink. */
   public boolean hasRoomForUrgent() {
-    return !isFlooded() && asideBytes() == 0 && (room() > 0 || stream.messagesOut.queuedBytes() < URGENT_BYTES);
+    return !isFlooded()
+        && asideBytes() == 0
+        && (room() > 0 || stream.messagesOut.queuedBytes() < URGENT_BYTES);
   }
 
   /** O14: something that ranks above bulk waits, for this link or for the uplink, if it is full. */
@@ -242,15 +246,20 @@ public final class Link {
    * up every group.
    */
   public boolean isFlooded() {
-    return stream.isFlooded() || asideBytes() > FAR_CONTROL_BYTES || (isFar() && stream.controlOut.queuedBytes() > FAR_CONTROL_BYTES);
+    return stream.isFlooded()
+        || asideBytes() > FAR_CONTROL_BYTES
+        || (isFar() && stream.controlOut.queuedBytes() > FAR_CONTROL_BYTES);
   }
 
   /** Whether a far path, or the uplink that it leaves by, has lately shown congestion. */
   public boolean isCongested() {
-    return isFar() && (!path.window.isCalm(agenda.nowUs()) || links.uplink.budget.controller.isLimited());
+    return isFar()
+        && (!path.window.isCalm(agenda.nowUs()) || links.uplink.budget.controller.isLimited());
   }
 
-  /** O8: whether a fast stream's receipts are overdue, which is the first sign that it has slowed. */
+  /**
+   * O8: whether a fast stream's receipts are overdue, which is the first sign that it has slowed.
+   */
   public boolean isOverrun() {
     long dueUs = Math.min(longRttUs(), minRttUs() + PathEstimator.JITTER_US) + Watch.ACK_DELAY_US;
     return stream.messagesOut.inFlightBytes() > Payload.MAX_BYTES
@@ -258,7 +267,9 @@ public final class Link {
         && agenda.nowUs() - oldest.sentUs > dueUs;
   }
 
-  /** O10: whether errands must stop. They cannot wait for room, and other groups wait behind them. */
+  /**
+   * O10: whether errands must stop. They cannot wait for room, and other groups wait behind them.
+   */
   public boolean isBacklogged() {
     double rate = Math.min(links.uplink.budget.knownRate(), path.peerRate());
     return isFlooded() || (isFar() && stream.messagesOut.queuedBytes() > 2 * URGENT_BYTES + rate);

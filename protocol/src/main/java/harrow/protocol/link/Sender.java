@@ -148,7 +148,9 @@ final class Sender {
         && !agenda.due(chunksUs + TICK_US + Pressure.restUs(path.peerPressure()));
   }
 
-  /** L5: notes take half of a link or an uplink at most. While they wait, later ones replace them. */
+  /**
+   * L5: notes take half of a link or an uplink at most. While they wait, later ones replace them.
+   */
   private void releaseNotes(Stream stream) {
     if (stream.hasNotes() && stream.isNotesTurn() && agenda.due(notesPaidUpUs)) {
       long bytes = stream.releaseNotes();

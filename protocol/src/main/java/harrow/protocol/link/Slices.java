@@ -21,7 +21,9 @@ final class Slices {
   private Writer begun = new Writer(0);
 
   static byte[] escape(byte[] frame) {
-    return isMarked(frame) ? new Writer(frame.length + 1).u8(ESCAPE & 0xff).raw(frame).toBytes() : frame;
+    return isMarked(frame)
+        ? new Writer(frame.length + 1).u8(ESCAPE & 0xff).raw(frame).toBytes()
+        : frame;
   }
 
   private static byte[] unescape(byte[] frame) {

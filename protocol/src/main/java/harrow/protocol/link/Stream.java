@@ -184,7 +184,10 @@ final class Stream {
   }
 
   long heldBytes() {
-    return (long) expressIn.heldBytes() + controlIn.heldBytes() + messagesIn.heldBytes() + slices.heldBytes();
+    return (long) expressIn.heldBytes()
+        + controlIn.heldBytes()
+        + messagesIn.heldBytes()
+        + slices.heldBytes();
   }
 
   long queuedBytes() {
@@ -255,7 +258,11 @@ final class Stream {
 
   /** Whether all that was sent has arrived. */
   boolean isIdle() {
-    return expressOut.isIdle() && controlOut.isIdle() && messagesOut.isIdle() && notes.isEmpty() && siding.bytes() == 0;
+    return expressOut.isIdle()
+        && controlOut.isIdle()
+        && messagesOut.isIdle()
+        && notes.isEmpty()
+        && siding.bytes() == 0;
   }
 
   boolean isInUse() {

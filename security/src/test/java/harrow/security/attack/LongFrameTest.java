@@ -107,7 +107,9 @@ class LongFrameTest {
     inAna.say(bo, tail(GROUP, 0, 5));
     link.runFor(20 * SECOND);
 
-    assertThat(heard.stream().filter(Tail.class::isInstance).count()).as("frames of the other group").isOne();
+    assertThat(heard.stream().filter(Tail.class::isInstance).count())
+        .as("frames of the other group")
+        .isOne();
   }
 
   /** Ana's parent, whichever that is, has her pass half a megabyte on to Bo. */

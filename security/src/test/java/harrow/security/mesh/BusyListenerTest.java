@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** L5: the acknowledgements of sixty busy groups would fill a way out of 64 kbit/s by themselves. */
+/**
+ * L5: the acknowledgements of sixty busy groups would fill a way out of 64 kbit/s by themselves.
+ */
 class BusyListenerTest {
   private static final Payload WORD = new Payload(new byte[20], false);
 
@@ -43,7 +45,10 @@ class BusyListenerTest {
       valley.engine().send(mesh.nowUs(), groups.getFirst(), send);
       talk(5 * SECOND);
 
-      assertThat(valley.results()).as("%s", priority).singleElement().isInstanceOf(Result.Stable.class);
+      assertThat(valley.results())
+          .as("%s", priority)
+          .singleElement()
+          .isInstanceOf(Result.Stable.class);
     }
   }
 

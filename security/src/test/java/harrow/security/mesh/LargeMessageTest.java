@@ -57,7 +57,9 @@ class LargeMessageTest {
   @Test
   @OpenBug(id = "B94", failsWith = "seeds whose view ended")
   void evenIfThatWasInItsOwnGroup() {
-    assertThat(IntStream.rangeClosed(1, 3).filter(seed -> endsTheFieldsView(seed, 0, GROUP, BYTES_PER_S)))
+    assertThat(
+            IntStream.rangeClosed(1, 3)
+                .filter(seed -> endsTheFieldsView(seed, 0, GROUP, BYTES_PER_S)))
         .as("seeds whose view ended")
         .isEmpty();
   }
@@ -65,7 +67,9 @@ class LargeMessageTest {
   @Test
   @OpenBug(id = "B94", failsWith = "seeds whose view ended")
   void norDoesOneIntoTheThinnestWayIn() {
-    assertThat(IntStream.rangeClosed(1, 3).filter(seed -> endsTheFieldsView(seed, 12 * SECOND, "fast", 8_000)))
+    assertThat(
+            IntStream.rangeClosed(1, 3)
+                .filter(seed -> endsTheFieldsView(seed, 12 * SECOND, "fast", 8_000)))
         .as("seeds whose view ended")
         .isEmpty();
   }
@@ -139,8 +143,7 @@ class LargeMessageTest {
     mesh.eavesdrop(sent -> {
       if (freeUs.get(sent.to()) instanceof Long free) {
         if (free < mesh.nowUs() + QUEUE_US) {
-          long leavesUs =
-              Math.max(free, mesh.nowUs()) + (sent.bytes().length + 28) * SECOND / rate;
+          long leavesUs = Math.max(free, mesh.nowUs()) + (sent.bytes().length + 28) * SECOND / rate;
           freeUs.put(sent.to(), leavesUs);
           queued.add(new Queued(leavesUs + 40 * MS, sent));
         }

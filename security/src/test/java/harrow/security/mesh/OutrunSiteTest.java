@@ -66,7 +66,8 @@ class OutrunSiteTest {
             .sorted(Comparator.comparingLong(Host::rank))
             .toList();
     chain.sever(three.getFirst(), three.getLast());
-    Bottleneck link = new Bottleneck(chain, three.subList(1, 2), three.subList(2, 3), FAST).withDelay(40 * MS);
+    Bottleneck link =
+        new Bottleneck(chain, three.subList(1, 2), three.subList(2, 3), FAST).withDelay(40 * MS);
     link.runFor(20 * SECOND);
     chain.awaitView(0, three);
     String view = three.getFirst().view(GROUP).view();

@@ -91,7 +91,9 @@ class SharedLinkTest {
   @Test
   @OpenBug(id = "B68", failsWith = "floods that kept it waiting")
   void theFirstUrgentSendUnderAFloodOnASatelliteLink() {
-    assertThat(IntStream.of(2, 8, 12).filter(seconds -> new SharedLinkTest().urgentWaitUs(seconds) > 3 * SECOND))
+    assertThat(
+            IntStream.of(2, 8, 12)
+                .filter(seconds -> new SharedLinkTest().urgentWaitUs(seconds) > 3 * SECOND))
         .as("seconds of the floods that kept it waiting over 3 s")
         .isEmpty();
   }
