@@ -246,8 +246,10 @@ public final class Link {
    * up every group.
    */
   public boolean isFlooded() {
+    // Outside any group's turn it is not known whose frame would follow.
+    long aside = links.actingFor == null ? stream.siding.bytes() : asideBytes();
     return stream.isFlooded()
-        || asideBytes() > FAR_CONTROL_BYTES
+        || aside > FAR_CONTROL_BYTES
         || (isFar() && stream.controlOut.queuedBytes() > FAR_CONTROL_BYTES);
   }
 
