@@ -13,7 +13,7 @@ Bursts followed by a leave or a hang-up lose nothing at 150 and 600 ms. But when
 There, too, a first burst of 50 kB is late enough to look like overload, and a send with a `hold_ms` of 0 was refused behind the next 20 kB. On the simulator a first megabyte at 40 ms takes 1.7 s, not 0.9.
 A start that was twice as steep ended views at 256 kbit/s, and one that grew steeper only later refused as many.
 
-A long message that was followed by a leave ended `unknown`, since a leaver waited only 0.8 s for its outcomes. It now waits while they make progress, for up to 2.5 s less three round trips. That cures it at 150 ms, and not at 600, where the leave would be late. *Cost:* such a leave takes that much longer.
+A long message that was followed by a leave ended `unknown`, since a leaver waited only 0.8 s for its outcomes. It now waits while they make progress, for up to 2.5 s less three round trips. That cures it at 150 ms, and not at 600, where the leave would be late. *Cost:* such a leave takes that much longer. It does not wait so for more than one long message's weight, which could not finish, and made the others' key a second later.
 
 A roll call now lifts a link's slow start only if it used that link, so a change of view elsewhere no longer unguards a thin site.
 

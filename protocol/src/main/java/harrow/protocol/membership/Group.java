@@ -276,7 +276,11 @@ public final class Group {
 
   /** Slow start may be carrying a long message. While it does, a leave can wait like a verdict. */
   private long drainUs() {
-    long stepUs = views.open() instanceof View open ? open.pending().waitingSinceUs() : NEVER;
+    // More than that would not finish anyway, and the flush needs the time.
+    long stepUs =
+        views.open() instanceof View open && open.pending().isOneMessageAtMost()
+            ? open.pending().waitingSinceUs()
+            : NEVER;
     long longestUs = Math.max(DRAIN_US, LEAVE_US / 2 - 3 * seat.spanUs());
     return stepUs == NEVER
         ? DRAIN_US

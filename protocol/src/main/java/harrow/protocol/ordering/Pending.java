@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.api.Event;
+import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.frame.Entry;
@@ -209,6 +210,11 @@ public final class Pending {
     lanes.clear();
     weight -= unorderedWeight;
     unorderedWeight = 0;
+  }
+
+  /** Whether they weigh no more than about the longest message. */
+  public boolean isOneMessageAtMost() {
+    return weight <= Payload.MAX_BYTES + Envelopes.PIECE_BYTES;
   }
 
   public boolean isEmpty() {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
 import harrow.testing.OpenBug;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** B94: the path is fast, and has carried nothing yet. */
@@ -37,6 +38,25 @@ class SlowStartCostTest {
   @OpenBug(id = "B94", failsWith = "its outcome")
   void evenOnTheLongestPath() {
     sendAndLeave(300 * MS);
+  }
+
+  @Test
+  void butALeaveDoesNotWaitForABurstThatCannotFinish() {
+    Mesh mesh = new Mesh(1, MS);
+    Host hq = mesh.start(mesh.enrol("hq", GROUP), "hq").join(GROUP);
+    Host root = mesh.start(mesh.enrol("valley", GROUP), "valley").join(GROUP);
+    assertThat(root.rank()).isLessThan(hq.rank());
+    Bottleneck link = new Bottleneck(mesh, List.of(root), List.of(hq), 12_000).withDelay(40 * MS);
+    link.runFor(20 * SECOND);
+    hq.forgetEvents();
+
+    for (int i = 0; i < 400; i++) {
+      root.send(GROUP, "x".repeat(500));
+    }
+    root.leave(GROUP);
+    link.runFor(2 * SECOND);
+
+    assertThat(hq.all(Event.View.class)).as("views without the leaver").isNotEmpty();
   }
 
   private static void sendAndLeave(long oneWayUs) {
