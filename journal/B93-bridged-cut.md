@@ -8,9 +8,8 @@ The slow messages are no fault. Each severed pair's verdict holds a member's sen
 
 **Fix.** B62's, and those three (T2, T5). Of 120 seeds, 2 now have no common view after 5 s, where about one in five had none. Sends made then were everywhere within 13.5 s of the cut. *Cost:* a member moves to its ideal parent only once its children have reported.
 
-Later, a member that has answered a stand-in root also takes an invitation from the rest of its view, where it had waited for the install. Of 300 seeds 13 are late, against 18. The three that were traced then end in a tree five links deep or more, whose roll call alone takes over 2 s.
-
-That made a member give up its install for an invitation to a root that was gone, which it had held since before the call. It now heeds only those that come after its answer (no test of its own).
+Tried and undone: a member that had answered a stand-in root also took a fresh invitation from the rest of its view. Of 300 seeds 13 were late, against 18. But it was then listed in a view that it never installed, and the case of [B19](B19-unknown-yet-delivered.md) came in 5 of 4,500 random schedules, against 2.
+The three late seeds that were traced with it end in a tree five links deep or more, whose roll call alone takes over 2 s.
 
 **Test.** `BridgedCutTest`. Seeds 1 to 30 must all be in time. `wheneverTheCutComes`, under seeds 31 to 150, is expected to fail: when the cut may come at any point between heartbeats, 26 of 500 seeds are still late.
 

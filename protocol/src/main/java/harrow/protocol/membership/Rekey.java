@@ -26,7 +26,6 @@ import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.session.TokenBucket;
-import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
@@ -92,7 +91,7 @@ final class Rekey {
   private final TokenBucket calls = new TokenBucket(32, CALLS_A_SECOND);
 
   private boolean calledAgain;
-  private long answeredUs;
+
   private boolean answeredSinceInstall;
 
   /** Calls can come again by a slower branch, and a second answer would put a second leaf in. */
@@ -291,7 +290,6 @@ final class Rekey {
         current.answer(caller, me, views.pause());
         phase = new Answered(attempt, me);
         answeredSinceInstall = true;
-        answeredUs = station.nowUs();
       }
     }
   }
@@ -469,11 +467,6 @@ final class Rekey {
 
   boolean isCollecting() {
     return phase instanceof Collecting;
-  }
-
-  /** T9: one that has answered is listed, so only a fresh invitation is worth its install. */
-  long heedsOffersSinceUs() {
-    return isCollecting() ? Agenda.LONG_AGO : awaitsInstall() ? answeredUs : Agenda.NEVER;
   }
 
   /** The roll call that this member has called and has yet to decide. */

@@ -500,8 +500,7 @@ final class Seat implements Rekey.Host {
       letGo(parent);
     }
     reviewParent();
-    selector.poll(
-        views.open() == null ? 0 : views.id(), rekey.isUnderWay(), rekey.heedsOffersSinceUs());
+    selector.poll(views.open() == null ? 0 : views.id(), rekey.isUnderWay(), rekey.isCollecting());
     if (view != null) {
       muster(view);
     }

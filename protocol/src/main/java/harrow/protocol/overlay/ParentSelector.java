@@ -84,14 +84,12 @@ public final class ParentSelector {
   /**
    * The view is the one that is open here, or 0. A move would lose a roll call under way.
    *
-   * @param heedsSinceUs it gives up its roll call for a way to the rest that is offered after then
+   * @param unanswered whether this member has been called, and has yet to answer
    */
-  public void poll(long view, boolean inRollCall, long heedsSinceUs) {
+  public void poll(long view, boolean inRollCall, boolean unanswered) {
     offers.poll(inRollCall);
     Tree.Edge parent = tree.parent();
-    if (offers.betterTree() instanceof Offer offer
-        && offer.atUs() > heedsSinceUs
-        && isFromTheRest(offer)) {
+    if (unanswered && offers.betterTree() instanceof Offer offer && isFromTheRest(offer)) {
       tree.attach(offer);
       moveToBackup(parent);
       return;

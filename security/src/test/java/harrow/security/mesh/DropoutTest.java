@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Event;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame.Answer;
+import harrow.protocol.frame.RollCallFrame.Decline;
+import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Place;
 import java.util.ArrayList;
@@ -89,9 +91,12 @@ class DropoutTest {
     });
     hosts.removeLast().leave(GROUP);
     mesh.runFor(100 * MS);
-    new Implant(hosts.get(2))
-        .hear(other, new Hello(GROUP, new Place(List.of(0L, other.rank()), true), true));
+    Implant mover = new Implant(hosts.get(2));
+    mover.hear(hosts.getFirst(), new Decline(GROUP, ((Answer) late.getFirst()).attempt()));
+    mover.record(new ArrayList<>(), frame -> !(frame instanceof Install));
+    mover.hear(other, new Hello(GROUP, new Place(List.of(0L, other.rank()), true), true));
     mesh.runFor(100 * MS);
+    mover.tamper((_, frame) -> List.of(frame));
     root.tamper((_, frame) -> List.of(frame));
     root.hear(slow, late.getFirst());
     mesh.awaitView(SECOND, hosts);

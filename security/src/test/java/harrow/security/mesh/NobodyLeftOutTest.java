@@ -213,23 +213,6 @@ class NobodyLeftOutTest {
     assertThat(next.all(Event.View.class)).hasSize(1);
   }
 
-  /** B93: it is the only way between the halves, and the other half's root is still collecting. */
-  @Test
-  void aMemberThatHasAnsweredStillTakesTheOldRootsInvitation() {
-    Mesh mesh = new Mesh(1, 10 * MS);
-    List<Host> hosts = mesh.sites(3, 1, 10 * SECOND);
-    Host root = hosts.getFirst();
-    List<Frame> heard = new ArrayList<>();
-    new Implant(hosts.get(1)).record(heard, frame -> !(frame instanceof Answer));
-    mesh.split(List.of(root));
-    mesh.await(5 * SECOND, "an answer", () -> heard.stream().anyMatch(Answer.class::isInstance));
-    mesh.heal();
-    mesh.sever(root, hosts.get(1));
-    new Implant(root)
-        .say(hosts.getLast(), new Hello(GROUP, new Place(List.of(root.rank()), true), true));
-    mesh.awaitView(3 * SECOND, hosts);
-  }
-
   private static void assertNoShortView(int seed, long delayUs, BiPredicate<Integer, Integer> cut) {
     Mesh mesh = new Mesh(seed, delayUs);
     List<Host> hosts = mesh.sites(4, EACH, 20 * SECOND);
