@@ -13,6 +13,8 @@ A tester found two faults in that. A newcomer that lost its first install was ta
 
 A node that was cut off while a member left and stopped takes that member for missing, as it always did. A tester showed that it now passes this on, so that a rolling restart no longer clears it; a revocation does, once that node has restarted. We keep this: to forget a member with its last witness would bring back "reached all".
 
+Two more: the news could be lost with the link just after the view had settled, and after a revocation nobody repeated it if the teller had gone. A reset now makes the peer new again, and whoever has forgotten asks its neighbours. If no member that lost the device itself is left, a revocation makes all forget it.
+
 **Test.** `NewcomerTest`, `NarratorTest` and `field.StatusTest.aMemberThatJoinsDuringASplitIsToldWhoIsMissing`.
 
 **Found by.** A tester.

@@ -365,7 +365,8 @@ public sealed interface TreeFrame extends Frame.ForGroup {
   }
 
   /**
-   * To a neighbour that has joined during a split: earlier views have lost these (T12).
+   * To a neighbour that has joined during a split: earlier views have lost these (T12). With none,
+   * it asks for them.
    *
    * @param revocations the digest of the sender's, since any revocation voids what was said before
    */

@@ -275,6 +275,7 @@ final class Seat implements Rekey.Host {
   /** The link has failed, which is a verdict on whoever hung by it. */
   void onReset(Link link) {
     unlisted.onReset(link);
+    absentees.onReset(link);
     probation.onReset(link, tree.isParent(link));
     traffic.onReset(link);
     holdSendsFor(link);
@@ -596,7 +597,7 @@ final class Seat implements Rekey.Host {
       view.resubmit();
     }
     if (newest() instanceof View newest) {
-      absentees.poll(newest.roster(), newest.isSettled());
+      absentees.poll(newest.roster(), newest.isSettled() && newest == views.open());
     }
     traffic.pass();
     proofs.poll();

@@ -6,6 +6,7 @@ import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Station;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -33,7 +34,12 @@ public final class Absentees {
   /** For each peer, from where on it is owed the scout's hearsay, or that it is owed everyone. */
   private final Map<Link, Integer> owed = new LinkedHashMap<>();
 
-  private final Set<Link> told = new LinkedHashSet<>();
+  /** In this view. The news may be lost with the link, though the view has settled. */
+  private final Set<Link> told = new HashSet<>();
+
+  private boolean settled;
+  private boolean livesOnHearsay;
+  private boolean mustAsk;
 
   public Absentees(Station station, Tree tree, Scout scout) {
     this.station = station;
@@ -50,7 +56,8 @@ public final class Absentees {
       }
     }
     owed.replaceAll((_, _) -> EVERYONE);
-    told.removeIf(link -> next.indexOf(link.name()) < 0);
+    told.clear();
+    settled = false;
     for (Link link : tree.neighbours()) {
       if (newcomers.contains(link.name())) {
         owed.put(link, EVERYONE);
@@ -63,11 +70,16 @@ public final class Absentees {
 
   /** The news is from a member of that roster. Returns whether any of it was new. */
   public boolean onMissing(Link from, Missing news, Roster roster) {
+    if (news.members().isEmpty()) {
+      owed.put(from, EVERYONE);
+      return false;
+    }
     int before = scout.hearsay().size();
     boolean fresh =
         Arrays.equals(news.revocations(), station.revocations.digest())
             && scout.learn(news.members(), roster);
     if (fresh) {
+      livesOnHearsay = true;
       tree.neighbours().stream()
           .filter(link -> link != from)
           .forEach(link -> owed.putIfAbsent(link, before));
@@ -79,15 +91,27 @@ public final class Absentees {
     return fresh;
   }
 
-  /** The revoked device may have made names up. Whoever has lost a member itself says so again. */
+  public void onReset(Link link) {
+    if (told.remove(link)) {
+      newcomers.add(link.name());
+    }
+  }
+
+  /** The revoked device may have made names up, so this member asks its neighbours afresh. */
   public void onRevocation() {
     scout.forgetHearsay();
     owed.replaceAll((_, _) -> EVERYONE);
-    told.forEach(link -> owed.put(link, EVERYONE));
+    mustAsk = livesOnHearsay;
   }
 
-  public void poll(Roster roster, boolean settled) {
-    if (settled && !newcomers.isEmpty()) {
+  public void poll(Roster roster, boolean isSettled) {
+    // Not before the view that a revocation ends has been replaced, which is the more urgent.
+    if (mustAsk && isSettled) {
+      mustAsk = false;
+      tree.neighbours().forEach(new Missing(tree.group(), new byte[0], List.of())::sendTo);
+    }
+    if (isSettled && !settled) {
+      settled = true;
       newcomers.removeIf(name -> roster.indexOf(name) >= 0);
     }
     for (Iterator<Map.Entry<Link, Integer>> each = owed.entrySet().iterator(); each.hasNext(); ) {

@@ -45,8 +45,9 @@ class NewcomerTest {
     }
   }
 
-  @Test
-  void oneThatLosesItsFirstInstallIsToldWithItsNext() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneThatLosesTheNewsIsToldWithItsNextView(boolean andTheInstall) {
     Mesh mesh = new Mesh(1, 20 * MS);
     List<Host> hosts = new ArrayList<>(mesh.sites(3, 1, 10 * SECOND));
     Host lost = hosts.removeLast();
@@ -55,7 +56,8 @@ class NewcomerTest {
     Host newcomer = mesh.start(mesh.enrol("newcomer", GROUP), "site-1");
     Implant hand = new Implant(newcomer);
     hand.record(
-        new ArrayList<>(), frame -> !(frame instanceof Install || frame instanceof Missing));
+        new ArrayList<>(),
+        frame -> !((andTheInstall && frame instanceof Install) || frame instanceof Missing));
     newcomer.join(GROUP);
     Host root = hosts.getFirst();
     mesh.await(
@@ -100,6 +102,28 @@ class NewcomerTest {
     hosts.getFirst().revoke(mesh.ca.revoke(thief.name()).encode());
     mesh.runFor(5 * SECOND);
     assertThat(hosts).allMatch(host -> missingAt(host).equals(List.of(lost.name())));
+  }
+
+  @Test
+  void aRevocationDoesNotMakeItForgetThoughItsTellerHasGone() {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(3, 1, 10 * SECOND));
+    Host lost = hosts.removeLast();
+    lost.freeze(true);
+    Host teller = hosts.getFirst();
+    Host newcomer = mesh.start(mesh.enrol("newcomer", GROUP), teller.contact().site());
+    mesh.runFor(5 * SECOND);
+    mesh.sever(newcomer, hosts.getLast());
+    hosts.add(newcomer.join(GROUP));
+    mesh.awaitView(10 * SECOND, hosts);
+    mesh.heal();
+    mesh.runFor(5 * SECOND);
+    hosts.removeFirst().leave(GROUP);
+    mesh.awaitView(10 * SECOND, hosts);
+    mesh.enrol("spare", GROUP);
+    newcomer.revoke(mesh.ca.revoke("spare").encode());
+    mesh.runFor(5 * SECOND);
+    assertThat(missingAt(newcomer)).containsExactly(lost.name());
   }
 
   private static List<String> missingAt(Host host) {
