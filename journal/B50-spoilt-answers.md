@@ -15,6 +15,8 @@ A tester then had a thief's honest parent convicted, by a voucher with the paren
 
 The fix at first kept each branch's list of members until the view had settled, outside the ration of O9. `GrantedHeapTest` ran out of memory on that, and the lists now go with the attempt.
 
+Another showed that the first of those tests passed only by its seed: a thief could list its own name twice, with true vouchers, for ever. Its parent now convicts it at the third time, and the test runs under ten seeds. A thief that lists five members of one other branch in turn still has that branch named beside its own.
+
 **Test.** `SpoilerTest`, of which the cases of a new lie each time and of a joiner that is not there are expected to fail. The saboteur of `UnlistedTest` now tells a new lie each time, since its old one is found out.
 
 **Found by** review.

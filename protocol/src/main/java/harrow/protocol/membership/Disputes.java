@@ -29,6 +29,9 @@ final class Disputes {
   /** Those further up wait for more, so that the withholder's own parent acts first. */
   private static final int DEFAULTS_AT_ROOT = 5;
 
+  /** A true twin is barred after the first (V18). */
+  private static final int DOUBLINGS_TO_CONVICT = 3;
+
   private static final long NAMING_GAP_US = 60 * SECOND;
 
   private final Station station;
@@ -41,6 +44,7 @@ final class Disputes {
   /** For each child, how many flushes in a row have waited in vain for its tail. */
   private Map<Link, Integer> defaults = Map.of();
 
+  private final Map<Link, Integer> doublings = new HashMap<>();
   private final Set<String> named = new HashSet<>();
   private long namedUs = Agenda.LONG_AGO;
 
@@ -98,7 +102,15 @@ final class Disputes {
     defaults = counts;
   }
 
-  /** It has listed a name in dispute without a true voucher. */
+  /**
+   * Whether that child has listed its own disputed name twice for longer than a true twin lasts.
+   */
+  boolean keepsDoubling(Link child, boolean doubled) {
+    doublings.keySet().removeIf(link -> link.isDown() || (link == child && !doubled));
+    return doubled && doublings.merge(child, 1, Integer::sum) >= DOUBLINGS_TO_CONVICT;
+  }
+
+  /** It has listed a name in dispute without a true voucher, or keeps doubling its own. */
   void convict(Link child) {
     probation.shun(child, true);
     name(child);

@@ -198,7 +198,14 @@ final class RollCall {
     }
     require(listsItself, "a child must be listed under the name and the run that it proved");
     require(tally.hasRoomFor(holdings), "too many leavers");
-    if (!vouchers.take(holdings, members, answer.vouchers())) {
+    long asItself =
+        members.stream()
+            .flatMap(List::stream)
+            .filter(each -> each.name().equals(child.name()))
+            .count();
+    boolean doubled = asItself > 1 && call.disputed().contains(child.name());
+    if (disputes.keepsDoubling(child, doubled)
+        || !vouchers.take(holdings, members, answer.vouchers())) {
       disputes.convict(child);
       return false;
     }

@@ -45,6 +45,7 @@ class SpoilerTest {
     ANOTHER_STRANGER_EACH_TIME,
     A_JOINER_THAT_IS_NOT_THERE,
     ITSELF_AS_ITS_PARENTS_RUN,
+    ITSELF_TWICE,
     MANY_OF_ITSELF,
     STRANGERS_AND_THEN_A_MEMBER
   }
@@ -93,11 +94,14 @@ class SpoilerTest {
 
   /** The thief signs only as itself, and its parent passes on what it has checked. */
   @ParameterizedTest
-  @EnumSource(names = {"ITSELF_AS_ITS_PARENTS_RUN", "MANY_OF_ITSELF"})
+  @EnumSource(names = {"ITSELF_AS_ITS_PARENTS_RUN", "ITSELF_TWICE", "MANY_OF_ITSELF"})
   void itsVouchersDoNotTellAgainstItsParent(Lie lie) {
-    Theft theft = new Theft(lie, false);
-    theft.assertThatTheOthersGoOn();
-    assertThat(theft.named()).allMatch(theft.thief.name()::equals);
+    // The seed decides which of its runs is barred as the twin.
+    for (int seed = 1; seed <= 10; seed++) {
+      Theft theft = new Theft(lie, false, seed);
+      theft.assertThatTheOthersGoOn();
+      assertThat(theft.named()).allMatch(theft.thief.name()::equals);
+    }
   }
 
   @Test
@@ -159,15 +163,23 @@ class SpoilerTest {
   }
 
   private static final class Theft {
-    final Mesh mesh = new Mesh(3);
-    final List<Host> all = mesh.sites(2, 3, 5 * SECOND);
-    final List<Host> honest = new ArrayList<>(all);
+    final Mesh mesh;
+    final List<Host> all;
+    final List<Host> honest;
     final Host thief;
-    final Roster roster = new Implant(all.getFirst()).view(GROUP).roster();
+    final Roster roster;
     List<String> disputed = List.of();
     int lies;
 
     Theft(Lie lie, boolean belowTheRoot) {
+      this(lie, belowTheRoot, 3);
+    }
+
+    Theft(Lie lie, boolean belowTheRoot, int seed) {
+      mesh = new Mesh(seed);
+      all = mesh.sites(2, 3, 5 * SECOND);
+      honest = new ArrayList<>(all);
+      roster = new Implant(all.getFirst()).view(GROUP).roster();
       thief = honest.remove(belowTheRoot ? 2 : 5);
       new Implant(thief)
           .rewrite(
@@ -235,6 +247,9 @@ class SpoilerTest {
         }
         case ITSELF_AS_ITS_PARENTS_RUN -> {
           return alsoAs(answer, List.of(entryOf(all.get(3)).origin()));
+        }
+        case ITSELF_TWICE -> {
+          return alsoAs(answer, List.of(new Incarnation(entryOf(thief).origin().run(), 100)));
         }
         case MANY_OF_ITSELF -> {
           long run = entryOf(thief).origin().run();
