@@ -22,6 +22,8 @@ At first a line bounded neither how late a run was nor in how many draws, so a s
 
 The lines of `known-failures/` and `narrow-radio` still have no bounds.
 
+Two surveyed networks were late in the same way: a site had its install, and then waited 1 to 2 s for the old view's last messages. They may go by a courier that must first dial (O10); that was not confirmed, and no fix was tried.
+
 **Test.** `OpenBugsTest` for the mechanism; `RegressionTest`.
 
 **Found by** review.

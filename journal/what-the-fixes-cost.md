@@ -48,10 +48,26 @@ Without any fault, 0.2 to 1.2% of leaves in a soak of leaves and joins end uncon
 
 Under 20 draws each, 81 of the regression scenarios failed 73 runs of 1,620 at 8adb80f3, and 78 before these fixes, by the same judge.
 
+## Since 264e6764
+
+Each page has its own figures. The costs that a user is likeliest to meet:
+
+- **A root that restarts within a second or two causes two views,** one without it and one with it (B186), and a joiner that becomes the root waits 350 ms longer (B195).
+- **A start no longer holds its groups** (B171), and joins a round trip later.
+- **`bulk` yields to another group's `normal`** (B68), and can wait for as long as that floods the link. A flood gets about 5% less through.
+- **After a join, a fast stream starts slowly again** (B176): 200 kB/s at 600 ms waited 4.0 s, not 1.8.
+- **A leave after a burst drains for longer** (B94). On 96 to 160 kbit/s the others' key came after 4.3 s on average, not 3.4.
+- **A device that is gone for good stays `missing`** through restarts of the others, until it is revoked (B154).
+- **The library's `send` waits for room** where it was refused (B199). A bridge takes up to 21 MB more (B185, B198), and up to 20 s longer to stop (B174, B185).
+
+On the simulator, `survey --first 9000 -n 84` had 2 networks failing and 4 with a reachable member left out, both at c79f9c35 and at 7424e042. The stretch's p50 and p95 went from 1.33 and 6.03 to 1.24 and 3.80.
+The failures are splits of 5.05 to 5.55 s at round trips near 600 ms.
+
 ## Formats
 
-- **The wire is version 4,** and talks to neither 2 nor 3; each names the other. Version 4 has lanes (B67), pieces (B27), more in `Report` and `Call` (B104, B160), `Twin` (B91), the way in a claim (B116) and a countersigned cookie (B117).
+- **The wire is version 5,** and talks to none before it; each names the other. Version 5 has `Missing` (B154), disputes and vouchers (B50), and dates in messages (B131).
+  Version 4 has lanes (B67), pieces (B27), more in `Report` and `Call` (B104, B160), `Twin` (B91), the way in a claim (B116) and a countersigned cookie (B117).
   Version 3 brought a third lane (B37), tags and proofs (B36), introductions (B56), a local address in contacts (B59),
   notices of a lost session (B58), a local broadcast (B60), and more in `Gone` and `Released` (B64, B138). Upgrade all nodes together.
-- **Bridges** put other envelopes around retained values (B6, B127, B131). Upgrade a group's bridges together. One that listens beyond loopback needs `--password-file` or `--allow-anonymous` (B46).
+- **Bridges** put other envelopes around retained values (B6, B127, B131, B188). Upgrade a group's bridges together. One that listens beyond loopback needs `--password-file` or `--allow-anonymous` (B46).
 - **Credentials.** Each issue of a name is a new generation (B42). Old credentials and state directories still work. A node keeps a second copy of the revocations beside its credentials (B140), and its service needs `KillMode=process` (B111).
