@@ -17,7 +17,7 @@ If both were roots of one rank and their members had never met, the directory to
 
 A stranger that replayed a dial of an earlier run caused a false `twin` warning, since a refused dial is never proved. The node now dials that address back, and warns only if that handshake succeeds. The cost: a dial every 10 s to a twin that keeps trying.
 
-Once the twin that was in had been switched off, the other could take 16 s to get in: its dials had gone unanswered, and so had grown rare. Whoever refused it now dials it at the verdict on the first. At 200 ms and 2% loss, 22 of 200 simulated takeovers had taken over 10 s, and now the slowest takes 8.4 s. The cost: that one dial.
+Once the twin that was in had been switched off, the other could take 16 s to get in: its dials had gone unanswered, and so had grown rare. Whoever refused it now dials it at the verdict on the first. At 200 ms and 2% loss, 22 of 200 simulated takeovers had taken over 10 s, and now the slowest takes 8.4 s. On real processes the slowest of 27 took 4.5 s, where 2 of 31 had taken over 10 s. The cost: that one dial.
 
 **Still open.** The other six of those 40 took up to 32 s, since a root repeats its claim only every 20 s.
 In 1,500 random pairs, the last change of view came after 20 to 32 s in three. None went on rekeying.
