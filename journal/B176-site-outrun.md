@@ -8,7 +8,7 @@
 After a heal, the tester's script now has its key in 1.2 s, and the urgent send is `stable` in 0.5 s.
 *Cost:* after a merge or a join, a fast stream takes a few round trips to regain its pace.
 
-When a link fell under the stream, some 400 kB were numbered before it showed as full. The numbering now stops as soon as the receipts for a fast stream are overdue, and the site lacks under 160 kB.
+When a link fell under the stream, some 400 kB were numbered before it showed as full. The numbering now stops as soon as the receipts for a fast stream are overdue, and the site lacks under 160 kB. In the tester's script the key took 1.6 s, not 10.9.
 *Cost:* a fade or a burst of jitter on one child's link pauses a stream that has over 64 KiB in flight there.
 
 **Still open** for a thin link further down the tree, which the sequencer does not see: the site lacks a megabyte. A relay would have to pass the sign up, and what is numbered meanwhile is a round trip more.

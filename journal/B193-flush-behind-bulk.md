@@ -4,7 +4,7 @@
 
 **Cause.** Each group kept at least 24 KiB numbered ahead, however small its share of the link, and all of that must be flushed. Groups that have their key already flood the link again meanwhile.
 
-**Fix.** Bulk's backlog starts from 2 KiB, and is a second shorter while a far link is congested (O8). With ten groups on 256 kbit/s, a crash was settled in 2.3 to 4.4 s under 24 seeds. Before, after a longer flood, it took 5.7 to 12.4 s under eight.
+**Fix.** Bulk's backlog starts from 2 KiB, and is a second shorter while a far link is congested (O8). With ten groups on 256 kbit/s, a crash was settled in 2.3 to 4.4 s under 24 seeds. Before, after a longer flood, it took 5.7 to 12.4 s under eight. The tester's script took 1.5 s.
 To make a flush's own node's bulk yield was tried first, and gained little: the floods come from other roots.
 *Cost:* a flood of bulk takes a few more round trips to reach its pace.
 

@@ -6,7 +6,7 @@
 Each burst of a courier's therefore overflowed its queue. Repairs made a message take as long to become stable as the sequencer may run ahead, so the pace could not grow. A site that had much of its own to send was given as many errands as the rest.
 
 **Fix.** For 30 s after congestion the delivery rate is taken over a second, and the gain passes 0.8 only while the rate holds something back (L11). A child's own messages count against its errands (O10).
-Of 24 draws with the first two in three variants, and 8 with all of it, none left a send unconfirmed. The slowest sends still wait half a minute: little is numbered during the churn, and there is little room to catch up. A view is still late in some draws.
+Of 24 draws with the first two in three variants, and 8 of the final code, none left a send unconfirmed. The slowest sends still wait half a minute: little is numbered during the churn, and there is little room to catch up. A view was late by 2 to 3 s in two of those eight.
 A longer backlog also left none unconfirmed, but made views late more often. Pacing the sequencer, larger batches, and more generous windows at links or senders did not cure it.
 *Cost:* a burst soon after congestion starts at 0.8 of the capacity. Sixteen random networks were about as before: the slowest sends waited less on seven, and more on five.
 
