@@ -6,6 +6,6 @@
 
 **Fix.** None yet. B62's fix is kept, since members that are left out miss messages, which is worse. Over 81 regressions the failures did not rise in all (73 of 1,620 runs at 8adb80f3, against 78).
 
-**Test.** Both scenarios, unchanged, are expected to be late under ten fixed draws. They are red if a split takes over 9 s, or if over half of the draws are late.
+**Test.** `hunt-4316`, unchanged, is expected to be late under ten fixed draws (5 of 40 are). `fade-then-scatter` passes its ten, and so has lost its mark, but is still late in 3 of 40.
 
 **Found by** review.

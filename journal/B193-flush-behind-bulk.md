@@ -8,6 +8,8 @@
 To make a flush's own node's bulk yield was tried first, and gained little: the floods come from other roots.
 *Cost:* a flood of bulk takes a few more round trips to reach its pace.
 
+**Still open,** as a tester showed: 30 kB of `normal` in each of 8 groups, or of `bulk` once each group has had the link to itself, gives the last key after 7 to 12 s on 256 kbit/s. Each group may still number 24 KiB ahead, or go by its earlier pace. No fix was tried for that. The test's case of `normal` is expected to fail.
+
 **Test.** `FlushBeforeBulkTest`.
 
 **Found by** a tester.

@@ -7,6 +7,8 @@
 **Fix.** It does, and the roll call waits for that one (T9). Of 100 choices of ranks 7 were late or had a short view, and none is now.
 *Cost:* a greeting, and a wait of up to two round trips for a parent that does not follow.
 
+It also makes `regressions/hunt-14313`, where a root is lost during a one-way cut at 600 ms, late in 70 draws of 150, against 53 without it. An invitation that the roll call does not wait for was as late (67), and left the road's short views. We keep the fix: a split loses messages, and a late key only holds them.
+
 **Test.** `RoadTest`.
 
 **Found by** a tester.

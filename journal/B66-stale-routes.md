@@ -13,6 +13,6 @@ Tried in vain: three helpers in place of all; closer probes; counting an orphan'
 A later fix mends the long round trips. Once no far peer at all has been heard for longer than a queue can explain, verdicts and searches reckon with 650 ms at most (L9). `hunt-1058164` and `hunt-1038301` were late under 8 and 10 draws of 20, and are under none of 30.
 *Cost:* a node whose every far link is beyond the limits, with round trips of over 4 s, can give one up for nothing.
 
-**Test.** `WatchTest` and `StaleRouteTest`. `scenarios/known-failures/hunt-804126.toml` is expected to fail, and so is `regressions/hunt-342-shrunk`, where the side holds together by a link with a round trip of 2 s: the verdict takes over 2.5 s, and the roll call 3.
+**Test.** `WatchTest` and `StaleRouteTest`. `regressions/hunt-804126` now passes its ten draws, though 2 of 40 are late. `regressions/hunt-342-shrunk` is expected to fail, where the side holds together by a link with a round trip of 2 s: the verdict takes over 2.5 s, and the roll call 3.
 
 **Found by** review.

@@ -22,7 +22,10 @@ At first a line bounded neither how late a run was nor in how many draws, so a s
 
 The lines of `known-failures/` and `narrow-radio` still have no bounds.
 
-Two surveyed networks were late in the same way: a site had its install, and then waited 1 to 2 s for the old view's last messages. They may go by a courier that must first dial (O10); that was not confirmed, and no fix was tried.
+Two surveyed networks were late in the same way: a site had its install, and then waited 1 to 2 s for the old view's last messages. They may go by a courier that must first dial (O10); that was not confirmed.
+
+At 9505cdda `hunt-5272` heals late under its own draw, and under 5 of 40 against 3 at 264e6764, so it is now listed. `hunt-14313` passes its own draw, but is late in 70 of 150 against 44, mostly because of [B200](B200-road.md). The promise check, beside other load, had two splits of 5.2 and 5.3 s at 600 ms.
+To send a flush without couriers, where the uplink has room, gained nothing in 21 runs.
 
 **Test.** `OpenBugsTest` for the mechanism; `RegressionTest`.
 

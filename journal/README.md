@@ -29,16 +29,18 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B91](B91-two-of-one-name.md): two running devices of one name stop its groups
 - [B93](B93-bridged-cut.md): one bridged cut in five is not mended within 5 s
 - [B94](B94-large-message-splits.md): one large message on a thin uplink with a deep queue splits a calm group
+- [B104](B104-long-chain.md): the tail of a long chain of links never gets a key
 - [B117](B117-strangers-use-up-handshakes.md): a stranger uses up a node's handshakes, or its notices
 - [B118](B118-another-groups-device.md): a device of another group can stop a group that it was not granted
 - [B131](B131-first-stamp-read-late.md): a value that is read late is misdated if it bears its bridge's first stamp in the view
 - [B135](B135-one-generation-twice.md): of two credentials of one generation, the earlier keeps the later out
 - [B140](B140-forgotten-revocation.md): a node that restarts with an empty disk shares a key with a revoked device that it meets first
-- [B151](B151-backlog-beats-a-later-value.md): retained values that waited behind a backlog replaced a later one
-- [B154](B154-newcomer-knows-no-missing.md): a member that joins during a split is not told who is missing
-- [B156](B156-starved-node.md): a starved node refuses late, and goes at a slow reader's pace
 - [B169](B169-late-more-often.md): two marginal splits are late more often than they were
-- [B170](B170-refused-after-a-flood.md): just after a flood, a plain bulk send is refused as overload
+- [B176](B176-site-outrun.md): the sequencer runs a megabyte ahead of a thin site
+- [B185](B185-dated-when-read.md): a value that waited in the bridge's socket was dated when it was read
+- [B188](B188-dead-values-push-out-live-ones.md): values that had expired or been cleared pushed out the only live one
+- [B193](B193-flush-behind-bulk.md): other groups' bulk makes a key late at a thin site
+- [B198](B198-qos-0-value-repeated.md): a retained value is repeated after each older one that was left in a socket
 
 ## Fixed bugs
 
@@ -126,7 +128,6 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B101](B101-false-capacity.md): false news of an uplink outlasted its sender's revocation
 - [B102](B102-later-view-lists-the-leaver.md): a leave was confirmed while a later view that listed the leaver was in use
 - [B103](B103-junk-proofs.md): proofs in reports exhausted a node's heap
-- [B104](B104-long-chain.md): the tail of a long chain of links never gets a key
 - [B105](B105-check-said-ok.md): `node --check` said "ok" of settings with which the node could not start
 - [B106](B106-directory-sync.md): `ca` failed where a directory cannot be synced
 - [B107](B107-broken-pipe-translated.md): a broken pipe was an error in other languages
@@ -168,9 +169,12 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B148](B148-three-of-mqtts-rules.md): No Local, Maximum Packet Size and Message Expiry each had a gap
 - [B149](B149-list-at-each-start.md): a node that kept nothing waited 47 s for the revocations at its third start
 - [B150](B150-own-revocation-first.md): a node's own revocation outran the others that it held
+- [B151](B151-backlog-beats-a-later-value.md): retained values that waited behind a backlog replaced a later one
 - [B152](B152-listener-throws-a-checked-exception.md): a listener's checked exception ended the client for good
 - [B153](B153-payload-that-looks-marked.md): `pub` exited 0 for lines that `sub` altered or dropped
+- [B154](B154-newcomer-knows-no-missing.md): a member that joins during a split is not told who is missing
 - [B155](B155-netcheck-on-a-healthy-network.md): `netcheck` said "no answer" on a healthy network, in three ways
+- [B156](B156-starved-node.md): a starved node refuses late, and goes at a slow reader's pace
 - [B157](B157-confirmed-after-left.md): a retained publication got its PUBACK, and was retained nowhere
 - [B158](B158-silent-rival.md): a root gave up a rival that did not answer
 - [B159](B159-own-claims.md): a node's own claims were dropped, the same ones each time
@@ -181,6 +185,45 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B166](B166-seek-storm.md): a suspect child that is accounted for is sought at every poll
 - [B167](B167-bulk-fills-the-window.md): a node's starved bulk messages hold back its normal ones
 - [B168](B168-slow-cold-start.md): new nodes that wait for revocations form their groups late
+- [B170](B170-refused-after-a-flood.md): just after a flood, a plain bulk send is refused as overload
+- [B171](B171-a-waiting-node-holds-its-group.md): a node that waits for its given peers holds up its whole group
+- [B172](B172-refused-undoing.md): an undoing that the node refused was not sent again
+- [B173](B173-needless-ask.md): `sub` printed, and counted, a joining bridge's request to compare
+- [B174](B174-stop-drops-unread.md): a stopped bridge lost the QoS 0 publications that it had not yet read
+- [B175](B175-churn-numbers-little.md): under churn, sends wait several times as long as they did
+- [B177](B177-second-copy-lost.md): the second copy of the revocations is overwritten, or not looked for
+- [B178](B178-absent-for-good.md): a peer that once said it was absent is never greeted again
+- [B179](B179-backup-without-the-marks.md): `ca revoke` from a backup of key and ledger exited 0, and voided nothing
+- [B180](B180-hung-disk.md): at a node whose disk hangs, only the first of several revocations was handed over
+- [B181](B181-revocations-lost-from-both-copies.md): a refused second copy is not tried again, and a run under another authority wipes both
+- [B182](B182-own-address-among-peers.md): a node takes its own address for a dead peer
+- [B183](B183-kept-will-beats-a-later-value.md): a will that could not go out replaced a later value
+- [B184](B184-short-rounds-never-end.md): with many retained topics and frequent views, the bridges never agreed
+- [B186](B186-restarted-neighbour.md): a neighbour that had just restarted took a head's orphans into a view of their own
+- [B187](B187-wait-for-a-latecomer.md): a root waited for a latecomer, and then called again anyway
+- [B189](B189-no-local-keeps-the-loser.md): a subscriber with No Local was left with the losing value
+- [B190](B190-expired-value-is-heard.md): a retained publication that had expired on its way reached subscribers
+- [B191](B191-urgent-burst.md): a burst of urgent sends stops its group for minutes
+- [B192](B192-groups-take-turns.md): a flood in one group stops another on the same link
+- [B194](B194-tail-of-a-mover.md): a heal took over 10 s when the holder of a tail moved
+- [B195](B195-restarted-root.md): a root that had just restarted made a view of the first piece that found it
+- [B196](B196-slow-start-uses-up-the-wait.md): a slow start uses up the wait for the given peers
+- [B197](B197-round-begins-apart.md): bridges that saw a round begin seconds apart kept the older value, or disagreed
+- [B199](B199-two-bursts-cut-short.md): two kinds of burst are cut short
+- [B200](B200-road.md): a crash split a side whose members stand along a road
+- [B201](B201-will-dated-late.md): a stopping bridge dated a will up to 10 s late
+- [B202](B202-will-dated-early.md): a will lost to a value from before its client died
+- [B203](B203-netcheck-fellows.md): `netcheck` had not heard of a fellow member, and `status` listed a refused peer twice
+- [B204](B204-frozen-out-unheard.md): a member that missed its install was not heard for 3 s
+- [B205](B205-overshoot.md): near its uplinks' limit, a group's backlog drains too slowly
+- [B206](B206-root-leaves-in-flush.md): a root's leave was confirmed while its own next view was in use
+- [B207](B207-busy-listener.md): a node's acknowledgements keep its own sends from going out
+- [B208](B208-a-hung-disk-holds-both-copies.md): a state disk that hangs keeps the second copy of the revocations unwritten
+- [B209](B209-a-name-that-leads-home.md): a name that once resolves to this machine is never looked up again
+- [B210](B210-dials-fill-a-thin-link.md): dials to members that are off fill their site's thin link
+- [B211](B211-notices-fill-an-uplink.md): junk makes a node that has met no peer yet fill its uplink
+- [B212](B212-a-parent-aims-dials.md): a parent can aim any number of its children's dials
+- [B213](B213-a-leaver-that-stays-is-named-late.md): a leaver that stays under another member is named late
 
 ## Design and measurements
 

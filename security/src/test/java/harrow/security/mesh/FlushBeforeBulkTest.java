@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Send;
+import harrow.testing.OpenBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,10 +22,22 @@ class FlushBeforeBulkTest {
       IntStream.range(0, 4).mapToObj(i -> mesh.start(mesh.enrol("n" + i, "*"), "s" + i)).toList();
   private final Bottleneck link =
       new Bottleneck(mesh, hosts.subList(0, 3), hosts.subList(3, 4), 32_000).withDelay(40 * MS);
+  private Priority priority = Priority.BULK;
   private long token;
 
   @Test
   void aCrashIsSettledInTime() {
+    crashUnderFloods();
+  }
+
+  @Test
+  @OpenBug(id = "B193", failsWith = "groups without a key")
+  void soItIsUnderNormalFloods() {
+    priority = Priority.NORMAL;
+    crashUnderFloods();
+  }
+
+  private void crashUnderFloods() {
     hosts.forEach(host -> groups.forEach(host::join));
     link.runFor(20 * SECOND);
     flood(10 * SECOND);
@@ -41,7 +54,7 @@ class FlushBeforeBulkTest {
   private void flood(long forUs) {
     for (long endUs = mesh.nowUs() + forUs; mesh.nowUs() < endUs; link.runFor(500 * MS)) {
       for (String group : groups) {
-        Send send = new Send(++token, 1, PART, 1000, 0, Priority.BULK, "");
+        Send send = new Send(++token, 1, PART, 1000, 0, priority, "");
         hosts.get(1).engine().send(mesh.nowUs(), group, send);
       }
     }
