@@ -6,7 +6,7 @@
 
 **Fix.** None yet for the misses, which were not traced one by one. The tests now say so: a scenario in `lab/open-bugs.txt` runs unchanged under ten draws, may lose only time, and is red once all ten pass. `lab/scripts/draws` compares two builds.
 
-The list has the regressions that fail their own draw, or two of the ten. Others, among them `hunt-3520`, `-14313` and `-18128`, fail about one draw in ten, and run under their own alone.
+The list has the regressions that fail their own draw, or two of the ten. Others, among them `hunt-3520` and `-18128`, fail about one draw in ten, and run under their own alone.
 
 At first a line bounded neither how late a run was nor in how many draws, so a scenario could get far worse and stay green. A regression's line now bounds both, a little beyond the README's figures. At 264e6764:
 
@@ -24,7 +24,7 @@ The lines of `known-failures/` and `narrow-radio` still have no bounds.
 
 Two surveyed networks were late in the same way: a site had its install, and then waited 1 to 2 s for the old view's last messages. They may go by a courier that must first dial (O10); that was not confirmed.
 
-At 9505cdda `hunt-5272` heals late under its own draw, and under 5 of 40 against 3 at 264e6764, so it is now listed. `hunt-14313` passes its own draw, but is late in 70 of 150 against 44, mostly because of [B200](B200-road.md). The promise check, beside other load, had two splits of 5.2 and 5.3 s at 600 ms.
+At 9505cdda `hunt-5272` heals late under its own draw, and under 5 of 40 against 3 at 264e6764, so it is now listed. In one draw of the ten it is 4.3 s late and has a needless view; draws fail in both ways at 264e6764 too, and none was traced. `hunt-14313` passes its own draw, but is late in 70 of 150 against 44, and is listed too. That is mostly because of [B200](B200-road.md). The promise check, beside other load, had two splits of 5.2 and 5.3 s at 600 ms.
 To send a flush without couriers, where the uplink has room, gained nothing in 21 runs.
 
 **Test.** `OpenBugsTest` for the mechanism; `RegressionTest`.
