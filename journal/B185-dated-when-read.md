@@ -9,7 +9,8 @@ A will that fell due unseen counts from the earliest that it can have (see B202)
 It costs two system calls, at most four times a second for each client that sends.
 
 A value behind 300 readings of 4 kB still won, since it waited in the client's own send buffer. So the bridge now reads on beyond 128 publications, while the `Spare` of 16 MiB that its clients share has room.
-That costs the memory. A client that dies with thousands of readings queued has them all sent before its will, where most were lost before, and a stop waits up to 10 s longer for them. If a will is behind them, it then gives up all but the first 128, and logs that.
+That costs the memory. A client that dies with thousands of readings queued has them all sent before its will, where most were lost before, and a stop waits up to 10 s longer for them. If a will is behind them, it then gives up all but the first 128, and later those too (B215), and logs that.
+A client that connects again waits for its old queue: its first PUBACK took 81 s behind 1,000 readings at a round trip of 80 ms, where it took 11 s.
 
 **Still open.** Linux keeps one time for a socket's bytes. If the bridge is paused and the client goes on writing, all count from its last write. What a client writes once the spare room and the socket are full, beyond 8,000 readings or 8 MiB, has not left its own machine.
 MQTT gives a publication no date, so the bridge cannot tell those from new ones. They are not yet acknowledged, and any broker would order them as it reads them.

@@ -23,6 +23,9 @@ final class Broker {
   /** Overflow drops the oldest. */
   private static final int MOST_UNSENT_WILLS = 1024;
 
+  /** Of the last 5 s of a stop, what wills wait for has this much, and they have the rest. */
+  private static final long LAST_CALL_MS = 2000;
+
   private final Consumer<String> log;
   private final Groups groups;
   private final Clocks clocks;
@@ -36,6 +39,7 @@ final class Broker {
   private final Turns turns = new Turns();
   private final Repeats repeats = new Repeats();
   private long stoppedMs = Long.MAX_VALUE;
+  private long onlyWillsAtMs = Long.MAX_VALUE;
 
   /** One that has no room to spare. */
   Broker(Consumer<String> log, Groups groups, LongSupplier clock) {
@@ -148,8 +152,15 @@ final class Broker {
   boolean stop() {
     stoppedMs = Math.min(stoppedMs, nowMs());
     List.copyOf(sessions.values()).forEach(session -> session.stop(nowMs() - stoppedMs));
-    if (nowMs() - stoppedMs >= Session.LAST_READING_MS) {
+    boolean late = nowMs() - stoppedMs >= Session.LAST_READING_MS;
+    if (late) {
       outboxes.forEach(this::makeWayForWill);
+    }
+    if (late || !isBehind()) {
+      onlyWillsAtMs = Math.min(onlyWillsAtMs, nowMs() + LAST_CALL_MS);
+    }
+    if (nowMs() >= onlyWillsAtMs) {
+      shedAllThatWillsWaitFor();
     }
     return values.stop() && outboxes.isEmpty();
   }
@@ -160,8 +171,31 @@ final class Broker {
     }
     boolean atQos0 = outbox.shed(0);
     if (outbox.shed(1) || atQos0) {
-      log("the bridge is stopping, and the last of " + clientId + "'s publications are lost");
+      logShed(clientId);
     }
+  }
+
+  /** A will waits for its own outbox, and that for any with which it takes turns on a topic. */
+  private void shedAllThatWillsWaitFor() {
+    Set<String> clients = new HashSet<>();
+    Set<String> topics = new HashSet<>();
+    for (int before = -1; before < clients.size(); ) {
+      before = clients.size();
+      outboxes.forEach((clientId, outbox) -> {
+        List<String> own = outbox.retainedTopics();
+        if ((outbox.holdsAWill() || own.stream().anyMatch(topics::contains))
+            && clients.add(clientId)) {
+          topics.addAll(own);
+          if (outbox.shedAll()) {
+            logShed(clientId);
+          }
+        }
+      });
+    }
+  }
+
+  private void logShed(String clientId) {
+    log("the bridge is stopping, and the last of " + clientId + "'s publications are lost");
   }
 
   /** Whether it still has a client, or much of one's to send. */

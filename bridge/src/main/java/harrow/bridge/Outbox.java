@@ -44,6 +44,9 @@ final class Outbox {
     /** What it holds of the {@link Spare} while it waits. */
     long spareBytes;
 
+    /** Its expiry counts from here: for a will, from when it goes out (MQTT 5, 3.1.3.2.4). */
+    long publishedMs;
+
     boolean isWill;
     boolean shed;
 
@@ -54,6 +57,7 @@ final class Outbox {
       this.stamped = stamped;
       this.publication = stamped.publication();
       this.stamp = stamped.stamp();
+      this.publishedMs = stamp.madeMs();
       this.joined = joined;
       this.whenDone = whenDone;
     }
@@ -119,6 +123,21 @@ final class Outbox {
             .toList();
     end.forEach(entry -> entry.shed = true);
     return !end.isEmpty();
+  }
+
+  /** Gives up all that waits, but for wills. Returns whether there was any. */
+  boolean shedAll() {
+    List<Entry> all = waiting.stream().filter(entry -> !entry.isWill && !entry.shed).toList();
+    all.forEach(entry -> entry.shed = true);
+    return !all.isEmpty();
+  }
+
+  /** The topics on which it waits for {@link Turns}. */
+  List<String> retainedTopics() {
+    return waiting.stream()
+        .filter(entry -> entry.publication.retain())
+        .map(entry -> entry.publication.topic())
+        .toList();
   }
 
   boolean isEmpty() {
@@ -194,6 +213,9 @@ final class Outbox {
   }
 
   private void start(Entry entry) {
+    if (entry.isWill) {
+      entry.publishedMs = clock.getAsLong();
+    }
     Optional<String> refusal = entry.joined.join();
     Payload payload = Envelope.wrap(entry.publication);
     int room = Payload.MAX_BYTES - (entry.publication.retain() ? Envelope.AGAIN_BYTES : 0);
@@ -217,7 +239,7 @@ final class Outbox {
   }
 
   private Optional<Publication> left(Entry entry) {
-    return entry.publication.after(clock.getAsLong() - entry.stamp.madeMs());
+    return entry.publication.after(clock.getAsLong() - entry.publishedMs);
   }
 
   /** A retained one goes out though it has expired, since it still replaces the value before it. */

@@ -124,6 +124,58 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
     assertThat(sent.size()).isEqualTo(1000);
   }
 
+  /** At one a round trip, even a short queue can outlast the stop. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1000})
+  void theWillOfAClientThatHasGoneGoesOutBeforeTheStopEnds(int readings) {
+    EmbeddedChannel first = dialsWithRoomToSpare();
+    first.writeInbound(bytes("3206000167000131".repeat(readings)));
+    first.finishAndReleaseAll();
+    stopsUntilItHasTwoSecondsLeft();
+    assertThat(sent.size()).isEqualTo(2);
+    assertThat(sent.getLast().payload().bytes()).containsExactly('w');
+  }
+
+  @Test
+  void andSoDoesOneThatWaitsForAnotherClientsValue() {
+    EmbeddedChannel logger = new EmbeddedChannel();
+    Bridge.serve(logger.pipeline(), roomy, this);
+    logger.writeInbound(bytes(CONNECT + "3206000167000131".repeat(1000) + RETAINED + "e000"));
+    nowMs += 1000;
+    EmbeddedChannel plc = new EmbeddedChannel();
+    Bridge.serve(plc.pipeline(), roomy, this);
+    plc.writeInbound(bytes("101300044d51545404260000000162000167000177"));
+    plc.finishAndReleaseAll();
+    stopsUntilItHasTwoSecondsLeft();
+    assertThat(sent.size()).isEqualTo(2);
+    assertThat(dates()).containsExactly(1000L);
+  }
+
+  @Test
+  void aWillDoesNotExpireWhileItWaitsBehindItsClientsReadings() {
+    EmbeddedChannel gauge = new EmbeddedChannel();
+    Bridge.serve(gauge.pipeline(), roomy, this);
+    String expiresIn20s = "101a00044d515454050e000000000161" + "050200000014" + "000167000177";
+    gauge.writeInbound(bytes(expiresIn20s + "320700016700010031" + "320700016700020031"));
+    gauge.finishAndReleaseAll();
+    nowMs += 30_000;
+    outcome.complete(new Outcome.Stable("v", 1, List.of()));
+    assertThat(sent.size()).isEqualTo(3);
+  }
+
+  /** Nothing is confirmed until then. */
+  private void stopsUntilItHasTwoSecondsLeft() {
+    long untilMs = nowMs + (roomy.isBehind() ? Session.LAST_READING_MS : 0) + 3000;
+    for (; nowMs <= untilMs; nowMs += 100) {
+      var _ = roomy.stop();
+    }
+    outcome.complete(new Outcome.Stable("v", 1, List.of()));
+  }
+
+  private static ByteBuf bytes(String hex) {
+    return Unpooled.wrappedBuffer(HexFormat.of().parseHex(hex));
+  }
+
   private EmbeddedChannel dialsWithRoomToSpare() {
     EmbeddedChannel first = new EmbeddedChannel();
     Bridge.serve(first.pipeline(), roomy, this);
