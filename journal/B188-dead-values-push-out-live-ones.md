@@ -17,6 +17,11 @@ It costs a field in values that are sent again, and three in digests, with up to
 A topic that was cleared and forgotten looks just like one that was never set, so no bridge with bounded memory can tell. The first fix, which dropped all such values, lost live ones. A hash of each topic would only put the bound off.
 `aForgottenClearingBeatsWhatTheOtherSideSetEarlierInTheSplit` is expected to fail.
 
+Acknowledged values that nobody cleared can also still be lost, in two ways. Each was seen twice in two runs of real processes, with 30,000 clearings in a split. No fix has been tried.
+
+- A bridge's values do not leave in the order of their stamps across clients. `config` waited behind 100 readings while another client's later `job/0` reached the other side, which cleared it in the split. `Buried` then covered `config`, which that side had never seen, and after the heal neither bridge had it. Comparing by when a value went out, not by its stamp, should mend that. It has no test: one attempt in a single process did not show it.
+- A bridge that has missed a clearing drops its older values before they have come again. The other bridge was stopped 3 s after the heal, and 75 of 100 were gone. They should be kept as doubtful until that side's set has come whole. `aBridgeThatMissedAClearingKeepsItsValuesUntilTheyHaveComeAgain` is expected to fail.
+
 **Test.** `ReconciliationTest.valuesThatHaveExpiredDoNotPushALiveOneOut`, and the tests after it. In both first cases `ops/config` is now served.
 
 **Found by.** A tester.

@@ -1064,6 +1064,38 @@ class ReconciliationTest {
     assertThat(cho.serves()).as("it stays cleared").isTrue();
   }
 
+  /** Ana may stop at any moment. */
+  @Test
+  @OpenBug(id = "B188", failsWith = "the value that nobody cleared")
+  void aBridgeThatMissedAClearingKeepsItsValuesUntilTheyHaveComeAgain() {
+    heal();
+    deliver(cho.publishes("shut"), ana, cho);
+    splitsAfterChoHasSetAJob();
+    healsAfterAnaHasClearedItAndMany();
+    assertThat(cho.broker.retained("g/level")).hasSize(1);
+    while (!sent.isEmpty()) {
+      deliverNext(ana, cho);
+      assertThat(cho.broker.retained("g/level")).as("the value that nobody cleared").hasSize(1);
+    }
+  }
+
+  private void splitsAfterChoHasSetAJob() {
+    nowMs += 1000;
+    cho.dials("31080005672f6a6f6231").finishAndReleaseAll();
+    deliver(sent.removeLast().send().payload(), ana, cho);
+    for (Peer side : List.of(ana, cho)) {
+      view(side);
+      deliverAll(side);
+    }
+  }
+
+  private void healsAfterAnaHasClearedItAndMany() {
+    nowMs += 1000;
+    deliver(new Payload.Text("{\"mqtt\":\"g/job\",\"text\":\"\",\"retain\":true}"), ana);
+    clearMany(ana);
+    view(ana, cho);
+  }
+
   /** Ana has less room, so she has forgotten more. Her set would take long to send again. */
   @Test
   void aBridgeThatMissedNoClearingKeepsItsValues() {
