@@ -224,6 +224,8 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B211](B211-notices-fill-an-uplink.md): junk makes a node that has met no peer yet fill its uplink
 - [B212](B212-a-parent-aims-dials.md): a parent can aim any number of its children's dials
 - [B213](B213-a-leaver-that-stays-is-named-late.md): a leaver that stays under another member is named late
+- [B214](B214-large-send-starved.md): a large send waited for as long as smaller ones kept coming
+- [B215](B215-wills-behind-a-backlog.md): a will that waited behind a backlog was lost
 
 ## Design and measurements
 
