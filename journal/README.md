@@ -226,6 +226,7 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B213](B213-a-leaver-that-stays-is-named-late.md): a leaver that stays under another member is named late
 - [B214](B214-large-send-starved.md): a large send waited for as long as smaller ones kept coming
 - [B215](B215-wills-behind-a-backlog.md): a will that waited behind a backlog was lost
+- [B216](B216-rosters-kept-for-twins.md): past lists of members were kept outside the ration
 
 ## Design and measurements
 

@@ -479,6 +479,7 @@ final class Seat implements Rekey.Host {
       hasHistory = false;
       views.forgetWidest();
       farewells.forgetPast();
+      twins.forgetPast();
       scout.forgetMissing();
       weighRosters();
     }
@@ -488,7 +489,9 @@ final class Seat implements Rekey.Host {
   private void weighRosters() {
     List<Roster> kept = new ArrayList<>(views.bases());
     kept.addAll(farewells.pastRosters());
-    rostersWeight = Roster.weightOf(kept, scout.missing());
+    List<Member> others = new ArrayList<>(scout.missing());
+    others.addAll(twins.past());
+    rostersWeight = Roster.weightOf(kept, others);
   }
 
   /** The first half of a poll: mends the tree and changes the view. */

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Keeps one of two running devices of one name out of the group, since no view can list both (V18).
@@ -169,6 +170,15 @@ final class Twins {
           int place = roster.indexOf(twin.name());
           return place < 0 || roster.get(place).origin().run() != twin.kept();
         });
+  }
+
+  /** The members of past views that are kept here, which count against the ration (O9). */
+  List<Member> past() {
+    return Stream.concat(listedBefore.stream(), leftBehind.stream()).toList();
+  }
+
+  void forgetPast() {
+    listedBefore = leftBehind = List.of();
   }
 
   /** The revoked device may have been the one that was kept, or may have lied. */

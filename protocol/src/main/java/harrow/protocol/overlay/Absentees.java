@@ -50,22 +50,24 @@ public final class Absentees {
   /** Called before the scout hears of the new view. */
   public void onInstalled(Roster old, Roster next) {
     newcomers.removeIf(name -> old.indexOf(name) < 0 && !scout.seeks(name));
-    for (Member member : next.members()) {
-      if (old.indexOf(member) < 0 && !scout.misses(member)) {
-        newcomers.add(member.name());
-      }
-    }
     owed.replaceAll((_, _) -> EVERYONE);
     told.clear();
     settled = false;
     for (Link link : tree.neighbours()) {
-      if (newcomers.contains(link.name())) {
+      int place = next.indexOf(link.name());
+      if (newcomers.contains(link.name()) || (place >= 0 && isNew(next.get(place), old))) {
         owed.put(link, EVERYONE);
       }
     }
-    while (newcomers.size() > MAX_NEWCOMERS) {
-      newcomers.removeFirst();
+    for (Member member : next.members()) {
+      if (isNew(member, old) && newcomers.add(member.name()) && newcomers.size() > MAX_NEWCOMERS) {
+        newcomers.removeFirst();
+      }
     }
+  }
+
+  private boolean isNew(Member member, Roster old) {
+    return old.indexOf(member) < 0 && !scout.misses(member);
   }
 
   /** The news is from a member of that roster. Returns whether any of it was new. */

@@ -86,6 +86,10 @@ class GrantedHeapTest {
     }
 
     assertThat(answers).isGreaterThanOrEqualTo(groups.size());
+    System.gc();
+    assertThat(Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory())
+        .as("bytes in use, of which the ration allows 30 MiB")
+        .isLessThan(80 << 20);
     assertRecovers();
   }
 
