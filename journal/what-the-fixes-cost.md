@@ -50,6 +50,21 @@ Under 20 draws each, 81 of the regression scenarios failed 73 runs of 1,620 at 8
 
 ## Since 264e6764
 
+`relief-300` on real processes, in turn, on a 32-core machine that ran nothing else. No run is left out, and none broke a promise, missed a message or left a member out.
+
+| runs 1, 2, 3 | 823493d | 43bf36d2 |
+| --- | --- | --- |
+| wait p50, ms | 268, 264, 263 | 272, 270, 271 |
+| wait p99, ms | 906, 793, 758 | 1,089, 1,045, 1,144 |
+| calm wait p99, ms | 579, 518, 488 | 848, 765, 1,002 |
+| slowest split, ms | 2,297, 2,215, 1,943 | 1,936, 1,866, 1,919 |
+| slowest heal, ms | 1,122, 938, 969 | 1,322, 1,262, 1,299 |
+| cores for a node | 0.055, 0.051, 0.049 | 0.061, 0.058, 0.059 |
+| largest node, MB | 82, 82, 83 | 91, 91, 89 |
+| peers of a node | 54, 54, 52 | 88, 87, 87 |
+
+So the wait's p99 is 37% longer, and a node takes 16% more processor time. The cause was not traced. The newer code filled the machine for two seconds of each run, which may be a part of it, and the host disturbed the first run of the older.
+
 Each page has its own figures. The costs that a user is likeliest to meet:
 
 - **A root that restarts within a second or two causes two views,** one without it and one with it (B186), and a joiner that becomes the root waits 350 ms longer (B195).
