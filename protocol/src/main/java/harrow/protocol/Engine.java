@@ -197,6 +197,11 @@ public final class Engine implements Protocol {
   }
 
   @Override
+  public void endLeavesBy(long deadlineUs) {
+    groups.forEach(group -> group.endLeaveBy(deadlineUs));
+  }
+
+  @Override
   public void send(long nowUs, String name, Send send) {
     moveTo(nowUs);
     Group group = find(name);

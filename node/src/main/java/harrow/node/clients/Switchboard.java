@@ -34,6 +34,9 @@ public final class Switchboard {
 
   private static final String STOPPING = "the node is stopping";
 
+  /** Of the 5 s in which a node must be gone, the rest is for its clients and its own end. */
+  private static final long STOP_US = 4_500_000;
+
   private final Map<String, Seat> seats = new LinkedHashMap<>();
   private final List<Session> sessions = new ArrayList<>();
   private final Sends sends = new Sends();
@@ -113,6 +116,7 @@ public final class Switchboard {
     for (Seat seat : seats.values()) {
       seat.vacate(nowUs, "shutdown");
     }
+    protocol.endLeavesBy(nowUs + STOP_US);
   }
 
   public boolean hasStopped() {

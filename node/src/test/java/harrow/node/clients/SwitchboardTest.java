@@ -292,6 +292,24 @@ class SwitchboardTest {
         .isInstanceOf(Result.Stable.class);
   }
 
+  /** The process has yet to end, and must within 5 s of the signal. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStopDoesNotSpendAllItsTimeOnALeaveThatNobodyConfirms(boolean leavingAlready) {
+    if (leavingAlready) {
+      ana.leave();
+    }
+    long stopUs = pair.nowUs;
+    pair.ana.stop(stopUs);
+    pair.runUntil(() -> {
+      pair.detain();
+      return pair.ana.hasStopped();
+    });
+
+    assertThat(pair.nowUs - stopUs).as("the stop's time").isBetween(4_000_000L, 4_600_000L);
+    assertThat(ana.await(Notice.Left.class).confirmed()).isFalse();
+  }
+
   @Test
   void stoppingLeavesPolitelyAndJoinsNoMore() {
     pair.ana.stop(pair.nowUs);

@@ -25,6 +25,9 @@ public interface Protocol {
   /** Leaves politely. Ends with {@link Event.Left}, which repeats the reason. */
   void leave(long nowUs, String group, String reason);
 
+  /** The leaves that are under way end by then, unconfirmed if need be. */
+  default void endLeavesBy(long deadlineUs) {}
+
   /** Ends with exactly one {@link Event.Outcome}, perhaps before this returns. */
   void send(long nowUs, String group, Send send);
 

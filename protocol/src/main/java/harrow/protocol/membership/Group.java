@@ -54,6 +54,7 @@ public final class Group {
   private long steeredUs;
   private long passUs = NEVER;
   private long leaveUs = NEVER;
+  private long leftByUs = NEVER;
   private String leaveReason = "";
   private @Nullable View lastHeard;
   private long heardUpTo;
@@ -190,6 +191,11 @@ public final class Group {
     }
   }
 
+  /** A leave that is not confirmed by then ends unconfirmed. */
+  public void endLeaveBy(long deadlineUs) {
+    leftByUs = Math.min(leftByUs, deadlineUs);
+  }
+
   /** Returns false once the membership is over. */
   public boolean poll() {
     Agenda agenda = station.agenda;
@@ -244,7 +250,8 @@ public final class Group {
       }
     }
     boolean confirmed = departure.poll();
-    return !(confirmed || station.agenda.due(leaveUs + LEAVE_US)) || end(confirmed);
+    return !(confirmed || station.agenda.due(Math.min(leaveUs + LEAVE_US, leftByUs)))
+        || end(confirmed);
   }
 
   private void releaseHeld() {
