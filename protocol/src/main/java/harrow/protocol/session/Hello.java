@@ -52,6 +52,25 @@ record Hello(int index, byte[] runKey, byte[] greeting, byte[] credential) {
 
   /** Whether a payload has the form of another version's hello, and is not mere junk. */
   static boolean isOfAnotherVersion(byte[] payload) {
+    return hasAnotherNumber(payload) || hasRunKeyFirst(payload);
+  }
+
+  /** The builds between versions 1 and 2 sent no number, and a run key in its place. */
+  private static boolean hasRunKeyFirst(byte[] payload) {
+    ByteBuffer in = ByteBuffer.wrap(payload);
+    try {
+      in.getShort();
+      boolean ours = ByteBuffer.wrap(take(in, RunKey.BYTES)).getInt() == Packets.VERSION;
+      int greetingBytes = take(in, Byte.toUnsignedInt(in.get())).length;
+      int credentialBytes = take(in, Short.toUnsignedInt(in.getShort())).length;
+      return !ours && greetingBytes <= Sessions.MAX_GREETING_BYTES && credentialBytes > 0;
+    } catch (BufferUnderflowException e) {
+      return false;
+    }
+  }
+
+  /** Version 1, which sent none, counts too. */
+  private static boolean hasAnotherNumber(byte[] payload) {
     ByteBuffer in = ByteBuffer.wrap(payload);
     try {
       in.getShort();

@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.Entropy;
 import harrow.crypto.Noise;
+import harrow.crypto.RunKey;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Status.Reach;
+import harrow.testing.OpenBug;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** S15: a node of another wire version is named as such, whichever end dials. */
@@ -45,6 +49,40 @@ class VersionTest {
     bob.hear(0, ann, initiation(1, hello.array()));
 
     assertThat(bob.refusals).containsExactly(Reach.OTHER_VERSION);
+  }
+
+  /** The builds between versions 1 and 2 had a run key where the number is now. */
+  @Test
+  void soAreItsLastBuilds() {
+    byte[] credential = ann.identity.credential().encodeWithoutDhKey();
+    for (int seed = 1; seed <= 50; seed++) {
+      byte[] runKey = new byte[RunKey.BYTES];
+      new Random(seed).nextBytes(runKey);
+      ByteBuffer hello = ByteBuffer.allocate(400).putShort((short) 7).put(runKey);
+      hello.put((byte) 0).putShort((short) credential.length).put(credential);
+
+      bob.hear(0, ann, initiation(2, hello.array()));
+    }
+
+    assertThat(bob.refusals).hasSize(50).containsOnly(Reach.OTHER_VERSION);
+  }
+
+  /** They drop what they cannot read, so they are named only once they dial. */
+  @Test
+  @OpenBug(id = "B219", failsWith = "dials that they can read")
+  void andTheyCanReadOurInitiation() {
+    long readable =
+        IntStream.range(0, 20)
+            .mapToObj(i -> ByteBuffer.wrap(devices.enrol("n" + i).dial(0, bob)))
+            .filter(hello -> {
+              int greeting = Byte.toUnsignedInt(hello.get(PAYLOAD + Short.BYTES + RunKey.BYTES));
+              int lengthAt = PAYLOAD + Short.BYTES + RunKey.BYTES + 1 + greeting;
+              return greeting <= Sessions.MAX_GREETING_BYTES
+                  && lengthAt + Short.BYTES + hello.getChar(lengthAt) <= hello.limit();
+            })
+            .count();
+
+    assertThat(readable).as("dials that they can read").isEqualTo(20);
   }
 
   @Test
