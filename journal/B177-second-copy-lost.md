@@ -7,6 +7,6 @@ And a copy that could not be read at the start, or was put there while the node 
 
 **Fix.** Both places are read. A copy that may hold what the node has not read is set aside as `revocations.unread.N`, and counts at every later start. Damage earns a warning. It costs one more read for each save.
 
-**Test.** The cases of `StateDirectoryTest` that name the spare. On real processes, with the credentials mounted read-only, the revoked device now read nothing. The unit was not run under systemd.
+**Test.** The cases of `StateDirectoryTest` that name the spare. `aSpareInItsFormerPlaceCounts` was later seen to fail with only the first place read. On real processes, with the credentials mounted read-only, the revoked device now read nothing. The unit was not run under systemd.
 
 **Found by** a tester, and review.

@@ -8,6 +8,6 @@ A revoked node listed each healthy peer twice: without a name as "refuses us", a
 **Fix.** `status` gives each group's `addresses`, and `netcheck` falls back on them. It refuses any address of its machine at the node's port. A revocation's refusal is shown on the named peer at that address.
 It costs a field on the socket, of some 30 bytes a member, and a component of the library's `Status.Group`.
 
-**Test.** `NetcheckTest`, `ScriptsIT.statusSaysWhereEachMemberIs` and `StatusTest.aPeerThatWasMetAndIsThenRefusedIsListedOnce`. In the first case every pair now passes.
+**Test.** `NetcheckTest`, `ScriptsIT.statusSaysWhereEachMemberIs` and `StatusTest.aPeerThatWasMetAndIsThenRefusedIsListedOnce`. In the first case every pair now passes. Each was later seen to fail with its part of the fix taken out.
 
 **Found by.** The promise check, and a tester.
