@@ -495,15 +495,19 @@ public final class Link {
     contestedUs = contested ? contestedUs : agenda.nowUs();
     contested = true;
     namesakeProved |= proved;
-    namesake = session.address();
-    if (!proved && agenda.nowUs() - dialledBackUs >= Promised.HEAL_US) {
-      // To answer would be a sign of life, so this is how we learn that it is no recording.
-      dialledBackUs = agenda.nowUs();
-      links.sessions.dialBack(dialledBackUs, session.address());
-    }
+    namesake = proved ? session.address() : namesake;
     links.activate(this);
     agenda.soon();
     return true;
+  }
+
+  /** To answer its dial would be a sign of life, so a dial of ours must show whose the name is. */
+  void onNamesake(Address address) {
+    namesake = address;
+    if (agenda.nowUs() - dialledBackUs >= Promised.HEAL_US) {
+      dialledBackUs = agenda.nowUs();
+      links.sessions.dialBack(dialledBackUs, address);
+    }
   }
 
   /** S17: the peer seems to be there. If it does not answer all the same, a dial is due now. */

@@ -482,6 +482,13 @@ public final class Links {
       return isRefused(offered, false);
     }
 
+    @Override
+    public void namesake(Session offered) {
+      if (find(offered.credential().name()) instanceof Link held) {
+        held.onNamesake(offered.address());
+      }
+    }
+
     private boolean isRefused(Session offered, boolean proved) {
       return find(offered.credential().name()) instanceof Link held
           && held.refuses(offered, proved);

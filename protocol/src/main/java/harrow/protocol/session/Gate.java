@@ -86,7 +86,12 @@ final class Gate {
         : Decision.DROP;
   }
 
-  private Decision askForCookie(long nowUs) {
+  /** Whether a device of this authority is dialling from that address now. */
+  boolean vouchesFor(long nowUs, Address from, byte[] cookie) {
+    return proves(nowUs, from, cookie) && isCountersigned(cookie);
+  }
+
+  Decision askForCookie(long nowUs) {
     return cookies.wins(nowUs) ? Decision.ASK_FOR_COOKIE : Decision.DROP;
   }
 

@@ -88,6 +88,7 @@ final class Responder {
       answer.sentUs = nowUs;
       if (endpoint.host.ignores(answer.session)) {
         endpoint.counters.count(Counter.HANDSHAKES_REFUSED);
+        checkNamesake(nowUs, answer.session, packet);
       } else {
         answer.copies++;
         System.arraycopy(
@@ -97,6 +98,15 @@ final class Responder {
       if (answers.size() > MAX_ANSWERS) {
         forgetOldest();
       }
+    }
+  }
+
+  /** L1: anybody can replay or forge a dial, but a stranger cannot countersign a cookie (S10). */
+  private void checkNamesake(long nowUs, Session offered, byte[] packet) {
+    if (gate.vouchesFor(nowUs, offered.address(), cookieIn(packet))) {
+      endpoint.host.namesake(offered);
+    } else if (gate.askForCookie(nowUs) == Gate.Decision.ASK_FOR_COOKIE) {
+      sendCookie(nowUs, offered.address(), packet);
     }
   }
 
@@ -193,7 +203,7 @@ final class Responder {
       return true;
     }
     if (decision == Gate.Decision.ASK_FOR_COOKIE) {
-      send(from, reply(Packets.COOKIE, packet, ANSWER_BODY, gate.cookie(nowUs, from)));
+      sendCookie(nowUs, from, packet);
     }
     endpoint.counters.count(Counter.HANDSHAKES_SHED);
     return false;
@@ -227,6 +237,10 @@ final class Responder {
       }
       case Verdict.Ignore _ -> Optional.empty();
     };
+  }
+
+  private void sendCookie(long nowUs, Address to, byte[] initiation) {
+    send(to, reply(Packets.COOKIE, initiation, ANSWER_BODY, gate.cookie(nowUs, to)));
   }
 
   private void sendRefusal(Address to, byte[] initiation, byte reason) {

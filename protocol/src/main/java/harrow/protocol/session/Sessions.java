@@ -67,6 +67,9 @@ public final class Sessions {
       return false;
     }
 
+    /** Such a dial has come from a device of this authority, which is at that address now. */
+    default void namesake(Session offered) {}
+
     boolean revoked(Credential credential);
   }
 

@@ -19,6 +19,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** L1, V18: two devices of one name are running. */
 class TwinTest {
+  private Mesh.Datagram lastDial;
+  private long replayedUs;
+  private int replays;
+
   /** Nobody is hostile: a folder of credentials was copied, and both machines are on. */
   @Test
   void twoDevicesOfOneNameDoNotStopTheBystanders() {
@@ -134,6 +138,75 @@ class TwinTest {
     mesh.runFor(Promised.SPLIT_US);
 
     assertThat(ana.twins()).as("warnings of twins").isEmpty();
+  }
+
+  /** The stranger has recorded the twin's dials, and sends them from ever new ports. */
+  @Test
+  void norDoReplaysHideOne() {
+    Mesh mesh = new Mesh(1, MS);
+    Host ana = amidReplaysOfARefusedTwin(mesh).getFirst();
+
+    assertThat(ana.twins()).as("warnings of twins").containsOnly("bo");
+  }
+
+  @Test
+  void orTakeItsDialAtTheVerdict() {
+    Mesh mesh = new Mesh(1, MS);
+    List<Host> hosts = amidReplaysOfARefusedTwin(mesh);
+    Host ana = hosts.getFirst();
+    Host twin = hosts.getLast();
+    // Its own dials have grown rare, and here none comes in time.
+    mesh.deafen(ana);
+    mesh.eavesdrop(sent -> {
+      if (sent.to().equals(ana.address()) && !isDial(sent)) {
+        mesh.inject(sent);
+      }
+    });
+
+    hosts.get(1).freeze(true);
+
+    mesh.await(
+        Promised.HEAL_US,
+        "the twin has the link",
+        () -> {
+          replay(mesh);
+          return ana.status().peers().stream()
+              .anyMatch(peer -> peer.name().equals("bo") && peer.address().equals(twin.address()));
+        });
+  }
+
+  /** Returns Ana, the device that has the link, and its twin of an earlier generation. */
+  private List<Host> amidReplaysOfARefusedTwin(Mesh mesh) {
+    Identity earlier = mesh.enrol("bo", GROUP);
+    Host ana = mesh.start(mesh.enrol("ana", GROUP), "").join(GROUP);
+    Host bo = mesh.start(mesh.enrol("bo", GROUP), "").join(GROUP);
+    mesh.awaitView(Promised.HEAL_US, List.of(ana, bo));
+    Host twin = mesh.start(earlier, "", List.of(ana.address())).join(GROUP);
+    mesh.eavesdrop(sent -> {
+      if (sent.from().equals(twin.address()) && isDial(sent)) {
+        // It is nearer to Ana than the twin is.
+        lastDial = sent;
+        replayedUs = Long.MIN_VALUE;
+        replay(mesh);
+      }
+    });
+    for (int step = 0; step < 300; step++) {
+      mesh.runFor(100 * MS);
+      replay(mesh);
+    }
+    return List.of(ana, bo, twin);
+  }
+
+  private void replay(Mesh mesh) {
+    if (lastDial != null && mesh.nowUs() >= replayedUs + 100 * MS) {
+      replayedUs = mesh.nowUs();
+      mesh.inject(
+          new Mesh.Datagram(Address.v4(0x0a000063, ++replays), lastDial.to(), lastDial.bytes()));
+    }
+  }
+
+  private static boolean isDial(Mesh.Datagram sent) {
+    return sent.bytes()[0] == 1;
   }
 
   /** Only the directory can see that there are two, by their addresses. */
