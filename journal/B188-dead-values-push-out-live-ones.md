@@ -4,24 +4,20 @@
 
 **Cause.** An expired value kept its body, and a clearing its entry. Overflow went by date alone, and its horizon (B132) then took every older value.
 
-**Fix.** On overflow expired values lose their bodies first. If clearings then take most of the group's bytes, the oldest are dropped, under a horizon of their own. A bridge that hears of a later one than its own drops its older values,
-which may have been cleared, and takes back those that a bridge with that horizon sends again.
-At first it also dropped what its own side had published during the split, and then still did if it had been out of the group, or had never met the other. Now the horizon comes with a version vector of what the dropped clearings had replaced (`Buried`),
-so only values that the clearing side had seen are dropped. That takes the place of the dates at which nodes were parted.
-A bridge that had never been away still dropped its older values, if another had less room. Now a digest also stands for the live values within that vector, and a bridge that has the same keeps them. Live values are sent again before old clearings.
-Clearings also go first if they take most of the bytes of all groups together.
+**Fix.** On overflow expired values lose their bodies first, and clearings have 8 MiB of their own. A clearing that is forgotten leaves no trace, so no bridge drops a live value for it.
 
-It costs a field in values that are sent again, and three in digests, with up to 256 stamps. A bridge that was away serves none of its older values until they have come again.
+Three earlier fixes kept a trace: a horizon, and then a version vector of what the forgotten clearings had replaced. A bridge that was away dropped its values within that, and each version lost acknowledged ones.
+A vector has no gaps, but what a side has seen does: `config` waited in its outbox while a later value of its bridge crossed, and after the heal neither bridge had it. And values were dropped before they had come again, so 75 of 100 were gone when the other bridge stopped. All that is deleted.
 
-**Still open.** A forgotten clearing cannot beat a value that it had not seen, which the other side set earlier in the split. Nor is it heeded by a side that has dropped younger clearings itself.
-A topic that was cleared and forgotten looks just like one that was never set, so no bridge with bounded memory can tell. The first fix, which dropped all such values, lost live ones. A hash of each topic would only put the bound off.
-`aForgottenClearingBeatsWhatTheOtherSideSetEarlierInTheSplit` is expected to fail.
+What is left is the choice of which to forget. Most clearings in a flood are of topics that no other side ever saw. So those that one may need are piled apart: the topic was set when a round began, or it was cleared within 15 s before a member went. Overflow takes the oldest of the largest pile.
 
-Acknowledged values that nobody cleared can also still be lost, in two ways. Each was seen twice in two runs of real processes, with 30,000 clearings in a split. No fix has been tried.
+It costs up to 8 MiB more, and a field in values that are sent again. Digests lose three. Bridges that have forgotten different clearings send their sets again at each view. A value that was cleared is served by the side that missed it until the clearing has come again, where it was dropped at the first digest.
 
-- A bridge's values do not leave in the order of their stamps across clients. `config` waited behind 100 readings while another client's later `job/0` reached the other side, which cleared it in the split. `Buried` then covered `config`, which that side had never seen, and after the heal neither bridge had it. Comparing by when a value went out, not by its stamp, should mend that. It has no test: one attempt in a single process did not show it.
-- A bridge that has missed a clearing drops its older values before they have come again. The other bridge was stopped 3 s after the heal, and 75 of 100 were gone. They should be kept as doubtful until that side's set has come whole. `aBridgeThatMissedAClearingKeepsItsValuesUntilTheyHaveComeAgain` is expected to fail.
+**Still open.** A topic comes back if its clearing is forgotten all the same: both sides first set it in the split, the pile of those that may be needed has overflowed too, or the bridge that holds it was out of the group with no view to show that. The vector covered the last two, at the price above.
+A topic that was cleared and forgotten looks just like one that was never set, so no bridge with bounded memory can always tell. A hash of each topic would only put the bound off.
+`aTopicThatBothSidesFirstSetInTheSplitStaysCleared` is expected to fail.
 
-**Test.** `ReconciliationTest.valuesThatHaveExpiredDoNotPushALiveOneOut`, and the tests after it. In both first cases `ops/config` is now served.
+**Test.** `ReconciliationTest.valuesThatHaveExpiredDoNotPushALiveOneOut`, and the tests after it. The two losses are `aValueThatWasOvertakenIsNotTakenForCleared` and `aBridgeThatMissedAClearingKeepsItsValuesUntilTheyHaveComeAgain`.
+On real processes nothing is now lost in either case, nor in the first two (one run each).
 
 **Found by.** A tester.

@@ -59,26 +59,16 @@ final class Envelope {
    * Stands for the retained values that a bridge held when the round began.
    *
    * @param droppedAgeMs the age then of the youngest that it knows was dropped for room
-   * @param clearedAgeMs the same for clearings that were dropped ahead of older values
-   * @param buried the last stamps that those had replaced
-   * @param survivors stands for the live values up to those stamps
    */
-  record Digest(
-      long round,
-      String digest,
-      Stamp stamp,
-      OptionalLong droppedAgeMs,
-      OptionalLong clearedAgeMs,
-      List<Stamp> buried,
-      String survivors)
+  record Digest(long round, String digest, Stamp stamp, OptionalLong droppedAgeMs)
       implements Content {}
 
   /**
-   * A retained value for those who missed it, with its age when the round began, and its sender's
-   * {@link Digest#clearedAgeMs}.
+   * A retained value for those who missed it, with its age when the round began.
+   *
+   * @param elsewhere whether its topic {@link Retained#isHeldElsewhere}
    */
-  record Again(
-      long round, Publication publication, Lineage lineage, long ageMs, OptionalLong clearedAgeMs)
+  record Again(long round, Publication publication, Lineage lineage, long ageMs, boolean elsewhere)
       implements Content {}
 
   /** A bridge's own values, up to a stamp, were delivered late and must give way to this one. */
@@ -131,7 +121,9 @@ final class Envelope {
     ObjectNode json = describe(again.publication());
     json.put("again", again.lineage().stamp().toString()).put("age_ms", again.ageMs());
     json.put("round", again.round());
-    again.clearedAgeMs().ifPresent(ageMs -> json.put("cleared_age_ms", ageMs));
+    if (again.elsewhere()) {
+      json.put("elsewhere", true);
+    }
     again.lineage().replaced().forEach(s -> json.withArrayProperty("replaced").add(s.toString()));
     return json;
   }
@@ -147,11 +139,6 @@ final class Envelope {
     ObjectNode json = JSON.createObjectNode().put("mqtt", group).put("round", digest.round());
     json.put("retained_digest", digest.digest()).put("stamp", digest.stamp().toString());
     digest.droppedAgeMs().ifPresent(ageMs -> json.put("dropped_age_ms", ageMs));
-    digest.clearedAgeMs().ifPresent(ageMs -> json.put("cleared_age_ms", ageMs));
-    if (!digest.buried().isEmpty()) {
-      digest.buried().forEach(s -> json.withArrayProperty("cleared").add(s.toString()));
-      json.put("survivors", digest.survivors());
-    }
     return new Payload.Text(json.toString());
   }
 
@@ -196,17 +183,7 @@ final class Envelope {
                 ? stamp(json.get("stamp"))
                 : new Stamp(json.path("bridge").asText(), 0);
         return new Digest(
-            round,
-            json.get("retained_digest").asText(),
-            stamp,
-            age(json, "dropped_age_ms"),
-            age(json, "cleared_age_ms"),
-            json.path("cleared")
-                .valueStream()
-                .limit(Buried.MOST_AUTHORS)
-                .map(Envelope::stamp)
-                .toList(),
-            json.path("survivors").asText());
+            round, json.get("retained_digest").asText(), stamp, age(json, "dropped_age_ms"));
       }
       Publication publication =
           new Publication(
@@ -235,7 +212,7 @@ final class Envelope {
                 publication,
                 new Lineage(stamp(json.get("again")), replaced),
                 Math.clamp(json.path("age_ms").asLong(), -MOST_AGE_MS, MOST_AGE_MS),
-                age(json, "cleared_age_ms"));
+                json.path("elsewhere").asBoolean());
         return json.has("undoes") ? new Undo(stamp(json.get("undoes")), again) : again;
       }
       Optional<Occasion> occasion =

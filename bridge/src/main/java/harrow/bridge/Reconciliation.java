@@ -65,9 +65,6 @@ final class Reconciliation {
   private final List<Value> brought;
   private final String digest;
 
-  /** Up to when the values that it brought are known not to have been cleared. */
-  private final OptionalLong clearedMs;
-
   /** By topic, the values that this bridge brought and has not yet heard sent again. */
   private final Map<String, Value> unheard = new HashMap<>();
 
@@ -123,8 +120,8 @@ final class Reconciliation {
     stampedMs = beganMs;
     this.retained = retained;
     this.groups = groups;
+    retained.onRound(view.group());
     brought = retained.of(view.group());
-    clearedMs = retained.clearedMs(view.group());
     brought.forEach(value -> unheard.put(value.publication().topic(), value));
     brought.forEach(value -> unsent.put(value.topic(), value));
     String ids =
@@ -210,6 +207,10 @@ final class Reconciliation {
     return view.view();
   }
 
+  boolean isContinuedBy(Event.View next) {
+    return next.movedWith().containsAll(view.members());
+  }
+
   /** A second bridge at the same node would have asked for a round. */
   boolean isAlone() {
     return view.members().size() == 1 && round == FIRST;
@@ -235,27 +236,11 @@ final class Reconciliation {
 
   private void announce() {
     announced = true;
-    OptionalLong droppedAgeMs = beforeBeginning(retained.droppedMs(view.group()));
+    OptionalLong droppedAgeMs =
+        retained.droppedMs(view.group()).stream().map(atMs -> beganMs - atMs).findAny();
     Stamp stamp = clocks.stamp();
-    List<Stamp> buried = retained.buried(view.group());
-    send(
-        Envelope.wrap(
-            view.group(),
-            new Envelope.Digest(
-                round,
-                digest,
-                stamp,
-                droppedAgeMs,
-                beforeBeginning(clearedMs),
-                buried,
-                Buried.of(buried).survivors(brought, beganMs))),
-        stamp.madeMs(),
-        () -> {});
-  }
-
-  /** Turns a date into its age when the round began, or back. */
-  private OptionalLong beforeBeginning(OptionalLong ms) {
-    return ms.stream().map(each -> beganMs - each).findAny();
+    Envelope.Digest own = new Envelope.Digest(round, digest, stamp, droppedAgeMs);
+    send(Envelope.wrap(view.group(), own), stamp.madeMs(), () -> {});
   }
 
   boolean includes(Envelope.Digest heard) {
@@ -276,7 +261,6 @@ final class Reconciliation {
     if (!agreesWith(heard)) {
       differs = true;
       heard.droppedAgeMs().ifPresent(ageMs -> retained.dropBefore(view.group(), beganMs - ageMs));
-      heard.clearedAgeMs().ifPresent(ageMs -> onCleared(heard, beganMs - ageMs));
     } else if (speaker.isEmpty()) {
       speaker = Optional.of(heard.stamp().author());
     }
@@ -286,14 +270,6 @@ final class Reconciliation {
     if (differs && !resending && speaker.equals(Optional.of(clocks.self()))) {
       resending = true;
       resend();
-    }
-  }
-
-  private void onCleared(Envelope.Digest heard, long atMs) {
-    boolean same = Buried.of(heard.buried()).survivors(brought, beganMs).equals(heard.survivors());
-    if (retained.clearBefore(view.group(), atMs, heard.buried(), same) && same) {
-      // The two may now agree, which saves sending all again.
-      ask();
     }
   }
 
@@ -323,8 +299,7 @@ final class Reconciliation {
     Stamp stamp = clocks.stamp();
     stampedMs = stamp.madeMs();
     if (view.members().size() > 1 && retained.holdsAny(view.group())) {
-      OptionalLong none = OptionalLong.empty();
-      Envelope.Digest bare = new Envelope.Digest(NONE, "", stamp, none, none, List.of(), "");
+      Envelope.Digest bare = new Envelope.Digest(NONE, "", stamp, OptionalLong.empty());
       send(Envelope.wrap(view.group(), bare), stampedMs, () -> {});
     }
   }
@@ -361,8 +336,7 @@ final class Reconciliation {
     }
     // A late value may have been kept here since the round began.
     retained.keepIfSure(
-        held.filter(each -> !next.knows(each)).map(next::against).orElse(next),
-        beforeBeginning(again.clearedAgeMs()));
+        held.filter(each -> !next.knows(each)).map(next::against).orElse(next), again.elsewhere());
     if (next.isCopyOf(heard) && heard.sinceMs() > dateMs + Clocks.PRECISION_MS) {
       retained
           .on(topic)
@@ -451,7 +425,7 @@ final class Reconciliation {
         value.publication(),
         value.lineage(),
         beganMs - value.sinceMs(),
-        beforeBeginning(clearedMs));
+        retained.isHeldElsewhere(value.topic()));
   }
 
   private Value valueOf(Envelope.Again again, long dateMs) {

@@ -1,30 +1,37 @@
 package harrow.bridge;
 
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The last retained message that this bridge knows on each topic. Overflow drops the oldest of the
  * group that holds the most. What that had replaced is forgotten with it, so from then on the group
  * has a horizon, and takes no value from before it.
  *
- * <p>If most of that group's bytes are clearings, or most of all, it drops the oldest of those
- * instead. The values that it holds are then known not to have been cleared, so that horizon keeps
- * out only others, and not those of a bridge that has the same.
+ * <p>Clearings have as much room again. One that is forgotten leaves no trace: a bridge cannot tell
+ * a value that it had cleared from one that it never saw, and must not drop the latter. So the
+ * clearings that a bridge elsewhere may need are piled apart, where a flood of others leaves them.
  */
 final class Retained {
   private static final long MOST_BYTES = 8 << 20;
+
+  /** A view follows a split within this time, and the other side has missed what came between. */
+  private static final long UNNOTICED_MS = 15_000;
+
   private static final int ENTRY_BYTES = 256;
 
   /**
@@ -98,22 +105,27 @@ final class Retained {
     }
   }
 
+  /** Clearings, the oldest first. Overflow forgets the oldest of the largest pile. */
+  private static final class Pile {
+    final NavigableMap<Place, Value> clearings = new TreeMap<>();
+    long bytes;
+  }
+
   /** One group's values, the oldest first. */
   private static final class Shelf {
     final Map<String, Place> places = new HashMap<>();
     final NavigableMap<Place, Value> values = new TreeMap<>();
-    final NavigableMap<Place, Value> clearings = new TreeMap<>();
-    long clearingBytes;
 
-    /** The date of the youngest clearing that was dropped, here or at another bridge. */
-    long clearedMs = Long.MIN_VALUE;
+    /** The topics on which a value may outlive its clearing: across a split, or in a round. */
+    final Set<String> elsewhere = new HashSet<>();
 
-    final Buried buried = new Buried();
+    final Pile needed = new Pile();
+    final Pile others = new Pile();
 
     /** When each topic last had its turn to be sent again, as a count of such turns. */
     final Map<String, Long> turns = new HashMap<>();
 
-    long bytes;
+    long liveBytes;
 
     /** The date of the youngest value that was dropped here. */
     OptionalLong droppedMs = OptionalLong.empty();
@@ -121,8 +133,8 @@ final class Retained {
     /** The latest such date of any bridge. */
     long horizonMs = Long.MIN_VALUE;
 
-    boolean mayHaveCleared(Value value) {
-      return value.sinceMs() < clearedMs && buried.covers(value.lineage().stamp());
+    Pile pileOf(String topic) {
+      return elsewhere.contains(topic) ? needed : others;
     }
   }
 
@@ -135,7 +147,8 @@ final class Retained {
   private final Consumer<String> log;
   private long arrivals;
   private long turns;
-  private long bytes;
+  private long liveBytes;
+  private long clearingBytes;
 
   Retained(LongSupplier clock, Consumer<String> log) {
     this.clock = clock;
@@ -144,7 +157,7 @@ final class Retained {
 
   void keep(Value value) {
     put(value);
-    while (bytes > MOST_BYTES) {
+    while (liveBytes > MOST_BYTES) {
       if (!expiring.isEmpty() && expiring.firstKey().sinceMs() <= clock.getAsLong()) {
         Value expired = expiring.firstEntry().getValue();
         put(
@@ -154,8 +167,11 @@ final class Retained {
                 expired.sinceMs(),
                 expired.round()));
       } else {
-        makeRoom();
+        dropOldest();
       }
+    }
+    while (clearingBytes > MOST_BYTES) {
+      forgetAClearing();
     }
   }
 
@@ -171,60 +187,62 @@ final class Retained {
     Place place = new Place(value.sinceMs(), arrivals++);
     shelf.places.put(value.topic(), place);
     shelf.values.put(place, value);
-    shelf.bytes += value.bytes();
-    bytes += value.bytes();
     if (value.clears()) {
-      shelf.clearings.put(place, value);
-      shelf.clearingBytes += value.bytes();
+      Pile pile = shelf.pileOf(value.topic());
+      pile.clearings.put(place, value);
+      pile.bytes += value.bytes();
+      clearingBytes += value.bytes();
     } else {
+      shelf.liveBytes += value.bytes();
+      liveBytes += value.bytes();
       expiryOf(value, place).ifPresent(expiry -> expiring.put(expiry, value));
     }
   }
 
   /** Keeps a value that has won by its age, unless a dropped one may have replaced it. */
   void keepIfSure(Value value) {
-    keepIfSure(value, OptionalLong.empty());
+    keepIfSure(value, false);
   }
 
-  /** The same, for a value from a bridge that has dropped clearings up to that date. */
-  void keepIfSure(Value value, OptionalLong clearedMs) {
+  /** The same, for one whose sender says whether its topic {@link #isHeldElsewhere}. */
+  void keepIfSure(Value value, boolean elsewhere) {
     Shelf shelf = shelf(value.publication().group());
-    boolean vouched =
-        clearedMs.stream().anyMatch(atMs -> atMs + Clocks.PRECISION_MS >= shelf.clearedMs);
-    if (on(value.topic()).isPresent()
-        || (value.sinceMs() >= shelf.horizonMs && (vouched || !shelf.mayHaveCleared(value)))) {
+    if (on(value.topic()).isPresent() || value.sinceMs() >= shelf.horizonMs) {
+      if (elsewhere) {
+        markElsewhere(shelf, value);
+      }
       keep(value);
     }
   }
 
-  OptionalLong clearedMs(String group) {
-    long atMs = shelf(group).clearedMs;
-    return atMs == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(atMs);
+  /** Whether a bridge that is out of reach may hold a value on the topic, or send one again. */
+  boolean isHeldElsewhere(String topic) {
+    return shelf(Topics.firstLevel(topic)).elsewhere.contains(topic);
   }
 
-  List<Stamp> buried(String group) {
-    return shelf(group).buried.stamps();
+  /** A round begins, and its live values may be sent again long after they are cleared. */
+  void onRound(String group) {
+    markElsewhere(shelf(group), value -> !value.clears());
   }
 
-  /**
-   * A bridge has dropped clearings up to that date, which had replaced values up to those stamps.
-   * It sends again what they did not clear. Returns whether that date is news.
-   *
-   * @param sameSurvivors whether this bridge has just the same of those, and so missed no clearing
-   */
-  boolean clearBefore(String group, long clearedMs, List<Stamp> buried, boolean sameSurvivors) {
-    Shelf shelf = shelf(group);
-    if (clearedMs - Clocks.PRECISION_MS <= shelf.clearedMs) {
-      return false;
+  /** A member is gone, and may have missed the last clearings. */
+  void onParting(String group) {
+    long sinceMs = clock.getAsLong() - UNNOTICED_MS;
+    markElsewhere(shelf(group), value -> value.sinceMs() >= sinceMs);
+  }
+
+  private void markElsewhere(Shelf shelf, Predicate<Value> which) {
+    shelf.values.values().stream().filter(which).forEach(value -> markElsewhere(shelf, value));
+  }
+
+  private void markElsewhere(Shelf shelf, Value onTopic) {
+    if (shelf.elsewhere.add(onTopic.topic())
+        && shelf.places.get(onTopic.topic()) instanceof Place place
+        && shelf.others.clearings.remove(place) instanceof Value clearing) {
+      shelf.others.bytes -= clearing.bytes();
+      shelf.needed.clearings.put(place, clearing);
+      shelf.needed.bytes += clearing.bytes();
     }
-    shelf.clearedMs = clearedMs;
-    buried.forEach(shelf.buried::add);
-    shelf.values.values().stream()
-        .filter(shelf::mayHaveCleared)
-        .filter(value -> !sameSurvivors || !value.isLiveAt(clock.getAsLong()))
-        .toList()
-        .forEach(value -> forget(shelf, value.topic()));
-    return true;
   }
 
   /**
@@ -256,29 +274,21 @@ final class Retained {
     }
   }
 
-  private void makeRoom() {
-    Collection<Shelf> shelves = byGroup.values();
-    Shelf fullest = Collections.max(shelves, Comparator.comparingLong(each -> each.bytes));
-    if (2 * fullest.clearingBytes > fullest.bytes) {
-      dropOldestClearing(fullest);
-    } else if (2 * shelves.stream().mapToLong(each -> each.clearingBytes).sum() > bytes) {
-      dropOldestClearing(
-          Collections.max(shelves, Comparator.comparingLong(each -> each.clearingBytes)));
-    } else {
-      dropOldest(fullest);
-    }
+  private void forgetAClearing() {
+    Pile largest =
+        byGroup.values().stream()
+            .flatMap(shelf -> Stream.of(shelf.others, shelf.needed))
+            .max(Comparator.comparingLong(pile -> pile.bytes))
+            .orElseThrow();
+    Value oldest = largest.clearings.firstEntry().getValue();
+    forget(shelf(oldest.publication().group()), oldest.topic());
   }
 
-  private void dropOldestClearing(Shelf shelf) {
-    Value clearing = shelf.clearings.firstEntry().getValue();
-    forget(shelf, clearing.topic());
-    shelf.clearedMs = Math.max(shelf.clearedMs, clearing.sinceMs());
-    clearing.lineage().replaced().forEach(shelf.buried::add);
-    shelf.buried.add(clearing.lineage().stamp());
-  }
-
-  private void dropOldest(Shelf shelf) {
-    Value oldest = shelf.values.firstEntry().getValue();
+  private void dropOldest() {
+    Shelf shelf =
+        Collections.max(byGroup.values(), Comparator.comparingLong(each -> each.liveBytes));
+    Value oldest =
+        shelf.values.values().stream().filter(value -> !value.clears()).findFirst().orElseThrow();
     forget(shelf, oldest.topic());
     shelf.droppedMs =
         OptionalLong.of(Math.max(oldest.sinceMs(), shelf.droppedMs.orElse(Long.MIN_VALUE)));
@@ -288,15 +298,22 @@ final class Retained {
   private void forget(Shelf shelf, String topic) {
     remove(shelf, topic);
     shelf.turns.remove(topic);
+    shelf.elsewhere.remove(topic);
   }
 
   private void remove(Shelf shelf, String topic) {
     if (shelf.places.remove(topic) instanceof Place place
         && shelf.values.remove(place) instanceof Value value) {
-      shelf.bytes -= value.bytes();
-      bytes -= value.bytes();
-      shelf.clearingBytes -= shelf.clearings.remove(place) == null ? 0 : value.bytes();
-      expiryOf(value, place).ifPresent(expiring::remove);
+      if (value.clears()) {
+        Pile pile = shelf.pileOf(topic);
+        pile.clearings.remove(place);
+        pile.bytes -= value.bytes();
+        clearingBytes -= value.bytes();
+      } else {
+        shelf.liveBytes -= value.bytes();
+        liveBytes -= value.bytes();
+        expiryOf(value, place).ifPresent(expiring::remove);
+      }
     }
   }
 
@@ -321,7 +338,8 @@ final class Retained {
             .sorted(
                 Comparator.comparingLong(
                         (Value value) -> shelf.turns.getOrDefault(value.topic(), 0L))
-                    .thenComparing(Value::clears))
+                    .thenComparing(Value::clears)
+                    .thenComparing(value -> !shelf.elsewhere.contains(value.topic())))
             .toList();
     Map<String, Value> order = new LinkedHashMap<>();
     for (int i = 0; i < young.size(); i++) {

@@ -129,12 +129,16 @@ final class Values {
             .or(() -> Optional.ofNullable(owed.remove(view.group())))
             .orElse(List.of());
     clocks.onView();
+    if (last.isPresent() && !last.get().isContinuedBy(view)) {
+      retained.onParting(view.group());
+    }
     begin(
         view.group(), Reconciliation.in(view, last.isEmpty(), undoings, clocks, retained, groups));
   }
 
   void onLeft(String group) {
     left.put(group, clocks.stamp());
+    retained.onParting(group);
     Optional.ofNullable(rounds.remove(group)).ifPresent(last -> owed.put(group, last.end()));
     for (Value own : late.owed(group)) {
       settle(own);

@@ -1053,7 +1053,6 @@ class ReconciliationTest {
 
   /** Ana had not seen it, so only the clearing's date could beat it. */
   @Test
-  @OpenBug(id = "B188", failsWith = "it stays cleared")
   void aForgottenClearingBeatsWhatTheOtherSideSetEarlierInTheSplit() {
     deliver(cho.publishes("shut"), cho);
     nowMs += 5000;
@@ -1066,7 +1065,6 @@ class ReconciliationTest {
 
   /** Ana may stop at any moment. */
   @Test
-  @OpenBug(id = "B188", failsWith = "the value that nobody cleared")
   void aBridgeThatMissedAClearingKeepsItsValuesUntilTheyHaveComeAgain() {
     heal();
     deliver(cho.publishes("shut"), ana, cho);
@@ -1077,6 +1075,87 @@ class ReconciliationTest {
       deliverNext(ana, cho);
       assertThat(cho.broker.retained("g/level")).as("the value that nobody cleared").hasSize(1);
     }
+  }
+
+  /** It waited in its outbox, and a later value of the same bridge reached Ana first. */
+  @Test
+  void aValueThatWasOvertakenIsNotTakenForCleared() {
+    heal();
+    cho.dials("310c0008" + hex("g/config42")).finishAndReleaseAll();
+    Payload waiting = sent.remove().send().payload();
+    splitsAfterChoHasSetAJob();
+    deliver(waiting, cho);
+    deliverAll(cho);
+    healsAfterAnaHasClearedItAndMany();
+    deliverAll(ana, cho);
+    assertThat(List.of(ana, cho)).allMatch(peer -> peer.serves("4.2", "42"));
+  }
+
+  /** Cho is cut off already, but Ana's view has yet to show it. */
+  @Test
+  void aClearingJustBeforeTheViewIsRememberedToo() {
+    heal();
+    deliver(job("due"), ana, cho);
+    deliver(job(""), ana);
+    nowMs += 4000;
+    view(ana);
+    clearMany(ana);
+    view(ana, cho);
+    deliverAll(ana, cho);
+    assertThat(List.of(ana, cho)).allMatch(peer -> peer.serves("4.2"));
+  }
+
+  @Test
+  void aBridgeThatOnlyHeardOfAClearingRemembersItAsLong() {
+    publish("", ana);
+    nowMs += 60_000;
+    Peer dev = new Peer("dev", 0);
+    view(ana, dev);
+    deliverAll(ana, dev);
+    clearMany(dev);
+    view(cho, dev);
+    deliverAll(cho, dev);
+    assertThat(List.of(cho, dev)).allMatch(Peer::serves);
+  }
+
+  @Test
+  void aValueThatIsClearedWhileItWaitsToBeSentAgainStaysCleared() {
+    deliver(job("due"), ana);
+    Peer dev = new Peer("dev", 0);
+    List<Member> both = List.of(ana.me, dev.me);
+    for (Peer peer : List.of(ana, dev)) {
+      peer.view = "grown";
+      peer.broker.on(new Event.View("g", "grown", peer.me, both, List.of(ana.me, ben.me), "k", 1));
+    }
+    deliver(job(""), ana, dev);
+    clearMany(ana, dev);
+    deliverAll(ana, dev);
+    assertThat(List.of(ana, dev)).allMatch(peer -> peer.serves("4.2"));
+  }
+
+  @Test
+  void clearingsTakeNoRoomFromLiveValues() {
+    fill("g", ana, 120);
+    clearMany(ana);
+    assertThat(ana.broker.retained("g/#").size()).isEqualTo(121);
+  }
+
+  /** Nothing tells Ana that this one, of all her clearings, will be needed. */
+  @Test
+  @OpenBug(id = "B188", failsWith = "it stays cleared")
+  void aTopicThatBothSidesFirstSetInTheSplitStaysCleared() {
+    deliver(job("due"), cho);
+    nowMs += 5000;
+    deliver(job("due"), ana);
+    deliver(job(""), ana);
+    clearMany(ana);
+    view(ana, cho);
+    deliverAll(ana, cho);
+    assertThat(cho.serves("4.2")).as("it stays cleared").isTrue();
+  }
+
+  private static Payload job(String text) {
+    return new Payload.Text("{\"mqtt\":\"g/job\",\"text\":\"%s\",\"retain\":true}".formatted(text));
   }
 
   private void splitsAfterChoHasSetAJob() {
