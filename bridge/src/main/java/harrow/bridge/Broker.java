@@ -125,7 +125,7 @@ final class Broker {
   private void keepWill(String clientId, Envelope.Stamped stamped) {
     Publication will = stamped.publication();
     if (will.retain()) {
-      keepRetained(stamped);
+      keepRetained(stamped.asWillAt(nowMs()));
     } else if (!sessions.containsKey(clientId)) {
       unsentWills.put(clientId, will);
       if (unsentWills.size() > MOST_UNSENT_WILLS) {

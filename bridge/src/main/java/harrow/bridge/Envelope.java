@@ -50,7 +50,14 @@ final class Envelope {
 
   /** A retained publication from a bridge. A second copy bears the same stamp. */
   record Stamped(Publication publication, Stamp stamp, Optional<Occasion> occasion)
-      implements Content {}
+      implements Content {
+    /**
+     * A will is dated by when it fell due, but expires as if published then (MQTT 5, 3.1.3.2.4).
+     */
+    Stamped asWillAt(long publishedMs) {
+      return new Stamped(publication.spared(publishedMs - stamp.madeMs()), stamp, occasion);
+    }
+  }
 
   /** Begins a new round of {@link Reconciliation}, whose number is this message's. */
   record Ask(Stamp stamp) implements Content {}

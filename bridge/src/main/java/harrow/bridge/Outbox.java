@@ -61,6 +61,10 @@ final class Outbox {
       this.joined = joined;
       this.whenDone = whenDone;
     }
+
+    Envelope.Stamped going() {
+      return isWill ? stamped.asWillAt(publishedMs) : stamped;
+    }
   }
 
   private final Groups groups;
@@ -246,7 +250,7 @@ final class Outbox {
   private CompletableFuture<Outcome> attempt(Entry entry) {
     String group = entry.publication.group();
     if (entry.publication.retain()) {
-      return groups.send(Send.of(group, Envelope.wrap(entry.stamped)).dated(entry.stamp.madeMs()));
+      return groups.send(Send.of(group, Envelope.wrap(entry.going())).dated(entry.stamp.madeMs()));
     }
     Optional<Publication> left = left(entry);
     if (left.isEmpty()) {
@@ -261,7 +265,7 @@ final class Outbox {
   private void send(Entry entry, int resends) {
     var _ =
         attempt(entry)
-            .thenCompose(outcome -> values.outcome(entry.stamped, outcome))
+            .thenCompose(outcome -> values.outcome(entry.going(), outcome))
             .thenAccept(outcome -> {
               if (outcome instanceof Outcome.Unknown && resends > 0) {
                 send(entry, resends - 1);

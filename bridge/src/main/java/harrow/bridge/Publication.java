@@ -16,6 +16,7 @@ import java.util.OptionalLong;
 record Publication(
     String topic, byte[] body, int qos, boolean retain, MqttProperties properties, String origin)
     implements Envelope.Content {
+  private static final long MOST_EXPIRY_S = 0xFFFF_FFFFL;
 
   String group() {
     return Topics.firstLevel(topic);
@@ -43,12 +44,21 @@ record Publication(
       return Optional.of(this);
     }
     long leftS = expiryS().getAsLong() - waitedMs / 1000;
-    MqttProperties aged = new MqttProperties();
-    properties.listAll().forEach(aged::add);
-    aged.add(new IntegerProperty(MqttProperties.PUBLICATION_EXPIRY_INTERVAL, (int) leftS));
-    return leftS > 0
-        ? Optional.of(new Publication(topic, body, qos, retain, aged, origin))
-        : Optional.empty();
+    return leftS > 0 ? Optional.of(expiringIn(leftS)) : Optional.empty();
+  }
+
+  /** Returns it with an expiry that the wait has not shortened, though it counts from before it. */
+  Publication spared(long waitedMs) {
+    return expiryS().isEmpty()
+        ? this
+        : expiringIn(Math.min(MOST_EXPIRY_S, expiryS().getAsLong() + waitedMs / 1000));
+  }
+
+  private Publication expiringIn(long seconds) {
+    MqttProperties changed = new MqttProperties();
+    properties.listAll().forEach(changed::add);
+    changed.add(new IntegerProperty(MqttProperties.PUBLICATION_EXPIRY_INTERVAL, (int) seconds));
+    return new Publication(topic, body, qos, retain, changed, origin);
   }
 
   /** Whether these properties can be passed on without making a subscriber hang up. */

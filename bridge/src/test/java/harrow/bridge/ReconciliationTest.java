@@ -1515,6 +1515,32 @@ class ReconciliationTest {
     assertThat(ben.serves()).isTrue();
   }
 
+  /** Its expiry of 20 s counts from when it goes out, or is kept because it cannot. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRetainedWillDoesNotExpireWhileItWaitsBehindItsClientsReadings(boolean kept) {
+    String will = "050200000014" + "0007" + hex("g/level") + "0004" + hex("gone");
+    String reading = "320700016700010031";
+    ana.dials("102200044d5154540526000000" + "0000" + will, reading + reading).close();
+    nowMs += 30_000;
+    for (int i = 0; i < 2; i++) {
+      sent.remove().outcome().complete(new Outcome.Stable(ana.view, seq, List.of()));
+    }
+    if (kept) {
+      sent.remove().outcome().complete(new Outcome.Refused("the node is stopping"));
+    } else {
+      deliver(sent.remove().send().payload(), ana, ben);
+    }
+    deliverAll(ana, ben);
+    for (Peer peer : List.of(ana, ben)) {
+      assertThat(peer.broker.retained("g/#"))
+          .map(Publication::expiryS)
+          .containsExactly(OptionalLong.of(20));
+    }
+    nowMs += 20_000;
+    assertThat(List.of(ana, ben)).allMatch(Peer::serves);
+  }
+
   private static String hex(String text) {
     return HexFormat.of().formatHex(text.getBytes(UTF_8));
   }
