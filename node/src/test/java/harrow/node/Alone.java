@@ -20,12 +20,12 @@ public record Alone(Consumer<Event> events, Predicate<String> room) implements E
   }
 
   public Engine engine() {
-    return engine(CertificateAuthority.create(Entropy.seeded(0)));
+    Entropy entropy = Entropy.seeded(1);
+    return engine(CertificateAuthority.create(entropy), entropy);
   }
 
   /** It is called ana, and is granted {@code ops}. */
-  public Engine engine(CertificateAuthority ca) {
-    Entropy entropy = Entropy.seeded(2);
+  public Engine engine(CertificateAuthority ca, Entropy entropy) {
     var identity = ca.issue("ana", List.of("ops"), entropy);
     var settings = new Engine.Settings(identity, HERE, "", List.of(), List.of());
     return new Engine(settings, Memory.EMPTY, entropy, this, 0);

@@ -32,7 +32,8 @@ class SlowDiskTest {
   @BeforeEach
   void revokeAndAskForTheStatus(@TempDir Path directory) throws IOException {
     served =
-        new Served(directory, new Switchboard(_ -> new Alone(_ -> {}).engine(ca), saving::add));
+        new Served(
+            directory, new Switchboard(_ -> new Alone(_ -> {}).engine(ca, entropy), saving::add));
     ca.issue("thief", List.of("ops"), entropy);
     String statement = Base64.getEncoder().encodeToString(ca.revoke("thief").encode());
     operator = served.connect();
