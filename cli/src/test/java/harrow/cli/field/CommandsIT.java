@@ -72,6 +72,20 @@ class CommandsIT {
   }
 
   @Test
+  void pubTakesAPriorityAndAView() {
+    assertThat(field.ana.run("harrow pub ops --priority urgent hi").out()).contains("stable");
+    assertThat(field.ana.start("harrow pub ops --view 0123 hi").complaint())
+        .startsWith("refused: it was only for view 0123");
+    String view =
+        field
+            .ana
+            .run("harrow pub ops --json hi")
+            .out()
+            .replaceAll("(?s).*\"view\":\"(\\w+)\".*", "$1");
+    assertThat(field.ana.run("harrow pub ops --view " + view + " hi").out()).contains("stable");
+  }
+
+  @Test
   void aSplitAndAMergeAreToldAndALoneSenderIsWarned() {
     Job sub = field.ana.start("harrow sub ops").shows("You are in ops with ben and cho");
     field.isolate(field.cho);

@@ -45,9 +45,8 @@ class ScriptsIT {
     assertThat(shell("harrow pub --help").status()).isZero();
   }
 
-  /** The node is alone, so its view cannot change between two commands. */
   @Test
-  void pubTakesAPriorityAndAView() throws Exception {
+  void whatPubSendsWithAPriorityOrAViewIsDelivered() throws Exception {
     assertSends("harrow pub ops --priority urgent first", "first");
     Ended refused = shell("harrow pub ops --view 0123 lost");
     assertThat(refused.status()).isNotZero();
