@@ -11,15 +11,23 @@ Ports are claimed below the kernel's own range (`Ports`), where they used to be 
 The tests also run a short outside check, and random faults under heavy traffic (`LoadedHuntTest`).
 
 Two more presumed that nothing else happens in their group. `MosquittoIT` counted a bridge's request to compare as a message, and so failed when it was run alone; it now sets those envelopes aside, and wants the rest exactly.
-The test of `pub --view` needed no change of view between two commands, and now has a node to itself, in `ScriptsIT`.
+The test of `pub --view` in `CommandsIT` needs no change of view between two commands. It was moved to a lone node, which asks less, so it is back among three, and `ScriptsIT` keeps the copy.
 
 **Still open.** Pauses of 1.5 s were made with SIGSTOP while the tests ran, once for each class:
 
 - With every JVM stopped together, as when a machine freezes, the 67 tests of twelve classes passed through 66 freezes. `NetnsIT` failed, since the lab adds each freeze to the events that it counts. By reading, so would `HostsIT`.
 - With one node stopped at a time, that node is put out, as it should be. That failed the burst in each of `CommandsIT` and `MosquittoIT`, `WalkThroughIT`, and two cases of `NarrowPathIT`; by reading, it would fail `FloodIT`. `RevocationIT`, `AnnounceIT` and `SocketIT` passed.
 
-What those assert is that no view ends and nothing is missed without a fault. A test cannot tell a pause that the machine made from one that Harrow did, so to bear it would be to assert less. They are left as they are, and no test shows this.
+What those assert is that no view ends and nothing is missed without a fault. A test cannot tell a pause that the machine made from one that Harrow did, so to bear it would be to assert less. They are left as they are. The other ways out were weighed, and none was taken:
+
+- To repeat or skip a run in which a hold was seen excuses the holds that Harrow causes too, as above.
+- To give the tests' nodes more patience, or a higher priority, tests another node than the one that ships, and no priority helps against a hypervisor.
+- To leave freezes out of the lab's count of events would pass runs whose deadlines a freeze had excused.
+
+So only a node that rides out a longer hold can end this, which is [B72](B72-starved-and-frozen.md).
 
 **Test.** With `FailureDetector.suspectAtUs` and `deadAtUs` returning `NEVER`, the two tests of bridged cuts now fail.
+`HeldNodeTest` asserts what those classes do of a burst among three, and holds one node up. At 500 ms it passes, and at 1 s it is expected to fail. Its time is simulated, since a test of real processes would itself fail now and then.
+No test shows the freeze of a whole machine: it would have to stop the JVM that runs the tests, or else assert only that the lab lists freezes, as it should.
 
 **Found by** review.
