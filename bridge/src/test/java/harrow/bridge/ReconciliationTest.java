@@ -240,12 +240,7 @@ class ReconciliationTest {
   @Test
   void aValueThatWasReadLateDoesNotBeatALaterOneOfAnotherSide() {
     Event.Message open = deliver(ana.publishes("open"), ana);
-    nowMs += 8000;
-    deliver(cho.publishes("shut"), cho);
-    nowMs += 5000;
-    ben.reads(open);
-    view(ben, cho);
-    deliverAll(ben, cho);
+    benReadsItAfterChoShutsAndTheyMeet(open);
     assertThat(List.of(ben, cho)).allMatch(peer -> peer.serves("shut"));
   }
 
@@ -758,12 +753,7 @@ class ReconciliationTest {
   @Test
   void aValueThatWaitedInTheNetworkIsDatedByItsBridgesEarlierStamps() {
     Payload open = ana.publishes("open");
-    nowMs += 8000;
-    deliver(cho.publishes("shut"), cho);
-    nowMs += 5000;
-    datesMs.put(open, nowMs);
-    deliver(open, ben);
-    view(ben, cho);
+    itReachesBenAfterChoShutsAndTheyMeet(open);
     deliverAll(ben, cho);
     assertThat(List.of(ben, cho)).allMatch(peer -> peer.serves("shut"));
   }
@@ -786,12 +776,7 @@ class ReconciliationTest {
   @OpenBug(id = "B131", failsWith = "the later value is served")
   void andThoughThereAreNone() {
     Payload open = new Peer("dev", 0).publishes("open");
-    nowMs += 8000;
-    deliver(cho.publishes("shut"), cho);
-    nowMs += 5000;
-    datesMs.put(open, nowMs);
-    deliver(open, ben);
-    view(ben, cho);
+    itReachesBenAfterChoShutsAndTheyMeet(open);
     idle(ben, cho);
     assertThat(cho.serves("shut")).as("the later value is served").isTrue();
   }
@@ -910,12 +895,7 @@ class ReconciliationTest {
     view(ana, ben);
     sent.clear();
     Event.Message open = deliver(ana.publishes("open"), ana);
-    nowMs += 8000;
-    deliver(cho.publishes("shut"), cho);
-    nowMs += 5000;
-    ben.reads(open);
-    view(ben, cho);
-    deliverAll(ben, cho);
+    benReadsItAfterChoShutsAndTheyMeet(open);
     assertThat(cho.serves("shut")).as("the later value is served").isTrue();
   }
 
@@ -1267,12 +1247,7 @@ class ReconciliationTest {
     sent.clear();
     Event.Message open = deliver(dev.publishes("open"), dev);
     sent.clear();
-    nowMs += 8000;
-    deliver(cho.publishes("shut"), cho);
-    nowMs += 5000;
-    ben.reads(open);
-    view(ben, cho);
-    deliverAll(ben, cho);
+    benReadsItAfterChoShutsAndTheyMeet(open);
     assertThat(List.of(ben, cho))
         .as("the later value is served")
         .allMatch(peer -> peer.serves("shut"));
@@ -1558,6 +1533,24 @@ class ReconciliationTest {
       Stream.of(side).forEach(peer -> peer.broker.tick());
       deliverAll(side);
     }
+  }
+
+  private void benReadsItAfterChoShutsAndTheyMeet(Event.Message open) {
+    nowMs += 8000;
+    deliver(cho.publishes("shut"), cho);
+    nowMs += 5000;
+    ben.reads(open);
+    view(ben, cho);
+    deliverAll(ben, cho);
+  }
+
+  private void itReachesBenAfterChoShutsAndTheyMeet(Payload open) {
+    nowMs += 8000;
+    deliver(cho.publishes("shut"), cho);
+    nowMs += 5000;
+    datesMs.put(open, nowMs);
+    deliver(open, ben);
+    view(ben, cho);
   }
 
   private void readTheHealLate(Peer late, Peer other) {

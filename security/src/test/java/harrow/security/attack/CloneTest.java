@@ -13,15 +13,12 @@ import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Detach;
-import harrow.protocol.frame.TreeFrame.Need;
-import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Member;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -72,11 +69,7 @@ class CloneTest {
     Implant clone = new Implant(host);
     clone.record(sentToClone, _ -> false);
     mesh.runFor(500 * MS);
-    clone.say(victim, new Attach(GROUP));
-    clone.say(
-        victim,
-        new Report(
-            GROUP, view.id(), 1, 0, 0, new BitSet(), new BitSet(), new BitSet(), 1, Need.NONE));
+    clone.attachTo(victim, view);
     mesh.runFor(100 * MS);
     root.send(GROUP, "secret");
     mesh.runFor(200 * MS);

@@ -16,15 +16,11 @@ import harrow.protocol.frame.LeaveFrame.Released;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Submit;
-import harrow.protocol.frame.TreeFrame.Attach;
-import harrow.protocol.frame.TreeFrame.Need;
-import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.ordering.View;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -56,11 +52,7 @@ class NamesakeTest {
   @Test
   void itIsSentNoCiphertext() {
     Implant thief = thief();
-    thief.say(victim, new Attach(GROUP));
-    thief.say(
-        victim,
-        new Report(
-            GROUP, view.id(), 1, 0, 0, new BitSet(), new BitSet(), new BitSet(), 1, Need.NONE));
+    thief.attachTo(victim, view);
     mesh.runFor(100 * MS);
     root.send(GROUP, "secret");
     mesh.runFor(200 * MS);

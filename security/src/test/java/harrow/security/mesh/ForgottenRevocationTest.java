@@ -30,9 +30,7 @@ class ForgottenRevocationTest {
   void itWaitsForTheOtherPeersThatItWasGiven(int lateMs) {
     Mesh mesh = new Mesh(1, MS);
     Host thief = mesh.start(mesh.enrol("thief", GROUP), "").join(GROUP);
-    Host knows = mesh.start(mesh.enrol("ana", GROUP), "", List.of()).join(GROUP);
-    knows.revoke(mesh.ca.revoke(thief.name()).encode());
-    mesh.runFor(5 * SECOND);
+    Host knows = oneThatRevokes(thief, mesh, GROUP);
 
     knows.freeze(true);
     Host blank = mesh.start(mesh.enrol("bo", GROUP), "").join(GROUP);
@@ -51,9 +49,7 @@ class ForgottenRevocationTest {
   void timeInWhichItDidNotRunIsNoPartOfTheWait(int ranMs) {
     Mesh mesh = new Mesh(1, MS);
     Host thief = mesh.start(mesh.enrol("thief", GROUP), "").join(GROUP);
-    Host knows = mesh.start(mesh.enrol("ana", GROUP), "", List.of()).join(GROUP);
-    knows.revoke(mesh.ca.revoke(thief.name()).encode());
-    mesh.runFor(5 * SECOND);
+    Host knows = oneThatRevokes(thief, mesh, GROUP);
 
     knows.freeze(true);
     Host slow = mesh.start(mesh.enrol("bo", GROUP), "").join(GROUP);
@@ -73,9 +69,7 @@ class ForgottenRevocationTest {
   void soDoesOneThatWasOffWithItsDiskIntact() {
     Mesh mesh = new Mesh(1, MS);
     Host thief = mesh.start(mesh.enrol("thief", GROUP), "").join(GROUP);
-    Host knows = mesh.start(mesh.enrol("ana", GROUP), "", List.of()).join(GROUP);
-    knows.revoke(mesh.ca.revoke(thief.name()).encode());
-    mesh.runFor(5 * SECOND);
+    Host knows = oneThatRevokes(thief, mesh, GROUP);
 
     knows.freeze(true);
     Memory old = new Memory(List.of(Address.v4(9, 9)), List.of(), Map.of());
@@ -97,9 +91,7 @@ class ForgottenRevocationTest {
     String[] grants =
         Stream.concat(Stream.of(GROUP), Collections.nCopies(moreGrants, "a-long-group").stream())
             .toArray(String[]::new);
-    Host knows = mesh.start(mesh.enrol("ana", grants), "", List.of()).join(GROUP);
-    knows.revoke(mesh.ca.revoke(thief.name()).encode());
-    mesh.runFor(5 * SECOND);
+    Host knows = oneThatRevokes(thief, mesh, grants);
 
     Address given = twoAddresses ? Address.v4(9, 9) : knows.address();
     Host blank = mesh.start(mesh.enrol("bo", GROUP), "", List.of(thief.address(), given));
@@ -192,5 +184,12 @@ class ForgottenRevocationTest {
     assertThat(forgetful.all(Event.View.class))
         .as("views with the revoked device")
         .allMatch(view -> view.members().size() == 1);
+  }
+
+  private static Host oneThatRevokes(Host thief, Mesh mesh, String... grants) {
+    Host knows = mesh.start(mesh.enrol("ana", grants), "", List.of()).join(GROUP);
+    knows.revoke(mesh.ca.revoke(thief.name()).encode());
+    mesh.runFor(5 * SECOND);
+    return knows;
   }
 }

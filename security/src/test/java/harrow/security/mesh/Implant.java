@@ -7,6 +7,9 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.TreeFrame.Attach;
+import harrow.protocol.frame.TreeFrame.Need;
+import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.keytree.Fold;
 import harrow.protocol.keytree.ViewKey;
 import harrow.protocol.link.Link;
@@ -20,6 +23,7 @@ import harrow.protocol.wire.Reader;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -78,6 +82,13 @@ public final class Implant {
   /** Puts any bytes into the stream to that node. */
   public void say(Host to, byte[] bytes) {
     links.to(to.contact()).send(bytes, Urgency.ROUTINE);
+  }
+
+  /** Becomes that node's child in {@link Mesh#GROUP}, and claims to be in the view. */
+  public void attachTo(Host parent, View view) {
+    BitSet none = new BitSet();
+    say(parent, new Attach(Mesh.GROUP));
+    say(parent, new Report(Mesh.GROUP, view.id(), 1, 0, 0, none, none, none, 1, Need.NONE));
   }
 
   /** The installed view of a group, open or ended; null if there is none. */
