@@ -1,6 +1,6 @@
 # Making the model small enough to check in the tests
 
-**The problem.** Issue 7 asks for an exhaustive check with a split and a crash at any step, inside a
+**The problem.** We want an exhaustive check with a split and a crash at any step, inside a
 test suite that has ten minutes for everything.
 
 **First form.** Each member recorded who had called it, its branches, and whether the install had
