@@ -140,7 +140,9 @@ public final class Engine implements Protocol {
     List<Address> given = peers.stream().filter(settings.seeds::contains).toList();
     briefing =
         new Briefing(station, links, revocations, given, () -> groups.forEach(this::greetPeers));
-    directory = new Directory(station, links, List.copyOf(peers), this::introduce);
+    directory =
+        new Directory(
+            station, links, List.copyOf(peers), !memory.names().isEmpty(), this::introduce);
     rememberedUs = nowUs - REMEMBER_GAP_US / 2;
   }
 

@@ -67,7 +67,11 @@ public final class Directory {
 
   /** The last argument is told of a node that may head another tree of one of our groups. */
   public Directory(
-      Station station, Links links, List<Address> peers, BiConsumer<String, Contact> introduce) {
+      Station station,
+      Links links,
+      List<Address> peers,
+      boolean knewPeers,
+      BiConsumer<String, Contact> introduce) {
     this.station = station;
     this.links = links;
     this.introduce = introduce;
@@ -76,7 +80,7 @@ public final class Directory {
     introductions = new Introductions(station, links);
     reserves = new Reserves(station, links);
     backbone = new Backbone(station, neighbours, reserves);
-    knocker = new Knocker(station, links, neighbours, backbone);
+    knocker = new Knocker(station, links, neighbours, backbone, knewPeers);
   }
 
   /** Says, at each poll, whether this node heads a tree of the group. */

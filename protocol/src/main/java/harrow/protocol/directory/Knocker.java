@@ -35,12 +35,17 @@ public final class Knocker {
   private final Neighbours neighbours;
   private final Backbone backbone;
 
+  /** It may have no address left for them, if this machine has been given theirs. */
+  private final boolean knewPeers;
+
   /** All may knock at once, and one dial from each is enough. */
   private final TokenBucket dials = new TokenBucket(2, 1);
 
   private long lookedUs = LONG_AGO;
 
-  Knocker(Station station, Links links, Neighbours neighbours, Backbone backbone) {
+  Knocker(
+      Station station, Links links, Neighbours neighbours, Backbone backbone, boolean knewPeers) {
+    this.knewPeers = knewPeers;
     this.station = station;
     this.links = links;
     this.neighbours = neighbours;
@@ -57,7 +62,9 @@ public final class Knocker {
       return;
     }
     lookedUs = station.nowUs();
-    if (neighbours.hasUnreached() || links.all().stream().anyMatch(Knocker::isMissed)) {
+    if (neighbours.hasUnreached()
+        || (knewPeers && links.all().isEmpty())
+        || links.all().stream().anyMatch(Knocker::isMissed)) {
       for (LocalNetwork network : station.effects.localNetworks()) {
         ByteBuffer knock = ByteBuffer.allocate(BYTES).put(TYPE).putLong(backbone.root());
         knock.putLong(tag(backbone.root(), network.address()));

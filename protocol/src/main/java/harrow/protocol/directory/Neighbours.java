@@ -125,8 +125,11 @@ final class Neighbours {
   }
 
   private boolean isUnreached(Address address) {
-    return !address.equals(station.contact().address())
-        && (!(links.at(address) instanceof Link link) || link.isSilent());
+    return !station.isAt(address) && !answers(address);
+  }
+
+  private boolean answers(Address address) {
+    return links.at(address) instanceof Link link && !link.isSilent();
   }
 
   void heardFrom(Link link) {

@@ -85,7 +85,7 @@ public final class OwnAddress {
         held = word;
       }
     }
-    station.seenAt(held.address);
+    station.seenAt(held.address, isOutdated(held));
   }
 
   private boolean displaces(Word word, Word held, boolean heldSpokeFirst) {

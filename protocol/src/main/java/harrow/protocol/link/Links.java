@@ -181,7 +181,7 @@ public final class Links {
     Link link = at(address);
     if (link != null && (link.contact().address().equals(address) || !link.isSilent())) {
       link.probe();
-    } else if (!address.equals(station.contact().address())) {
+    } else if (!station.isAt(address)) {
       byAddress.remove(address);
       strangers.dialled(station.nowUs(), address);
       sessions.dial(station.nowUs(), address);

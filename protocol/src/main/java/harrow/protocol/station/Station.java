@@ -41,6 +41,7 @@ public final class Station {
 
   private final String label;
   private Contact contact;
+  private boolean hasLeftAddress;
   private int joins;
   private long twinNotedUs = Agenda.LONG_AGO;
 
@@ -73,13 +74,19 @@ public final class Station {
     contact = new Contact(contact.name(), site, contact.address(), contact.local());
   }
 
-  /** A node that listens on every interface has found its address. */
-  public void seenAt(Address address) {
+  /** A node that listens on every interface has found its address, or the last that it had. */
+  public void seenAt(Address address, boolean outdated) {
+    hasLeftAddress = outdated;
     List<LocalNetwork> networks = effects.localNetworks();
     // While the machine has no network at all, what it last had is the best guess.
     Address local = networks.isEmpty() ? contact.local() : networks.getFirst().address();
     boolean direct = networks.stream().anyMatch(network -> network.address().equals(address));
     contact = new Contact(contact.name(), contact.site(), address, direct ? null : local);
+  }
+
+  /** Whether that is this node's address. One that its machine has given up may be a peer's now. */
+  public boolean isAt(Address address) {
+    return !hasLeftAddress && address.equals(contact.address());
   }
 
   /** Whether that address is on one of this machine's own subnets. */

@@ -125,6 +125,12 @@ final class Machine implements Effects {
     dock();
   }
 
+  /** The same, where the new address of each is the other's old one. */
+  void swapAddressesWith(Machine other) {
+    Address mine = addresses.set(0, other.address());
+    other.addresses.set(0, mine);
+  }
+
   Machine join(String group) {
     engine().join(clockUs(), group);
     return this;

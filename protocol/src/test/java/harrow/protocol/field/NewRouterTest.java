@@ -2,10 +2,12 @@ package harrow.protocol.field;
 
 import static harrow.protocol.field.Field.GROUP;
 import static harrow.protocol.field.Field.MINUTE;
+import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.station.Promised.HEAL_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Memory;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,34 @@ class NewRouterTest {
     members.forEach(node -> node.start().join(GROUP));
 
     field.awaitView(HEAL_US, members);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8, 70})
+  void orIfTwoGetEachOthersAddress(int offlineSeconds) {
+    List<Machine> pair = field.group(1, 2);
+    field.cut((_, _) -> true);
+    field.run(offlineSeconds * SECOND);
+
+    pair.getFirst().swapAddressesWith(pair.getLast());
+    field.heal();
+
+    field.run(HEAL_US);
+    field.awaitView(0, pair);
+  }
+
+  /** A node that starts drops its own address from its peers, and these have no other. */
+  @Test
+  void orBoth() {
+    List<Machine> pair = field.group(1, 2);
+
+    pair.getFirst().swapAddressesWith(pair.getLast());
+    for (Machine node : pair) {
+      node.disk = new Memory(List.of(), List.of(), node.disk.names());
+      node.start().join(GROUP);
+    }
+
+    field.awaitView(HEAL_US, pair);
   }
 
   @Test
