@@ -108,7 +108,7 @@ final class Neighbours {
       }
       links.probe(address);
     }
-    return !isUnreached(address);
+    return answers(address);
   }
 
   /** D9: a node of another backbone has knocked from there. */

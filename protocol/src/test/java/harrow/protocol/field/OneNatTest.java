@@ -4,6 +4,7 @@ import static harrow.protocol.field.Field.GROUP;
 import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.station.Promised.HEAL_US;
 import static harrow.protocol.station.Promised.SPLIT_US;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
 import java.util.ArrayList;
@@ -38,6 +39,17 @@ class OneNatTest {
     arrive(3);
 
     field.awaitView(HEAL_US, laptops);
+  }
+
+  /** A peer's name that leads there is then looked up again. */
+  @Test
+  void theAddressAtWhichOthersSeeItIsNoPeerThatAnswers() {
+    arrive(1);
+    field.run(HEAL_US);
+    Machine laptop = laptops.getFirst();
+
+    assertThat(laptop.engine().seek(field.nowUs(), laptop.addressSeenFrom(hub))).isFalse();
+    assertThat(laptop.engine().seek(field.nowUs(), hub.address())).isTrue();
   }
 
   private void arrive(int count) {
