@@ -27,6 +27,11 @@ public record Address(long high, long low, int port) {
     return high == 0 && (low == 0 || low == V4_PREFIX);
   }
 
+  /** Whether it leads to whichever machine uses it. */
+  public boolean isLoopback() {
+    return isV4() ? (int) low >>> 24 == 127 : high == 0 && low == 1;
+  }
+
   /** The 4 or 16 bytes of the IP address, in network order. */
   public byte[] ip() {
     return isV4()

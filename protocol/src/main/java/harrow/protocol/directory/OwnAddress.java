@@ -73,7 +73,11 @@ public final class OwnAddress {
   public void review() {
     said.keySet().removeIf(Link::isRevoked);
     List<Word> words =
-        said.values().stream().sorted(comparing(word -> word.link.isBystander())).toList();
+        said.values().stream()
+            .sorted(
+                comparing((Word word) -> word.link.isBystander())
+                    .thenComparing(word -> word.address.isLoopback()))
+            .toList();
     if (words.isEmpty()) {
       return;
     }

@@ -142,10 +142,14 @@ public final class Links {
     return link;
   }
 
-  /** D10: a private address is worth a dial only from behind the same NAT, or from its subnet. */
+  /**
+   * D10: a private address is worth a dial only from behind the same NAT, or from its subnet, or if
+   * the peer has only been seen from its own machine.
+   */
   private boolean mayShareNetwork(Address outside, Address local) {
     Address mine = station.contact().address();
     return (outside.high() == mine.high() && outside.low() == mine.low())
+        || outside.isLoopback()
         || station.isOnLocalNetwork(local);
   }
 

@@ -45,6 +45,9 @@ final class Machine implements Effects {
   /** Where other sites see it, if it is behind a NAT. They reach it nowhere else. */
   @Nullable Address outside;
 
+  /** A node of the same host, which it sees at the loopback address, and is seen by so. */
+  @Nullable Machine housemate;
+
   BiConsumer<Address, byte[]> tap = (_, _) -> {};
   int viewsInstalled;
   int sendsNotStable;
@@ -85,7 +88,8 @@ final class Machine implements Effects {
 
   /** Starts or restarts the node, with what is on the disk. */
   Machine start(Machine... peers) {
-    List<Address> seeds = Stream.of(peers).map(Machine::address).toList();
+    List<Address> seeds =
+        Stream.of(peers).map(peer -> peer == housemate ? peer.loopback() : peer.address()).toList();
     var settings = new Engine.Settings(identity, Address.v4(0, 7400), site, seeds, List.of());
     engine = new Engine(settings, disk, Entropy.seeded(field.entropy.nextLong()), this, clockUs());
     view = null;
@@ -183,12 +187,22 @@ final class Machine implements Effects {
   }
 
   boolean isAt(Address address, Machine seenFrom) {
+    if (seenFrom == housemate && address.equals(loopback())) {
+      return true;
+    }
     return outside != null && !site.equals(seenFrom.site)
         ? address.equals(outside)
         : addresses.contains(address);
   }
 
+  private Address loopback() {
+    return Address.v4(0x7f000001, 7400 + field.machines.indexOf(this));
+  }
+
   Address addressSeenFrom(Machine other) {
+    if (other == housemate) {
+      return loopback();
+    }
     return outside != null && !site.equals(other.site) ? outside : address();
   }
 
