@@ -31,7 +31,7 @@ public record Setting(
   void requireMemory() {
     long labMb = LAB_MB + local.size() * LAB_MB_PER_NODE;
     long takenMb = Sandbox.isInside() ? Runtime.getRuntime().totalMemory() >> 20 : 0;
-    long neededMb = local.size() * command.memoryMb() + Math.max(0, labMb - takenMb);
+    long neededMb = (long) local.size() * command.memoryMb() + Math.max(0, labMb - takenMb);
     long availableMb = Proc.availableMemoryMb();
     if (neededMb > availableMb) {
       throw new MachineException(
