@@ -27,7 +27,7 @@ What those assert is that no view ends and nothing is missed without a fault. A 
 So only a node that rides out a longer hold can end this, which is [B72](B72-starved-and-frozen.md).
 
 **Test.** With `FailureDetector.suspectAtUs` and `deadAtUs` returning `NEVER`, the two tests of bridged cuts now fail.
-`HeldNodeTest` asserts what those classes do of a burst among three, and holds one node up. At 500 ms it passes, and at 1 s it is expected to fail. Its time is simulated, since a test of real processes would itself fail now and then.
+`HeldNodeTest` asserts what those classes do of a burst among three, and holds one node up. At 500 ms it passes, and at 1 s it is expected to fail; on that network the view in fact ends from about 600 ms. Its time is simulated, since a test of real processes would itself fail now and then.
 No test shows the freeze of a whole machine: it would have to stop the JVM that runs the tests, or else assert only that the lab lists freezes, as it should.
 
 **Found by** review.
