@@ -15,6 +15,10 @@ A node that was cut off while a member left and stopped takes that member for mi
 
 Two more: the news could be lost with the link just after the view had settled, and after a revocation nobody repeated it if the teller had gone. A reset now makes the peer new again, and whoever has forgotten asks its neighbours. If no member that lost the device itself is left, a revocation makes all forget it.
 
+A tester then found three ways in which one member still said "reached all". One that returned from a split was told nothing, though a member had come and gone meanwhile, or though a revocation had made it forget while it was away. And news that a revocation crossed was dropped for good.
+One that returns is now told of the missing who joined while it was away, and of those that its neighbour has only heard of. One that has forgotten asks at each merge. Nobody takes a member for missing whom it has seen leave.
+*Cost:* those few names on the edges of a merge, and the whole list for a member that has forgotten.
+
 **Test.** `NewcomerTest`, `NarratorTest` and `field.StatusTest.aMemberThatJoinsDuringASplitIsToldWhoIsMissing`.
 
 **Found by.** A tester.

@@ -243,7 +243,7 @@ final class Seat implements Rekey.Host {
     if (newest() instanceof View view
         && view.lists(from)
         && station.rosters.grants(weight, weight)
-        && absentees.onMissing(from, news, view.roster())) {
+        && absentees.onMissing(from, news, view.roster(), farewells.pastLeavers())) {
       hasHistory = true;
       weighRosters();
     }

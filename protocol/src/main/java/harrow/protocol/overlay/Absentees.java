@@ -1,5 +1,7 @@
 package harrow.protocol.overlay;
 
+import static java.util.function.Predicate.not;
+
 import harrow.protocol.frame.TreeFrame.Missing;
 import harrow.protocol.link.Link;
 import harrow.protocol.roster.Member;
@@ -21,17 +23,21 @@ import java.util.Set;
 public final class Absentees {
   private static final int EVERYONE = -1;
 
+  /** The debt to one that was away: those of whom it may never have heard. */
+  private static final int UNHEARD_OF = -2;
+
   /** Overflow forgets the oldest, which is then not told again if it has missed its first view. */
   private static final int MAX_NEWCOMERS = 64;
 
   private final Station station;
   private final Tree tree;
   private final Scout scout;
+  private final Tenures tenures = new Tenures();
 
   /** Those who are new to this member, until a view with them has reached all its members. */
   private final LinkedHashSet<String> newcomers = new LinkedHashSet<>();
 
-  /** For each peer, from where on it is owed the scout's hearsay, or that it is owed everyone. */
+  /** For each peer, from where on it is owed the scout's hearsay, or one of the two above. */
   private final Map<Link, Integer> owed = new LinkedHashMap<>();
 
   /** In this view. The news may be lost with the link, though the view has settled. */
@@ -39,6 +45,7 @@ public final class Absentees {
 
   private boolean settled;
   private boolean livesOnHearsay;
+  private boolean hasForgotten;
   private boolean mustAsk;
 
   public Absentees(Station station, Tree tree, Scout scout) {
@@ -57,29 +64,49 @@ public final class Absentees {
       int place = next.indexOf(link.name());
       if (newcomers.contains(link.name()) || (place >= 0 && isNew(next.get(place), old))) {
         owed.put(link, EVERYONE);
+      } else if (place >= 0 && old.indexOf(link.name()) < 0) {
+        owed.putIfAbsent(link, UNHEARD_OF);
+        if (hasForgotten) {
+          ask(link);
+        }
       }
     }
-    for (Member member : next.members()) {
-      if (isNew(member, old) && newcomers.add(member.name()) && newcomers.size() > MAX_NEWCOMERS) {
+    List<Member> joined = next.members().stream().filter(member -> isNew(member, old)).toList();
+    for (Member member : joined) {
+      if (newcomers.add(member.name()) && newcomers.size() > MAX_NEWCOMERS) {
         newcomers.removeFirst();
       }
     }
+    List<Member> gone =
+        old.members().stream().filter(member -> next.indexOf(member.name()) < 0).toList();
+    tenures.onInstalled(
+        gone.isEmpty() && scout.missing().isEmpty() ? List.of() : joined,
+        gone,
+        name -> old.indexOf(name) >= 0 || scout.seeks(name));
   }
 
   private boolean isNew(Member member, Roster old) {
     return old.indexOf(member) < 0 && !scout.misses(member);
   }
 
-  /** The news is from a member of that roster. Returns whether any of it was new. */
-  public boolean onMissing(Link from, Missing news, Roster roster) {
+  /**
+   * The news is from a member of that roster. Returns whether any of it was new.
+   *
+   * @param leavers those that are known here to have left, which the teller may have missed
+   */
+  public boolean onMissing(Link from, Missing news, Roster roster, Set<Member> leavers) {
     if (news.members().isEmpty()) {
       owed.put(from, EVERYONE);
+      return false;
+    } else if (!Arrays.equals(news.revocations(), station.revocations.digest())) {
+      // A revocation has crossed it. From now on each makes this member ask.
+      mustAsk |= !livesOnHearsay;
+      livesOnHearsay = hasForgotten = true;
       return false;
     }
     int before = scout.hearsay().size();
     boolean fresh =
-        Arrays.equals(news.revocations(), station.revocations.digest())
-            && scout.learn(news.members(), roster);
+        scout.learn(news.members().stream().filter(not(leavers::contains)).toList(), roster);
     if (fresh) {
       livesOnHearsay = true;
       tree.neighbours().stream()
@@ -87,7 +114,7 @@ public final class Absentees {
           .forEach(link -> owed.putIfAbsent(link, before));
     }
     if (owed.get(from) instanceof Integer since
-        && Set.copyOf(news.members()).containsAll(newsSince(since))) {
+        && Set.copyOf(news.members()).containsAll(newsFor(from, since))) {
       owed.remove(from);
     }
     return fresh;
@@ -103,14 +130,14 @@ public final class Absentees {
   public void onRevocation() {
     scout.forgetHearsay();
     owed.replaceAll((_, _) -> EVERYONE);
-    mustAsk = livesOnHearsay;
+    mustAsk = hasForgotten = livesOnHearsay;
   }
 
   public void poll(Roster roster, boolean isSettled) {
     // Not before the view that a revocation ends has been replaced, which is the more urgent.
     if (mustAsk && isSettled) {
       mustAsk = false;
-      tree.neighbours().forEach(new Missing(tree.group(), new byte[0], List.of())::sendTo);
+      tree.neighbours().forEach(this::ask);
     }
     if (isSettled && !settled) {
       settled = true;
@@ -122,7 +149,7 @@ public final class Absentees {
       if (roster.indexOf(link.name()) < 0 || link.isDown()) {
         each.remove();
       } else if (!link.isFlooded() && !mayYetTellUs(link)) {
-        List<Member> news = newsSince(debt.getValue());
+        List<Member> news = newsFor(link, debt.getValue());
         each.remove();
         if (!news.isEmpty()) {
           told.add(link);
@@ -132,8 +159,20 @@ public final class Absentees {
     }
   }
 
-  private List<Member> newsSince(int since) {
-    return since == EVERYONE ? scout.sought() : scout.hearsay().stream().skip(since).toList();
+  private void ask(Link link) {
+    new Missing(tree.group(), new byte[0], List.of()).sendTo(link);
+  }
+
+  private List<Member> newsFor(Link link, int debt) {
+    Set<Member> hearsay = Set.copyOf(scout.hearsay());
+    return switch (debt) {
+      case EVERYONE -> scout.sought();
+      case UNHEARD_OF ->
+          scout.sought().stream()
+              .filter(member -> hearsay.contains(member) || tenures.cameAfter(member, link.name()))
+              .toList();
+      default -> scout.hearsay().stream().skip(debt).toList();
+    };
   }
 
   /** Otherwise a new root would send the first head's list to every other, which has it already. */

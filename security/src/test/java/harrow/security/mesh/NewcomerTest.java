@@ -13,6 +13,7 @@ import harrow.protocol.frame.TreeFrame.Missing;
 import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Contact;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -120,10 +121,129 @@ class NewcomerTest {
     mesh.runFor(5 * SECOND);
     hosts.removeFirst().leave(GROUP);
     mesh.awaitView(10 * SECOND, hosts);
-    mesh.enrol("spare", GROUP);
-    newcomer.revoke(mesh.ca.revoke("spare").encode());
+    revokeASpare(mesh, newcomer);
     mesh.runFor(5 * SECOND);
     assertThat(missingAt(newcomer)).containsExactly(lost.name());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void oneThatWasAwayIsToldOfAMemberThatCameAndWent(int away) {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    List<Host> hosts = mesh.sites(3, 1, 10 * SECOND);
+    mesh.split(List.of(hosts.get(away)));
+    mesh.runFor(5 * SECOND);
+    List<Host> rest = new ArrayList<>(hosts);
+    rest.remove(away);
+    Host visitor = visit(mesh, rest);
+    mesh.heal();
+    mesh.awaitView(10 * SECOND, hosts);
+    mesh.runFor(SECOND);
+
+    assertThat(hosts).allMatch(host -> missingAt(host).equals(List.of(visitor.name())));
+  }
+
+  private static Host visit(Mesh mesh, List<Host> side) {
+    Host visitor =
+        mesh.start(mesh.enrol("visitor", GROUP), "far", List.of(side.getFirst().address()));
+    List<Host> all = new ArrayList<>(side);
+    all.add(visitor.join(GROUP));
+    mesh.awaitView(10 * SECOND, all);
+    visitor.freeze(true);
+    mesh.awaitView(5 * SECOND, side);
+    return visitor;
+  }
+
+  @Test
+  void oneThatForgetsWhileItIsAwayAsksAgain() {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(3, 1, 10 * SECOND));
+    Host lost = hosts.removeLast();
+    Host newcomer = replace(mesh, lost, hosts);
+    hosts.getFirst().leave(GROUP);
+    mesh.runFor(6 * SECOND);
+    hosts.getFirst().join(GROUP);
+    mesh.runFor(10 * SECOND);
+    mesh.split(List.of(newcomer));
+    mesh.runFor(5 * SECOND);
+    revokeASpare(mesh, newcomer);
+    mesh.runFor(SECOND);
+    mesh.heal();
+    mesh.awaitView(10 * SECOND, hosts);
+    mesh.runFor(SECOND);
+
+    assertThat(missingAt(newcomer)).containsExactly(lost.name());
+  }
+
+  @Test
+  void soDoesOneWhoseNewsIsCrossedByARevocation() {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(2, 1, 10 * SECOND));
+    Host lost = hosts.removeLast();
+    lost.freeze(true);
+    mesh.awaitView(5 * SECOND, hosts);
+    Host newcomer = mesh.start(mesh.enrol("newcomer", GROUP), "site-1");
+    List<Frame> late = new ArrayList<>();
+    Implant hand = new Implant(newcomer);
+    hand.tamper(
+        (_, frame) -> frame instanceof Missing && late.add(frame) ? List.of() : List.of(frame));
+    newcomer.join(GROUP);
+    mesh.await(10 * SECOND, "the news", () -> !late.isEmpty());
+    hand.tamper((_, frame) -> List.of(frame));
+    revokeASpare(mesh, newcomer);
+    mesh.runFor(MS);
+    hand.hear(hosts.getFirst(), late.getFirst());
+    mesh.runFor(SECOND);
+
+    assertThat(missingAt(newcomer)).containsExactly(lost.name());
+  }
+
+  @Test
+  void aLeaverIsNotMissedOnTheWordOfOneThatWasAway() {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(2, 1, 10 * SECOND));
+    Host witness = hosts.getFirst();
+    Host leaver = hosts.removeLast();
+    Member listed = new Implant(leaver).view(GROUP).roster().get(1);
+    Host other = mesh.start(mesh.enrol("other", GROUP), "far").join(GROUP);
+    hosts.add(other);
+    leaver.leave(GROUP);
+    mesh.awaitView(10 * SECOND, hosts);
+    new Implant(witness).hear(other, new Missing(GROUP, new byte[0], List.of(listed)));
+    mesh.runFor(SECOND);
+
+    assertThat(missingAt(witness)).isEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B154", failsWith = "once its witnesses have gone")
+  void aRevocationDoesNotMakeItForgetThoughAllWitnessesHaveGone() {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(2, 1, 10 * SECOND));
+    Host lost = hosts.removeLast();
+    Host newcomer = replace(mesh, lost, hosts);
+    hosts.removeFirst().leave(GROUP);
+    mesh.awaitView(10 * SECOND, hosts);
+    assertThat(missingAt(newcomer)).containsExactly(lost.name());
+    revokeASpare(mesh, newcomer);
+    mesh.runFor(5 * SECOND);
+
+    assertThat(missingAt(newcomer)).as("once its witnesses have gone").containsExactly(lost.name());
+  }
+
+  /** That member is lost, and a newcomer joins the rest. */
+  private static Host replace(Mesh mesh, Host lost, List<Host> rest) {
+    lost.freeze(true);
+    mesh.awaitView(5 * SECOND, rest);
+    rest.add(mesh.start(mesh.enrol("newcomer", GROUP), "site-1").join(GROUP));
+    mesh.awaitView(10 * SECOND, rest);
+    mesh.runFor(SECOND);
+    return rest.getLast();
+  }
+
+  private static void revokeASpare(Mesh mesh, Host at) {
+    mesh.enrol("spare", GROUP);
+    at.revoke(mesh.ca.revoke("spare").encode());
   }
 
   private static List<String> missingAt(Host host) {
