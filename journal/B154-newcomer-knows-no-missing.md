@@ -11,13 +11,16 @@ It also seeks the missing, which mends a part of [B61](B61-heal-through-one-pair
 
 A tester found two faults in that. A newcomer that lost its first install was taken to have been told: it now counts as new until a view with it has settled. And a stolen member could plant names for good, each of which had the whole list sent again: now only what is new is passed on, and a revocation clears all hearsay.
 
-A node that was cut off while a member left and stopped takes that member for missing, as it always did. A tester showed that it now passes this on, so that a rolling restart no longer clears it; a revocation does, once that node has restarted. We keep this: to forget a member with its last witness would bring back "reached all".
+A node that was cut off while a member left and stopped takes that member for missing, as it always did. A tester showed that it now passes this on, so that a rolling restart no longer clears it; revoking the leaver does. We keep this: to forget a member with its last witness would bring back "reached all".
 
-Two more: the news could be lost with the link just after the view had settled, and after a revocation nobody repeated it if the teller had gone. A reset now makes the peer new again, and whoever has forgotten asks its neighbours. If no member that lost the device itself is left, a revocation makes all forget it.
+Two more: the news could be lost with the link just after the view had settled, and after a revocation nobody repeated it if the teller had gone. A reset now makes the peer new again, and whoever has forgotten asks its neighbours. 
 
 A tester then found three ways in which one member still said "reached all". One that returned from a split was told nothing, though a member had come and gone meanwhile, or though a revocation had made it forget while it was away. And news that a revocation crossed was dropped for good.
 One that returns is now told of the missing who joined while it was away, and of those that its neighbour has only heard of. One that has forgotten asks at each merge. Nobody takes a member for missing whom it has seen leave.
 *Cost:* those few names on the edges of a merge, and the whole list for a member that has forgotten.
+
+Once every witness had restarted, any revocation made all forget the missing. The news now names those through whom it came, and only the revocation of one of them makes a member forget. It must then: it cannot tell what that device made up.
+*Cost:* about 10 bytes for each teller in `Missing` (wire version 6).
 
 **Test.** `NewcomerTest`, `NarratorTest` and `field.StatusTest.aMemberThatJoinsDuringASplitIsToldWhoIsMissing`.
 

@@ -368,17 +368,22 @@ public sealed interface TreeFrame extends Frame.ForGroup {
    * To a neighbour that has joined during a split: earlier views have lost these (T12). With none,
    * it asks for them.
    *
-   * @param revocations the digest of the sender's, since any revocation voids what was said before
+   * @param revocations the digest of the sender's, since a revocation may void what was said before
+   * @param tellers those through whom the sender has heard of any of them
    */
-  record Missing(String group, byte[] revocations, List<Member> members) implements TreeFrame {
+  record Missing(String group, byte[] revocations, List<Member> members, List<Teller> tellers)
+      implements TreeFrame {
     @Override
     public void write(Writer out) {
-      out.blob(revocations).list(members, Member::write);
+      out.blob(revocations).list(members, Member::write).list(tellers, Teller::write);
     }
 
     static Missing read(String group, Reader in) {
       return new Missing(
-          group, in.blob(), in.list(Roster.MAX_MEMBERS, each -> Member.read(group, each)));
+          group,
+          in.blob(),
+          in.list(Roster.MAX_MEMBERS, each -> Member.read(group, each)),
+          in.list(Teller.MAX_IN_FRAME, Teller::read));
     }
   }
 

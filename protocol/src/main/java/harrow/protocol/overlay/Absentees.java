@@ -2,6 +2,8 @@ package harrow.protocol.overlay;
 
 import static java.util.function.Predicate.not;
 
+import harrow.crypto.Credential;
+import harrow.protocol.frame.Teller;
 import harrow.protocol.frame.TreeFrame.Missing;
 import harrow.protocol.link.Link;
 import harrow.protocol.roster.Member;
@@ -15,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Tells those who join during a split who is missing (T12). The news goes ahead of a member's first
@@ -43,8 +46,11 @@ public final class Absentees {
   /** In this view. The news may be lost with the link, though the view has settled. */
   private final Set<Link> told = new HashSet<>();
 
+  /** All through whom the scout's hearsay has come. */
+  private final Set<Teller> tellers = new LinkedHashSet<>();
+
   private boolean settled;
-  private boolean livesOnHearsay;
+
   private boolean hasForgotten;
   private boolean mustAsk;
 
@@ -100,15 +106,16 @@ public final class Absentees {
       return false;
     } else if (!Arrays.equals(news.revocations(), station.revocations.digest())) {
       // A revocation has crossed it. From now on each makes this member ask.
-      mustAsk |= !livesOnHearsay;
-      livesOnHearsay = hasForgotten = true;
+      mustAsk |= !hasForgotten;
+      hasForgotten = true;
       return false;
     }
     int before = scout.hearsay().size();
     boolean fresh =
         scout.learn(news.members().stream().filter(not(leavers::contains)).toList(), roster);
     if (fresh) {
-      livesOnHearsay = true;
+      noteTellers(from, news.tellers(), before == 0);
+
       tree.neighbours().stream()
           .filter(link -> link != from)
           .forEach(link -> owed.putIfAbsent(link, before));
@@ -120,17 +127,33 @@ public final class Absentees {
     return fresh;
   }
 
+  private void noteTellers(Link from, List<Teller> earlier, boolean first) {
+    if (first) {
+      tellers.clear();
+    }
+    int generation = from.credential() instanceof Credential proved ? proved.generation() : 0;
+    Stream.concat(Stream.of(new Teller(from.name(), generation)), earlier.stream())
+        .takeWhile(_ -> tellers.size() < Teller.MAX_IN_FRAME)
+        .forEach(tellers::add);
+  }
+
   public void onReset(Link link) {
     if (told.remove(link)) {
       newcomers.add(link.name());
     }
   }
 
-  /** The revoked device may have made names up, so this member asks its neighbours afresh. */
+  /** A revoked teller may have made names up, so this member forgets them and asks afresh. */
   public void onRevocation() {
-    scout.forgetHearsay();
+    if (tellers.size() == Teller.MAX_IN_FRAME
+        || tellers.stream()
+            .anyMatch(each -> station.revocations.covers(each.name(), each.generation()))) {
+      scout.forgetHearsay();
+      tellers.clear();
+      hasForgotten = true;
+    }
     owed.replaceAll((_, _) -> EVERYONE);
-    mustAsk = hasForgotten = livesOnHearsay;
+    mustAsk |= hasForgotten;
   }
 
   public void poll(Roster roster, boolean isSettled) {
@@ -153,14 +176,19 @@ public final class Absentees {
         each.remove();
         if (!news.isEmpty()) {
           told.add(link);
-          new Missing(tree.group(), station.revocations.digest(), news).sendTo(link);
+          new Missing(tree.group(), station.revocations.digest(), news, tellersOfHearsay())
+              .sendTo(link);
         }
       }
     }
   }
 
   private void ask(Link link) {
-    new Missing(tree.group(), new byte[0], List.of()).sendTo(link);
+    new Missing(tree.group(), new byte[0], List.of(), List.of()).sendTo(link);
+  }
+
+  private List<Teller> tellersOfHearsay() {
+    return scout.hearsay().isEmpty() ? List.of() : List.copyOf(tellers);
   }
 
   private List<Member> newsFor(Link link, int debt) {

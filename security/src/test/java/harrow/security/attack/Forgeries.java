@@ -115,7 +115,7 @@ final class Forgeries {
             new Report(GROUP, view, 1, 0, 1, all, all, new BitSet(), 1, Need.FROZEN),
             new Proved(GROUP, view, List.of(new Proof(view, new byte[24]))),
             new Twin(GROUP, "ana", 1, 2, 0),
-            new Missing(GROUP, new byte[0], List.of()),
+            new Missing(GROUP, new byte[0], List.of(), List.of()),
             new Alarm(GROUP, view, all),
             new Submit(view, forged),
             run,

@@ -13,7 +13,6 @@ import harrow.protocol.frame.TreeFrame.Missing;
 import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Contact;
-import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -89,9 +88,7 @@ class NewcomerTest {
     List<Frame> heard = new ArrayList<>();
     new Implant(hosts.get(1)).record(heard, _ -> true);
     for (String name : List.of("nobody", "no-one")) {
-      Contact nowhere = new Contact(name, "", Address.v4(0x0b000001, 1));
-      Member ghost = new Member(GROUP, nowhere, new Incarnation(1, 0), 0, false);
-      new Implant(thief).say(hosts.getFirst(), new Missing(GROUP, new byte[0], List.of(ghost)));
+      new Implant(thief).say(hosts.getFirst(), newsOf(name));
       mesh.runFor(SECOND);
     }
     assertThat(heard)
@@ -155,7 +152,7 @@ class NewcomerTest {
   }
 
   @Test
-  void oneThatForgetsWhileItIsAwayAsksAgain() {
+  void aRevocationWhileItIsAwayDoesNotMakeItForget() {
     Mesh mesh = new Mesh(1, 20 * MS);
     List<Host> hosts = new ArrayList<>(mesh.sites(3, 1, 10 * SECOND));
     Host lost = hosts.removeLast();
@@ -176,7 +173,7 @@ class NewcomerTest {
   }
 
   @Test
-  void soDoesOneWhoseNewsIsCrossedByARevocation() {
+  void newsThatARevocationHasCrossedIsAskedForAgain() {
     Mesh mesh = new Mesh(1, 20 * MS);
     List<Host> hosts = new ArrayList<>(mesh.sites(2, 1, 10 * SECOND));
     Host lost = hosts.removeLast();
@@ -209,14 +206,13 @@ class NewcomerTest {
     hosts.add(other);
     leaver.leave(GROUP);
     mesh.awaitView(10 * SECOND, hosts);
-    new Implant(witness).hear(other, new Missing(GROUP, new byte[0], List.of(listed)));
+    new Implant(witness).hear(other, new Missing(GROUP, new byte[0], List.of(listed), List.of()));
     mesh.runFor(SECOND);
 
     assertThat(missingAt(witness)).isEmpty();
   }
 
   @Test
-  @OpenBug(id = "B154", failsWith = "once its witnesses have gone")
   void aRevocationDoesNotMakeItForgetThoughAllWitnessesHaveGone() {
     Mesh mesh = new Mesh(1, 20 * MS);
     List<Host> hosts = new ArrayList<>(mesh.sites(2, 1, 10 * SECOND));
@@ -228,7 +224,60 @@ class NewcomerTest {
     revokeASpare(mesh, newcomer);
     mesh.runFor(5 * SECOND);
 
-    assertThat(missingAt(newcomer)).as("once its witnesses have gone").containsExactly(lost.name());
+    assertThat(missingAt(newcomer)).containsExactly(lost.name());
+  }
+
+  /** The thief has left by then, so the newcomer never meets it. */
+  @Test
+  void madeUpNamesGoAlsoWhereTheyCameAtSecondHand() {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(3, 1, 10 * SECOND));
+    Host thief = hosts.removeLast();
+    new Implant(thief).say(hosts.getFirst(), newsOf("nobody"));
+    thief.leave(GROUP);
+    mesh.awaitView(5 * SECOND, hosts);
+    hosts.add(mesh.start(mesh.enrol("newcomer", GROUP), "site-1").join(GROUP));
+    mesh.awaitView(10 * SECOND, hosts);
+    mesh.runFor(SECOND);
+    assertThat(missingAt(hosts.getLast())).containsExactly("nobody");
+    hosts.getFirst().revoke(mesh.ca.revoke(thief.name()).encode());
+    mesh.runFor(5 * SECOND);
+
+    assertThat(hosts).allMatch(host -> missingAt(host).isEmpty());
+  }
+
+  @Test
+  void oneThatForgetsForARevokedTellerWhileItIsAwayAsksAgain() {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(3, 1, 10 * SECOND));
+    Host lost = hosts.removeLast();
+    Host teller = hosts.getFirst();
+    lost.freeze(true);
+    Host newcomer = mesh.start(mesh.enrol("newcomer", GROUP), teller.contact().site());
+    mesh.runFor(5 * SECOND);
+    mesh.sever(newcomer, hosts.getLast());
+    hosts.add(newcomer.join(GROUP));
+    mesh.awaitView(10 * SECOND, hosts);
+    mesh.heal();
+    hosts.removeFirst().leave(GROUP);
+    mesh.awaitView(10 * SECOND, hosts);
+    mesh.runFor(SECOND);
+    mesh.split(List.of(newcomer));
+    mesh.runFor(5 * SECOND);
+    newcomer.revoke(mesh.ca.revoke(teller.name()).encode());
+    mesh.runFor(SECOND);
+    assertThat(missingAt(newcomer)).doesNotContain(lost.name());
+    mesh.heal();
+    mesh.awaitView(10 * SECOND, hosts);
+    mesh.runFor(SECOND);
+
+    assertThat(missingAt(newcomer)).containsExactly(lost.name());
+  }
+
+  private static Missing newsOf(String madeUpName) {
+    Contact nowhere = new Contact(madeUpName, "", Address.v4(0x0b000001, 1));
+    Member ghost = new Member(GROUP, nowhere, new Incarnation(1, 0), 0, false);
+    return new Missing(GROUP, new byte[0], List.of(ghost), List.of());
   }
 
   /** That member is lost, and a newcomer joins the rest. */
