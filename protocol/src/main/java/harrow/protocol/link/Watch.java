@@ -108,7 +108,7 @@ final class Watch {
     if (on && path.isFar()) {
       uplink.onWaiting(agenda.nowUs(), detector.waitingSinceUs());
     }
-    detector.tune(terms(inFlight));
+    detector.tune(agenda.nowUs(), terms(inFlight));
     return on || inFlight;
   }
 

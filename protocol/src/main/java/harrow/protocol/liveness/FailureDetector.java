@@ -55,12 +55,15 @@ public final class FailureDetector {
   private long lastAskedUs = LONG_AGO;
   private long heardUs = LONG_AGO;
   private long answeredUs = LONG_AGO;
+  private long suspectedUs = NEVER;
 
   public FailureDetector(Terms terms) {
     this.terms = terms;
   }
 
-  public void tune(Terms newTerms) {
+  /** Only an answer clears a suspicion. Kinder terms are no news of the peer. */
+  public void tune(long nowUs, Terms newTerms) {
+    suspectedUs = suspectAtUs() <= nowUs ? suspectAtUs() : NEVER;
     terms = newTerms;
   }
 
@@ -84,6 +87,7 @@ public final class FailureDetector {
   public long onAnswered(long nowUs, long sentUs) {
     long outageUs = Math.max(0, nowUs - silentSinceUs() - terms.timeoutUs - terms.ackDelayUs);
     answeredUs = nowUs;
+    suspectedUs = NEVER;
     int settled = 0;
     while (settled < unanswered && askedUs[settled] <= sentUs) {
       settled++;
@@ -94,6 +98,7 @@ public final class FailureDetector {
   }
 
   public void forget() {
+    suspectedUs = NEVER;
     unanswered = 0;
   }
 
@@ -103,7 +108,9 @@ public final class FailureDetector {
   }
 
   public long suspectAtUs() {
-    return silentSinceUs() + terms.toleranceUs / PARTS + terms.timeoutUs + terms.ackDelayUs;
+    return Math.min(
+        suspectedUs,
+        silentSinceUs() + terms.toleranceUs / PARTS + terms.timeoutUs + terms.ackDelayUs);
   }
 
   public long deadAtUs() {

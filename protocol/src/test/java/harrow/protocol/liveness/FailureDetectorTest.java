@@ -50,6 +50,18 @@ class FailureDetectorTest {
   }
 
   @Test
+  void onlyAnAnswerClearsASuspicion() {
+    run(TOLERANCE_US, () -> true);
+    detector.tune(
+        nowUs,
+        new FailureDetector.Terms(SECOND, 20 * MS, TOLERANCE_US, SPACING_US, PROBES, HEARTBEAT_US));
+    assertThat(detector.suspectAtUs()).isLessThanOrEqualTo(nowUs);
+
+    detector.onAnswered(nowUs, nowUs);
+    assertThat(detector.suspectAtUs()).isGreaterThan(nowUs);
+  }
+
+  @Test
   void probesAreSparseWhileAFadeMayLastAndNeverCloserThanTheSpacing() {
     run(10 * SECOND, () -> true);
 
