@@ -56,6 +56,9 @@ final class Rekey {
     /** Whether a member has come back into the tree where the call had already been answered. */
     boolean hasLatecomers();
 
+    /** That child has taken the call elsewhere, where its answer may never count. */
+    void onDeclined(Link child);
+
     List<Roster> pastRosters();
 
     /** Whether the way to the root may be gone. */
@@ -155,6 +158,7 @@ final class Rekey {
   /** It answers by another branch, so what it last reported here will soon be out of date. */
   private void onDecline(RollCall current, Link from) {
     current.onDecline(from);
+    host.onDeclined(from);
     if (tree.child(from) instanceof Tree.Child child) {
       child.report = null;
     }

@@ -413,6 +413,13 @@ final class Seat implements Rekey.Host {
     return muster.hasLatecomers();
   }
 
+  @Override
+  public void onDeclined(Link child) {
+    if (tree.child(child) != null && views.current() instanceof View view && view.lists(child)) {
+      offers.reportLatecomer(child);
+    }
+  }
+
   long spanUs() {
     return tree.spanUs();
   }

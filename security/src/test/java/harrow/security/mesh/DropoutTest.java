@@ -76,6 +76,24 @@ class DropoutTest {
     assertThat(root.all(Event.View.class)).hasSize(1);
   }
 
+  /** B226: it has had the call from a former parent, which can no longer hear its answer. */
+  @Test
+  void oneThatDeclinesBelowTheRootIsNotLeftOut() {
+    Mesh mesh = new Mesh(1, 40 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(4, 1, 20 * SECOND));
+    Host root = hosts.getFirst();
+    Host mover = hosts.get(2);
+    mesh.sever(root, mover);
+    mesh.sever(hosts.getLast(), mover);
+    mesh.runFor(10 * SECOND);
+    root.forgetEvents();
+    new Implant(mover).declineTheNextCall(hosts.get(1));
+    hosts.removeLast().leave(GROUP);
+    mesh.awaitView(10 * SECOND, hosts);
+
+    assertThat(root.all(Event.View.class)).hasSize(1);
+  }
+
   /** It is listed and gets no install, and its new parent installs after it has said so. */
   @Test
   void oneThatMovesAfterItsAnswerSaysAgainThatItIsFrozenOut() {

@@ -7,6 +7,8 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RollCallFrame.Call;
+import harrow.protocol.frame.RollCallFrame.Decline;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Report;
@@ -72,6 +74,18 @@ public final class Implant {
     tamper((_, frame) -> {
       into.add(frame);
       return heard.test(frame) ? List.of(frame) : List.of();
+    });
+  }
+
+  /** As if it had taken that call already. It hears all else. */
+  public void declineTheNextCall(Host caller) {
+    tamper((_, frame) -> {
+      if (frame instanceof Call call) {
+        say(caller, new Decline(call.group(), call.attempt()));
+        tamper((_, later) -> List.of(later));
+        return List.of();
+      }
+      return List.of(frame);
     });
   }
 
