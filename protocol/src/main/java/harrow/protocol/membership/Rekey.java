@@ -276,8 +276,8 @@ final class Rekey {
         || (caller == null ? tree.parent() != null : tree.edge(caller) != edge)) {
       abandonRollCall();
     } else if (phase instanceof Collecting(Attempt attempt)
-        && current.isReadyToAnswer(host.awaitsArrivals(!calledAgain))) {
-      if (caller == null && !calledAgain && (leavesOutAChild(current) || host.hasLatecomers())) {
+        && current.isReadyToAnswer(host.awaitsArrivals(!calledAgain) && !mustCallAgain(current))) {
+      if (mustCallAgain(current) || (caller == null && !calledAgain && host.hasLatecomers())) {
         call(current.cause(), current.height());
         calledAgain = true;
         return;
@@ -300,10 +300,13 @@ final class Rekey {
 
   /**
    * V5. A member declines if it is moving, or took the call from a parent that then left. It is
-   * alive, so a view without it would cost it messages, and need another at once.
+   * alive, so a view without it would cost it messages, and need another at once. Nobody else is
+   * waited for first: the next call does that.
    */
-  private boolean leavesOutAChild(RollCall current) {
-    return views.current() instanceof View view
+  private boolean mustCallAgain(RollCall current) {
+    return current.caller() == null
+        && !calledAgain
+        && views.current() instanceof View view
         && current
             .declinedInVain()
             .anyMatch(link -> view.lists(link) && !link.isSuspect() && !link.isDown());

@@ -6,6 +6,8 @@ import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Event;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RollCallFrame.Decline;
 import harrow.protocol.link.Links;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +30,21 @@ class ManyLeavesTest {
     hosts.subList(0, 8).forEach(host -> host.leave(GROUP));
 
     mesh.awaitView(5 * SECOND, stayers);
+  }
+
+  /** B225: a new head declines if it has had the call from the old, which then left. */
+  @Test
+  void theRootCallsAgainAsSoonAsAChildHasDeclined() {
+    Mesh mesh = new Mesh(1, 280 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(3, 6, 30 * SECOND));
+    List<Frame> heard = new ArrayList<>();
+    new Implant(hosts.getFirst()).record(heard, _ -> true);
+    new Implant(hosts.get(6)).declineTheNextCall(hosts.getFirst());
+    hosts.removeLast().leave(GROUP);
+    mesh.await(5 * SECOND, "a decline", () -> heard.stream().anyMatch(Decline.class::isInstance));
+
+    // The third site's answer, and then a call, an answer and an install over two levels.
+    mesh.awaitView(8 * 280 * MS + 100 * MS, hosts);
   }
 
   @Test
