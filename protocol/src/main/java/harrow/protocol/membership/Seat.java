@@ -95,7 +95,7 @@ final class Seat implements Rekey.Host {
     incarnation = new Incarnation(station.runKey.id(), station.nextJoin());
     tree = new Tree(station, group, Rank.of(group, station.contact()));
     probation = new Probation(station.agenda, views);
-    offers = new Offers(station, links, tree, probation::keepsWaiting);
+    offers = new Offers(station, links, tree, probation::keepsWaiting, views::hasLeaverOn);
     selector = new ParentSelector(station.agenda, links, tree, offers);
     muster = new Muster(station.agenda, links, tree, offers, selector);
     scout = new Scout(station, links, tree, offers);

@@ -9,6 +9,7 @@ import harrow.protocol.frame.Proof;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Origin;
+import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.keytree.ViewKey;
 import harrow.protocol.keytree.Witness;
 import harrow.protocol.ordering.View;
@@ -101,6 +102,13 @@ final class Views {
   /** Members of the current view that have left. The set is shared, and never changed. */
   BitSet departed() {
     return departed;
+  }
+
+  /** Whether that way leads through one of them, so that whoever offers it has yet to hear. */
+  boolean hasLeaverOn(Place way) {
+    return current != null
+        && current.roster().select(departed).stream()
+            .anyMatch(leaver -> way.depthOf(leaver.rank()) >= 0);
   }
 
   void noteDeparted(BitSet leavers) {

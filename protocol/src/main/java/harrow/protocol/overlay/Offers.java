@@ -32,6 +32,7 @@ public final class Offers {
   private final Links links;
   private final Tree tree;
   private final Predicate<Link> shunned;
+  private final Predicate<Place> leadsThroughALeaver;
   private final Map<Link, Offer> byLink = new LinkedHashMap<>();
 
   /**
@@ -51,7 +52,13 @@ public final class Offers {
 
   private long passedUpUs = LONG_AGO;
 
-  public Offers(Station station, Links links, Tree tree, Predicate<Link> shunned) {
+  public Offers(
+      Station station,
+      Links links,
+      Tree tree,
+      Predicate<Link> shunned,
+      Predicate<Place> leadsThroughALeaver) {
+    this.leadsThroughALeaver = leadsThroughALeaver;
     this.shunned = shunned;
     this.station = station;
     this.links = links;
@@ -200,7 +207,7 @@ public final class Offers {
 
   /** A repeated offer keeps its age, or a member that is often greeted would wait for ever. */
   void add(Offer offer) {
-    if (shunned.test(offer.link())) {
+    if (shunned.test(offer.link()) || leadsThroughALeaver.test(offer.place())) {
       return;
     }
     Offer former = byLink.get(offer.link());
@@ -254,6 +261,7 @@ public final class Offers {
                           ? unsureUs
                           : staleUs)
                   || tree.edge(offer.link()) != null
+                  || leadsThroughALeaver.test(offer.place())
                   || offer.link().isRevoked()
                   || (offer.link().credential() != null && !offer.link().mayJoin(tree.group())));
       Tree.Edge parent = tree.parent();

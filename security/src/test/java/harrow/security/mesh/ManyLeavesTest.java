@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Event;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame.Decline;
+import harrow.protocol.frame.TreeFrame.Attach;
+import harrow.protocol.frame.TreeFrame.Hello;
+import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.link.Links;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,6 +48,25 @@ class ManyLeavesTest {
 
     // The third site's answer, and then a call, an answer and an install over two levels.
     mesh.awaitView(8 * 280 * MS + 100 * MS, hosts);
+  }
+
+  /** B230: the news of the leave has yet to reach the member that offers it. */
+  @Test
+  void nobodyTakesAWayToARootThatItKnowsToHaveLeft() {
+    Mesh mesh = new Mesh(1, 280 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(3, 1, 30 * SECOND));
+    Host root = hosts.removeFirst();
+    Host heir = hosts.getFirst();
+    Host other = hosts.getLast();
+    List<Frame> heard = new ArrayList<>();
+    new Implant(other).record(heard, _ -> true);
+    root.leave(GROUP);
+    mesh.runFor(400 * MS);
+    Place stale = new Place(List.of(root.rank(), other.rank()), true);
+    new Implant(heir).hear(other, new Hello(GROUP, stale, true));
+    mesh.awaitView(5 * SECOND, hosts);
+
+    assertThat(heard).noneMatch(Attach.class::isInstance);
   }
 
   @Test
