@@ -85,10 +85,7 @@ public final class Absentees {
     }
     List<Member> gone =
         old.members().stream().filter(member -> next.indexOf(member.name()) < 0).toList();
-    tenures.onInstalled(
-        gone.isEmpty() && scout.missing().isEmpty() ? List.of() : joined,
-        gone,
-        name -> old.indexOf(name) >= 0 || scout.seeks(name));
+    tenures.onInstalled(joined, gone);
   }
 
   private boolean isNew(Member member, Roster old) {

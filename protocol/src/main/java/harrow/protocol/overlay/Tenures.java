@@ -1,29 +1,44 @@
 package harrow.protocol.overlay;
 
 import harrow.protocol.roster.Member;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
 
 /** Who has joined while whom was away, so that one who returns is told only what it can lack. */
 final class Tenures {
-  /** By name, the count of this member's views at which each came, and at which each went. */
-  private final Map<String, Integer> came = new HashMap<>();
+  /** By name, the count of this member's views at which something happened. */
+  private static final class Dates {
+    /** Overflow forgets the oldest, which then share the date of the last that was forgotten. */
+    private static final int MOST = 256;
 
-  private final Map<String, Integer> went = new HashMap<>();
+    private final LinkedHashMap<String, Integer> byName = new LinkedHashMap<>();
+    private int forgotten;
+
+    void note(List<Member> members, int date) {
+      for (Member member : members) {
+        byName.putLast(member.name(), date);
+        if (byName.size() > MOST) {
+          forgotten = byName.pollFirstEntry().getValue();
+        }
+      }
+    }
+
+    int of(String name) {
+      return byName.getOrDefault(name, forgotten);
+    }
+  }
+
+  private final Dates came = new Dates();
+  private final Dates went = new Dates();
   private int views;
 
-  /** Only the names that are remembered anyway are kept. */
-  void onInstalled(List<Member> joined, List<Member> gone, Predicate<String> remembered) {
+  void onInstalled(List<Member> joined, List<Member> gone) {
     views++;
-    came.keySet().removeIf(remembered.negate());
-    went.keySet().removeIf(remembered.negate());
-    gone.forEach(member -> went.put(member.name(), views));
-    joined.forEach(member -> came.put(member.name(), views));
+    came.note(joined, views);
+    went.note(gone, views);
   }
 
   boolean cameAfter(Member member, String absentee) {
-    return came.getOrDefault(member.name(), -1) >= went.getOrDefault(absentee, 0);
+    return came.of(member.name()) >= went.of(absentee);
   }
 }
