@@ -69,6 +69,7 @@ public final class Node {
                           listeners.andThen(log::record),
                           listeners.hasRoom(),
                           log),
+                      settings.peerNames().size() - names.first().size(),
                       clock.nowUs()),
               saved -> state.whenSaved(ok -> running.join().submit(_ -> saved.accept(ok))));
       for (String group : settings.groups()) {
@@ -111,7 +112,7 @@ public final class Node {
     }
   }
 
-  private static Protocol engine(Settings settings, World world, long nowUs) {
+  private static Protocol engine(Settings settings, World world, int unresolved, long nowUs) {
     Memory loaded = world.state().load();
     List<Address> others =
         loaded.peers().stream().filter(peer -> isAnother(peer, settings)).toList();
@@ -125,7 +126,8 @@ public final class Node {
             settings.listen(),
             settings.site(),
             world.seeds(),
-            settings.signedGroups());
+            settings.signedGroups(),
+            unresolved);
     Engine engine = new Engine(own, memory, Entropy.system(), world, nowUs);
     Set<String> taken = Set.copyOf(engine.status(nowUs).revoked());
     long lost =

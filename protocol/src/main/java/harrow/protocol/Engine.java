@@ -59,13 +59,24 @@ public final class Engine implements Protocol {
    *
    * @param site empty if it has none
    * @param signedGroups patterns of the groups in which every message must be signed by its sender
+   * @param unresolved how many more peers it was given, by names whose addresses are not known yet
    */
   public record Settings(
       Identity identity,
       Address listen,
       String site,
       List<Address> seeds,
-      List<String> signedGroups) {}
+      List<String> signedGroups,
+      int unresolved) {
+    public Settings(
+        Identity identity,
+        Address listen,
+        String site,
+        List<Address> seeds,
+        List<String> signedGroups) {
+      this(identity, listen, site, seeds, signedGroups, 0);
+    }
+  }
 
   /** Overflow is refused. */
   private static final int MAX_GROUPS = 1024;
@@ -137,9 +148,19 @@ public final class Engine implements Protocol {
     peers.addAll(memory.peers().subList(0, Math.min(PEERS_REMEMBERED, memory.peers().size())));
     peers.remove(settings.listen);
     knowsPeers = !peers.isEmpty();
-    List<Address> given = peers.stream().filter(settings.seeds::contains).toList();
+    // One that it remembers may be where a name last led.
+    List<Address> given =
+        peers.stream()
+            .filter(peer -> settings.unresolved > 0 || settings.seeds.contains(peer))
+            .toList();
     briefing =
-        new Briefing(station, links, revocations, given, () -> groups.forEach(this::greetPeers));
+        new Briefing(
+            station,
+            links,
+            revocations,
+            given,
+            settings.unresolved,
+            () -> groups.forEach(this::greetPeers));
     directory =
         new Directory(
             station, links, List.copyOf(peers), !memory.names().isEmpty(), this::introduce);
@@ -262,6 +283,9 @@ public final class Engine implements Protocol {
   @Override
   public boolean seek(long nowUs, Address peer) {
     moveTo(nowUs);
+    if (!settings.seeds.contains(peer)) {
+      briefing.onResolved(peer);
+    }
     return directory.seek(peer);
   }
 

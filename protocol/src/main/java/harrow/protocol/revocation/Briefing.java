@@ -25,6 +25,9 @@ public final class Briefing {
   /** For a cookie, a repeat, a second address and its cookie (S9, S16), and then the digest. */
   private static final long DELAYED_US = Agenda.SECOND + 3 * Promised.LONGEST_RTT_US + DIGEST_US;
 
+  /** For a name's address. The node has waited a second for that already. */
+  private static final long LOOK_UP_US = DIGEST_US;
+
   /** A pause shows by a poll that comes late, so this much of it may go unseen. */
   private static final long POLL_GAP_US = Promised.FADE_US / 2;
 
@@ -34,7 +37,11 @@ public final class Briefing {
   private final Set<Address> awaited;
   private final Set<Address> delayed = new HashSet<>();
   private final Set<Link> heard = new HashSet<>();
+  private final Set<Address> resolved = new HashSet<>();
   private final Runnable onEnd;
+
+  /** How many given names are still waited for. */
+  private int unresolved;
 
   /** When the wait began, moved on by the time for which the node has not run since. */
   private long startUs;
@@ -48,19 +55,37 @@ public final class Briefing {
       Links links,
       RevocationExchange exchange,
       List<Address> peers,
+      int unresolved,
       Runnable onEnd) {
+    this.unresolved = unresolved;
     this.exchange = exchange;
     this.station = station;
     this.links = links;
     this.onEnd = onEnd;
     awaited = new HashSet<>(peers);
     startUs = nextPollUs = station.nowUs();
-    station.briefedUs = awaited.isEmpty() ? startUs : Agenda.NEVER;
+    station.briefedUs = isOver() ? startUs : Agenda.NEVER;
+  }
+
+  /**
+   * A given name has led to that address. Its peer is dialled only now, so the wait begins anew.
+   */
+  public void onResolved(Address peer) {
+    if (unresolved > 0 && resolved.add(peer)) {
+      unresolved--;
+      awaited.add(peer);
+      startUs = nextPollUs = station.nowUs();
+      owesDial = true;
+    }
+  }
+
+  private boolean isOver() {
+    return awaited.isEmpty() && unresolved == 0;
   }
 
   /** A stream's first frame says what its sender knows (R1). */
   public void onFrame(Link link) {
-    if (!awaited.isEmpty()) {
+    if (!isOver()) {
       heard.add(link);
       poll();
     }
@@ -74,7 +99,7 @@ public final class Briefing {
   }
 
   public void poll() {
-    if (awaited.isEmpty()) {
+    if (isOver()) {
       return;
     }
     // A node that was loading its state, or paused, could neither dial nor hear an answer.
@@ -88,7 +113,10 @@ public final class Briefing {
     }
     nextPollUs = station.nowUs() + POLL_GAP_US;
     awaited.removeIf(this::isDone);
-    if (!awaited.isEmpty()) {
+    if (unresolved > 0 && station.agenda.due(startUs + LOOK_UP_US)) {
+      unresolved = 0;
+    }
+    if (!isOver()) {
       station.agenda.wakeAt(nextPollUs);
     } else {
       // A node that has heard nobody has missed no group by waiting.

@@ -49,6 +49,10 @@ final class Machine implements Effects {
   @Nullable Machine housemate;
 
   BiConsumer<Address, byte[]> tap = (_, _) -> {};
+
+  /** How many of its peers' names have not resolved when its node starts. */
+  int unresolved;
+
   int viewsInstalled;
   int sendsNotStable;
 
@@ -90,7 +94,8 @@ final class Machine implements Effects {
   Machine start(Machine... peers) {
     List<Address> seeds =
         Stream.of(peers).map(peer -> peer == housemate ? peer.loopback() : peer.address()).toList();
-    var settings = new Engine.Settings(identity, Address.v4(0, 7400), site, seeds, List.of());
+    var settings =
+        new Engine.Settings(identity, Address.v4(0, 7400), site, seeds, List.of(), unresolved);
     engine = new Engine(settings, disk, Entropy.seeded(field.entropy.nextLong()), this, clockUs());
     view = null;
     wakeIn(0);
