@@ -32,6 +32,11 @@ public record Address(long high, long low, int port) {
     return isV4() ? (int) low >>> 24 == 127 : high == 0 && low == 1;
   }
 
+  /** One machine has all of its ports, and in IPv6 a whole /64. */
+  public long machine() {
+    return isV4() ? low : high;
+  }
+
   /** The 4 or 16 bytes of the IP address, in network order. */
   public byte[] ip() {
     return isV4()

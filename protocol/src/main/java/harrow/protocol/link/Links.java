@@ -392,8 +392,20 @@ public final class Links {
 
     /** L10: or a stranger could spend the whole budget, though its junk crossed no uplink. */
     @Override
-    public void reply(Address to, byte[] datagram) {
-      emit(to, datagram, datagram.length, takesUplink(to) && paidReplies.take(station.nowUs()));
+    public void reply(Address to, byte[] datagram, Sessions.Reply kind) {
+      long nowUs = station.nowUs();
+      boolean paid = takesUplink(to) && paidReplies.take(nowUs);
+      if (paid
+          || kind == Sessions.Reply.NOTICE
+          || isNear(to)
+          || uplink.replies.take(
+              nowUs, to, datagram.length + IP_AND_UDP_BYTES, kind == Sessions.Reply.RESPONSE)) {
+        emit(to, datagram, datagram.length, paid);
+      }
+    }
+
+    private boolean isNear(Address to) {
+      return at(to) instanceof Link link ? !link.isFar() : station.isOnLocalNetwork(to);
     }
 
     private boolean takesUplink(Address to) {

@@ -6,15 +6,21 @@ import harrow.protocol.station.Agenda;
 /** A token bucket for traffic that any enrolled device can cause: a part of the uplink's rate. */
 final class Share {
   /** Of the known rate, which after congestion is itself half of the capacity. */
-  private static final int PARTS = 4;
+  static final int PARTS = 4;
 
   /** Half a second of the thinnest uplink, and some eighty claims. */
   private static final int BURST_BYTES = 4 << 10;
 
   private final Budget budget;
+  private final int parts;
   private long paidUpUs = Agenda.LONG_AGO;
 
   Share(Budget budget) {
+    this(budget, PARTS);
+  }
+
+  Share(Budget budget, int parts) {
+    this.parts = parts;
     this.budget = budget;
   }
 
@@ -28,6 +34,6 @@ final class Share {
   }
 
   private long timeUs(long bytes) {
-    return (long) (bytes * PARTS * Agenda.SECOND / budget.knownRate());
+    return (long) (bytes * parts * Agenda.SECOND / budget.knownRate());
   }
 }

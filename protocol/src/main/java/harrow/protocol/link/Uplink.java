@@ -34,6 +34,9 @@ final class Uplink {
   /** For all that goes to bystanders, in place of the budget (L15). */
   final Share bystanders = new Share(budget);
 
+  /** For the replies to handshakes that the budget does not pay for (S10). */
+  final Replies replies = new Replies(budget);
+
   /**
    * For trying every missing member (T8), while the uplink has other work and while it has none.
    */

@@ -145,11 +145,6 @@ final class Gate {
   }
 
   private TokenBucket host(Address address) {
-    return hosts[(int) ((machineOf(address) * hostSalt) >>> (Long.SIZE - HOST_BITS))];
-  }
-
-  /** One machine has all of its ports, and in IPv6 a whole /64. */
-  static long machineOf(Address address) {
-    return address.isV4() ? address.low() : address.high();
+    return hosts[(int) ((address.machine() * hostSalt) >>> (Long.SIZE - HOST_BITS))];
   }
 }

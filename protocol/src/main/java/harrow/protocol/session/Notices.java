@@ -25,7 +25,7 @@ final class Notices {
 
   /** A node that is alone knows no peer, so only a notice leads one to dial it. */
   boolean take(long nowUs, Address to, boolean alone) {
-    long machine = Gate.machineOf(to);
+    long machine = to.machine();
     TokenBucket share = byMachine.computeIfAbsent(machine, _ -> new TokenBucket(48, 12));
     byMachine.putLast(machine, share);
     if (byMachine.size() > MAX_MACHINES) {

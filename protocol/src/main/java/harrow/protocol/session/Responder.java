@@ -11,6 +11,7 @@ import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Status.Reach;
 import harrow.protocol.session.Endpoint.Verdict;
+import harrow.protocol.session.Sessions.Reply;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -93,7 +94,9 @@ final class Responder {
         answer.copies++;
         System.arraycopy(
             packet, Packets.INITIATION_STAMP, answer.packet, ANSWER_BODY, Integer.BYTES);
-        Pieces.Kind.RESPONSE.cut(answer.packet).forEach(piece -> send(from, piece));
+        Pieces.Kind.RESPONSE
+            .cut(answer.packet)
+            .forEach(piece -> endpoint.host.reply(from, piece, Reply.RESPONSE));
       }
       if (answers.size() > MAX_ANSWERS) {
         forgetOldest();
@@ -278,7 +281,7 @@ final class Responder {
   }
 
   private void send(Address to, byte[] packet) {
-    endpoint.host.reply(to, packet);
+    endpoint.host.reply(to, packet, Reply.COOKIE_OR_REFUSAL);
   }
 
   private void forgetOldest() {

@@ -20,13 +20,20 @@ import harrow.protocol.api.Status;
 public final class Sessions {
   public static final int MAX_GREETING_BYTES = 128;
 
+  /** What anyone at all can draw. Notices have a bound of their own (S17). */
+  public enum Reply {
+    NOTICE,
+    COOKIE_OR_REFUSAL,
+    RESPONSE
+  }
+
   /** The layer above. From established and received it may send, dial and close. */
   public interface Host {
     /** The array is reused as soon as this returns. */
     void transmit(Address to, byte[] datagram, int length);
 
-    /** The same for a cookie, a refusal or a response, which anyone at all can draw. */
-    default void reply(Address to, byte[] datagram) {
+    /** The same for a reply, which the host may drop. */
+    default void reply(Address to, byte[] datagram, Reply kind) {
       transmit(to, datagram, datagram.length);
     }
 
@@ -172,7 +179,7 @@ public final class Sessions {
           || (session != null
               && session.showsMove(nowUs, packet, length, plain)
               && notices.takeForMover(nowUs))) {
-        endpoint.host.reply(from, new byte[] {Packets.NO_SESSION});
+        endpoint.host.reply(from, new byte[] {Packets.NO_SESSION}, Reply.NOTICE);
       }
       return;
     }

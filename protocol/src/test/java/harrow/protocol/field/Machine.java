@@ -59,6 +59,9 @@ final class Machine implements Effects {
   /** The bytes a second that it can send, or 0 for any number. The rest queue. */
   int uplinkRate;
 
+  /** What would wait longer than this is dropped. */
+  long uplinkQueueUs = NEVER;
+
   long longestQueueUs;
 
   /** Its firewall drops all that comes in. */
@@ -259,7 +262,7 @@ final class Machine implements Effects {
     sentToUs.put(to, field.nowUs());
     if (uplinkRate == 0) {
       field.carry(this, to, bytes);
-    } else {
+    } else if (uplinkFreeUs - field.nowUs() < uplinkQueueUs) {
       long takesUs = (length + IP_AND_UDP_BYTES) * SECOND / uplinkRate;
       uplinkFreeUs = Math.max(uplinkFreeUs, field.nowUs()) + takesUs;
       longestQueueUs = Math.max(longestQueueUs, uplinkFreeUs - field.nowUs());

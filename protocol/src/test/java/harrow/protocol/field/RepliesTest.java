@@ -1,0 +1,123 @@
+package harrow.protocol.field;
+
+import static harrow.protocol.field.Field.GROUP;
+import static harrow.protocol.field.Field.MINUTE;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.station.Promised.HEAL_US;
+import static harrow.protocol.station.Promised.LEAST_UPLINK_RATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Address;
+import harrow.testing.OpenBug;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** S10: a stranger's packets come down a fat link, and the replies would go up a thin one. */
+class RepliesTest {
+  private static final int IP_AND_UDP_BYTES = 28;
+
+  private final Field field = new Field(1);
+  private final List<Machine> members = field.group(2, 1);
+  private final Machine thin = members.getLast();
+
+  RepliesTest() {
+    thin.uplinkRate = (int) LEAST_UPLINK_RATE;
+    thin.uplinkQueueUs = SECOND;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void cookiesLeaveRoomForTheGroup(int machines) {
+    assertThatThereIsRoomAmid(bareHeader(), machines);
+  }
+
+  @Test
+  void soDoTheResponsesToARecordedDialOnceTheLimitIsKnown() {
+    flood(bareHeader(), 1, 30 * SECOND);
+    talk(30);
+
+    assertThatThereIsRoomAmid(recordedDial(), 1);
+  }
+
+  /** Only a further round trip would tell those from a crowd of honest diallers. */
+  @Test
+  @OpenBug(id = "B228", failsWith = "bytes a second to the stranger")
+  void evenIfItComesFromManyMachines() {
+    assertThatThereIsRoomAmid(recordedDial(), 100);
+  }
+
+  /** Until the uplink has shown its limit, nothing is rationed. */
+  @Test
+  @OpenBug(id = "B228", failsWith = "views since the flood began")
+  void norDoesTheStartOfAFloodEndAView() {
+    int views = thin.viewsInstalled;
+    flood(recordedDial(), 1, MINUTE);
+    talk(30);
+
+    assertThat(thin.viewsInstalled - views).as("views since the flood began").isZero();
+  }
+
+  @Test
+  void aNewcomerIsAnsweredMeanwhile() {
+    flood(bareHeader(), 1, 2 * MINUTE);
+    field.run(MINUTE);
+
+    field.add("newcomer", "elsewhere").start(thin).join(GROUP);
+
+    field.awaitView(HEAL_US, field.machines);
+  }
+
+  /** For longer than congestion is remembered. */
+  private void assertThatThereIsRoomAmid(byte[] packet, int machines) {
+    flood(packet, machines, 4 * MINUTE);
+    talk(30);
+    long[] bytes = {0};
+    thin.tap =
+        (to, datagram) ->
+            bytes[0] +=
+                to.equals(members.getFirst().address()) ? 0 : datagram.length + IP_AND_UDP_BYTES;
+    int views = thin.viewsInstalled;
+    int unstable = thin.sendsNotStable;
+    talk(180);
+    field.run(SECOND);
+
+    assertThat(bytes[0] / 180)
+        .as("bytes a second to the stranger")
+        .isLessThan((long) LEAST_UPLINK_RATE / 2);
+    assertThat(thin.viewsInstalled).isEqualTo(views);
+    assertThat(thin.sendsNotStable).isLessThanOrEqualTo(unstable);
+  }
+
+  private void talk(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      thin.send();
+      field.run(SECOND);
+    }
+  }
+
+  private void flood(byte[] packet, int machines, long forUs) {
+    for (int i = 0; i * 2500L < forUs; i++) {
+      Address from = Address.v4(0x0b000001 + i % machines, 7400);
+      field.at(field.nowUs() + i * 2500L, () -> thin.receive(from, packet));
+    }
+  }
+
+  private static byte[] bareHeader() {
+    byte[] junk = new byte[29];
+    junk[0] = 5;
+    return junk;
+  }
+
+  private byte[] recordedDial() {
+    List<byte[]> sent = new ArrayList<>();
+    Machine dialler = field.add("dialler", "elsewhere");
+    dialler.tap = (_, datagram) -> sent.add(datagram);
+    dialler.start(field.add("nobody", "elsewhere"));
+    field.run(SECOND);
+    dialler.kill();
+    return sent.getFirst();
+  }
+}
