@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Memory;
+import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,36 @@ class LongAbsenceTest {
     }
 
     field.awaitView(HEAL_US, members);
+  }
+
+  /** Once it has met one side, its notices are rationed again, or they would fill its uplink. */
+  @Test
+  @OpenBug(id = "B117", failsWith = "not within .* one view")
+  void norWhenItsSecondSideComesBack() {
+    for (int seed = 1; seed <= 5; seed++) {
+      Field other = new Field(seed);
+      List<Machine> members = other.group(2, 1);
+      Machine hub = members.getFirst();
+      Machine late = members.getLast();
+      hub.kill();
+      other.cut((one, _) -> one == late);
+      other.run(70 * SECOND);
+      hub.disk = Memory.EMPTY;
+      hub.start().join(GROUP);
+      other.add("first", "near").start(hub);
+      other.run(SECOND);
+      byte[] junk = new byte[41];
+      junk[0] = 8;
+      for (int ms = 0; ms < 16_000; ms++) {
+        Address from = Address.v4(0x0b000001 + ms % 100, 1 + ms);
+        other.at(other.nowUs() + ms * MS, () -> hub.receive(from, junk));
+      }
+      other.run(5 * SECOND);
+
+      other.heal();
+
+      other.awaitView(HEAL_US, members);
+    }
   }
 
   @Test
