@@ -4,12 +4,13 @@
 
 **Cause.** Since [B61](B61-heal-through-one-pair.md)'s last fix the larger side of a small group tries every missing member too. Its allowance is that of its own uplink, which was fat.
 
-**Fix.** It leaves out those at another site where the view still has a member (T8).
-*Cost:* if the cut runs through that site, and only one pair can meet, and only the larger side can dial, the heal is again found by chance.
-A site where all of a group's members are off still draws those dials, which other users of its link will feel. So does any site from a side that is no larger than what it misses, as before.
+**Fix.** At first it left out those at another site where the view still had a member. That made a heal late if the cut ran through that site and only the larger side could dial, and did nothing for a site where all were off.
+Now such a try begins with a bare header of 29 bytes, as a long initiation does (S14), and the initiation follows only when a cookie has come. So nobody is left out (T8).
+*Cost:* a heal through one pair takes one more round trip, and two more packets that can be lost. For nine against eleven at 600 ms the slowest of 20 took 7.5 s, not 6.9; with two sites a side, 11.1 s, not 10.5, and 2 were late, not 1.
 
-The test's limit was 1,000 B/s at first, which the fix missed with 1,483. It is 2,000, a quarter of the thinnest uplink; without the fix the figure is 4,272.
+The test's limit was 1,000 B/s at first, which the first fix missed with 1,483. It is 2,000, a quarter of the thinnest uplink; without the fix the figure is 4,272.
 
-**Test.** `OnePairTest.norDoTheyFillTheLinkOfASiteWhoseMachinesAreOff`: 1,483 bytes a second, and 4,272 without the fix. On real processes the dials took 11 kbit/s, and the slowest send 1.1 s.
+**Test.** `OnePairTest.norDoTheyFillTheLinkOfASiteWhoseMachinesAreOff`: 1,116 bytes a second, and 4,272 without any fix. `evenIfAllOfThemAre`: 750, and 4,400 before. These leave out the IP and UDP headers, which nearly double the small ones.
+`evenIfTheCutRunsThroughTheSiteThatTheLargerSideMustDial` failed with the first fix.
 
 **Found by** a tester.

@@ -10,7 +10,7 @@
 One newcomer on each side then made each think itself the larger, so that neither tried. A side is now counted as it was when it lost the others. On real processes three such heals took 1.1 to 5 s.
 
 If only the larger side could dial, as from behind a NAT, the heal was still found by chance. In a group of up to 20 both sides now try. That was run on simulated time only.
-*Cost:* while any member of such a group is missing, each of the others probes each missing one every 5 s, within the same allowance, which is that of its own uplink. [B210](B210-dials-fill-a-thin-link.md) has since narrowed this.
+*Cost:* while any member of such a group is missing, each of the others probes each missing one every 5 s, within the same allowance, which is that of its own uplink. [B210](B210-dials-fill-a-thin-link.md) has since made these tries far smaller, and a round trip slower.
 
 **Still open:** larger groups take 5 s, and 1 s for every 20 pairs. Nothing tells which pair has healed, so each must be dialled, at about 250 bytes, within the 7 s that the merge leaves. 64 kbit/s carries 224 such dials in that time, which is 15 against 15, and nothing else. Ten against 110 would need over 300 kbit/s.
 A member that has joined during the split is now told who is missing (B154), and tries them. On the larger side of a larger group it does not, and nor does anybody there if only that side can dial, so such a pair is found only by chance.

@@ -100,12 +100,18 @@ final class Line {
     return open.isEmpty() || ignoredSinceUs == LONG_AGO;
   }
 
-  void dial(long nowUs) {
+  void dial(long nowUs, boolean briefly) {
     boolean afresh =
         current() == null && nowUs - dialledUs > 2 * (FIRST_REDIAL_US << MAX_DOUBLINGS);
     dialsUnheard = afresh ? 1 : dialsUnheard + 1;
     dialledUs = nowUs;
-    peer.forEachAddress(address -> sessions.dial(nowUs, address));
+    peer.forEachAddress(address -> {
+      if (briefly) {
+        sessions.dialBriefly(nowUs, address);
+      } else {
+        sessions.dial(nowUs, address);
+      }
+    });
   }
 
   /** The process of that boot id is gone, and its sessions with it. */

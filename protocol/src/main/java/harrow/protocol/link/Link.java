@@ -66,6 +66,10 @@ public final class Link {
   private long unheardUs = LONG_AGO;
   private long claimedUs = LONG_AGO;
   private boolean probeWanted;
+
+  /** Whether the probe that is wanted is so likely to be in vain that its dial is a bare header. */
+  private boolean dialsBriefly;
+
   private boolean answerAwaited;
   private boolean detecting;
   private boolean wasSuspect;
@@ -304,6 +308,11 @@ public final class Link {
 
   /** Sends one probe, or one dial, when the budget allows. The listener hears if it is answered. */
   public void probe() {
+    probe(false);
+  }
+
+  private void probe(boolean briefly) {
+    dialsBriefly = briefly && (dialsBriefly || !probeWanted);
     if (!probeWanted && agenda.nowUs() - probedUs >= SAME_PROBE_US) {
       probeWanted = true;
       if (isFar()) {
@@ -335,7 +344,7 @@ public final class Link {
     }
     boolean affordable = !isFar() || links.uplink.mayCanvass(agenda.nowUs(), nodes);
     if (affordable) {
-      probe();
+      probe(isFar());
     }
     return affordable;
   }
@@ -518,7 +527,7 @@ public final class Link {
         probeAtLeisure();
       }
     } else if ((!isFar() || links.uplink.hintedDials.take(nowUs)) && links.mayDial(this)) {
-      line.dial(nowUs);
+      line.dial(nowUs, false);
     }
   }
 
@@ -744,8 +753,9 @@ public final class Link {
             && (line.isUseless() || !isFar() || links.uplink.redials.take(nowUs))
             && links.mayDial(this);
     if (dials) {
-      line.dial(nowUs);
+      line.dial(nowUs, dialsBriefly && !detecting);
     }
+    dialsBriefly = false;
     if (dials || hasSession()) {
       line.onAsked(nowUs);
       watch.detector.onAsked(nowUs);

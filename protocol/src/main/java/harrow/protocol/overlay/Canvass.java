@@ -46,14 +46,9 @@ final class Canvass {
     side = sought.size() == missed ? Math.min(side, roster.size()) : roster.size();
     missed = sought.size();
     boolean few = roster.size() * missed <= PAIRS_IN_ROUND;
-    if (side <= missed || (unknownToThem && few)) {
-      targets = sought;
-    } else if (roster.size() + missed <= MOST_IN_ROUND) {
-      // The others may be unable to dial this side, as when it is behind a NAT.
-      targets = sought.stream().filter(each -> !isBehindLinkInUse(each, roster, me)).toList();
-    } else {
-      targets = List.of();
-    }
+    // The smaller side may be unable to dial the larger, as when that is behind a NAT.
+    boolean small = roster.size() + missed <= MOST_IN_ROUND;
+    targets = side <= missed || (unknownToThem && few) || small ? sought : List.of();
     if (targets.isEmpty()) {
       return;
     }
@@ -69,12 +64,6 @@ final class Canvass {
       turn = place * targets.size() / roster.size();
       nextUs = station.nowUs() + REST_US + gapUs * place / roster.size();
     }
-  }
-
-  /** The view needs that site's link, which may be far thinner than ours. */
-  private static boolean isBehindLinkInUse(Member target, Roster roster, Member me) {
-    return !Rank.sameSite(target.rank(), me.rank())
-        && roster.members().stream().anyMatch(each -> Rank.sameSite(each.rank(), target.rank()));
   }
 
   void drop(String name) {

@@ -168,6 +168,11 @@ final class Dialer {
       endpoint.counters.count(Counter.HANDSHAKES_SHED);
       return;
     }
+    if (packet[0] == Packets.COOKIE && answered.hinted) {
+      // It answers a bare header, and the initiation goes where that did.
+      onCookie(nowUs, answered.to, answered, packet);
+      return;
+    }
     answered.followed = true;
     if (packet[0] == Packets.COOKIE) {
       keepCookie(answered, packet);

@@ -50,6 +50,17 @@ class OnePairTest {
     }
   }
 
+  /** Each answers from another address than the one that is dialled (S16). */
+  @Test
+  void evenIfThePairHaveDockedMeanwhile() {
+    for (int seed = 1; seed <= 10; seed++) {
+      Sides sides = new Sides(seed, 10, 10, 1);
+      sides.field.machines.forEach(Machine::dock);
+      sides.field.run(HEAL_US);
+      sides.healWithin(HEAL_US);
+    }
+  }
+
   @Test
   void aNewcomerOnEachSideChangesNothing() {
     for (int seed = 1; seed <= 10; seed++) {
@@ -107,6 +118,46 @@ class OnePairTest {
     field.run(MINUTE);
 
     assertThat(bytes[0] / 60).as("bytes a second: a quarter of 64 kbit/s (T8)").isLessThan(2000);
+  }
+
+  /** Other groups may need that link. */
+  @ParameterizedTest
+  @CsvSource({"10, 10", "11, 9", "5, 15"})
+  void evenIfAllOfThemAre(int on, int off) {
+    Sides sides = new Sides(1, on, off, 1);
+    sides.west.forEach(Machine::kill);
+    sides.field.run(20 * SECOND);
+    long[] bytes = {0};
+    for (Machine far : sides.east) {
+      far.tap =
+          (to, datagram) ->
+              bytes[0] +=
+                  sides.west.stream().anyMatch(each -> each.isAt(to, far)) ? datagram.length : 0;
+    }
+    sides.field.run(MINUTE);
+
+    assertThat(bytes[0] / 60).as("bytes a second: a quarter of 64 kbit/s (T8)").isLessThan(2000);
+  }
+
+  @Test
+  void evenIfTheCutRunsThroughTheSiteThatTheLargerSideMustDial() {
+    for (int seed = 1; seed <= 10; seed++) {
+      Field field = new Field(seed);
+      List<Machine> members = field.group(2, 10);
+      List<Machine> larger = members.subList(0, 11);
+      List<Machine> smaller = members.subList(11, 20);
+      members.subList(0, 10).forEach(member -> member.onlyDials = true);
+      field.cut((one, other) -> larger.contains(one) && smaller.contains(other));
+      field.run(MINUTE);
+      field.awaitView(0, larger);
+      Machine here = larger.get(seed - 1);
+      Machine there = smaller.get(seed % 9);
+
+      field.cut((one, other) ->
+          larger.contains(one) && smaller.contains(other) && (one != here || other != there));
+
+      field.awaitView(HEAL_US, members);
+    }
   }
 
   private static final class Sides {
