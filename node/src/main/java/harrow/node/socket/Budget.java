@@ -21,10 +21,15 @@ final class Budget {
     private static final int PLACE_BYTES = 8;
 
     final Notice notice;
+
+    /** Counts them in the order in which they were queued. */
+    final long number;
+
     private final long weight;
     private int holders;
 
-    private Parcel(Notice notice) {
+    private Parcel(Notice notice, long number) {
+      this.number = number;
       this.notice = notice;
       weight = notice.weight();
     }
@@ -43,7 +48,7 @@ final class Budget {
   @SuppressWarnings("ReferenceEquality")
   Parcel hold(Notice notice) {
     if (latest == null || latest.notice != notice) {
-      latest = new Parcel(notice);
+      latest = new Parcel(notice, latest == null ? 0 : latest.number + 1);
     }
     usedBytes += latest.holders++ == 0 ? latest.bytes() : Parcel.PLACE_BYTES;
     return latest;

@@ -25,9 +25,6 @@ public final class ClientSocket implements Closeable {
   /** After a failure to accept, as when descriptors have run out. New clients wait meanwhile. */
   private static final long PAUSE_US = 100_000;
 
-  /** Clients share their backlogs, but heirs cannot. Beyond this the node serves them itself. */
-  private static final long MAX_HANDED_OVER_BYTES = 128 << 20;
-
   private final Path path;
   private final ServerSocketChannel server;
   private final SelectionKey accepting;
@@ -40,7 +37,6 @@ public final class ClientSocket implements Closeable {
   private boolean failing;
   private boolean stopping;
   private int cutShort;
-  private long handedOverBytes;
 
   public ClientSocket(
       Path path, Selector selector, Switchboard switchboard, Self self, Consumer<String> warn)
@@ -82,11 +78,12 @@ public final class ClientSocket implements Closeable {
     }
     long nextUs = resumeAtUs;
     // All in one pass: each cycle tries every stalled socket again, which for hundreds takes long.
+    if (stopping) {
+      Heir.takeOver(connections.stream().flatMap(each -> each.due(nowUs).stream()).toList(), page);
+    }
     List<Connection> over = new ArrayList<>();
     for (Connection connection : connections) {
-      long handed = connection.handOver(nowUs, MAX_HANDED_OVER_BYTES - handedOverBytes);
-      handedOverBytes += handed;
-      if (handed > 0 || connection.isOver(nowUs)) {
+      if (connection.letGo() || connection.isOver(nowUs)) {
         over.add(connection);
       } else {
         nextUs = Math.min(nextUs, connection.tend(nowUs));

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.util.Optional;
 
 /** One client's stream. */
 final class Connection implements Outlet, Lines.Sink {
@@ -53,6 +54,7 @@ final class Connection implements Outlet, Lines.Sink {
   private long servedBytes;
   private long closeByUs = Long.MAX_VALUE;
   private boolean finishing;
+  private boolean handedOver;
   private boolean readOn;
   private boolean pausedForDisk;
 
@@ -206,21 +208,25 @@ final class Connection implements Outlet, Lines.Sink {
     handOverAtUs = Math.min(handOverAtUs, nowUs + HANDOVER_US);
   }
 
-  /** Leaves the rest to an {@link Heir} if that is due, and returns how much was taken. */
-  long handOver(long nowUs, long mostBytes) throws IOException {
-    long bytes = outbox.bytes();
-    if (!finishing || broken || nowUs < handOverAtUs || bytes == 0) {
-      return 0;
+  /** Returns its backlog once, when it is time to leave that to an {@link Heir}. */
+  Optional<Heir.Share> due(long nowUs) {
+    if (!finishing || broken || nowUs < handOverAtUs || outbox.bytes() == 0) {
+      return Optional.empty();
     }
     handOverAtUs = Long.MAX_VALUE;
-    if (bytes > mostBytes || !Heir.takeOver(channel, outbox)) {
-      return 0;
+    return Optional.of(new Heir.Share(channel, outbox, () -> handedOver = true));
+  }
+
+  /** Lets go of the socket if an heir has it, and returns whether one has. */
+  boolean letGo() throws IOException {
+    if (!handedOver) {
+      return false;
     }
     // Closing a channel that is still registered would shut the socket down for the heir too.
     key.cancel();
     key.selector().selectNow(_ -> {});
     outbox.discard();
-    return bytes;
+    return true;
   }
 
   boolean isOver(long nowUs) {

@@ -14,19 +14,23 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
- * Leaves a client's backlog to a shell and two cats, which outlive the node. A socket's own buffer
- * is too small for it, and a node that waited could not tell a slow reader from one that has
+ * Leaves a client's backlog to a shell, a cat and an awk, which outlive the node. A socket's own
+ * buffer is too small for it, and a node that waited could not tell a slow reader from one that has
  * stopped. They hold no key, the backlog lies in memory, and they end when the client has read it
  * or has gone.
  */
 final class Heir {
-  /** One cat discards requests, lest a client that answers what it reads block on its own write. */
-  private static final String SCRIPT = "cat <&1 >/dev/null & cat; kill $!";
+  /** The cat discards requests, lest a client that answers what it reads block on its own write. */
+  private static final String SCRIPT =
+      "cat <&1 >/dev/null & awk -v shared=/proc/self/fd/3 '" + Backlogs.AWK + "'; kill $!";
 
+  private static final int SHARED_DESCRIPTOR = 3;
   private static final String SHELL = "/bin/sh";
   private static final String PATH = "PATH=/usr/bin:/bin";
   private static final int POSIX_SPAWN_SETSID = 0x80;
@@ -36,39 +40,71 @@ final class Heir {
   /** More than any C library's posix_spawn_file_actions_t or posix_spawnattr_t. */
   private static final int OPAQUE_BYTES = 512;
 
+  /** One client's backlog, and what to do once an heir has it. Until then it is as it was. */
+  record Share(SocketChannel channel, Outbox outbox, Runnable taken) {}
+
+  private record MemoryFile(int descriptor) implements AutoCloseable {
+    MemoryFile(Arena arena) {
+      this(call("memfd_create", arena.allocateFrom("harrow-backlog").address(), 0, 0));
+    }
+
+    FileChannel open() throws IOException {
+      return FileChannel.open(Path.of("/proc/self/fd/" + descriptor), WRITE);
+    }
+
+    @Override
+    public void close() {
+      call("close", descriptor, 0, 0);
+    }
+  }
+
   private Heir() {}
 
-  /** Returns whether it has taken the backlog. If not, the socket and the outbox are as before. */
-  static boolean takeOver(SocketChannel channel, Outbox outbox) {
+  static void takeOver(List<Share> shares, Page page) {
     // When a container's first process ends, so do all the others.
-    if (ProcessHandle.current().pid() == 1 || !Files.isExecutable(Path.of("/bin/cat"))) {
-      return false;
+    if (shares.isEmpty() || ProcessHandle.current().pid() == 1 || !has("cat") || !has("awk")) {
+      return;
     }
-    try (Arena arena = Arena.ofConfined()) {
-      // Java can hand a child no descriptor of a socket.
-      int socket =
-          (Integer) Class.forName("sun.nio.ch.SelChImpl").getMethod("getFDVal").invoke(channel);
-      int backlog = call("memfd_create", arena.allocateFrom("harrow-backlog").address(), 0, 0);
-      try (FileChannel out = FileChannel.open(Path.of("/proc/self/fd/" + backlog), WRITE)) {
-        outbox.copyTo(out);
-        return spawn(arena, backlog, socket);
-      } finally {
-        call("close", backlog, 0, 0);
+    Backlogs backlogs = new Backlogs(shares.stream().map(Share::outbox).toList());
+    try (Arena arena = Arena.ofConfined();
+        MemoryFile lines = new MemoryFile(arena)) {
+      try (FileChannel out = lines.open()) {
+        backlogs.writeLines(page, out);
+      }
+      for (Share share : shares) {
+        try (MemoryFile steps = new MemoryFile(arena)) {
+          try (FileChannel out = steps.open()) {
+            backlogs.writeSteps(share.outbox(), out);
+          }
+          if (spawn(arena, steps.descriptor(), descriptorOf(share.channel()), lines.descriptor())) {
+            share.taken().run();
+          }
+        }
       }
     } catch (IOException
         | ReflectiveOperationException
         | NoSuchElementException
         | IllegalCallerException _) {
-      return false;
+      // The node serves the rest itself.
     }
   }
 
-  private static boolean spawn(Arena arena, int backlog, int socket) {
+  private static boolean has(String program) {
+    return Stream.of("/usr/bin", "/bin").anyMatch(bin -> Files.isExecutable(Path.of(bin, program)));
+  }
+
+  /** Java can hand a child no descriptor of a socket. */
+  private static int descriptorOf(SocketChannel channel) throws ReflectiveOperationException {
+    return (Integer) Class.forName("sun.nio.ch.SelChImpl").getMethod("getFDVal").invoke(channel);
+  }
+
+  private static boolean spawn(Arena arena, int steps, int socket, int lines) {
     MemorySegment spawn = function("posix_spawn");
     long actions = arena.allocate(OPAQUE_BYTES, Long.BYTES).address();
     call("posix_spawn_file_actions_init", actions, 0, 0);
-    int failed = call("posix_spawn_file_actions_adddup2", actions, backlog, 0);
+    int failed = call("posix_spawn_file_actions_adddup2", actions, steps, 0);
     failed |= call("posix_spawn_file_actions_adddup2", actions, socket, 1);
+    failed |= call("posix_spawn_file_actions_adddup2", actions, lines, SHARED_DESCRIPTOR);
     // In the node's session, the end of a terminal's command would hang up on it.
     long attributes = arena.allocate(OPAQUE_BYTES, Long.BYTES).address();
     failed |= call("posix_spawnattr_init", attributes, 0, 0);
@@ -77,8 +113,9 @@ final class Heir {
     for (String name :
         Objects.requireNonNullElse(new File("/proc/self/fd").list(), new String[0])) {
       int descriptor = Integer.parseInt(name);
-      failed |=
-          descriptor > 1 ? call("posix_spawn_file_actions_addclose", actions, descriptor, 0) : 0;
+      if (descriptor > 1 && descriptor != SHARED_DESCRIPTOR) {
+        failed |= call("posix_spawn_file_actions_addclose", actions, descriptor, 0);
+      }
     }
     if (failed == 0) {
       call("fcntl", socket, F_SETFL, 0);

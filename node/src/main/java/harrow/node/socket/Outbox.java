@@ -6,7 +6,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayDeque;
-import java.util.Iterator;
+import java.util.Collection;
+import java.util.Collections;
 
 /**
  * Notices on their way to one client. They become JSON only as the socket takes them, so clients
@@ -65,18 +66,12 @@ final class Outbox {
     return wrote;
   }
 
-  /** Writes all that is left to a channel that blocks, and keeps it too. */
-  void copyTo(WritableByteChannel channel) throws IOException {
-    int from = begun;
-    for (Iterator<Parcel> rest = queue.iterator(); rest.hasNext(); from = 0) {
-      page.clear();
-      for (boolean room = true; room && rest.hasNext(); ) {
-        room = page.add(rest.next().notice);
-      }
-      for (ByteBuffer text = page.text().position(from); text.hasRemaining(); ) {
-        channel.write(text);
-      }
-    }
+  Collection<Parcel> parcels() {
+    return Collections.unmodifiableCollection(queue);
+  }
+
+  int begun() {
+    return begun;
   }
 
   void discard() {

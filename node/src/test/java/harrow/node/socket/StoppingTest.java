@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.Alone;
 import harrow.node.clients.Switchboard;
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -129,9 +129,48 @@ class StoppingTest {
   }
 
   @Test
-  @OpenBug(id = "B111", failsWith = "clients that lose the rest")
   void thoughTheyAreOwedOver128MiB() throws IOException {
     stopsInTimeBesideAStalledCrowd(380);
+  }
+
+  /** They share one copy of the messages, in which each has its own beginning and its own gaps. */
+  @Test
+  @Timeout(60)
+  void eachGetsJustWhatItIsOwed() throws IOException {
+    String text = "é☃ \\n %s $1".repeat(700);
+    try (SocketChannel late = served.connect()) {
+      Served.say(late, "{'op':'join','group':'ops'}");
+      cycle();
+      for (int i = 0; i < MESSAGES; i++) {
+        Served.say(late, "{'op':'send','group':'ops','ref':'late','text':'" + i + text + "'}");
+        for (int step = 0; step < 10; step++) {
+          cycle();
+        }
+      }
+      stop();
+      while (!clients.hasStopped()) {
+        cycle();
+      }
+      List<String> own = rest(late);
+      List<String> others = rest(client);
+      List<String> messages = own.stream().filter(line -> line.contains("\"message\"")).toList();
+      assertThat(messages).hasSize(MESSAGES);
+      for (int i = 0; i < MESSAGES; i++) {
+        assertThat(messages.get(i)).startsWith("{").endsWith(":\"" + i + text + "\"}");
+      }
+      assertThat(others)
+          .filteredOn(line -> line.contains("\"message\""))
+          .hasSize(2 * MESSAGES)
+          .endsWith(messages.toArray(String[]::new));
+      assertThat(own).filteredOn(line -> line.contains("\"late\"")).hasSize(MESSAGES);
+      assertThat(others).noneMatch(line -> line.contains("\"late\""));
+      assertThat(List.of(own.getLast(), others.getLast())).allMatch(line -> line.contains("left"));
+    }
+  }
+
+  private static List<String> rest(SocketChannel channel) throws IOException {
+    channel.configureBlocking(true);
+    return new String(Channels.newInputStream(channel).readAllBytes(), UTF_8).lines().toList();
   }
 
   /** Each cycle takes a tenth of a second, as it does beside hundreds. */
