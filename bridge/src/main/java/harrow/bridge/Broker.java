@@ -17,6 +17,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** Hands what the groups deliver to the MQTT clients. Only the event loop calls it. */
 final class Broker {
@@ -25,6 +26,8 @@ final class Broker {
 
   /** Of the last 5 s of a stop, what wills wait for has this much, and they have the rest. */
   private static final long LAST_CALL_MS = 2000;
+
+  private static final long RETRY_MS = 1000;
 
   private final Consumer<String> log;
   private final Groups groups;
@@ -38,6 +41,7 @@ final class Broker {
   private final Guesses guesses = new Guesses();
   private final Turns turns = new Turns();
   private final Repeats repeats = new Repeats();
+  private long retryAtMs = Long.MIN_VALUE;
   private long stoppedMs = Long.MAX_VALUE;
   private long onlyWillsAtMs = Long.MAX_VALUE;
 
@@ -126,7 +130,7 @@ final class Broker {
     Publication will = stamped.publication();
     if (will.retain()) {
       keepRetained(stamped.asWillAt(nowMs()));
-    } else if (!sessions.containsKey(clientId)) {
+    } else if (!sessions.containsKey(clientId) && outbox(clientId).isEmpty()) {
       unsentWills.put(clientId, will);
       if (unsentWills.size() > MOST_UNSENT_WILLS) {
         unsentWills.pollFirstEntry();
@@ -139,10 +143,15 @@ final class Broker {
     values.keepUnsent(stamped);
   }
 
-  private void sendUnsentWills() {
+  private void sendUnsentWills(Predicate<Publication> which) {
     Map<String, Publication> due = new LinkedHashMap<>(unsentWills);
-    unsentWills.clear();
+    due.values().removeIf(which.negate());
+    unsentWills.keySet().removeAll(due.keySet());
     due.forEach((clientId, will) -> publishWill(clientId, will, clocks.stamp()));
+  }
+
+  private boolean canGoOut(Publication will) {
+    return values.isIn(will.group());
   }
 
   /**
@@ -162,7 +171,9 @@ final class Broker {
     if (nowMs() >= onlyWillsAtMs) {
       shedAllThatWillsWaitFor();
     }
-    return values.stop() && outboxes.isEmpty();
+    return values.stop()
+        && outboxes.isEmpty()
+        && unsentWills.values().stream().noneMatch(this::canGoOut);
   }
 
   private void makeWayForWill(String clientId, Outbox outbox) {
@@ -227,6 +238,11 @@ final class Broker {
   void tick() {
     clocks.tick();
     values.tick();
+    // No view need follow a send that is refused, and `unknown` comes after its view.
+    if (!unsentWills.isEmpty() && nowMs() >= retryAtMs) {
+      retryAtMs = nowMs() + RETRY_MS;
+      sendUnsentWills(this::canGoOut);
+    }
   }
 
   void on(Event event) {
@@ -235,7 +251,7 @@ final class Broker {
       case Event.View view -> {
         used.add(view.group());
         values.onView(view);
-        sendUnsentWills();
+        sendUnsentWills(_ -> true);
         publishView(view.group(), describe(view).getBytes(UTF_8));
       }
       case Event.Left left -> {
@@ -253,7 +269,7 @@ final class Broker {
         log("connected to the node " + node);
         // The library rejoins by itself, but not a group that was lost as slow just before.
         List.copyOf(used).forEach(this::rejoin);
-        sendUnsentWills();
+        sendUnsentWills(_ -> true);
       }
       case Event.Disconnected _ -> log("the node has stopped; waiting for it to return");
       case Event.Problem(String reason) -> log(reason);

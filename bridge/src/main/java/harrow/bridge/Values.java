@@ -101,6 +101,10 @@ final class Values {
     round(publication.group()).ifPresent(Reconciliation::ask);
   }
 
+  boolean isIn(String group) {
+    return rounds.containsKey(group);
+  }
+
   boolean isUnsent(String topic) {
     return retained.on(topic).filter(value -> value.round().equals(KEPT)).isPresent();
   }

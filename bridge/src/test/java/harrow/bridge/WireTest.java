@@ -393,6 +393,44 @@ class WireTest {
     assertThat(sent).isEmpty();
   }
 
+  /** The outcome comes after the view, and no other view need follow for an hour. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatIsNotConfirmedGoesAgainWithoutWaitingForAView(boolean refused) {
+    diesInAView();
+    for (int sends = 1; sends < 4; sends++) {
+      assertThat(sent).hasSize(sends);
+      sent.getLast()
+          .outcome()
+          .complete(refused ? new Outcome.Refused("overloaded") : new Outcome.Unknown());
+      assertThat(broker.stop()).as("all has gone out").isFalse();
+      nowMs += 1000;
+      broker.tick();
+    }
+    sent.getLast().outcome().complete(STABLE);
+    assertThat(broker.stop()).isTrue();
+    assertThat(sent).map(s -> s.send().payload()).containsOnly(new Payload.Text("w"));
+  }
+
+  @Test
+  void butNotAfterWhatItsClientHasPublishedSince() {
+    diesInAView();
+    channel = dial();
+    say(CONNECT_3 + "3004 000167 31" + "e000");
+    sent.get(1).outcome().complete(STABLE);
+    sent.get(0).outcome().complete(new Outcome.Unknown());
+    broker.on(new Event.Connected("a"));
+    assertThat(sent).hasSize(2);
+  }
+
+  private void diesInAView() {
+    Member me = Member.parse("a/1");
+    List<Member> both = List.of(me, Member.parse("b/1"));
+    broker.on(new Event.View("g", "v", me, both, List.of(me), "key", 1));
+    say("1013 00044d515454 04 06 0000 000161 000167 000177");
+    channel.close();
+  }
+
   @Test
   void aRetainedOneIsComparedByItsAgeLikeAValueOfAnotherSide() {
     dieWhileTheNodeIsAway("2e");
