@@ -82,7 +82,13 @@ final class Broker {
         clientId,
         _ ->
             new Outbox(
-                groups, turns, spare, values, clocks::nowMs, () -> dropIdleOutbox(clientId)));
+                groups,
+                turns,
+                spare,
+                values,
+                clocks::nowMs,
+                () -> stoppedMs != Long.MAX_VALUE,
+                () -> dropIdleOutbox(clientId)));
   }
 
   private void dropIdleOutbox(String clientId) {
@@ -170,6 +176,7 @@ final class Broker {
     }
     if (nowMs() >= onlyWillsAtMs) {
       shedAllThatWillsWaitFor();
+      List.copyOf(outboxes.values()).forEach(Outbox::hurryWill);
     }
     return values.stop()
         && outboxes.isEmpty()

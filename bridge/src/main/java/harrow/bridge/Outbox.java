@@ -2,6 +2,7 @@ package harrow.bridge;
 
 import harrow.client.Outcome;
 import harrow.client.Payload;
+import harrow.client.Priority;
 import harrow.client.Send;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import java.time.Duration;
@@ -13,8 +14,10 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +52,7 @@ final class Outbox {
 
     boolean isWill;
     boolean shed;
+    Priority priority = Priority.NORMAL;
 
     Entry(
         Envelope.Stamped stamped,
@@ -72,6 +76,7 @@ final class Outbox {
   private final Spare spare;
   private final Values values;
   private final LongSupplier clock;
+  private final BooleanSupplier stopping;
   private final Runnable whenEmpty;
   private final Queue<Entry> waiting = new ArrayDeque<>();
   private final Queue<Entry> inFlight = new ArrayDeque<>();
@@ -86,7 +91,9 @@ final class Outbox {
       Spare spare,
       Values values,
       LongSupplier clock,
+      BooleanSupplier stopping,
       Runnable whenEmpty) {
+    this.stopping = stopping;
     this.spare = spare;
     this.groups = groups;
     this.turns = turns;
@@ -134,6 +141,39 @@ final class Outbox {
     List<Entry> all = waiting.stream().filter(entry -> !entry.isWill && !entry.shed).toList();
     all.forEach(entry -> entry.shed = true);
     return !all.isEmpty();
+  }
+
+  /** The stop is about to end, so the client's last will overtakes whatever it safely can. */
+  void hurryWill() {
+    Entry will =
+        Stream.concat(inFlight.stream(), waiting.stream())
+            .filter(entry -> !entry.shed)
+            .reduce((_, later) -> later)
+            .orElse(null);
+    if (will == null
+        || !will.isWill
+        || will.priority == Priority.URGENT
+        || will.verdict != null
+        || !will.joined.isDone()
+        || mustKeepItsPlace(will)) {
+      return;
+    }
+    will.priority = Priority.URGENT;
+    if (waiting.remove(will)) {
+      leave(will);
+      advance();
+    } else {
+      // A send cannot be taken back. The first copy is most likely refused when the bridge ends.
+      var _ = attempt(will);
+    }
+  }
+
+  /** A retained one is put back in order by its stamp. */
+  private boolean mustKeepItsPlace(Entry will) {
+    return !will.publication.retain()
+        && inFlight.stream()
+            .filter(entry -> !entry.isWill && entry.verdict == null)
+            .anyMatch(entry -> entry.publication.topic().equals(will.publication.topic()));
   }
 
   /** The topics on which it waits for {@link Turns}. */
@@ -196,22 +236,28 @@ final class Outbox {
           oldest.whenDone.accept(oldest.verdict);
         }
       } else if (next != null && mayStart(next)) {
-        inFlight.add(waiting.remove());
-        spareBytes -= next.spareBytes;
-        spare.release(next.spareBytes);
-        start(next);
-        if (next.publication.retain()) {
-          turns.pass(next.publication.topic());
-        }
+        leave(waiting.remove());
       } else {
         return;
       }
     }
   }
 
+  private void leave(Entry entry) {
+    inFlight.add(entry);
+    spareBytes -= entry.spareBytes;
+    spare.release(entry.spareBytes);
+    start(entry);
+    if (entry.publication.retain()) {
+      turns.pass(entry.publication.topic(), entry.stamp);
+    }
+  }
+
   private boolean mayStart(Entry entry) {
     return entry.joined.isDone()
         && inFlight.size() < MOST_IN_FLIGHT
+        // An urgent one would overtake its client's last, and they may yet get through.
+        && !(stopping.getAsBoolean() && entry.isWill && !inFlight.isEmpty())
         && !busyTopics.contains(entry.publication.topic())
         && (!entry.publication.retain() || turns.isNext(entry.publication.topic(), entry.stamp));
   }
@@ -219,6 +265,8 @@ final class Outbox {
   private void start(Entry entry) {
     if (entry.isWill) {
       entry.publishedMs = clock.getAsLong();
+      // The node may hold other clients' publications for longer than a stop lasts.
+      entry.priority = stopping.getAsBoolean() ? Priority.URGENT : Priority.NORMAL;
     }
     Optional<String> refusal = entry.joined.join();
     Payload payload = Envelope.wrap(entry.publication);
@@ -250,13 +298,16 @@ final class Outbox {
   private CompletableFuture<Outcome> attempt(Entry entry) {
     String group = entry.publication.group();
     if (entry.publication.retain()) {
-      return groups.send(Send.of(group, Envelope.wrap(entry.going())).dated(entry.stamp.madeMs()));
+      return groups.send(
+          Send.of(group, Envelope.wrap(entry.going()))
+              .withPriority(entry.priority)
+              .dated(entry.stamp.madeMs()));
     }
     Optional<Publication> left = left(entry);
     if (left.isEmpty()) {
       return CompletableFuture.completedFuture(new Outcome.Refused(EXPIRED));
     }
-    Send send = Send.of(group, Envelope.wrap(left.get()));
+    Send send = Send.of(group, Envelope.wrap(left.get())).withPriority(entry.priority);
     long holdS =
         Math.clamp(left.get().expiryS().orElse(Long.MAX_VALUE), 1, send.hold().toSeconds());
     return groups.send(send.holdingFor(Duration.ofSeconds(holdS)));

@@ -31,13 +31,17 @@ final class Turns {
     return queue != null && queue.element().stamp().equals(stamp);
   }
 
-  /** The next one has left. */
-  void pass(String topic) {
+  /** One has left: the next, but for a will at the end of a stop. */
+  void pass(String topic, Stamp stamp) {
     Queue<Turn> rest =
         byTopic.computeIfPresent(
             topic,
             (_, queue) -> {
-              queue.remove();
+              if (isNext(topic, stamp)) {
+                queue.remove();
+              } else {
+                queue.removeIf(turn -> turn.stamp().equals(stamp));
+              }
               return queue.isEmpty() ? null : queue;
             });
     if (rest == null) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.client.Event;
 import harrow.client.Member;
 import harrow.client.Outcome;
+import harrow.client.Priority;
 import harrow.client.Send;
 import harrow.testing.OpenBug;
 import io.netty.buffer.ByteBuf;
@@ -163,13 +164,52 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
     assertThat(sent.size()).isEqualTo(3);
   }
 
+  /** Other clients' publications may be held at the node for longer than the stop lasts. */
+  @Test
+  void atAStopAWillIsUrgent() {
+    var _ = dialsWithRoomToSpare();
+    stopsUntilItHasTwoSecondsLeft();
+    assertThat(sent).map(Send::priority).containsExactly(Priority.URGENT);
+  }
+
+  /** Ten of its client's publications are in flight on another topic, or all that may be. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 100})
+  void andInTheEndItOvertakesItsClientsOwn(int readings) {
+    dialsWithRoomToSpare().writeInbound(bytes("30060003672f7831".repeat(readings)));
+    stopsWithNothingConfirmed();
+    assertThat(sent.getLast().priority()).isEqualTo(Priority.URGENT);
+    assertThat(sent.getLast().payload().bytes()).containsExactly('w');
+    assertThat(sent).filteredOn(send -> send.payload().bytes()[0] == 'w').hasSize(1);
+    outcome.complete(new Outcome.Stable("v", 1, List.of()));
+    assertThat(roomy.stop()).isTrue();
+  }
+
+  @Test
+  void butNotThoseOnItsOwnTopic() {
+    dialsWithRoomToSpare().writeInbound(bytes(READING));
+    stopsWithNothingConfirmed();
+    assertThat(sent).map(Send::priority).containsOnly(Priority.NORMAL);
+  }
+
+  @Test
+  void andOneThatHasBeenHeldSinceBeforeTheStopGoesASecondTime() {
+    dialsWithRoomToSpare().close();
+    stopsWithNothingConfirmed();
+    assertThat(sent).map(Send::priority).containsExactly(Priority.NORMAL, Priority.URGENT);
+  }
+
   /** Nothing is confirmed until then. */
   private void stopsUntilItHasTwoSecondsLeft() {
+    stopsWithNothingConfirmed();
+    outcome.complete(new Outcome.Stable("v", 1, List.of()));
+  }
+
+  private void stopsWithNothingConfirmed() {
     long untilMs = nowMs + (roomy.isBehind() ? Session.LAST_READING_MS : 0) + 3000;
     for (; nowMs <= untilMs; nowMs += 100) {
       var _ = roomy.stop();
     }
-    outcome.complete(new Outcome.Stable("v", 1, List.of()));
   }
 
   private static ByteBuf bytes(String hex) {
