@@ -1,13 +1,20 @@
 package harrow.client;
 
-import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Queue;
-import java.util.Set;
+import java.util.NavigableSet;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CountDownLatch;
 
-/** Keeps the bytes of one priority's open sends below what a node would refuse. */
+/**
+ * Keeps the bytes of one priority's open sends below what a node would refuse. Waiters are served
+ * in order, or small sends would keep a large one out for ever, but a group that is full holds up
+ * no other. Only those that get room are woken: there may be thousands, and the thread that reads
+ * the node's events releases it.
+ */
 final class Room {
   /** A node holds 7/8 MiB for a group, and 7 MiB for a client, but only half as much of bulk. */
   private static final int GROUP_BYTES = 768 << 10;
@@ -15,11 +22,20 @@ final class Room {
   private static final int GROUPS = 8;
   private static final int OVERHEAD_BYTES = 128;
 
-  private record Waiter(long ticket, String group, int bytes) {}
+  private record Waiter(long ticket, String group, int bytes, CountDownLatch admitted) {}
+
+  private static final class Line {
+    final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
+    long bytes;
+  }
 
   private final int mostBytes;
-  private final Queue<Waiter> waiters = new ArrayDeque<>();
-  private final Map<String, Long> byGroup = new HashMap<>();
+  private final Map<String, Line> byGroup = new HashMap<>();
+
+  /** The first waiter of each group that has room for it. */
+  private final NavigableSet<Waiter> ready =
+      new TreeSet<>(Comparator.comparingLong(Waiter::ticket));
+
   private long allBytes;
   private long tickets;
 
@@ -32,38 +48,66 @@ final class Room {
     return OVERHEAD_BYTES + Math.min(send.payload().bytes().length, Payload.MAX_BYTES);
   }
 
-  /** Waiters are served in order, or small sends would keep a large one out for ever. */
-  synchronized void take(String group, int bytes) throws InterruptedException {
-    Waiter waiter = new Waiter(tickets++, group, bytes);
-    waiters.add(waiter);
+  void take(String group, int bytes) throws InterruptedException {
+    Waiter waiter = queue(group, bytes);
     try {
-      while (!isNext(waiter) || allBytes + bytes > (long) GROUPS * mostBytes) {
-        wait();
+      // An interrupt refuses only a send that has to wait.
+      if (waiter.admitted.getCount() > 0) {
+        waiter.admitted.await();
       }
-    } finally {
-      waiters.remove(waiter);
-      notifyAll();
+    } catch (InterruptedException interrupted) {
+      withdraw(waiter);
+      throw interrupted;
     }
-    byGroup.merge(group, (long) bytes, Long::sum);
-    allBytes += bytes;
   }
 
-  /** A group that is full holds up no other. */
-  private boolean isNext(Waiter waiter) {
-    Set<String> full = new HashSet<>();
-    for (Waiter each : waiters) {
-      if (byGroup.getOrDefault(each.group, 0L) + each.bytes > mostBytes) {
-        full.add(each.group);
-      } else if (!full.contains(each.group)) {
-        return each.equals(waiter);
-      }
+  private synchronized Waiter queue(String group, int bytes) {
+    Waiter waiter = new Waiter(tickets++, group, bytes, new CountDownLatch(1));
+    line(group).waiters.add(waiter);
+    admit(group);
+    return waiter;
+  }
+
+  private synchronized void withdraw(Waiter waiter) {
+    if (line(waiter.group).waiters.remove(waiter)) {
+      ready.remove(waiter);
+      admit(waiter.group);
+    } else {
+      release(waiter.group, waiter.bytes);
     }
-    return false;
   }
 
   synchronized void release(String group, int bytes) {
-    byGroup.computeIfPresent(group, (_, held) -> held == bytes ? null : held - bytes);
+    line(group).bytes -= bytes;
     allBytes -= bytes;
-    notifyAll();
+    admit(group);
+  }
+
+  private void admit(String changed) {
+    review(changed);
+    while (!ready.isEmpty() && allBytes + ready.first().bytes <= (long) GROUPS * mostBytes) {
+      Waiter next = ready.removeFirst();
+      Line line = line(next.group);
+      line.waiters.remove(next);
+      line.bytes += next.bytes;
+      allBytes += next.bytes;
+      next.admitted.countDown();
+      review(next.group);
+    }
+  }
+
+  private void review(String group) {
+    Line line = line(group);
+    if (line.waiters.isEmpty()) {
+      if (line.bytes == 0) {
+        byGroup.remove(group);
+      }
+    } else if (line.bytes + line.waiters.getFirst().bytes <= mostBytes) {
+      ready.add(line.waiters.getFirst());
+    }
+  }
+
+  private Line line(String group) {
+    return byGroup.computeIfAbsent(group, _ -> new Line());
   }
 }

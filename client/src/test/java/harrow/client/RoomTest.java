@@ -2,6 +2,9 @@ package harrow.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.management.ManagementFactory;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -10,6 +13,7 @@ class RoomTest {
   private static final int FULL = 768 << 10;
 
   private final Room room = new Room(Priority.NORMAL);
+  private final Set<Thread> admitted = ConcurrentHashMap.newKeySet();
 
   @Test
   void aSmallSendDoesNotOvertakeALargeOneOfItsGroup() throws InterruptedException {
@@ -35,6 +39,42 @@ class RoomTest {
     small.join();
   }
 
+  /** To wake all of thousands at each outcome starved the thread that reads the node's events. */
+  @Test
+  void aWaiterIsNotWokenForRoomThatIsNotItsOwn() throws InterruptedException {
+    room.take("g", FULL);
+    Thread waiter = asks("g", 1500);
+    long waits = waitsOf(waiter);
+    for (int i = 0; i < 50; i++) {
+      room.take("other", 1500);
+      room.release("other", 1500);
+      Thread.sleep(2);
+    }
+    assertThat(waitsOf(waiter) - waits)
+        .as("wake-ups, of which a few may be spurious")
+        .isLessThan(10);
+    room.release("g", FULL);
+    waiter.join();
+  }
+
+  @Test
+  void oneThatGivesUpLeavesAllTheRoom() throws InterruptedException {
+    for (int i = 0; i < 200; i++) {
+      room.take("g", FULL);
+      Thread waiter = asks("g", FULL);
+      waiter.interrupt();
+      room.release("g", FULL);
+      waiter.join();
+      if (admitted.remove(waiter)) {
+        room.release("g", FULL);
+      }
+    }
+  }
+
+  private static long waitsOf(Thread thread) {
+    return ManagementFactory.getThreadMXBean().getThreadInfo(thread.threadId()).getWaitedCount();
+  }
+
   /** Returns once the thread has its room or waits for it. */
   private Thread asks(String group, int bytes) throws InterruptedException {
     Thread thread =
@@ -43,6 +83,7 @@ class RoomTest {
             .start(() -> {
               try {
                 room.take(group, bytes);
+                admitted.add(Thread.currentThread());
               } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
               }
