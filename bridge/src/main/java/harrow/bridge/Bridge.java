@@ -44,7 +44,6 @@ import java.util.function.Consumer;
 public final class Bridge implements AutoCloseable {
   static final int MOST_PACKET_BYTES = Payload.MAX_BYTES + 1024;
   private static final int MOST_EVENTS_QUEUED = 256;
-  private static final int FINISH_S = 5;
 
   /** For the node's socket, the JVM, and connections that were accepted only to be closed. */
   private static final int SPARE_DESCRIPTORS = 64;
@@ -156,24 +155,20 @@ public final class Bridge implements AutoCloseable {
     }
     var _ = bound.channel().config().setAutoRead(false);
     CompletableFuture<Boolean> drained = new CompletableFuture<>();
-    CompletableFuture<Void> deserted = new CompletableFuture<>();
     var _ =
         loop.scheduleWithFixedDelay(
             () -> {
               if (broker.stop()) {
                 drained.complete(true);
-              } else if (!broker.isBehind()) {
-                deserted.complete(null);
+              } else if (broker.isOutOfTime()) {
+                drained.complete(false);
               }
             },
             // A bridge that was paused has yet to look at its sockets.
             100,
             20,
             TimeUnit.MILLISECONDS);
-    CompletableFuture.anyOf(drained, deserted)
-        .completeOnTimeout(null, Session.LAST_READING_MS, TimeUnit.MILLISECONDS)
-        .join();
-    if (!drained.completeOnTimeout(false, FINISH_S, TimeUnit.SECONDS).join()) {
+    if (!drained.completeOnTimeout(false, Broker.LONGEST_STOP_MS, TimeUnit.MILLISECONDS).join()) {
       broker.log("the bridge is stopping, and what has not gone out is lost");
     }
   }

@@ -27,6 +27,10 @@ final class Broker {
   /** Of the last 5 s of a stop, what wills wait for has this much, and they have the rest. */
   private static final long LAST_CALL_MS = 2000;
 
+  private static final long FINISH_MS = 5000;
+
+  static final long LONGEST_STOP_MS = Session.LAST_READING_MS + FINISH_MS;
+
   private static final long RETRY_MS = 1000;
 
   private final Consumer<String> log;
@@ -181,6 +185,14 @@ final class Broker {
     return values.stop()
         && outboxes.isEmpty()
         && unsentWills.values().stream().noneMatch(this::canGoOut);
+  }
+
+  /** Whether a stop has waited enough. A will has nobody to send it again, so it gets longest. */
+  boolean isOutOfTime() {
+    return nowMs() - stoppedMs >= LONGEST_STOP_MS
+        || (nowMs() - (FINISH_MS - LAST_CALL_MS) >= onlyWillsAtMs
+            && outboxes.values().stream().noneMatch(Outbox::owesAWill)
+            && unsentWills.values().stream().noneMatch(this::canGoOut));
   }
 
   private void makeWayForWill(String clientId, Outbox outbox) {

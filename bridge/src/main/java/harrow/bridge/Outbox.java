@@ -125,6 +125,11 @@ final class Outbox {
     return waiting.stream().anyMatch(entry -> entry.isWill);
   }
 
+  boolean owesAWill() {
+    return holdsAWill()
+        || inFlight.stream().anyMatch(entry -> entry.isWill && entry.verdict == null);
+  }
+
   /** Gives up the end of a long queue at that QoS, but for wills. Returns whether there was any. */
   boolean shed(int qos) {
     List<Entry> end =
@@ -162,8 +167,8 @@ final class Outbox {
     if (waiting.remove(will)) {
       leave(will);
       advance();
-    } else {
-      // A send cannot be taken back. The first copy is most likely refused when the bridge ends.
+    } else if (will.publication.qos() == 1) {
+      // A send cannot be taken back, so this is a second copy.
       var _ = attempt(will);
     }
   }

@@ -199,6 +199,17 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
     assertThat(sent).map(Send::priority).containsExactly(Priority.NORMAL, Priority.URGENT);
   }
 
+  /** Even an urgent message waits behind what its link has taken on. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStopWaitsLongerForAWillThanForAReading(boolean will) {
+    dialsWithRoomToSpare().writeInbound(bytes(will ? "" : "3206000167000131" + "e000"));
+    while (!roomy.stop() && !roomy.isOutOfTime()) {
+      nowMs += 100;
+    }
+    assertThat(nowMs).isEqualTo(will ? 15_000 : 5000);
+  }
+
   /** Nothing is confirmed until then. */
   private void stopsUntilItHasTwoSecondsLeft() {
     stopsWithNothingConfirmed();
