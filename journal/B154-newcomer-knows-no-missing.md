@@ -11,7 +11,7 @@ It also seeks the missing, which mends a part of [B61](B61-heal-through-one-pair
 
 A tester found two faults in that. A newcomer that lost its first install was taken to have been told: it now counts as new until a view with it has settled. And a stolen member could plant names for good, each of which had the whole list sent again: now only what is new is passed on, and a revocation clears all hearsay.
 
-A node that was cut off while a member left and stopped takes that member for missing, as it always did. A tester showed that it now passes this on, so that a rolling restart no longer clears it; revoking the leaver does. We keep this: to forget a member with its last witness would bring back "reached all".
+A node that was cut off while a member left passed that member on as missing: see [B236](B236-leaver-missed-for-ever.md).
 
 Two more: the news could be lost with the link just after the view had settled, and after a revocation nobody repeated it if the teller had gone. A reset now makes the peer new again, and whoever has forgotten asks its neighbours. 
 

@@ -28,6 +28,7 @@ import harrow.protocol.frame.TreeFrame.Alarm;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Check;
 import harrow.protocol.frame.TreeFrame.Detach;
+import harrow.protocol.frame.TreeFrame.Ended;
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.frame.TreeFrame.Missing;
@@ -86,7 +87,8 @@ public final class Codec {
           Introduction.class,
           Proved.class,
           Twin.class,
-          Missing.class);
+          Missing.class,
+          Ended.class);
 
   private static final Map<Class<?>, Integer> TYPES = new HashMap<>();
 
@@ -154,6 +156,7 @@ public final class Codec {
       case 33 -> new Proved(in.text(), in.id(), Proof.readAll(in));
       case 34 -> Twin.read(in.text(), in);
       case 35 -> Missing.read(in.text(), in);
+      case 36 -> Ended.read(in.text(), in);
       default -> throw new MalformedException("unknown frame");
     };
   }

@@ -387,6 +387,20 @@ public sealed interface TreeFrame extends Frame.ForGroup {
     }
   }
 
+  /** To a neighbour that has been away: these incarnations are over, and so not missing (T12). */
+  record Ended(String group, List<Long> incarnations) implements TreeFrame {
+    public static final int MOST = 256;
+
+    @Override
+    public void write(Writer out) {
+      out.list(incarnations, (incarnation, to) -> to.id(incarnation));
+    }
+
+    static Ended read(String group, Reader in) {
+      return new Ended(group, in.list(MOST, Reader::id));
+    }
+  }
+
   /** Up the tree: the link to these members has been given up. */
   record Alarm(String group, long view, BitSet lost) implements TreeFrame {
     @Override

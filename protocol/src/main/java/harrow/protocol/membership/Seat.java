@@ -16,6 +16,7 @@ import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Absentees;
 import harrow.protocol.overlay.Greeter;
 import harrow.protocol.overlay.Muster;
+import harrow.protocol.overlay.Obituaries;
 import harrow.protocol.overlay.Offers;
 import harrow.protocol.overlay.ParentSelector;
 import harrow.protocol.overlay.Rivals;
@@ -49,6 +50,7 @@ final class Seat implements Rekey.Host {
   private final Muster muster;
   private final Scout scout;
   private final Absentees absentees;
+  private final Obituaries obituaries;
   private final Greeter greeter;
   private final Rivals rivals;
   private final Rekey rekey;
@@ -100,6 +102,7 @@ final class Seat implements Rekey.Host {
     muster = new Muster(station.agenda, links, tree, offers, selector);
     scout = new Scout(station, links, tree, offers);
     absentees = new Absentees(station, tree, scout);
+    obituaries = new Obituaries(tree, scout);
     greeter = new Greeter(station.agenda, links, tree, offers, scout);
     rivals = new Rivals(station, links, tree, offers, scout);
     rekey = new Rekey(station, group, tree, views, probation, this);
@@ -205,6 +208,13 @@ final class Seat implements Rekey.Host {
         }
       }
       case TreeFrame.Missing news -> onMissing(from, news);
+      case TreeFrame.Ended news -> {
+        if (newest() instanceof View view
+            && view.lists(from)
+            && obituaries.onEnded(from, news, view.roster())) {
+          absentees.onCorrection();
+        }
+      }
       case Report report -> traffic.onReport(from, report);
       case Alarm alarm -> {
         View view = traffic.viewFor(from, alarm.view());
@@ -449,8 +459,9 @@ final class Seat implements Rekey.Host {
     offers.withdrawAll(view.roster());
     selector.reshape(shape);
     muster.reshape(view.id(), view.roster(), shape);
-    absentees.onInstalled(
-        succession.old() instanceof View old ? old.roster() : Roster.EMPTY, view.roster());
+    Roster before = succession.old() instanceof View old ? old.roster() : Roster.EMPTY;
+    obituaries.onInstalled(before, view.roster(), lost);
+    absentees.onInstalled(before, view.roster());
     scout.update(view.roster(), shape, lost);
     alarms.clear();
     proofs.onInstalled();
@@ -607,6 +618,7 @@ final class Seat implements Rekey.Host {
       view.resubmit();
     }
     if (newest() instanceof View newest) {
+      obituaries.poll(newest.roster());
       absentees.poll(newest.roster(), newest.isSettled() && newest == views.open());
     }
     traffic.pass();

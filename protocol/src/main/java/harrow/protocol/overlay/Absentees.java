@@ -124,6 +124,11 @@ public final class Absentees {
     return fresh;
   }
 
+  /** Some hearsay has been struck out, so the places in it have moved. */
+  public void onCorrection() {
+    owed.replaceAll((_, debt) -> Math.min(debt, 0));
+  }
+
   private void noteTellers(Link from, List<Teller> earlier, boolean first) {
     if (first) {
       tellers.clear();

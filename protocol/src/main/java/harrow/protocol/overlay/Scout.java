@@ -146,6 +146,19 @@ public final class Scout {
     }
   }
 
+  /** Returns whether any of those incarnations was missed. */
+  boolean forgetEnded(Set<Long> incarnations) {
+    if (!missing.values().removeIf(member -> incarnations.contains(member.incarnation()))) {
+      return false;
+    }
+    hearsay.removeIf(member -> !missing.containsKey(member.name()));
+    absent.retainAll(missing.keySet());
+    if (shape != null) {
+      plan(shape);
+    }
+    return true;
+  }
+
   /** The missing that are not known to be out of the group, best first. */
   List<Member> sought() {
     return missing.values().stream()

@@ -34,6 +34,7 @@ import harrow.protocol.frame.TreeFrame.Alarm;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Check;
 import harrow.protocol.frame.TreeFrame.Detach;
+import harrow.protocol.frame.TreeFrame.Ended;
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.frame.TreeFrame.Missing;
@@ -116,6 +117,7 @@ final class Forgeries {
             new Proved(GROUP, view, List.of(new Proof(view, new byte[24]))),
             new Twin(GROUP, "ana", 1, 2, 0),
             new Missing(GROUP, new byte[0], List.of(), List.of()),
+            new Ended(GROUP, List.of(1L)),
             new Alarm(GROUP, view, all),
             new Submit(view, forged),
             run,

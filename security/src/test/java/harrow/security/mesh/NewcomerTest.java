@@ -14,6 +14,7 @@ import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Contact;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,6 +139,45 @@ class NewcomerTest {
     mesh.runFor(SECOND);
 
     assertThat(hosts).allMatch(host -> missingAt(host).equals(List.of(visitor.name())));
+  }
+
+  /** B154's mirror: its own views say only that the leaver was lost. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aSideThatWasAwayIsToldWhoHasLeft(int first) {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(5, 1, 10 * SECOND));
+    Collections.rotate(hosts, first);
+    mesh.split(hosts.subList(0, 2));
+    mesh.runFor(5 * SECOND);
+    Host leaver = hosts.removeLast();
+    leaver.leave(GROUP);
+    mesh.runFor(5 * SECOND);
+    leaver.freeze(true);
+    mesh.heal();
+    mesh.awaitView(10 * SECOND, hosts);
+    mesh.runFor(SECOND);
+
+    assertThat(hosts).allMatch(host -> missingAt(host).isEmpty());
+  }
+
+  @Test
+  void butStillMissesOneThatCameBackAndWasLost() {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(4, 1, 10 * SECOND));
+    mesh.split(hosts.subList(0, 2));
+    mesh.runFor(5 * SECOND);
+    Host leaver = hosts.removeLast();
+    leaver.leave(GROUP);
+    mesh.runFor(6 * SECOND);
+    mesh.awaitView(10 * SECOND, List.of(hosts.getLast(), leaver.join(GROUP)));
+    leaver.freeze(true);
+    mesh.runFor(5 * SECOND);
+    mesh.heal();
+    mesh.awaitView(10 * SECOND, hosts);
+    mesh.runFor(SECOND);
+
+    assertThat(hosts).allMatch(host -> missingAt(host).equals(List.of(leaver.name())));
   }
 
   private static Host visit(Mesh mesh, List<Host> side) {
