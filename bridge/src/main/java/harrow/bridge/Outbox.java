@@ -313,9 +313,14 @@ final class Outbox {
       return CompletableFuture.completedFuture(new Outcome.Refused(EXPIRED));
     }
     Send send = Send.of(group, Envelope.wrap(left.get())).withPriority(entry.priority);
-    long holdS =
-        Math.clamp(left.get().expiryS().orElse(Long.MAX_VALUE), 1, send.hold().toSeconds());
-    return groups.send(send.holdingFor(Duration.ofSeconds(holdS)));
+    if (left.get().expiryS().isEmpty()) {
+      return groups.send(send);
+    }
+    // It may yet wait in many places, so receivers count down from when that much was left.
+    long leftS = left.get().expiryS().getAsLong();
+    long dateMs = entry.publishedMs + 1000 * (entry.publication.expiryS().orElseThrow() - leftS);
+    long holdS = Math.clamp(leftS, 1, send.hold().toSeconds());
+    return groups.send(send.holdingFor(Duration.ofSeconds(holdS)).dated(dateMs));
   }
 
   private void send(Entry entry, int resends) {

@@ -1490,6 +1490,19 @@ class ReconciliationTest {
     assertThat(ben.serves()).isTrue();
   }
 
+  /** It is good for 5 s, and waits for its turn, at a node, or at the subscriber's bridge. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 15})
+  void aPublicationThatIsNotRetainedAgesOnItsWayToo(int waitS) {
+    EmbeddedChannel client = ben.dials5("820d" + "000100" + "0007" + hex("g/level") + "00");
+    var _ = heard(client);
+    var _ = ana.dials5("30130007" + hex("g/level") + "050200000005" + hex("open"));
+    nowMs += waitS * 1000L;
+    deliver(sent.remove().send().payload(), ana, ben);
+    assertThat(heard(client))
+        .isEqualTo(waitS < 5 ? "30130007" + hex("g/level") + "050200000002" + hex("open") : "");
+  }
+
   /** Its expiry of 20 s counts from when it goes out, or is kept because it cannot. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -1,0 +1,12 @@
+# B237: a publication was heard long after its Message Expiry
+
+**How it showed.** `open`, good for 5 s and not retained, reached a valve after 15 to 18 s, and said that it had 5 s left. It had waited behind 9 MB of other clients, at a paused node, or at the subscriber's paused bridge.
+
+**Cause.** It aged only in its client's outbox and its subscriber's inbox.
+
+**Fix.** One that has an expiry is sent with a date (O17), as retained ones are, and the bridge that reads it takes off the wait. It costs such a message up to 12 bytes. Its PUBACK still says only that the members hold it.
+O17 allows for a view that begins 1 s later at the sender. If it began later still, the excess counts as a wait throughout that view, and a publication whose expiry is shorter is not heard (from reading the code; so it is with retained ones).
+
+**Test.** `ReconciliationTest.aPublicationThatIsNotRetainedAgesOnItsWayToo`. In the three cases it is no longer heard (one run each).
+
+**Found by.** A tester.
