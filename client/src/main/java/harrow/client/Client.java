@@ -252,8 +252,9 @@ public final class Client implements AutoCloseable {
   private boolean closedWithin(Duration wait) {
     try {
       return closed.await(wait.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (InterruptedException e) {
-      return true;
+    } catch (InterruptedException _) {
+      // Only a callback interrupts this thread, and only closing ends it.
+      return isClosed();
     }
   }
 }

@@ -124,6 +124,8 @@ final class Session {
     try (connection) {
       listener.accept(new Event.Connected(node()));
       while (true) {
+        // A callback may have left the flag set, and a read would then close the socket.
+        var _ = Thread.interrupted();
         dispatch(connection.read());
       }
     } catch (IOException | IllegalArgumentException lostOrGarbled) {

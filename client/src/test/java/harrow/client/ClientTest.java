@@ -92,6 +92,18 @@ class ClientTest {
   }
 
   @Test
+  void aListenerThatLeavesItsThreadInterruptedEndsNothing() throws Exception {
+    listener = _ -> Thread.currentThread().interrupt();
+    say("{'event':'rekeying','group':'g'}");
+    assertThat(events.take()).isInstanceOf(Event.Rekeying.class);
+    say("{'event':'rekeying','group':'g'}");
+    assertThat(events.take()).isInstanceOf(Event.Rekeying.class);
+    node.close();
+    accept();
+    assertThat(request().get("op").asText()).isEqualTo("join");
+  }
+
+  @Test
   void aPartialCountsTheViewThatItWasSentIn() throws Exception {
     var outcome = client.send(Send.text("g", "x"));
     say("{'event':'view','group':'g','view':'w','me':'a/1','members':['a/1','c/1']}");
