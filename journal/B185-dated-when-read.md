@@ -17,6 +17,13 @@ MQTT gives a publication no date, so the bridge cannot tell those from new ones.
 To date them early instead would let a value lose to one that was acknowledged before it was written, and the bridge sees the same in both cases. `SO_TIMESTAMP` was tried, to have the kernel date each read. It merges the packets that wait, and gave a value the time of a ping that came a second later.
 Refusing what cannot be dated was not built: a bridge that wakes does not yet know what others have published, so it would refuse them all, and lose those at QoS 0. `ArrivalsTest.andThoughAPingCameBehindIt` is expected to fail.
 
+No rule can be right in all of these. Say that a bridge is paused from second 0 to 9, its client's last bytes came at 8, and `shut` was published elsewhere at 5. `open` may have been written at 2 or at 7. The bridge sees the same either way, and the right answers differ.
+
+A reset bears no date either, so the will of a connection that is reset during a pause counts from its last packet, and can lose to a value from before its client died.
+TCP keep-alives once a second were built, since the kernel sends them for a paused bridge too, and their last answer dated the reset. But a client that has closed goes on answering them: 6.5 s after a close, the last segment was 0.4 s old.
+That would undo B202's exact date of a close, and let a will beat what its client has since published elsewhere. So they were taken out again. `andWhenAConnectionWasReset` is expected to fail.
+
 **Test.** `ArrivalsTest`, and `ReconciliationTest.aWillThatFellDueWhileItsBridgeWasPausedGivesWayToWhatCameMeanwhile`. In the first three cases, and behind the 300 readings, both now retain `shut`.
+The three tests of reading ahead were each seen to fail with their part of the fix taken out.
 
 **Found by.** A tester.

@@ -8,7 +8,9 @@
 It costs up to 5 MB for the stamps that are used. Since B185's second fix a backlog on other topics is read too, up to 8 MiB.
 
 **Still open.** A value that lies unread behind more than that, all on other topics, is followed by the later one again. Subscribers must get the older one, and must not be left with it, so the later one would have to wait.
-The bridge cannot know which topics are in a socket that it has no room to read. So every retained publication would wait for every such client, which can be hours. That is worse than a repeat, and was not built.
+The bridge cannot know which topics are in a socket that it has no room to read. So it was tried to have every retained publication wait until all that had come before it was read.
+Beside one client with 11,000 readings waiting, another's value on a topic of its own then took 36 s, where it takes 0.1 s, and a larger socket holds hours of them. That is worse than a repeat, and was taken out again.
+To peek into such sockets for the topic would narrow that wait, at the price of scanning megabytes for each value. That was not tried.
 
 **Test.** `ArrivalsTest.aLaterValueWaitsForTheRestOfItsTopicsBacklog` and `twoClientsWhoseBytesCameTogetherDoNotShareAStamp`. In the first case `once` now comes once. `aLaterValueAtQos0IsHeardOnceAllTheSame` shows the rest, and is expected to fail.
 

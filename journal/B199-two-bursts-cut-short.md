@@ -8,6 +8,9 @@
 The library's `send` waits for `Room` in bytes too. It can now block where it was refused, and has at most 768 KiB a round trip open in a group.
 
 **Test.** `AbruptCloseTest` and `ClientTest.largeSendsFillTheWindowByTheirBytes`. No line is now refused, and about 1,600 of the 2,000 arrive.
-The rest, and the DISCONNECT, never leave the client: 128 kB were still unsent when it closed, and TCP discards those once anything comes to a closed socket. No server can read them, so the will still fires there.
+
+**Still open.** The rest, and the DISCONNECT, never leave the client: 128 kB were still unsent when it closed, and TCP discards those once anything comes to a closed socket. No server can read them, so the will still fires there.
+No fix is possible at the bridge. The bytes are destroyed in the client's own kernel, and the bridge must send a subscriber its messages. It could only read sooner, and a larger burst or a slower network undoes that.
+`AbruptCloseTest.andSoIsWhatHadNotLeftTheClient` is expected to fail.
 
 **Found by.** A tester.

@@ -7,6 +7,7 @@ import harrow.client.Member;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Send;
+import harrow.testing.OpenBug;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -17,6 +18,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -68,6 +70,27 @@ class AbruptCloseTest implements Groups {
     until(() -> outcome.complete(new Outcome.Stable("v", 1, List.of())));
     until(() -> !channel.isOpen() && broker.stop());
     assertThat(sent).hasSize(260).containsOnly(new Payload.Text("1"));
+  }
+
+  /** It closes with its CONNACK unread, so its own kernel discards what it has yet to send. */
+  @Test
+  @OpenBug(id = "B199", failsWith = "readings that arrive")
+  void andSoIsWhatHadNotLeftTheClient() throws Exception {
+    String large = "30ff7f000167" + "31".repeat(16_380);
+    ByteBuffer burst = ByteBuffer.wrap(HexFormat.of().parseHex(large.repeat(400)));
+    Channel channel;
+    try (SocketChannel client = SocketChannel.open(listen().localAddress())) {
+      channel = accepted.get();
+      write(client.socket(), WITH_A_WILL + READING.repeat(32 + 128));
+      until(() -> !channel.config().isAutoRead());
+      client.configureBlocking(false);
+      while (client.write(burst) > 0) {}
+    }
+    until(() -> outcome.complete(new Outcome.Stable("v", 1, List.of())));
+    until(() -> !channel.isOpen() && broker.stop());
+    assertThat(sent.size())
+        .as("readings that arrive")
+        .isGreaterThanOrEqualTo(32 + 128 + burst.position() / (large.length() / 2));
   }
 
   private Channel listen() throws InterruptedException {

@@ -14,6 +14,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
@@ -258,11 +259,14 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
   }
 
   /**
-   * Another client subscribes, and publishes a 3 while two older values lie in the first's socket.
+   * Another client subscribes, and publishes a 3 while two older values lie in the first's socket,
+   * which is not read because its outbox is full.
    */
   @Test
   @OpenBug(id = "B198", failsWith = "times heard")
   void aLaterValueAtQos0IsHeardOnceAllTheSame() {
+    come(READING.repeat(200));
+    read();
     nowMs += 1000;
     come(RETAINED + RETAINED);
     nowMs += 5000;
@@ -270,6 +274,7 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
     Bridge.serve(other.pipeline(), broker, this);
     String packets = "100d00044d51545404020000000162" + "8206000100016700" + "310400016733";
     other.writeInbound(Unpooled.wrappedBuffer(HexFormat.of().parseHex(packets)));
+    outcome.complete(new Outcome.Stable("v", 1, List.of()));
     read();
     for (Send send : List.copyOf(sent)) {
       broker.on(new Event.Message("g", "v", 1, Member.parse("a/1"), send.payload()));
@@ -378,6 +383,28 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
       }
       assertThat(socket.brokenMs().orElseThrow())
           .isLessThan(50 + (System.nanoTime() - closingNs) / 1_000_000);
+    }
+  }
+
+  /** So a will that falls due thus, while the bridge is paused, counts as older than it is. */
+  @Test
+  @Timeout(60)
+  @OpenBug(id = "B185", failsWith = "the age of a reset")
+  void andWhenAConnectionWasReset() throws Exception {
+    var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (var server = ServerSocketChannel.open().bind(loopback)) {
+      SocketChannel client = SocketChannel.open(server.getLocalAddress());
+      try (var accepted = server.accept()) {
+        TcpSocket socket = new TcpSocket(accepted);
+        Thread.sleep(1500);
+        client.setOption(StandardSocketOptions.SO_LINGER, 0).close();
+        while (socket.brokenMs().orElseThrow() == 0) {
+          Thread.sleep(10);
+        }
+        assertThat(socket.brokenMs().orElseThrow())
+            .as("the age of a reset")
+            .isLessThan(Clocks.PRECISION_MS);
+      }
     }
   }
 
