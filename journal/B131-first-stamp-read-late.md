@@ -16,8 +16,9 @@ To a receiver, a wait in the network after sealing looks like a sender's clock t
 (`andThoughItsBridgeHadPublishedNothingForADay`). That costs an envelope of about 100 bytes, which `harrow sub` and `chat` show.
 
 **Still open.** A bridge from which no stamp has come, since the group retained nothing.
-Its value is then dated by its arrival, if it waits for seconds in the network. Its own bridge puts that right unless it is gone.
-Two histories, one with the wait and one with the drift, give the receiver the same message at the same time, so only more traffic could tell them apart. Stamps in every group would put envelopes before people who use no retained values, and were not built.
+Only the nodes then date its value. No view lasts an hour (K7), so they miss at most 1.7 s of a wait in the network (`DatesTest.andThoughTheGroupHasBeenCalmForHours`), and as much more as the view began later at the receiver, as it can on a thin link. Its own bridge puts that right unless it is gone.
+Two histories, one with the wait and one with the drift or the later beginning, give the receiver the same message at the same time. So no rule at a bridge can be right in both, and only earlier traffic could tell them apart.
+Half-hourly stamps in every group were tried. They do nothing for a bridge that has not been heard yet, so the test still failed, and they put envelopes before people who use no retained values. They were taken out again.
 `ReconciliationTest.andThoughThereAreNone` is expected to fail.
 
 **Test.** `DatesTest`, `ClientTest.datesAreOnTheClientsClockHoweverLateItReadsTheHello`, and the four in `ReconciliationTest` that were expected to fail:

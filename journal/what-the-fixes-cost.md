@@ -73,7 +73,7 @@ Each page has its own figures. The costs that a user is likeliest to meet:
 - **After a join, a fast stream starts slowly again** (B176): 200 kB/s at 600 ms waited 4.0 s, not 1.8.
 - **A leave after a burst drains for longer** (B94). On 96 to 160 kbit/s the others' key came after 4.3 s on average, not 3.4.
 - **A device that is gone for good stays `missing`** through restarts of the others, until it is revoked (B154).
-- **The library's `send` waits for room** where it was refused (B199). A bridge takes up to 21 MB more (B185, B198), and up to 20 s longer to stop (B174, B185).
+- **The library's `send` waits for room** where it was refused (B199). A bridge takes up to 29 MB more (B185, B188, B198), and up to 20 s longer to stop (B174, B185).
 
 On the simulator, `survey --first 9000 -n 84` had 2 networks failing and 4 with a reachable member left out, both at c79f9c35 and at 7424e042. The stretch's p50 and p95 went from 1.33 and 6.03 to 1.24 and 3.80.
 The failures are splits of 5.05 to 5.55 s at round trips near 600 ms.

@@ -76,21 +76,22 @@ class AbruptCloseTest implements Groups {
   @Test
   @OpenBug(id = "B199", failsWith = "readings that arrive")
   void andSoIsWhatHadNotLeftTheClient() throws Exception {
-    String large = "30ff7f000167" + "31".repeat(16_380);
-    ByteBuffer burst = ByteBuffer.wrap(HexFormat.of().parseHex(large.repeat(400)));
+    ByteBuffer large =
+        ByteBuffer.wrap(HexFormat.of().parseHex("30ff7f000167" + "31".repeat(16_380)));
+    int written = 32 + 128;
     Channel channel;
     try (SocketChannel client = SocketChannel.open(listen().localAddress())) {
       channel = accepted.get();
       write(client.socket(), WITH_A_WILL + READING.repeat(32 + 128));
       until(() -> !channel.config().isAutoRead());
       client.configureBlocking(false);
-      while (client.write(burst) > 0) {}
+      while (client.write(large.rewind()) == large.limit()) {
+        written++;
+      }
     }
     until(() -> outcome.complete(new Outcome.Stable("v", 1, List.of())));
     until(() -> !channel.isOpen() && broker.stop());
-    assertThat(sent.size())
-        .as("readings that arrive")
-        .isGreaterThanOrEqualTo(32 + 128 + burst.position() / (large.length() / 2));
+    assertThat(sent.size()).as("readings that arrive").isGreaterThanOrEqualTo(written);
   }
 
   private Channel listen() throws InterruptedException {

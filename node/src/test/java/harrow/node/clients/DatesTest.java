@@ -48,6 +48,26 @@ class DatesTest {
     assertThat(dateAt(to)).isBetween(dateMs - 1, dateMs + (paused ? 10 : 1200));
   }
 
+  /** No view lasts an hour (K7), which bounds the allowance for drift. */
+  @Test
+  void andThoughTheGroupHasBeenCalmForHours() {
+    Pair.Client bo = pair.join(pair.bo);
+    bo.awaitMembers(2);
+    for (int second = 0; second < 130 * 60; second++) {
+      pair.runFor(1_000_000);
+    }
+    long dateMs = pair.nowUs / 1000;
+    send(ana, 1, dateMs);
+    ana.node.advance(pair.nowUs);
+    List<Runnable> detained = pair.detain();
+    pair.nowUs += 8_000_000;
+    for (Runnable arrival : detained) {
+      bo.node.protocol().waited(pair.nowUs, 0);
+      arrival.run();
+    }
+    assertThat(dateAt(bo)).isBetween(dateMs - 1, dateMs + 1900);
+  }
+
   @Test
   void aDateIsNeverInTheFutureAndOtherMessagesHaveNone() {
     Pair.Client bo = pair.join(pair.bo);
