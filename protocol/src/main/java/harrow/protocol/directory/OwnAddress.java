@@ -89,7 +89,15 @@ public final class OwnAddress {
         held = word;
       }
     }
-    station.seenAt(held.address, isOutdated(held));
+    Address first = held.address;
+    Address second =
+        words.stream()
+            .filter(this::isOwn)
+            .map(word -> word.address)
+            .filter(other -> !other.equals(first))
+            .findFirst()
+            .orElse(null);
+    station.seenAt(first, isOutdated(held), second);
   }
 
   private boolean displaces(Word word, Word held, boolean heldSpokeFirst) {

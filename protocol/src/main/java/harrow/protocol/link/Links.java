@@ -136,7 +136,8 @@ public final class Links {
     } else {
       link.hint(contact);
     }
-    if (contact.local() instanceof Address local && mayShareNetwork(contact.address(), local)) {
+    if (contact.local() instanceof Address local
+        && (contact.twoNetworks() || mayShareNetwork(contact.address(), local))) {
       link.hint(new Contact(contact.name(), contact.site(), local));
     }
     return link;

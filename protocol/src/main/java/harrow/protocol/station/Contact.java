@@ -11,10 +11,18 @@ import org.jspecify.annotations.Nullable;
  * Where a node is said to be. Only a handshake proves it.
  *
  * @param local its address on its own network if peers see it at another, as behind a NAT (D10)
+ * @param twoNetworks whether both are the machine's own, so that either may be the one to dial
  */
-public record Contact(String name, String site, Address address, @Nullable Address local) {
+public record Contact(
+    String name, String site, Address address, @Nullable Address local, boolean twoNetworks) {
   /** No address begins with it, so a contact without a local address is none the longer. */
   private static final int LOCAL_FOLLOWS = 0;
+
+  private static final int SECOND_FOLLOWS = 1;
+
+  public Contact(String name, String site, Address address, @Nullable Address local) {
+    this(name, site, address, local, false);
+  }
 
   public Contact(String name, String site, Address address) {
     this(name, site, address, null);
@@ -23,7 +31,7 @@ public record Contact(String name, String site, Address address, @Nullable Addre
   public void write(Writer out) {
     out.text(name).text(site);
     if (local != null) {
-      out.u8(LOCAL_FOLLOWS).address(local);
+      out.u8(twoNetworks ? SECOND_FOLLOWS : LOCAL_FOLLOWS).address(local);
     }
     out.address(address);
   }
@@ -31,8 +39,9 @@ public record Contact(String name, String site, Address address, @Nullable Addre
   public static Contact read(Reader in) {
     String name = readName(in);
     String site = in.text();
-    Address local = in.skips(LOCAL_FOLLOWS) ? in.address() : null;
-    return new Contact(name, site, in.address(), local);
+    boolean twoNetworks = in.skips(SECOND_FOLLOWS);
+    Address local = twoNetworks || in.skips(LOCAL_FOLLOWS) ? in.address() : null;
+    return new Contact(name, site, in.address(), local, twoNetworks);
   }
 
   public static String readName(Reader in) {

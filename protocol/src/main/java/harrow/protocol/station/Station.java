@@ -8,6 +8,7 @@ import harrow.protocol.api.Counters;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.LocalNetwork;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What all parts of one node share: who it is, what time it is, and its ways to the world. */
 public final class Station {
@@ -71,17 +72,25 @@ public final class Station {
 
   /** A node without a label has found that it belongs to that site. */
   public void foundIn(String site) {
-    contact = new Contact(contact.name(), site, contact.address(), contact.local());
+    contact =
+        new Contact(
+            contact.name(), site, contact.address(), contact.local(), contact.twoNetworks());
   }
 
-  /** A node that listens on every interface has found its address, or the last that it had. */
-  public void seenAt(Address address, boolean outdated) {
+  /**
+   * A node that listens on every interface has found its address, or the last that it had.
+   *
+   * @param second another of its machine's, at which a peer sees it
+   */
+  public void seenAt(Address address, boolean outdated, @Nullable Address second) {
     hasLeftAddress = outdated;
     List<LocalNetwork> networks = effects.localNetworks();
     // While the machine has no network at all, what it last had is the best guess.
     Address local = networks.isEmpty() ? contact.local() : networks.getFirst().address();
     boolean direct = networks.stream().anyMatch(network -> network.address().equals(address));
-    contact = new Contact(contact.name(), contact.site(), address, direct ? null : local);
+    boolean twoNetworks = direct && second != null;
+    contact =
+        new Contact(contact.name(), contact.site(), address, direct ? second : local, twoNetworks);
   }
 
   /** Whether that is this node's address. One that its machine has given up may be a peer's now. */

@@ -45,6 +45,9 @@ final class Machine implements Effects {
   /** Where other sites see it, if it is behind a NAT. They reach it nowhere else. */
   @Nullable Address outside;
 
+  /** That address is no NAT's, but a second interface of its own, with the default route. */
+  boolean ownsOutside;
+
   /** A node of the same host, which it sees at the loopback address, and is seen by so. */
   @Nullable Machine housemate;
 
@@ -272,7 +275,9 @@ final class Machine implements Effects {
 
   @Override
   public List<LocalNetwork> localNetworks() {
-    return List.of(network());
+    return ownsOutside && outside != null
+        ? List.of(new LocalNetwork(outside, 24), network())
+        : List.of(network());
   }
 
   @Override

@@ -1,0 +1,30 @@
+package harrow.protocol.field;
+
+import static harrow.protocol.field.Field.GROUP;
+import static harrow.protocol.station.Promised.HEAL_US;
+
+import harrow.protocol.api.Address;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** D10: a machine is on its site's network and on a wider one, and is first seen on the former. */
+class TwoNetworksTest {
+  @Test
+  void aMemberThatCannotBeDialledFindsIt() {
+    Field field = new Field(1);
+    Machine pal = field.add("pal", "hq").start();
+    Machine seed = field.add("seed", "cloud").start();
+    Machine hq = field.add("hq", "hq");
+    hq.outside = Address.v4(0xcb007101, 7400);
+    hq.ownsOutside = true;
+    field.cut((one, other) -> one == pal && other != hq);
+    hq.start(pal, seed).join(GROUP);
+    field.run(HEAL_US);
+    Machine laptop = field.add("bob", "valley");
+    laptop.onlyDials = true;
+
+    laptop.start(seed).join(GROUP);
+
+    field.awaitView(HEAL_US, List.of(hq, laptop));
+  }
+}
