@@ -27,7 +27,10 @@ final class PeerNames implements AutoCloseable {
   /** Half of what a heal may take. */
   private static final Duration GAP = Duration.ofSeconds(5);
 
-  private final Function<String, Optional<Address>> resolver;
+  /** Whoever answers where a name led may be another node, so it is still looked up each minute. */
+  private static final int GAPS_WHILE_REACHED = 12;
+
+  private final Function<String, List<Address>> resolver;
   private final Duration gap;
   private final List<Thread> threads = new ArrayList<>();
   private final List<Address> first = new ArrayList<>();
@@ -40,7 +43,7 @@ final class PeerNames implements AutoCloseable {
   PeerNames(
       List<String> names,
       Consumer<String> warn,
-      Function<String, Optional<Address>> resolver,
+      Function<String, List<Address>> resolver,
       Duration gap) {
     this.resolver = resolver;
     this.gap = gap;
@@ -72,15 +75,20 @@ final class PeerNames implements AutoCloseable {
   }
 
   private void run(String name, CompletableFuture<Optional<Address>> answer) {
-    Optional<Address> address = resolver.apply(name);
+    Optional<Address> address = resolver.apply(name).stream().findFirst();
     answer.complete(address);
     Predicate<Address> seek = node.join();
     try {
-      while (true) {
+      for (long gaps = 1; ; gaps++) {
         boolean reached = address.filter(seek).isPresent();
         Thread.sleep(gap);
         if (!reached && address.filter(seek).isEmpty()) {
-          address = resolver.apply(name);
+          address = next(resolver.apply(name), address);
+        } else if (gaps % GAPS_WHILE_REACHED == 0) {
+          List<Address> latest = resolver.apply(name);
+          if (!latest.isEmpty() && address.filter(latest::contains).isEmpty()) {
+            address = Optional.of(latest.getFirst());
+          }
         }
       }
     } catch (InterruptedException _) {
@@ -88,14 +96,21 @@ final class PeerNames implements AutoCloseable {
     }
   }
 
-  private static Optional<Address> resolve(String name) {
+  /** A name's addresses take turns until one is reached. */
+  private static Optional<Address> next(List<Address> all, Optional<Address> last) {
+    return all.isEmpty()
+        ? Optional.empty()
+        : Optional.of(all.get((last.map(all::indexOf).orElse(-1) + 1) % all.size()));
+  }
+
+  private static List<Address> resolve(String name) {
     // The JDK would keep an answer for 30 s, and a failure for 10 s.
     Security.setProperty("networkaddress.cache.ttl", "0");
     Security.setProperty("networkaddress.cache.negative.ttl", "0");
     try {
-      return Optional.of(Addresses.resolve(name));
+      return Addresses.resolveAll(name);
     } catch (UnknownHostException _) {
-      return Optional.empty();
+      return List.of();
     }
   }
 }

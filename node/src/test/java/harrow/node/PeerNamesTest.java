@@ -6,7 +6,6 @@ import harrow.protocol.api.Address;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -21,14 +20,17 @@ class PeerNamesTest {
   private final List<String> warnings = new ArrayList<>();
 
   @Test
-  void aNameIsLookedUpUntilItsPeerIsReachedAndThenNoMore() {
-    List<Optional<Address>> answers = List.of(Optional.empty(), Optional.of(OLD), Optional.of(NEW));
+  void aNameIsLookedUpUntilItsPeerIsReachedAndThenSeldom() {
+    List<List<Address>> answers = List.of(List.of(), List.of(OLD), List.of(NEW));
     AtomicInteger lookups = new AtomicInteger();
     AtomicInteger reached = new AtomicInteger();
     CompletableFuture<Integer> lookupsAtLast = new CompletableFuture<>();
     try (PeerNames names =
         new PeerNames(
-            List.of("hub"), warnings::add, _ -> answers.get(lookups.getAndIncrement()), GAP)) {
+            List.of("hub"),
+            warnings::add,
+            _ -> answers.get(Math.min(2, lookups.getAndIncrement())),
+            GAP)) {
       names.follow(address -> {
         if (address.equals(NEW) && reached.incrementAndGet() == 10) {
           lookupsAtLast.complete(lookups.get());
@@ -43,14 +45,31 @@ class PeerNamesTest {
   }
 
   @Test
+  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void anotherNodeMayHaveAnsweredWhereItFirstLed() {
+    AtomicInteger lookups = new AtomicInteger();
+    CompletableFuture<Address> moved = new CompletableFuture<>();
+    try (PeerNames names =
+        new PeerNames(
+            List.of("hub"),
+            warnings::add,
+            _ -> List.of(lookups.getAndIncrement() == 0 ? OLD : NEW),
+            GAP)) {
+      names.follow(address -> address.equals(OLD) || moved.complete(address));
+
+      assertThat(moved.join()).isEqualTo(NEW);
+    }
+  }
+
+  @Test
   void aNameServerThatIsSilentDoesNotKeepTheNodeFromStarting() {
-    CompletableFuture<Optional<Address>> late = new CompletableFuture<>();
+    CompletableFuture<List<Address>> late = new CompletableFuture<>();
     CompletableFuture<Address> sought = new CompletableFuture<>();
     try (PeerNames names = new PeerNames(List.of("a", "b"), warnings::add, _ -> late.join(), GAP)) {
       assertThat(warnings).hasSize(2);
 
       names.follow(sought::complete);
-      late.complete(Optional.of(NEW));
+      late.complete(List.of(NEW));
 
       assertThat(sought.join()).isEqualTo(NEW);
     }

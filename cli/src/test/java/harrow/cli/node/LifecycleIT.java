@@ -42,6 +42,21 @@ class LifecycleIT {
   }
 
   @Test
+  void eachAddressOfANameIsTried() throws Exception {
+    Device ana = machine.device("ana");
+    Device hq = machine.device("hq").with("listen", ana.listen.replace("127.0.0.1", "127.0.0.2"));
+    Path hosts =
+        Files.writeString(
+            ana.home.resolve("hosts"), "127.0.0.3 hq.example\n127.0.0.2 hq.example\n");
+    ana.environment.put("JAVA_TOOL_OPTIONS", "-Djdk.net.hosts.file=" + hosts);
+    ana.with("peer", ana.listen.replace("127.0.0.1", "hq.example"));
+    try (Line there = hq.start().connect().join();
+        Line _ = ana.start().connect().join()) {
+      there.awaitMembers(2);
+    }
+  }
+
+  @Test
   void aNameThatLeadsToItselfIsLookedUpAgain() throws Exception {
     Device ana = machine.device("ana");
     Device hq = machine.device("hq").with("listen", ana.listen.replace("127.0.0.1", "127.0.0.2"));

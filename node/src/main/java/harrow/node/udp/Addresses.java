@@ -6,6 +6,8 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.UnknownHostException;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Between the protocol's addresses, the JDK's, and text. */
 public final class Addresses {
@@ -39,8 +41,17 @@ public final class Addresses {
 
   /** Like {@link #parse}, but looks a host name up. */
   public static Address resolve(String text) throws UnknownHostException {
+    return resolveAll(text).getFirst();
+  }
+
+  /** The same with a name's other addresses, of the first one's family. */
+  public static List<Address> resolveAll(String text) throws UnknownHostException {
     InetSocketAddress named = split(text);
-    return Address.of(InetAddress.getByName(named.getHostString()).getAddress(), named.getPort());
+    List<Address> all =
+        Stream.of(InetAddress.getAllByName(named.getHostString()))
+            .map(ip -> Address.of(ip.getAddress(), named.getPort()))
+            .toList();
+    return all.stream().filter(each -> each.isV4() == all.getFirst().isV4()).toList();
   }
 
   public static InetSocketAddress toSocket(Address address) {
