@@ -104,6 +104,7 @@ public final class NetcheckCommand implements Callable<Integer> {
   /** The peers, and the fellow members to which the node has needed no link. */
   private static List<Status.Peer> known(Status status) {
     List<Status.Peer> known = new ArrayList<>(status.peers());
+    known.removeIf(peer -> hasLostItsAddress(peer, status));
     Set<String> names = new HashSet<>(List.of(status.node()));
     known.forEach(peer -> names.add(peer.name()));
     for (Status.Group group : status.groups()) {
@@ -116,6 +117,22 @@ public final class NetcheckCommand implements Callable<Integer> {
           });
     }
     return known;
+  }
+
+  /** Whether another has been met where this one was, and a view says that it is elsewhere. */
+  private static boolean hasLostItsAddress(Status.Peer peer, Status status) {
+    return !peer.reach().equals("up")
+        && status.peers().stream()
+            .anyMatch(other ->
+                other.address().equals(peer.address())
+                    && !other.name().isEmpty()
+                    && !other.name().equals(peer.name()))
+        && status.groups().stream()
+            .anyMatch(group ->
+                !group
+                    .addresses()
+                    .getOrDefault(peer.name(), peer.address())
+                    .equals(peer.address()));
   }
 
   static String resolve(Status status, String target) throws IOException {

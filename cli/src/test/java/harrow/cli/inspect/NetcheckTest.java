@@ -11,10 +11,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What netcheck takes its arguments to mean at Ana's node, which has a link to Ben alone. */
+/**
+ * What netcheck takes its arguments to mean at Ana's node, which has a link to Ben, and an old one
+ * to Dee.
+ */
 class NetcheckTest {
   private static final Map<String, String> VIEW =
-      Map.of("ana", "192.0.2.1:7400", "ben", "192.0.2.2:7400", "cho", "192.0.2.3:7400");
+      Map.of(
+          "ana",
+          "192.0.2.1:7400",
+          "ben",
+          "192.0.2.2:7400",
+          "cho",
+          "192.0.2.3:7400",
+          "dee",
+          "192.0.2.4:7400");
 
   private final Status status =
       new Status(
@@ -28,7 +39,9 @@ class NetcheckTest {
               new Status.Group(
                   "ops", "open", "v", "k", List.of(), List.of(), 0, "", List.of(), List.of(),
                   VIEW)),
-          List.of(new Status.Peer("ben", "", "192.0.2.9:7400", "up", 1, 1452, List.of())),
+          List.of(
+              new Status.Peer("ben", "", "192.0.2.9:7400", "up", 1, 1452, List.of()),
+              new Status.Peer("dee", "", "192.0.2.9:7400", "idle", 1, 1452, List.of())),
           List.of(),
           Map.of(),
           Map.of(),
@@ -39,6 +52,11 @@ class NetcheckTest {
   void aNameIsWhereItsLinkLeadsOrElseWhereTheViewSays() throws IOException {
     assertThat(NetcheckCommand.resolve(status, "ben")).isEqualTo("192.0.2.9:7400");
     assertThat(NetcheckCommand.resolve(status, "cho")).isEqualTo("192.0.2.3:7400");
+  }
+
+  @Test
+  void theViewAlsoSaysWhereOneIsWhoseAddressAnotherHasNow() throws IOException {
+    assertThat(NetcheckCommand.resolve(status, "dee")).isEqualTo("192.0.2.4:7400");
   }
 
   @ParameterizedTest

@@ -126,7 +126,9 @@ public record Settings(
       return Optional.empty();
     }
     boolean hasPort = text.lastIndexOf(':') > text.lastIndexOf(']');
-    return Optional.of(local(hasPort ? text : text + ":" + METRICS_PORT));
+    // A port alone is refused as it stands, and would pass for a host with another after it.
+    return Optional.of(
+        local(hasPort || text.matches("[1-9][0-9]*") ? text : text + ":" + METRICS_PORT));
   }
 
   private static Address local(String text) throws IOException {

@@ -35,6 +35,23 @@ class SettingsTest {
   }
 
   @Test
+  void norForTheMetrics() {
+    Options options =
+        new Options(
+            dir.resolve("ana"),
+            null,
+            null,
+            List.of(),
+            dir.resolve("state"),
+            Path.of("a.sock"),
+            List.of(),
+            List.of(),
+            "9740");
+
+    assertThatThrownBy(() -> Settings.check(options)).hasMessageContaining("not an address");
+  }
+
+  @Test
   void aFileIsNoStateDirectory() throws IOException {
     Files.createFile(dir.resolve("state"));
     assertThatThrownBy(() -> check("0.0.0.0", "a.sock")).hasMessageContaining("a file is there");
