@@ -129,6 +129,7 @@ public final class Link {
     if (urgency == Urgency.URGENT && drawsOnBudget()) {
       links.uplink.onUrgent(agenda.nowUs());
       sender.onUrgent();
+      hurry();
     }
     if (urgency == Urgency.URGENT || urgency == Urgency.EXPRESS) {
       agenda.urgent();
@@ -210,6 +211,11 @@ public final class Link {
    * where it is dropped if the child moves, or at the sender, where it can still be refused.
    */
   public int room() {
+    return room(false);
+  }
+
+  /** The same, or more for those that must cross by the deadline of a change of view (L12). */
+  public int room(boolean hurried) {
     if (stream.fillsPeersHold() || asideBytes() > 0) {
       return 0;
     }
@@ -218,15 +224,24 @@ public final class Link {
             + STOCK_BYTES
             - stream.messagesOut.inFlightBytes()
             - stream.queuedBytes();
-    room = Math.min(room, sender.pacedRoom(stream));
+    room = Math.min(room, sender.pacedRoom(stream, hurried));
     return (int) Math.max(0, isFar() ? Math.min(room, links.uplink.budget.room()) : room);
   }
 
+  /** L12: the messages that have been queued so far have such a deadline. */
+  public void hurry() {
+    stream.hurry();
+  }
+
+  boolean isHurried() {
+    return stream.isHurried();
+  }
+
   /** O14: urgent messages may be queued a little beyond that, whatever else fills the uplink. */
-  public boolean hasRoomForUrgent() {
+  public boolean hasRoomForUrgent(boolean hurried) {
     return !isFlooded()
         && asideBytes() == 0
-        && (room() > 0 || stream.messagesOut.queuedBytes() < URGENT_BYTES);
+        && (room(hurried) > 0 || stream.messagesOut.queuedBytes() < URGENT_BYTES);
   }
 
   /** O14: something that ranks above bulk waits, for this link or for the uplink, if it is full. */

@@ -69,12 +69,12 @@ final class Scheduler {
     waiting.clear();
   }
 
-  /** L11. Not just after a roll call: a new parent must catch its children up by the deadline. */
+  /** L11. Just after a roll call, what has a deadline to meet does not. */
   private boolean startsSlowly(Link link) {
     return budget.hasBurst()
         && link.drawsOnBudget()
         && link.need() == Sender.Need.MESSAGES
-        && uplink.isCalm(agenda.nowUs());
+        && (uplink.isCalm(agenda.nowUs()) || !link.isHurried());
   }
 
   private void serveOneOf(List<Link> links) {

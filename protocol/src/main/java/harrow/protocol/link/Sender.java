@@ -112,7 +112,8 @@ final class Sender {
     if (aside) {
       return Need.MESSAGES;
     }
-    return isGathering(stream) || (startsSlowly() && !agenda.due(path.slowStart.openAtUs()))
+    return isGathering(stream)
+            || (startsSlowly(stream.isHurried()) && !agenda.due(path.slowStart.openAtUs()))
         ? Need.NOTHING
         : Need.MESSAGES;
   }
@@ -122,14 +123,14 @@ final class Sender {
     urgentUs = agenda.nowUs();
   }
 
-  /** L12. Not just after a roll call: a new parent must catch its children up by the deadline. */
-  private boolean startsSlowly() {
-    return path.measuresUplink() && agenda.nowUs() - urgentUs > Promised.SPLIT_US;
+  /** L12. Just after a roll call, what has a deadline to meet does not. */
+  private boolean startsSlowly(boolean hurried) {
+    return path.measuresUplink() && !(hurried && agenda.nowUs() - urgentUs <= Promised.SPLIT_US);
   }
 
   /** How much more slow start lets out soon. Whatever is queued beyond that, nothing can pass. */
-  long pacedRoom(Stream stream) {
-    return startsSlowly()
+  long pacedRoom(Stream stream, boolean hurried) {
+    return startsSlowly(hurried)
         ? path.slowStart.room(agenda.nowUs(), path.peerRate()) - stream.messagesOut.queuedBytes()
         : Long.MAX_VALUE;
   }
@@ -233,13 +234,14 @@ final class Sender {
   private void fill(Stream stream, Outbound lane, int limit) {
     while (lane.isReady(path.window.bytes())) {
       boolean repair = lane.hasRepairs();
+      boolean paced = startsSlowly(stream.isHurried());
       Outbound.Sent sent = repair ? lane.nextRepair(room(limit)) : lane.nextNew(room(limit));
       if (sent == null) {
         return;
       }
       station.counters.add(Counter.RETRANSMISSIONS, repair ? 1 : 0);
       pack(stream, sent);
-      if (sent.urgency == Urgency.MESSAGES && startsSlowly()) {
+      if (sent.urgency == Urgency.MESSAGES && paced) {
         path.slowStart.spend(agenda.nowUs(), sent.chunk.length(), path.peerRate());
       }
       if (deservesRepeats(stream, sent)) {

@@ -52,6 +52,9 @@ final class Stream {
 
   private long bytesBeforeHold;
 
+  /** How many bytes of messages must have left before the last that has a deadline has (L12). */
+  private long hurriedBytes;
+
   Stream(long epoch) {
     this.epoch = epoch;
   }
@@ -173,6 +176,15 @@ final class Stream {
         || controlOut.isReady(windowBytes)
         || messagesOut.isReady(windowBytes)
         || isSidingReady(windowBytes);
+  }
+
+  void hurry() {
+    hurriedBytes = messagesOut.addedBytes();
+  }
+
+  /** Whether messages with a deadline have yet to leave, or some that were lost. */
+  boolean isHurried() {
+    return messagesOut.takenBytes() < hurriedBytes || messagesOut.hasRepairs();
   }
 
   boolean hasRepairs() {

@@ -188,6 +188,9 @@ public final class Group {
       lastHeard = views.open();
       heardUpTo = lastHeard == null ? 0 : lastHeard.delivered();
       views.throttle(false);
+      if (lastHeard != null) {
+        lastHeard.hurry();
+      }
     }
   }
 

@@ -66,6 +66,10 @@ final class Courier {
     return link;
   }
 
+  void hurry() {
+    used.values().forEach(Link::hurry);
+  }
+
   boolean isBehind() {
     return used.values().stream().anyMatch(Link::isBehind);
   }

@@ -29,6 +29,9 @@ final class Follower {
 
   long entrusted;
 
+  /** The log's end when it was first fed, or -1. A new parent must catch it up so far (L12). */
+  long adoptedAt = -1;
+
   /** Whether the sequencer has got far ahead of its link, which has not caught up since. */
   boolean outrun;
 

@@ -52,6 +52,7 @@ final class Spreader {
   private final List<Follower> level = new ArrayList<>();
   private long stable;
   private long end;
+  private boolean hurried;
   private long spreadUs = Agenda.LONG_AGO;
 
   /** Within one feed, the frames made so far, by the position before their first entry. */
@@ -94,7 +95,7 @@ final class Spreader {
     long most = Long.MAX_VALUE;
     for (Follower follower : followers.all()) {
       if (follower.link.isFar() && !follower.link.isSuspect()) {
-        if (follower.sent >= log.end() || follower.link.room() == 0) {
+        if (follower.sent >= log.end() || roomFor(follower) == 0) {
           // On a thin uplink, what comes within one gap shares its packets and their receipts.
           return agenda.due(spreadUs + links.gapUs()) ? links.budget().room(links.gapUs()) : 0;
         }
@@ -117,7 +118,7 @@ final class Spreader {
     long after = Math.clamp(follower.sent, log.start(), log.end());
     int unsent = Entry.weightOf(log.batch(after, log.end(), Sequencer.MIN_BACKLOG_WEIGHT));
     follower.outrun = unsent >= (follower.outrun ? 1 : Sequencer.MIN_BACKLOG_WEIGHT);
-    return (long) follower.link.room() + Sequencer.MIN_BACKLOG_WEIGHT - unsent;
+    return (long) roomFor(follower) + Sequencer.MIN_BACKLOG_WEIGHT - unsent;
   }
 
   boolean isUplinkFull() {
@@ -125,10 +126,12 @@ final class Spreader {
   }
 
   /** Sends each child what it lacks up to that position, and returns whether more is waiting. */
-  boolean feed(long upTo, long stableNow) {
+  boolean feed(long upTo, long stableNow, boolean hurriedNow) {
+    hurried = hurriedNow;
     end = Math.min(upTo, log.end());
     stable = stableNow;
     for (Follower follower : followers.all()) {
+      follower.adoptedAt = follower.adoptedAt < 0 ? log.end() : follower.adoptedAt;
       reviewErrands(follower);
     }
     boolean behind = false;
@@ -172,7 +175,15 @@ final class Spreader {
   }
 
   private boolean isHungry(Follower follower) {
-    return follower.sent < end && !follower.link.isSuspect() && follower.link.room() > 0;
+    return follower.sent < end && !follower.link.isSuspect() && roomFor(follower) > 0;
+  }
+
+  private int roomFor(Follower follower) {
+    return follower.link.room(isHurried(follower));
+  }
+
+  private boolean isHurried(Follower follower) {
+    return hurried || follower.sent < follower.adoptedAt;
   }
 
   /** Gathers the far children that are furthest behind, of whom at least one can be sent to. */
@@ -264,6 +275,9 @@ final class Spreader {
 
   private void send(Follower follower, List<Entry> batch, byte[] frame) {
     follower.link.send(frame, Urgency.MESSAGES);
+    if (isHurried(follower)) {
+      follower.link.hurry();
+    }
     follower.advance(batch);
     noteTold(follower);
   }

@@ -27,16 +27,19 @@ final class Upward {
   }
 
   /** Sends what the link has room for, the highest priority first. Returns whether more waits. */
-  boolean send(long view, @Nullable Link parent) {
+  boolean send(long view, @Nullable Link parent, boolean hurried) {
     if (weight == 0 || parent == null) {
       clear();
       return false;
     }
     queues.forEach((priority, queue) -> {
-      while (!queue.isEmpty() && hasRoom(parent, priority)) {
+      while (!queue.isEmpty() && hasRoom(parent, priority, hurried)) {
         List<Entry> batch = queue.takeBatch();
         weight -= Entry.weightOf(batch);
         new Submit(view, batch).sendTo(parent);
+        if (hurried) {
+          parent.hurry();
+        }
       }
       if (!queue.isEmpty() && priority != Priority.BULK) {
         parent.claimRoom();
@@ -45,11 +48,11 @@ final class Upward {
     return weight > 0;
   }
 
-  private static boolean hasRoom(Link link, Priority priority) {
+  private static boolean hasRoom(Link link, Priority priority, boolean hurried) {
     return switch (priority) {
-      case URGENT -> link.hasRoomForUrgent();
-      case NORMAL -> link.room() > 0;
-      case BULK -> link.room() > 0 && !link.isClaimed();
+      case URGENT -> link.hasRoomForUrgent(hurried);
+      case NORMAL -> link.room(hurried) > 0;
+      case BULK -> link.room(hurried) > 0 && !link.isClaimed();
     };
   }
 

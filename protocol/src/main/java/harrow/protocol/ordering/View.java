@@ -64,6 +64,7 @@ public final class View {
   private boolean resubmitting;
   private boolean throttled;
   private boolean ending;
+  private boolean hurried;
   private boolean dropped;
   private boolean shedding;
   private boolean afterTrouble;
@@ -223,7 +224,7 @@ public final class View {
     if (parent != null && (upward.weight() > 0 || !pending.isEmpty())) {
       parent.expect();
     }
-    if (upward.send(id, paused ? null : parent)) {
+    if (upward.send(id, paused ? null : parent, hurried)) {
       onSlowed();
     }
     settle();
@@ -236,7 +237,10 @@ public final class View {
   /** Feeds the children. It goes on after the view has ended, until they have reached its cut. */
   public void spread() {
     courier.poll();
-    if (spreader.feed(spreadUpTo, stable)) {
+    if (hurried) {
+      courier.hurry();
+    }
+    if (spreader.feed(spreadUpTo, stable, hurried)) {
       onSlowed();
     }
   }
@@ -319,9 +323,10 @@ public final class View {
    */
   public long offer(Link parent, long heldByParent) {
     long after = Math.max(heldByParent, log.start());
-    for (int room = parent.room(); room > 0 && after < log.end(); ) {
+    for (int room = parent.room(true); room > 0 && after < log.end(); ) {
       List<Entry> batch = log.batch(after, log.end());
       new StreamFrame.Ordered(id, after + 1, -1, batch).sendTo(parent);
+      parent.hurry();
       after += batch.size();
       room -= Entry.weightOf(batch);
     }
@@ -331,6 +336,12 @@ public final class View {
   /** No more will be sent in it. */
   public void end() {
     ending = true;
+    hurry();
+  }
+
+  /** L12: what it still has to carry must now be carried by a deadline. */
+  public void hurry() {
+    hurried = true;
   }
 
   public void resume() {

@@ -50,7 +50,7 @@ class SpreaderTest {
   }
 
   private void feed(long stable) {
-    family.parent.onPoll = _ -> spreader.feed(Long.MAX_VALUE, stable);
+    family.parent.onPoll = _ -> spreader.feed(Long.MAX_VALUE, stable, false);
     family.network.run(SECOND);
   }
 }

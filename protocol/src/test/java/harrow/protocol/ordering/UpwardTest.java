@@ -78,7 +78,7 @@ class UpwardTest {
       add(BYSTANDER, 1, 200);
       family.child.onPoll =
           link -> {
-            upward.send(VIEW, link);
+            upward.send(VIEW, link, false);
             family.child.onPoll = _ -> {};
           };
       family.network.run(100 * MS);
@@ -92,7 +92,7 @@ class UpwardTest {
 
   /** Sends everything, and returns how many of the mover's messages a sequencer would number. */
   private long numbered() {
-    family.child.onPoll = link -> upward.send(VIEW, link);
+    family.child.onPoll = link -> upward.send(VIEW, link, false);
     family.network.run(5 * SECOND);
     assertThat(upward.weight()).isZero();
     Log log = new Log(0);

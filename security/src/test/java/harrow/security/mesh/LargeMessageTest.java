@@ -55,13 +55,36 @@ class LargeMessageTest {
   }
 
   @Test
-  @OpenBug(id = "B94", failsWith = "seeds whose view ended")
   void evenIfThatWasInItsOwnGroup() {
     assertThat(
             IntStream.rangeClosed(1, 3)
                 .filter(seed -> endsTheFieldsView(seed, 0, GROUP, BYTES_PER_S)))
         .as("seeds whose view ended")
         .isEmpty();
+  }
+
+  /** The sender is the root, a site's head or neither, and its own uplink is the thin one. */
+  @Test
+  void norDoesOneOutOfAThinSiteJustAfterAJoin() {
+    assertThat(IntStream.range(0, 6).filter(LargeMessageTest::endsTheViewAfterAJoin))
+        .as("senders whose view ended")
+        .isEmpty();
+  }
+
+  private static boolean endsTheViewAfterAJoin(int sender) {
+    Mesh mesh = new Mesh(1, MS);
+    List<Host> hosts = new ArrayList<>(sitesOfTwo(mesh, 3));
+    hosts.add(mesh.start(mesh.enrol("late", GROUP), "site-0"));
+    Queue<Queued> queued = throttle(mesh, hosts);
+    run(mesh, queued, 20 * SECOND);
+    hosts.getLast().join(GROUP);
+    run(mesh, queued, 3 * SECOND);
+    mesh.awaitView(0, hosts);
+    hosts.forEach(Host::forgetEvents);
+    hosts.get(sender).send(GROUP, "x".repeat(60_000));
+    run(mesh, queued, 15 * SECOND);
+
+    return hosts.stream().anyMatch(host -> !host.all(Event.Rekeying.class).isEmpty());
   }
 
   @Test
