@@ -8,8 +8,15 @@
 To make a flush's own node's bulk yield was tried first, and gained little: the floods come from other roots.
 *Cost:* a flood of bulk takes a few more round trips to reach its pace.
 
-**Still open,** as a tester showed: 30 kB of `normal` in each of 8 groups, or of `bulk` once each group has had the link to itself, gives the last key after 7 to 12 s on 256 kbit/s. Each group may still number 24 KiB ahead, or go by its earlier pace. No fix was tried for that. The test's case of `normal` is expected to fail.
+A tester then showed that 30 kB of `normal` in each of 8 groups, or of `bulk` once each group has had the link to itself, gave the last key after 7 to 12 s on 256 kbit/s. There were three causes.
+Each group numbered 24 KiB ahead of the same full link; now none has a lead while another's messages wait for it too. Bulk went by a pace from before a pause; that now lapses in 10 s (O8).
+And a flush got no room on a link that other groups' errands kept full, for 8 s; it now has a batch after each of theirs (L12).
+On simulated time at 80 ms, under 24 seeds or more, the median for `normal` fell from 5.9 to 3.4 s, for such `bulk` from 11.4 to 2.8 s, and under a lasting flood of `normal` in ten groups from 11 to 6.5 s.
+*Cost:* less is numbered before a crash, so more of such a burst ends `unknown`: about 88 sends of 120, not 65. Bulk starts slowly again after a pause.
 
-**Test.** `FlushBeforeBulkTest`.
+**Still open** for `normal`: under a lasting flood, after each group has had the link to itself (6 to 10 s), and at 560 ms (5.5 s, and 10 s after such use). Several roots each fill the thin site's queue before their own link shows as full.
+To let the pace lapse for `normal` too, or to start it from 2 KiB on a congested link, was tried. Each gained about a second, left most keys late, and would slow ordinary bursts.
+
+**Test.** `FlushBeforeBulkTest`, whose lasting flood of `normal` is expected to fail, and `FlushTurnTest`.
 
 **Found by** a tester.

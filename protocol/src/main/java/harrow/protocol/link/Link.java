@@ -54,6 +54,7 @@ public final class Link {
   private final Path path;
   private final Watch watch;
   private final Sender sender;
+  private final Latest<Long> fillers = new Latest<>();
   private Stream stream = new Stream(0);
   private long highestEpoch;
 
@@ -65,6 +66,7 @@ public final class Link {
   private long firstUnansweredUs = LONG_AGO;
   private long unheardUs = LONG_AGO;
   private long claimedUs = LONG_AGO;
+  private boolean hurriedsTurn;
   private boolean probeWanted;
 
   /** Whether the probe that is wanted is so likely to be in vain that its dial is a bare header. */
@@ -122,6 +124,7 @@ public final class Link {
       stream.putAside(group, new Siding.Waiting(frame, urgency, null));
     } else {
       stream.add(frame, urgency);
+      hurriedsTurn |= urgency == Urgency.MESSAGES;
       if (drawsOnBudget()) {
         links.uplink.budget.addQueued(frame.length);
       }
@@ -129,7 +132,7 @@ public final class Link {
     if (urgency == Urgency.URGENT && drawsOnBudget()) {
       links.uplink.onUrgent(agenda.nowUs());
       sender.onUrgent();
-      hurry();
+      stream.hurry();
     }
     if (urgency == Urgency.URGENT || urgency == Urgency.EXPRESS) {
       agenda.urgent();
@@ -225,11 +228,16 @@ public final class Link {
             - stream.messagesOut.inFlightBytes()
             - stream.queuedBytes();
     room = Math.min(room, sender.pacedRoom(stream, hurried));
+    if (hurried && hurriedsTurn && !stream.isFlooded()) {
+      // Other groups would take the room as it comes. One batch follows each of theirs.
+      room = Math.max(room, 1);
+    }
     return (int) Math.max(0, isFar() ? Math.min(room, links.uplink.budget.room()) : room);
   }
 
   /** L12: the messages that have been queued so far have such a deadline. */
   public void hurry() {
+    hurriedsTurn = false;
     stream.hurry();
   }
 
@@ -252,6 +260,18 @@ public final class Link {
         links.uplink.claimedUs = claimedUs;
       }
     }
+  }
+
+  /** O8: that view's messages are on their way to the peer. This link may be what they wait for. */
+  public void onCarrying(long view) {
+    if (isFar() && room() == 0 && links.uplink.budget.room() > 0) {
+      fillers.note(view, agenda.nowUs());
+    }
+  }
+
+  /** Whether it is full while another view's messages are on their way too. */
+  public boolean isCrowdedFor(long view) {
+    return agenda.nowUs() - fillers.apartFromUs(view) < CLAIM_US;
   }
 
   /** Whether the bulk of every group must leave the room that there is to such a claim. */

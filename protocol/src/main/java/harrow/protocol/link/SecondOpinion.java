@@ -1,8 +1,6 @@
 package harrow.protocol.link;
 
-import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks one far link's sign of congestion against the others (L15). A full uplink shows on all of
@@ -12,25 +10,8 @@ final class SecondOpinion {
   /** A watched link reports at least this often. */
   private static final long FRESH_US = Promised.SPLIT_US;
 
-  /** The latest time at which something was said, and the latest at which another link said it. */
-  private static final class Latest {
-    private @Nullable Path by;
-    private long atUs = Agenda.LONG_AGO;
-    private long byAnotherUs = Agenda.LONG_AGO;
-
-    void note(Path path, long nowUs) {
-      byAnotherUs = path == by ? byAnotherUs : atUs;
-      by = path;
-      atUs = nowUs;
-    }
-
-    long apartFromUs(Path path) {
-      return path == by ? byAnotherUs : atUs;
-    }
-  }
-
-  private final Latest calm = new Latest();
-  private final Latest troubled = new Latest();
+  private final Latest<Path> calm = new Latest<>();
+  private final Latest<Path> troubled = new Latest<>();
 
   void note(Path path, long nowUs, boolean trouble) {
     (trouble ? troubled : calm).note(path, nowUs);

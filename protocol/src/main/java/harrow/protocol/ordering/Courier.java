@@ -44,7 +44,7 @@ final class Courier {
     this.me = me;
   }
 
-  void passOn(Link parent, Shared shared) {
+  void passOn(Link parent, Shared shared, boolean hurried) {
     mustTell |= parent != employer && !unreachable.isEmpty();
     employer = parent;
     byte[] frame = Codec.encode(shared.run());
@@ -56,6 +56,9 @@ final class Courier {
         fail(place);
       } else if (!unreachable.get(place)) {
         link.send(frame, Urgency.MESSAGES);
+        if (hurried) {
+          link.hurry();
+        }
       }
     }
   }
@@ -64,10 +67,6 @@ final class Courier {
     Link link = links.to(member.contact());
     link.expectRun(member.origin().run());
     return link;
-  }
-
-  void hurry() {
-    used.values().forEach(Link::hurry);
   }
 
   boolean isBehind() {

@@ -2,6 +2,8 @@ package harrow.protocol.ordering;
 
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.station.Promised;
+
 /**
  * How fast a total grows: a moving average over a second, which stands still while the total does.
  */
@@ -41,6 +43,11 @@ final class Rate {
   /** No sample is shorter than it takes something new to be added to the total. */
   long shortestSampleUs() {
     return shortestUs;
+  }
+
+  /** Whether it is from before a pause, since which others may have come to share the way. */
+  boolean isStale(long nowUs) {
+    return nowUs - sampledUs > Promised.HEAL_US;
   }
 
   double perSecond() {

@@ -109,7 +109,10 @@ final class Sequencer {
     double room = room(backlogUs, MIN_BACKLOG_WEIGHT);
     // The flushes of all groups share a link, and bulk is not worth a late key.
     long shortUs = Math.min(backlogUs, Promised.FADE_US + BACKLOG_ROUND_TRIPS * roundTripUs);
-    double bulkRoom = room(congested ? shortUs : backlogUs, Log.BATCH_WEIGHT);
+    double bulkRoom =
+        stableRate.isStale(nowUs)
+            ? Log.BATCH_WEIGHT
+            : room(congested ? shortUs : backlogUs, Log.BATCH_WEIGHT);
     long before = log.carried();
     for (ArrayDeque<Integer> lanes : turns.values()) {
       double most = lanes == turns.get(Priority.BULK) ? bulkRoom : room;

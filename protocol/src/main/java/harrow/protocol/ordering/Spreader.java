@@ -115,10 +115,20 @@ final class Spreader {
     } else if (follower.link.isSuspect() && !follower.outrun) {
       return Long.MAX_VALUE;
     }
-    long after = Math.clamp(follower.sent, log.start(), log.end());
-    int unsent = Entry.weightOf(log.batch(after, log.end(), Sequencer.MIN_BACKLOG_WEIGHT));
+    int unsent = weightAfter(follower.sent);
     follower.outrun = unsent >= (follower.outrun ? 1 : Sequencer.MIN_BACKLOG_WEIGHT);
-    return (long) roomFor(follower) + Sequencer.MIN_BACKLOG_WEIGHT - unsent;
+    // The flushes of all groups share the way to that child, so each cannot have a lead of its own.
+    int lead =
+        follower.link.isCrowdedFor(view)
+            ? Math.max(0, Log.BATCH_WEIGHT - weightAfter(follower.acknowledged))
+            : Sequencer.MIN_BACKLOG_WEIGHT;
+    return (long) roomFor(follower) + lead - unsent;
+  }
+
+  /** It counts no further than the longest lead. */
+  private int weightAfter(long position) {
+    long after = Math.clamp(position, log.start(), log.end());
+    return Entry.weightOf(log.batch(after, log.end(), Sequencer.MIN_BACKLOG_WEIGHT));
   }
 
   boolean isUplinkFull() {
@@ -153,6 +163,9 @@ final class Spreader {
       tell(follower);
       if (follower.acknowledged < follower.sent) {
         follower.link.expect();
+      }
+      if (follower.acknowledged < end) {
+        follower.link.onCarrying(view);
       }
     }
     return behind;

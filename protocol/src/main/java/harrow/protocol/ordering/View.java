@@ -107,7 +107,7 @@ public final class View {
       case StreamFrame.Ordered run -> take(run, fromParent);
       case StreamFrame.Shared shared -> {
         if (fromParent) {
-          courier.passOn(from, shared);
+          courier.passOn(from, shared, hurried);
         }
         take(shared.run(), fromParent);
       }
@@ -145,7 +145,7 @@ public final class View {
   public void drop(Link from, StreamFrame frame, boolean fromParent) {
     dropped = true;
     if (frame instanceof StreamFrame.Shared shared && fromParent) {
-      courier.passOn(from, shared);
+      courier.passOn(from, shared, hurried);
     }
   }
 
@@ -237,9 +237,6 @@ public final class View {
   /** Feeds the children. It goes on after the view has ended, until they have reached its cut. */
   public void spread() {
     courier.poll();
-    if (hurried) {
-      courier.hurry();
-    }
     if (spreader.feed(spreadUpTo, stable, hurried)) {
       onSlowed();
     }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 /** B193: the flushes of ten groups share a link of 256 kbit/s with each other's floods of bulk. */
 class FlushBeforeBulkTest {
   private static final Payload PART = new Payload(new byte[30_000], false);
+  private static final Payload SMALL_PART = new Payload(new byte[2000], false);
 
   private final Mesh mesh = new Mesh(1, MS);
   private final List<String> groups = IntStream.range(0, 10).mapToObj(i -> "g" + i).toList();
@@ -27,24 +28,73 @@ class FlushBeforeBulkTest {
 
   @Test
   void aCrashIsSettledInTime() {
-    crashUnderFloods();
+    crashUnderFloods(10 * SECOND);
   }
 
   @Test
   @OpenBug(id = "B193", failsWith = "groups without a key")
   void soItIsUnderNormalFloods() {
-    priority = Priority.NORMAL;
-    crashUnderFloods();
+    for (int seconds = 10; seconds < 18; seconds++) {
+      FlushBeforeBulkTest run = new FlushBeforeBulkTest();
+      run.priority = Priority.NORMAL;
+      run.crashUnderFloods(seconds * SECOND);
+    }
   }
 
-  private void crashUnderFloods() {
+  @Test
+  void soItIsAfterANormalBurstInEachGroup() {
+    form();
+    priority = Priority.NORMAL;
+    crashAfterBursts();
+  }
+
+  @Test
+  void andAfterBulkInEachThatOnceHadTheLinkToItself() {
+    form();
+    for (String group : groups) {
+      burst(List.of(group));
+      burst(List.of(group));
+      link.runFor(4 * SECOND);
+    }
+    link.runFor(11 * SECOND);
+    crashAfterBursts();
+  }
+
+  private void form() {
     hosts.forEach(host -> groups.forEach(host::join));
     link.runFor(20 * SECOND);
-    flood(10 * SECOND);
+  }
+
+  private void crashAfterBursts() {
+    burst(groups);
+    link.runFor(500 * MS);
+
+    hosts.getFirst().freeze(true);
+    link.runFor(5 * SECOND);
+
+    expectKeys();
+  }
+
+  private void burst(List<String> into) {
+    for (int i = 0; i < 15; i++) {
+      for (String group : into) {
+        Send send = new Send(++token, 1, SMALL_PART, 60_000, 0, priority, "");
+        hosts.get(1).engine().send(mesh.nowUs(), group, send);
+      }
+    }
+  }
+
+  private void crashUnderFloods(long floodUs) {
+    form();
+    flood(floodUs);
 
     hosts.getFirst().freeze(true);
     flood(5500 * MS);
 
+    expectKeys();
+  }
+
+  private void expectKeys() {
     assertThat(groups)
         .filteredOn(group -> !Mesh.shareView(group, hosts.subList(1, 4)))
         .as("groups without a key")
