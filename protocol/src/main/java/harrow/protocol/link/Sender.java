@@ -187,6 +187,14 @@ final class Sender {
 
   /** Sends one packet, with as many chunks as fit. */
   void sendChunks(Session session, Stream stream) {
+    if (!sendPacket(session, stream)) {
+      // Receipts with gaps left no room. By its next turn at the uplink they would be due again.
+      sendPacket(session, stream);
+    }
+  }
+
+  /** Returns false if it held nothing but long receipts. */
+  private boolean sendPacket(Session session, Stream stream) {
     boolean overdue = watch.isOverdue();
     // Should the path have narrowed, these are the packets that must get through.
     boolean careful = overdue || stream.hasRepairs();
@@ -207,11 +215,13 @@ final class Sender {
         && stream.copies.element().chunk.length() <= room(limit)) {
       pack(stream, stream.copies.remove());
     }
+    boolean crowdedOut = packed.isEmpty() && out.size() > Header.MAX_BARE_BYTES;
     finish(session);
     if (!careful && limit < suitableBytes() && stream.queuedBytes() + stream.siding.bytes() > 0) {
       path.mtu.onWaste(Budget.HEADER_BYTES);
       probeSize(session, stream);
     }
+    return !crowdedOut;
   }
 
   private int suitableBytes() {
