@@ -13,8 +13,8 @@ Under ten draws the scenario kept its promises in all, and the urgent p99 was wi
 
 A `normal` send waited up to 6 s behind another group's `bulk` on 128 kbit/s. Now bulk is neither numbered nor passed up where a higher priority of any group waits for the link or the uplink (O14), and with [B191](B191-urgent-burst.md) it waits under 2 s.
 
-**Still open.** What is sealed before the first message can be late is carried however long that takes, whatever its `hold_ms`. Slow start would cure that, and broke plain use when it was tried for B67. The first urgent message in 10 s still waits behind the whole backlog.
+**Still open.** What is sealed before the first message can be late is carried however long that takes, whatever its `hold_ms`. Slow start would cure that, and broke plain use when it was tried for B67. The first urgent message in 10 s still waits behind the whole backlog: on simulated time at 600 ms, up to 5.4 s on 256 kbit/s, 7.2 on 128 and 14 on 64. In the scenario, under five seeds, the urgent p99 was 4.5 to 5.5 s.
 
-**Test.** `SequencerTest`, `FloodAtTheSourceTest`, `SharedLinkTest` and `scenarios/known-failures/flood-on-satellite.toml`. `SharedLinkTest.whatCannotGoOutWithinItsHoldIsRefused` and `theFirstUrgentSendUnderAFloodOnASatelliteLink` are expected to fail.
+**Test.** `SequencerTest`, `FloodAtTheSourceTest`, `SharedLinkTest` and `scenarios/known-failures/flood-on-satellite.toml`. `SharedLinkTest.whatCannotGoOutWithinItsHoldIsRefused`, `theFirstUrgentSendUnderAFloodOnASatelliteLink` and `anUrgentSendOnTheThinnestSatelliteLink` are expected to fail.
 
 **Found by** review.

@@ -98,6 +98,32 @@ class SharedLinkTest {
         .isEmpty();
   }
 
+  /** The floods of three sites meet on 64 kbit/s. */
+  @Test
+  @OpenBug(id = "B68", failsWith = "the urgent send's wait")
+  void anUrgentSendOnTheThinnestSatelliteLink() {
+    Mesh dishes = new Mesh(1, MS);
+    List<Host> hosts =
+        IntStream.range(0, 3)
+            .mapToObj(i -> dishes.start(dishes.enrol("n" + i, "ops"), "s" + i).join("ops"))
+            .toList();
+    Bottleneck dish =
+        new Bottleneck(dishes, hosts.subList(0, 2), hosts.subList(2, 3), 8_000).withDelay(300 * MS);
+    dish.runFor(20 * SECOND);
+    for (int i = 0; i < 20; i++) {
+      hosts.forEach(host -> host.send("ops", "x".repeat(4000)));
+      dish.runFor(100 * MS);
+    }
+
+    Send call = new Send(-1, 1, new Payload(new byte[20], false), 30_000, 0, Priority.URGENT, "");
+    hosts.getLast().engine().send(dishes.nowUs(), "ops", call);
+    dish.runFor(6 * SECOND);
+
+    assertThat(hosts.getLast().all(Event.Outcome.class).stream().anyMatch(each -> each.token() < 0))
+        .as("the urgent send's wait is over after 6 s")
+        .isTrue();
+  }
+
   private long urgentWaitUs(int floodSeconds) {
     link.withDelay(300 * MS);
     String group = join(hq, hq).getFirst();
