@@ -10,6 +10,8 @@ Of 24 draws with the first two in three variants, and 8 of the final code, none 
 A longer backlog also left none unconfirmed, but made views late more often. Pacing the sequencer, larger batches, and more generous windows at links or senders did not cure it.
 *Cost:* a burst soon after congestion starts at 0.8 of the capacity. Sixteen random networks were about as before: the slowest sends waited less on seven, and more on five.
 
+**Still open.** Those waits: the p99 is 30 to 43 s under ten draws of `scenarios/known-failures/churn-on-dishes.toml`, which is expected to fail.
+
 **Test.** `UplinkControllerTest.aPauseDoesNotRaiseTheRateAboveALimit` and `norDoesABurstThatAQueueSwallows`. The errands' share has no test of its own.
 
 **Found by** a tester.

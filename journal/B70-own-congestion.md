@@ -12,6 +12,9 @@ For the short queues, messages to a peer whose uplink is limited were paced at t
 With B205's fix, and 6% of loss counting while a known limit is pressed (L11), the drops are 8 to 16% and seven draws of eight confirmed every send, where each of four had left 121 to 364. The eighth left 47, and had a view 6 s late. The slowest sends still wait up to a minute.
 *Cost:* a node at its limit on a link that loses 3% anyway may slow down for nothing now and then. Smaller packets were tried too, and dropped more.
 
+**Still open** too where the root is at a dish and the queues are short: on one random network (2.2 Mbit/s, 583 ms, queues of 50 ms) sends waited up to a minute, and in one draw 89 had no outcome by the end.
+With repairs on each hop, a message takes about as long to become stable as the sequencer may run ahead, so the pace hardly grows. That is B205's cause, and what was tried is there.
+
 **Test.** `UplinkControllerTest.andWhileTheLimitIsPressedLessLossWillDo`. `scenarios/known-failures/hunt-848920.toml`, `slow-drain.toml` and `rough-dishes.toml`, expected to fail.
 
 **Found by** review.

@@ -3,6 +3,7 @@ package harrow.lab.sim;
 import static harrow.lab.draws.Bar.Figure.EVICTIONS;
 import static harrow.lab.draws.Bar.Figure.URGENT_WAIT_P99;
 import static harrow.lab.draws.Bar.Figure.VIEWS;
+import static harrow.lab.draws.Bar.Figure.WAIT_P99;
 
 import harrow.lab.draws.Bar;
 import harrow.lab.draws.OpenBugs;
@@ -30,6 +31,7 @@ class KnownFailuresTest {
       case "joiner-never-finishes" -> new Bar[] {VIEWS.atMost(3)};
       case "urgent-under-flood" -> new Bar[] {URGENT_WAIT_P99.atMost(3000)};
       case "flood-on-satellite" -> new Bar[] {URGENT_WAIT_P99.atMost(6000)};
+      case "churn-on-dishes" -> new Bar[] {WAIT_P99.atMost(15_000)};
       case "freezing-machines" -> new Bar[] {EVICTIONS.atMost(0)};
       default -> new Bar[0];
     };
