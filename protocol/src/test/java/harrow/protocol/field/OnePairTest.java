@@ -6,6 +6,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.station.Promised.HEAL_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.protocol.api.Memory;
 import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,6 +156,26 @@ class OnePairTest {
 
       field.cut((one, other) ->
           larger.contains(one) && smaller.contains(other) && (one != here || other != there));
+
+      field.awaitView(HEAL_US, members);
+    }
+  }
+
+  /** It misses nobody, so the tries are left to the others. */
+  @Test
+  void orIfTheOneThatWasCutOffHasRestarted() {
+    for (int seed = 1; seed <= 10; seed++) {
+      Field field = new Field(seed);
+      List<Machine> members = field.group(2, 10);
+      Machine laptop = members.getLast();
+      Machine across = members.get(seed - 1);
+      field.cut((one, _) -> one == laptop);
+      field.run(HEAL_US);
+      laptop.disk = Memory.EMPTY;
+      laptop.start().join(GROUP);
+      field.run(MINUTE);
+
+      field.cut((one, other) -> one == laptop && other != across);
 
       field.awaitView(HEAL_US, members);
     }
