@@ -19,9 +19,10 @@ A stranger that replayed a dial of an earlier run caused a false `twin` warning,
 
 Once the twin that was in had been switched off, the other could take 16 s to get in: its dials had gone unanswered, and so had grown rare. Whoever refused it now dials it at the verdict on the first. At 200 ms and 2% loss, 22 of 200 simulated takeovers had taken over 10 s, and now the slowest takes 8.4 s. On real processes the slowest of 27 took 4.5 s, where 2 of 31 had taken over 10 s. The cost: that one dial.
 
-**Still open.** The other six of those 40 took up to 32 s, since a root repeats its claim only every 20 s.
-In 1,500 random pairs, the last change of view came after 20 to 32 s in three. None went on rekeying.
+The other six of those 40 took up to 32 s. A claim has one referral, and stale claims had used that up, so one twin was not told until its next claim, 20 s later.
+A referral that names a twin now has a turn of its own, and both are told where their claims first meet. In 160 simulated cases the slowest merge took 1.3 s. The cost: one more referral for a claim from a new address.
+Before this last fix, the last change of view came after 20 to 32 s in three of 1,500 random pairs, and none went on rekeying. That sweep was not run again.
 
-**Test.** `TakeoverTest`, and `TwinTest`, whose `butNotAlwaysInTime` is expected to fail. On four real processes, a replacement and a copy each cost a bystander one view in 25 s, and all its 400 sends were `stable`. The fixes for twin roots and for replays were run on simulated time only.
+**Test.** `TakeoverTest`, and `TwinTest`. On four real processes, a replacement and a copy each cost a bystander one view in 25 s, and all its 400 sends were `stable`. The fixes for twin roots and for replays were run on simulated time only.
 
 **Found by** a tester.

@@ -39,12 +39,21 @@ public final class Directory {
   private static final long CLAIM_GAP_US = 20 * SECOND;
   private static final long CLAIM_LIFE_US = 45 * SECOND;
 
-  /** A claim, and the child that it came from, or null for our own. */
-  private record Heard(Contact claimant, long rank, @Nullable Link from, long atUs) {}
+  /**
+   * A claim, and the child that it came from, or null for our own. One referral goes back that way,
+   * and one that names a twin, so that none can circle while the backbone changes.
+   */
+  private record Heard(
+      Contact claimant, long rank, @Nullable Link from, @Nullable Link forTwin, long atUs) {
+    Heard after(boolean twin) {
+      return new Heard(claimant, rank, twin ? from : null, twin ? null : forTwin, atUs);
+    }
+  }
 
   private static final class Schedule {
     long nextUs;
     int referralsDue;
+    boolean twinDue;
     long gapUs = FIRST_CLAIM_GAP_US;
 
     Schedule(long nextUs) {
@@ -96,6 +105,7 @@ public final class Directory {
     }
     if (station.agenda.due(schedule.nextUs) && !station.contact().address().isWildcard()) {
       schedule.referralsDue = Math.min(schedule.referralsDue + 1, Referral.MAX_RIVALS);
+      schedule.twinDue = true;
       onClaim(null, new Claim(group, station.contact(), schedule.gapUs > FIRST_CLAIM_GAP_US));
       schedule.nextUs = station.nowUs() + schedule.gapUs;
       schedule.gapUs = Math.min(CLAIM_GAP_US, 2 * schedule.gapUs);
@@ -131,7 +141,14 @@ public final class Directory {
     }
     heard.add(
         new Heard(
-            claim.claimant(), Rank.of(claim.group(), claim.claimant()), from, station.nowUs()));
+            claim.claimant(),
+            Rank.of(claim.group(), claim.claimant()),
+            from,
+            from,
+            station.nowUs()));
+    if (namesake != null) {
+      onReferral(null, new Referral(claim.group(), name, List.of(namesake)));
+    }
     Link parent = backbone.parent();
     // A first claim stops at the first rival, which spreads the load of a cold start.
     if (parent != null && parent != from && (claim.insist() || rivals.isEmpty())) {
@@ -143,8 +160,6 @@ public final class Directory {
         Claim onward = from == null ? claim : claim.passedBy(from);
         onward.passOnTo(parent, onward.way(), claim.group(), name);
       }
-    } else if (namesake != null && rivals.isEmpty()) {
-      onReferral(null, new Referral(claim.group(), name, List.of(namesake)));
     } else if (!rivals.isEmpty()) {
       onReferral(null, new Referral(claim.group(), name, rivals));
       if (claim.insist()) {
@@ -167,13 +182,21 @@ public final class Directory {
     List<Heard> heard = claims.getOrDefault(referral.group(), List.of());
     for (int i = 0; i < heard.size(); i++) {
       Heard claim = heard.get(i);
-      if (claim.from != null && claim.claimant.name().equals(referral.claimant())) {
+      boolean twin = namesTwin(referral);
+      if ((twin ? claim.forTwin : claim.from) instanceof Link child
+          && claim.claimant.name().equals(referral.claimant())
+          && !(twin && referral.rivals().getFirst().address().equals(claim.claimant.address()))) {
         List<Integer> way = from == null ? List.of() : List.of(Claim.markOf(from));
-        referral.passOnTo(claim.from, way, referral.group(), referral.claimant());
-        // One referral for each claim, so that none can circle while the backbone changes.
-        heard.set(i, new Heard(claim.claimant, claim.rank, null, claim.atUs));
+        referral.passOnTo(
+            child, way, referral.group(), referral.claimant() + (twin ? " twin" : ""));
+        heard.set(i, claim.after(twin));
       }
     }
+  }
+
+  private static boolean namesTwin(Referral referral) {
+    return referral.rivals().size() == 1
+        && referral.rivals().getFirst().name().equals(referral.claimant());
   }
 
   private boolean isThisNode(Contact other) {
@@ -184,7 +207,11 @@ public final class Directory {
   /** One referral is followed for each claim, so nobody can make us dial at will. */
   private void follow(Referral referral) {
     Schedule schedule = mine.get(referral.group());
-    if (schedule != null && schedule.referralsDue > 0) {
+    if (schedule != null && schedule.twinDue && namesTwin(referral)) {
+      // Stale claims draw referrals too, and must not use up this one.
+      schedule.twinDue = false;
+      introduce.accept(referral.group(), referral.rivals().getFirst());
+    } else if (schedule != null && schedule.referralsDue > 0) {
       schedule.referralsDue--;
       // One tree is enough to meet, but a claim may be stale, so the rest are tried if there is
       // room.

@@ -9,7 +9,6 @@ import harrow.crypto.Identity;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
 import harrow.protocol.station.Promised;
-import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -241,10 +240,9 @@ class TwinTest {
     meetAsHalves(60 * SECOND);
   }
 
-  /** A root repeats its claim every 20 s. */
+  /** A root repeats its claim only every 20 s, so both must be told at the first chance. */
   @Test
-  @OpenBug(id = "B91", failsWith = "not within .* the halves merge")
-  void butNotAlwaysInTime() {
+  void andInTime() {
     meetAsHalves(Promised.HEAL_US);
   }
 
