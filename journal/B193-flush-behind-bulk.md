@@ -12,10 +12,11 @@ A tester then showed that 30 kB of `normal` in each of 8 groups, or of `bulk` on
 Each group numbered 24 KiB ahead of the same full link; now none has a lead while another's messages wait for it too. Bulk went by a pace from before a pause; that now lapses in 10 s (O8).
 And a flush got no room on a link that other groups' errands kept full, for 8 s; it now has a batch after each of theirs (L12).
 On simulated time at 80 ms, under 24 seeds or more, the median for `normal` fell from 5.9 to 3.4 s, for such `bulk` from 11.4 to 2.8 s, and under a lasting flood of `normal` in ten groups from 11 to 6.5 s.
+On real processes the tester's script took 1.6 and 3.0 s for such `bulk`. For `normal` it still took 5.2 to 10 s.
 *Cost:* less is numbered before a crash, so more of such a burst ends `unknown`: about 88 sends of 120, not 65. Bulk starts slowly again after a pause.
 
-**Still open** for `normal`: under a lasting flood, after each group has had the link to itself (6 to 10 s), and at 560 ms (5.5 s, and 10 s after such use). Several roots each fill the thin site's queue before their own link shows as full.
-To let the pace lapse for `normal` too, or to start it from 2 KiB on a congested link, was tried. Each gained about a second, left most keys late, and would slow ordinary bursts.
+**Still open** for `normal`: where couriers carry the thin site's copies, as in that script, so that the root's own link to it has room; under a lasting flood, after each group has had the link to itself (6 to 10 s), and at 560 ms (5.5 s, and 10 s after such use). Several roots each fill the thin site's queue before their own link shows as full.
+To let the pace lapse for `normal` too, or to start it from 2 KiB on a congested link, was tried. Each gained about a second, left most keys late, and would slow ordinary bursts. To count a full uplink as a full link left three of the script's four keys late.
 
 **Test.** `FlushBeforeBulkTest`, whose lasting flood of `normal` is expected to fail, and `FlushTurnTest`.
 
