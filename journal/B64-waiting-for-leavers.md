@@ -8,8 +8,9 @@ Also, a member waits for a guest (T9) that hangs from the root already, if the g
 **Fix.** After a leave, a search greets its far targets as it probes them, so that all leavers say that they are absent in one round trip. A silent site is waited for twice at most. `Gone` names the other leavers that its sender knows of, and is sent again after a restart.
 *Cost:* a greeting for each far target of such a search, and a set of places in `Gone` (wire version 3).
 
-**The wait for a guest is still open,** and no fix was tried. The call could carry the set that the root has heard from.
+The call now carries the set of members that the root has a sound way to, and nobody else waits for one of those as a guest. If the root was wrong, that guest is a latecomer, and the root calls again (V5).
+*Cost:* about a dozen bytes in `Call` (wire version 6), and more if the set is scattered.
 
-**Test.** `ManyLeavesTest` and `SweepTest`; `AbsentGuestTest` is expected to fail. On the simulator the 7.1 s became 3.1 s. The network that showed the wait for a guest is still late.
+**Test.** `ManyLeavesTest`, `SweepTest` and `AbsentGuestTest`. On the simulator the 7.1 s became 3.1 s.
 
 **Found by** review.

@@ -80,7 +80,7 @@ The failures are splits of 5.05 to 5.55 s at round trips near 600 ms.
 
 ## Formats
 
-- **The wire is version 6,** and talks to none before it; each names the other. Version 6 adds tellers to `Missing` (B154), and `Ended` (B236). Version 5 has `Missing` (B154), disputes and vouchers (B50), and dates in messages (B131).
+- **The wire is version 6,** and talks to none before it; each names the other. Version 6 adds tellers to `Missing` (B154), `Ended` (B236), and a set of members to `Call` (B64). Version 5 has `Missing` (B154), disputes and vouchers (B50), and dates in messages (B131).
   Version 4 has lanes (B67), pieces (B27), more in `Report` and `Call` (B104, B160), `Twin` (B91), the way in a claim (B116) and a countersigned cookie (B117).
   Version 3 brought a third lane (B37), tags and proofs (B36), introductions (B56), a local address in contacts (B59),
   notices of a lost session (B58), a local broadcast (B60), and more in `Gone` and `Released` (B64, B138). Upgrade all nodes together.

@@ -46,6 +46,7 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
    * @param height of the whole tree, as its root knows it
    * @param bases the rosters that the sender holds
    * @param disputed the names that no answer may list without a voucher (V20)
+   * @param heard those that the root has a sound way to, and for whom nobody else need wait (T9)
    */
   record Call(
       String group,
@@ -54,11 +55,12 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
       int depth,
       int height,
       List<Long> bases,
-      List<String> disputed)
+      List<String> disputed,
+      Heard heard)
       implements RollCallFrame {
     /** Of a tree that is shallow. */
     public Call(String group, long attempt, Cause cause, int depth, List<Long> bases) {
-      this(group, attempt, cause, depth, 0, bases, List.of());
+      this(group, attempt, cause, depth, 0, bases, List.of(), new Heard(0, new BitSet()));
     }
 
     @Override
@@ -68,7 +70,9 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           .number(depth)
           .number(height)
           .list(bases, (base, w) -> w.id(base))
-          .list(disputed, (name, w) -> w.text(name));
+          .list(disputed, (name, w) -> w.text(name))
+          .id(heard.view())
+          .bits(heard.places());
     }
 
     static Call read(String group, Reader in) {
@@ -79,9 +83,13 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           in.upTo(TreeFrame.Place.MAX_DEPTH),
           in.upTo(TreeFrame.Place.MAX_DEPTH),
           in.list(MAX_BASES, Reader::id),
-          in.list(MAX_DISPUTED, Contact::readName));
+          in.list(MAX_DISPUTED, Contact::readName),
+          new Heard(in.id(), in.bits(Roster.MAX_MEMBERS)));
     }
   }
+
+  /** Members of that view, by their places. */
+  record Heard(long view, BitSet places) {}
 
   /** Either way: do not wait for me. */
   record Decline(String group, long attempt) implements RollCallFrame {

@@ -9,6 +9,7 @@ import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Decline;
 import harrow.protocol.frame.RollCallFrame.Fetch;
+import harrow.protocol.frame.RollCallFrame.Heard;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.frame.RollCallFrame.Tail;
@@ -30,6 +31,7 @@ import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -113,8 +115,21 @@ final class Rekey {
 
   /** At the root. */
   void call(Cause cause, int height) {
+    BitSet places =
+        views.current() instanceof View view
+            ? view.followers().coveredBy(link -> !link.isSuspect())
+            : new BitSet();
+    Heard heard = new Heard(views.id(), places);
     begin(
-        new Call(group, station.entropy.nextLong(), cause, 0, height, List.of(), disputes.names()),
+        new Call(
+            group,
+            station.entropy.nextLong(),
+            cause,
+            0,
+            height,
+            List.of(),
+            disputes.names(),
+            heard),
         null);
   }
 
@@ -481,6 +496,16 @@ final class Rekey {
     return phase instanceof Collecting(Attempt(RollCall current, _)) && current.caller() == null
         ? current
         : null;
+  }
+
+  /** Whether the root of the roll call under way had a way of its own to that member. */
+  boolean isCalledElsewhere(Link peer) {
+    return rollCall() instanceof RollCall current
+        && current.caller() != null
+        && views.current() instanceof View view
+        && current.heard().view() == view.id()
+        && view.lists(peer)
+        && current.heard().places().get(view.placeOf(peer));
   }
 
   /** Whether a view may have been decided of which this member has yet to hear. */

@@ -9,6 +9,7 @@ import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Decline;
+import harrow.protocol.frame.RollCallFrame.Heard;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Party;
@@ -142,7 +143,8 @@ final class RollCall {
                 call.depth() + 1,
                 call.height(),
                 bases.offered(),
-                call.disputed())
+                call.disputed(),
+                call.heard())
             .sendTo(child);
       }
     }
@@ -434,6 +436,10 @@ final class RollCall {
 
   long attempt() {
     return call.attempt();
+  }
+
+  Heard heard() {
+    return call.heard();
   }
 
   int height() {

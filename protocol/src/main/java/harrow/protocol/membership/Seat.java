@@ -412,7 +412,7 @@ final class Seat implements Rekey.Host {
       muster(view);
     }
     return leaving
-        || offers.awaitsGuests()
+        || offers.awaitsGuests(rekey::isCalledElsewhere)
         || (!tree.isRoot()
             ? muster.awaitsNeighbours()
             : mayCallAgain ? muster.isPendingButForLatecomers() : muster.isPending());

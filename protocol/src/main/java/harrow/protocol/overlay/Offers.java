@@ -133,10 +133,10 @@ public final class Offers {
    * Whether a member that has been called should put off its answer, for one that would otherwise
    * need a view change more. The call itself shows that the root is there.
    */
-  public boolean awaitsGuests() {
+  public boolean awaitsGuests(Predicate<Link> hasAnotherWay) {
     answerInviters(Agenda.NEVER);
     reviewGuests();
-    return !guests.isEmpty();
+    return !guests.keySet().stream().allMatch(hasAnotherWay);
   }
 
   /** This member has answered a call, too soon for that one. The root may yet call again (V5). */

@@ -6,7 +6,6 @@ import static harrow.security.mesh.Mesh.GROUP;
 
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Place;
-import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,7 +15,6 @@ class AbsentGuestTest {
   private static final long ONE_WAY_US = 280 * MS;
 
   @Test
-  @OpenBug(id = "B64", failsWith = "not within .* one view")
   void theRollCallIsNotHeldUp() {
     Mesh mesh = new Mesh(1, ONE_WAY_US);
     List<Host> hosts = new ArrayList<>(mesh.sites(4, 1, 30 * SECOND));
