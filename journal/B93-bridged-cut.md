@@ -11,6 +11,8 @@ The slow messages are no fault. Each severed pair's verdict holds a member's sen
 Tried and undone: a member that had answered a stand-in root also took a fresh invitation from the rest of its view. Of 300 seeds 13 were late, against 18. But it was then listed in a view that it never installed, and the case of [B19](B19-unknown-yet-delivered.md) came in 5 of 4,500 random schedules, against 2.
 The three late seeds that were traced with it end in a tree five links deep or more, whose roll call alone takes over 2 s.
 
-**Test.** `BridgedCutTest`. Seeds 1 to 30 must all be in time. `wheneverTheCutComes`, under seeds 31 to 150, is expected to fail: when the cut may come at any point between heartbeats, 26 of 500 seeds are still late.
+Two more were found in traces. The member that joins the halves doubted a parent that it had just taken, for an invitation that was older than that parent, and went back to the worse half. And a leaf answered a call in the same breath as it came, although it held an invitation to the true root. Of 600 seeds 25 are now late, where 35 were. The five of those that were traced end in a tree five or six links deep, whose roll call takes over 2 s.
+
+**Test.** `WayRoundTest` and `BridgedCutTest`. Seeds 1 to 30 must all be in time. `wheneverTheCutComes`, under seeds 31 to 150, is expected to fail: when the cut may come at any point between heartbeats, 25 of 600 seeds are still late.
 
 **Found by** review.

@@ -412,6 +412,7 @@ final class Seat implements Rekey.Host {
       muster(view);
     }
     return leaving
+        || selector.isAboutToCross()
         || offers.awaitsGuests(rekey::isCalledElsewhere)
         || (!tree.isRoot()
             ? muster.awaitsNeighbours()

@@ -272,8 +272,10 @@ public final class Offers {
 
   /** Whether the parent is suspect, or has let one probe go by since another member missed it. */
   public boolean isInDoubt(Link parent) {
+    long takenUs = tree.edge(parent) instanceof Tree.Edge edge ? edge.sinceUs : LONG_AGO;
     for (Offer offer : byLink.values()) {
       if (offer.invites()
+          && offer.atUs() >= takenUs
           && offer.root() >= tree.place().root()
           && !parent.hasAnswered(offer.atUs())
           && agenda.due(parent.answerDueUs(offer.atUs(), tree.roundTripUs()))) {

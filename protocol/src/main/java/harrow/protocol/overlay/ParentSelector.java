@@ -128,6 +128,11 @@ public final class ParentSelector {
     }
   }
 
+  /** Whether a member that has been called will give the call up, unless it answers first. */
+  public boolean isAboutToCross() {
+    return offers.betterTree() instanceof Offer offer && isFromTheRest(offer);
+  }
+
   /** The rest of our view can be reached after all, so a roll call without it is better lost. */
   private boolean isFromTheRest(Offer offer) {
     boolean fromRootToRoot = tree.isRoot() && offer.place().sure() && offer.rank() == offer.root();
