@@ -22,6 +22,8 @@ One that returns is now told of the missing who joined while it was away, and of
 Once every witness had restarted, any revocation made all forget the missing. The news now names those through whom it came, and only the revocation of one of them makes a member forget. It must then: it cannot tell what that device made up.
 *Cost:* about 10 bytes for each teller in `Missing` (wire version 6).
 
+Two more were found. A missing member whose node had said that it is not in the group was listed in `status`, but not told to newcomers: now it is. And a newcomer that lost the news, and came back by another neighbour, was never told: now it asks, if it misses anybody with whom it never had a settled view.
+
 **Test.** `NewcomerTest`, `NarratorTest` and `field.StatusTest.aMemberThatJoinsDuringASplitIsToldWhoIsMissing`.
 
 **Found by.** A tester.

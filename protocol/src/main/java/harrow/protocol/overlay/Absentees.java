@@ -66,15 +66,17 @@ public final class Absentees {
     owed.replaceAll((_, _) -> EVERYONE);
     told.clear();
     settled = false;
+    // Only its teller knows that news was under way, and may not be a neighbour again.
+    boolean mayHaveLostNews = newcomers.stream().anyMatch(scout::seeks);
     for (Link link : tree.neighbours()) {
       int place = next.indexOf(link.name());
       if (newcomers.contains(link.name()) || (place >= 0 && isNew(next.get(place), old))) {
         owed.put(link, EVERYONE);
       } else if (place >= 0 && old.indexOf(link.name()) < 0) {
         owed.putIfAbsent(link, UNHEARD_OF);
-        if (hasForgotten) {
-          ask(link);
-        }
+      }
+      if (place >= 0 && old.indexOf(link.name()) < 0 && (hasForgotten || mayHaveLostNews)) {
+        ask(link);
       }
     }
     List<Member> joined = next.members().stream().filter(member -> isNew(member, old)).toList();
@@ -166,6 +168,7 @@ public final class Absentees {
     }
     if (isSettled && !settled) {
       settled = true;
+
       newcomers.removeIf(name -> roster.indexOf(name) >= 0);
     }
     for (Iterator<Map.Entry<Link, Integer>> each = owed.entrySet().iterator(); each.hasNext(); ) {
@@ -196,9 +199,9 @@ public final class Absentees {
   private List<Member> newsFor(Link link, int debt) {
     Set<Member> hearsay = Set.copyOf(scout.hearsay());
     return switch (debt) {
-      case EVERYONE -> scout.sought();
+      case EVERYONE -> List.copyOf(scout.missing());
       case UNHEARD_OF ->
-          scout.sought().stream()
+          scout.missing().stream()
               .filter(member -> hearsay.contains(member) || tenures.cameAfter(member, link.name()))
               .toList();
       default -> scout.hearsay().stream().skip(debt).toList();

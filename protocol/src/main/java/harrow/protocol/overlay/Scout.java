@@ -160,7 +160,7 @@ public final class Scout {
   }
 
   /** The missing that are not known to be out of the group, best first. */
-  List<Member> sought() {
+  private List<Member> sought() {
     return missing.values().stream()
         .filter(member -> !absent.contains(member.name()))
         .sorted()

@@ -9,7 +9,9 @@ import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame.Install;
+import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.TreeFrame.Missing;
+import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Contact;
@@ -178,6 +180,52 @@ class NewcomerTest {
     mesh.runFor(SECOND);
 
     assertThat(hosts).allMatch(host -> missingAt(host).equals(List.of(leaver.name())));
+  }
+
+  @Test
+  void aMissingMemberWhoseNodeRunsAgainIsNamedToo() {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(3, 1, 10 * SECOND));
+    Host lost = hosts.removeLast();
+    lost.restart(lost.disk());
+    mesh.runFor(20 * SECOND);
+    hosts.add(mesh.start(mesh.enrol("newcomer", GROUP), "site-1").join(GROUP));
+    mesh.awaitView(10 * SECOND, hosts);
+    mesh.runFor(SECOND);
+
+    assertThat(hosts).allMatch(host -> missingAt(host).equals(List.of(lost.name())));
+  }
+
+  @Test
+  void oneThatLosesTheNewsAndReturnsByAnotherMemberAsks() {
+    Mesh mesh = new Mesh(1, 20 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(3, 1, 10 * SECOND));
+    Host lost = hosts.removeLast();
+    lost.freeze(true);
+    Host newcomer = mesh.start(mesh.enrol("newcomer", GROUP), "site-1");
+    mesh.runFor(5 * SECOND);
+    Implant hand = new Implant(newcomer);
+    List<String> tellers = new ArrayList<>();
+    hand.tamper((from, frame) ->
+        (frame instanceof Missing && tellers.add(from))
+                || frame instanceof Ordered
+                || frame instanceof Report
+            ? List.of()
+            : List.of(frame));
+    hosts.add(newcomer.join(GROUP));
+    mesh.awaitView(10 * SECOND, hosts);
+    mesh.runFor(100 * MS);
+    mesh.split(List.of(newcomer));
+    mesh.runFor(5 * SECOND);
+    hand.tamper((_, frame) -> List.of(frame));
+    mesh.heal();
+    hosts.stream()
+        .filter(host -> tellers.contains(host.name()))
+        .forEach(teller -> mesh.sever(teller, newcomer));
+    mesh.awaitView(10 * SECOND, hosts);
+    mesh.runFor(SECOND);
+
+    assertThat(missingAt(newcomer)).containsExactly(lost.name());
   }
 
   private static Host visit(Mesh mesh, List<Host> side) {
