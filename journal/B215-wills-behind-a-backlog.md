@@ -10,7 +10,7 @@ A will counts its expiry from when it leaves the outbox. A retained one keeps th
 
 On 256 kbit/s a will was still lost behind 300 kB that had left their outboxes, and were held at the node. So at a stop a will is `urgent`, and with 3 s left it takes no turn and needs no place among its client's 32 in flight.
 It can then be heard before its client's last readings on other topics. One that was sent before the signal and is still not confirmed goes again as `urgent` if it is at QoS 1.
-Even an urgent message waits behind what a thin link has taken on (B68), so a stop now lasts up to 15 s while a will is not confirmed.
+Even an urgent message waits behind what a thin link has taken on (B68), so a stop now lasts up to 15 s while a will is not confirmed. So it does for the undoing of a will whose client has failed over, which is then urgent too (`ReconciliationTest.norIfItGoesOutLateInTheStop`).
 `ArrivalsTest.atAStopAWillIsUrgent` and the four after it show that, and on real processes the will now arrives in all three cases (one run each).
 
 **Test.** `ArrivalsTest.theWillOfAClientThatHasGoneGoesOutBeforeTheStopEnds`, and the two after it, and `ReconciliationTest.aRetainedWillDoesNotExpireWhileItWaitsBehindItsClientsReadings`. In the three cases the will now arrives (one run each): 12 s after the signal, or 33 s after the death behind the 400 readings. So does a retained one, and it is retained.

@@ -192,6 +192,7 @@ final class Broker {
     return nowMs() - stoppedMs >= LONGEST_STOP_MS
         || (nowMs() - (FINISH_MS - LAST_CALL_MS) >= onlyWillsAtMs
             && outboxes.values().stream().noneMatch(Outbox::owesAWill)
+            && !values.isUndoing()
             && unsentWills.values().stream().noneMatch(this::canGoOut));
   }
 

@@ -351,21 +351,25 @@ final class Reconciliation {
    * A value that has waited, as behind a backlog, has taken the place of another. If it is this
    * bridge's, and the other was published later, that one is restored.
    */
-  void giveWay(Value fresh, Value old) {
+  void giveWay(Value fresh, Value old, Priority priority) {
     Stamp before = new Stamp(clocks.self(), old.sinceMs() * 1000 - 1);
     if (before.covers(fresh.lineage().stamp())
         && !old.lineage().stamp().author().equals(clocks.self())) {
-      undo(before, old);
+      undo(before, old, priority);
     }
   }
 
   void undo(Stamp upTo, Value by) {
+    undo(upTo, by, Priority.BULK);
+  }
+
+  private void undo(Stamp upTo, Value by, Priority priority) {
     Payload payload = Envelope.wrap(new Envelope.Undo(upTo, againOf(by)));
     if (payload.bytes().length <= Payload.MAX_BYTES) {
       Undoing undoing = new Undoing(upTo, by);
       undoings.add(undoing);
       send(
-          Send.of(view.group(), payload).withPriority(Priority.BULK).dated(by.sinceMs()),
+          Send.of(view.group(), payload).withPriority(priority).dated(by.sinceMs()),
           true,
           outcome -> {
             if (outcome instanceof Outcome.Confirmed) {

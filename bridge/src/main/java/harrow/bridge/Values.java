@@ -3,6 +3,7 @@ package harrow.bridge;
 import harrow.bridge.Retained.Value;
 import harrow.client.Event;
 import harrow.client.Outcome;
+import harrow.client.Priority;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -117,7 +118,11 @@ final class Values {
   /** Returns whether nothing is left to put right. */
   boolean stop() {
     stopping = true;
-    return rounds.values().stream().noneMatch(Reconciliation::isUndoing);
+    return !isUndoing();
+  }
+
+  boolean isUndoing() {
+    return rounds.values().stream().anyMatch(Reconciliation::isUndoing);
   }
 
   void tick() {
@@ -224,7 +229,7 @@ final class Values {
         && rounds.get(group) instanceof Reconciliation round) {
       displaced(group).onReplaced(held.get(), value, named, round.round());
       if (waited) {
-        round.giveWay(value, held.get());
+        round.giveWay(value, held.get(), stopping ? Priority.URGENT : Priority.BULK);
       }
     }
   }

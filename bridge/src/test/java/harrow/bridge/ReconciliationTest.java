@@ -7,6 +7,7 @@ import harrow.client.Event;
 import harrow.client.Member;
 import harrow.client.Outcome;
 import harrow.client.Payload;
+import harrow.client.Priority;
 import harrow.client.Send;
 import harrow.testing.OpenBug;
 import io.netty.buffer.ByteBuf;
@@ -391,6 +392,20 @@ class ReconciliationTest {
     assertThat(ana.broker.stop()).as("whether all has gone out").isFalse();
     deliverAll(ana, ben);
     assertThat(ana.broker.stop()).isTrue();
+    assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("here"));
+  }
+
+  @Test
+  void norIfItGoesOutLateInTheStop() {
+    heal();
+    Payload will = ana.isStoppedWithAWill("gone");
+    nowMs -= 900;
+    deliver(ben.publishes("here"), ana, ben);
+    nowMs += 7000;
+    deliver(will, ana, ben);
+    assertThat(ana.broker.isOutOfTime()).isFalse();
+    assertThat(sent).map(each -> each.send().priority()).containsExactly(Priority.URGENT);
+    deliverAll(ana, ben);
     assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("here"));
   }
 
