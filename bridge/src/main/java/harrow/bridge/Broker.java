@@ -242,6 +242,10 @@ final class Broker {
     return guesses;
   }
 
+  Turns turns() {
+    return turns;
+  }
+
   Clocks clocks() {
     return clocks;
   }

@@ -257,6 +257,9 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
               header.properties(),
               subscriber.shunsOwn(header.topicName()) ? broker.origin(clientId) : "");
       int packetId = header.packetId();
+      if (publication.retain()) {
+        stamp = broker.turns().before(publication.topic(), cameMs, stamp);
+      }
       broker.publish(
           clientId, publication, stamp(cameMs), verdict -> answer(publication, packetId, verdict));
     }

@@ -3,9 +3,11 @@ package harrow.bridge;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SequencedMap;
 
 /**
  * Lets each topic's retained publications leave their clients' outboxes in the order of their
@@ -19,11 +21,29 @@ final class Turns {
   private static final Comparator<Turn> BY_STAMP =
       Comparator.comparingLong(turn -> turn.stamp().count());
 
+  /** Overflow forgets the topic that has been quiet longest. */
+  private static final int MOST_TOPICS = 4096;
+
+  /** By the topic's hash, since a topic can be long, and a clash only moves a date by a second. */
+  private final SequencedMap<Integer, Stamp> lastLeft = new LinkedHashMap<>();
+
   private final Map<String, Queue<Turn>> byTopic = new HashMap<>();
   private final Queue<Runnable> waking = new ArrayDeque<>();
 
   void await(String topic, Stamp stamp, Runnable wake) {
     byTopic.computeIfAbsent(topic, _ -> new PriorityQueue<>(BY_STAMP)).add(new Turn(stamp, wake));
+  }
+
+  /**
+   * Returns the stamp that a publication which came then must follow: its client's last, or one
+   * that has left and is not clearly the later. Two that came together are then both heard once.
+   */
+  Stamp before(String topic, long cameMs, Stamp own) {
+    return lastLeft.get(topic.hashCode()) instanceof Stamp left
+            && left.covers(own)
+            && left.madeMs() - cameMs <= Clocks.PRECISION_MS
+        ? left
+        : own;
   }
 
   boolean isNext(String topic, Stamp stamp) {
@@ -33,6 +53,11 @@ final class Turns {
 
   /** One has left: the next, but for a will at the end of a stop. */
   void pass(String topic, Stamp stamp) {
+    Stamp last = lastLeft.get(topic.hashCode());
+    lastLeft.putLast(topic.hashCode(), last != null && last.covers(stamp) ? last : stamp);
+    if (lastLeft.size() > MOST_TOPICS) {
+      lastLeft.pollFirstEntry();
+    }
     Queue<Turn> rest =
         byTopic.computeIfPresent(
             topic,

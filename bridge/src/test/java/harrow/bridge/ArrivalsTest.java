@@ -286,6 +286,23 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
     assertThat(heard.toString()).as("times heard").containsOnlyOnce("300400016733");
   }
 
+  /** Both write at once, and a cold bridge is slow to get from one socket to the other. */
+  @Test
+  void valuesThatCameTogetherLeaveInTheOrderOfTheirStamps() {
+    nowMs += 1000;
+    come(RETAINED + RETAINED);
+    nowMs += 200;
+    EmbeddedChannel other = new EmbeddedChannel();
+    Bridge.serve(other.pipeline(), broker, this);
+    other.writeInbound(bytes(OTHER + "310400016733"));
+    nowMs += 200;
+    read();
+    assertThat(sent)
+        .map(send -> ((Envelope.Stamped) Envelope.unwrap("g", send.payload())).stamp().count())
+        .hasSize(3)
+        .isSorted();
+  }
+
   /** The first client's outbox is full of values on that topic, and its socket holds two more. */
   @Test
   void aLaterValueWaitsForTheRestOfItsTopicsBacklog() {
