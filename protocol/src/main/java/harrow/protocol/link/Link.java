@@ -93,6 +93,8 @@ public final class Link {
   /** Where the namesake that was last refused is. Its own dials grow rare while it is kept out. */
   private @Nullable Address namesake;
 
+  private long namesakeUs = LONG_AGO;
+
   /** Whether {@link Links} has it among those that it polls. */
   boolean active;
 
@@ -548,10 +550,18 @@ public final class Link {
   /** To answer its dial would be a sign of life, so a dial of ours must show whose the name is. */
   void onNamesake(Address address) {
     namesake = address;
+    namesakeUs = agenda.nowUs();
     if (agenda.nowUs() - dialledBackUs >= Promised.HEAL_US) {
       dialledBackUs = agenda.nowUs();
       links.sessions.dialBack(dialledBackUs, address);
     }
+  }
+
+  /**
+   * Whether a namesake waits for the verdict. No group watches a peer that has left and stopped.
+   */
+  private boolean isWanted() {
+    return namesake != null && !isBystander() && agenda.nowUs() - namesakeUs < Promised.HEAL_US;
   }
 
   /** S17: the peer seems to be there. If it does not answer all the same, a dial is due now. */
@@ -758,6 +768,9 @@ public final class Link {
     wasFlooded |= isFlooded();
     asideBefore = stream.siding.bytes();
     path.review();
+    if (isWanted()) {
+      watch.renew(longRttUs());
+    }
     detecting = watch.review(contested || !stream.isIdle());
   }
 

@@ -3,12 +3,14 @@ package harrow.security.mesh;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.Identity;
 import harrow.protocol.api.Address;
 import harrow.protocol.station.Promised;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -17,8 +19,19 @@ import org.junit.jupiter.api.Test;
 class TakeoverTest {
   @Test
   void theOtherTakesItsPlaceInTime() {
-    for (int seed = 1; seed <= 20; seed++) {
-      Mesh mesh = new Mesh(seed, 100 * MS);
+    takeTurns(20, 100 * MS, false);
+  }
+
+  /** No group watches the link of one that has left. A mean of 6.5 s leaves some of them late. */
+  @Test
+  void evenOnLongPathsIfTheFirstLeavesPolitely() {
+    assertThat(takeTurns(4, 300 * MS, true)).as("the mean takeover").isLessThan(5500.0 * MS);
+  }
+
+  private static double takeTurns(int seeds, long oneWayUs, boolean politely) {
+    LongSummaryStatistics took = new LongSummaryStatistics();
+    for (int seed = 1; seed <= seeds; seed++) {
+      Mesh mesh = new Mesh(seed, oneWayUs);
       Random dice = new Random(seed);
       List<Host> rest = new ArrayList<>();
       for (String name : List.of("ana", "ben", "cho")) {
@@ -45,12 +58,19 @@ class TakeoverTest {
         Host gone = Mesh.shareView(GROUP, with(rest, one)) ? one : other;
         List<Host> after = with(rest, gone == one ? other : one);
 
+        if (politely) {
+          gone.leave(GROUP);
+          mesh.await(2 * Promised.SPLIT_US, "the leave", () -> !gone.isIn(GROUP));
+        }
         gone.freeze(true);
+        long goneUs = mesh.nowUs();
         mesh.await(Promised.HEAL_US, "the takeover", () -> Mesh.shareView(GROUP, after));
+        took.accept(mesh.nowUs() - goneUs);
 
         gone.restart(gone.disk()).join(GROUP);
       }
     }
+    return took.getAverage();
   }
 
   private static List<Host> with(List<Host> others, Host one) {
