@@ -5,7 +5,7 @@
 **Cause.** It aged only in its client's outbox and its subscriber's inbox.
 
 **Fix.** One that has an expiry is sent with a date (O17), as retained ones are, and the bridge that reads it takes off the wait. It costs such a message up to 12 bytes. Its PUBACK still says only that the members hold it.
-O17 allows for a view that begins 1 s later at the sender. If it began later still, the excess counts as a wait throughout that view, and a publication whose expiry is shorter is not heard (from reading the code; so it is with retained ones).
+A date that was too early would have dropped a fresh publication: see [B241](B241-dates-too-early.md).
 
 **Test.** `ReconciliationTest.aPublicationThatIsNotRetainedAgesOnItsWayToo`. In the three cases it is no longer heard (one run each).
 

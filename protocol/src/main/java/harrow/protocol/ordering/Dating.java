@@ -14,7 +14,7 @@ import harrow.protocol.wire.Writer;
  * told by the beginning of the view, which all members see at about the same time.
  */
 final class Dating {
-  /** How much later than here the view may have begun at a sender. */
+  /** The least that is allowed for a view's later beginning at a sender. */
   private static final long SKEW_US = SECOND;
 
   /** Two crystals drift apart by less than one part in this many. */
@@ -40,6 +40,7 @@ final class Dating {
   private final long beganUs;
   private final boolean sequencer;
   private long submittedUs;
+  private long settledUs = Agenda.NEVER;
 
   Dating(Agenda agenda, boolean sequencer) {
     this.sequencer = sequencer;
@@ -53,6 +54,11 @@ final class Dating {
     submittedUs = Math.max(submittedUs, cameUs());
   }
 
+  /** The view has begun at every member by now. */
+  void onSettled() {
+    settledUs = Math.min(settledUs, cameUs());
+  }
+
   Ages agesOf(long dateMs) {
     long nowMs = agenda.nowUs() / MS;
     return new Ages(
@@ -64,7 +70,8 @@ final class Dating {
     long viewUs = ages.viewMs * MS;
     long sealedUs = beganUs + viewUs;
     if (!own) {
-      sealedUs = Math.min(sealedUs + SKEW_US + viewUs / DRIFT, sequencer ? submittedUs : cameUs());
+      long skewUs = Math.max(SKEW_US, settledUs - beganUs);
+      sealedUs = Math.min(sealedUs + skewUs + viewUs / DRIFT, sequencer ? submittedUs : cameUs());
     }
     return Math.min(sealedUs, agenda.nowUs()) / MS - ages.messageMs;
   }

@@ -131,6 +131,9 @@ public final class View {
     if (fromParent) {
       stable = Math.max(stable, Math.min(run.stable(), acknowledgedByMe));
     }
+    if (isSettled()) {
+      dating.onSettled();
+    }
   }
 
   /** O9: while memory is short, it takes no more for numbering. Their senders repeat them (O2). */
@@ -293,6 +296,7 @@ public final class View {
     deliver();
     if (delivering && followers.covered().cardinality() == roster.size()) {
       stable = Math.max(stable, acknowledged());
+      dating.onSettled();
     }
     if (hold.onStable(stable)) {
       station.agenda.soon();

@@ -12,6 +12,7 @@ import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
 import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.api.Status;
@@ -25,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** One node of a {@link Mesh}, as its applications and its disk see it. */
@@ -80,8 +82,15 @@ public final class Host implements Effects {
   }
 
   public void send(String group, String text) {
+    send(group, text, OptionalLong.empty());
+  }
+
+  public void send(String group, String text, OptionalLong dateMs) {
     Payload payload = new Payload(text.getBytes(UTF_8), true);
-    engine.send(mesh.nowUs(), group, new Send(++lastToken, 1, payload, 30_000, 0));
+    engine.send(
+        mesh.nowUs(),
+        group,
+        new Send(++lastToken, 1, payload, 30_000, 0, Priority.NORMAL, "", dateMs));
   }
 
   public void revoke(byte[] statement) {
