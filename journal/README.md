@@ -16,7 +16,6 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B52](B52-copied-key.md): a copied key confirms a leave, and one group delays others on a link
 - [B61](B61-heal-through-one-pair.md): a heal through one pair of members is found by chance
 - [B62](B62-left-out.md): reachable members were left out of a view
-- [B64](B64-waiting-for-leavers.md): searches and roll calls waited for members that had left or could not come
 - [B66](B66-stale-routes.md): verdicts come late after bad times, and members chase routes to a dead root
 - [B68](B68-perishable-flood.md): a flood of perishable sends holds everything else up for a minute
 - [B70](B70-own-congestion.md): Harrow congests its own uplinks
@@ -26,7 +25,6 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B76](B76-tests-that-cannot-fail.md): two tests passed with the failure detector off, and none ran the known failures
 - [B78](B78-untrue-documents.md): statements in the documents were untrue, and promises had been weakened
 - [B87](B87-burst-in-many-groups.md): one burst in many groups ended their views, and threw the sends away
-- [B91](B91-two-of-one-name.md): two running devices of one name stop its groups
 - [B93](B93-bridged-cut.md): one bridged cut in five is not mended within 5 s
 - [B94](B94-large-message-splits.md): one large message on a thin uplink with a deep queue splits a calm group
 - [B104](B104-long-chain.md): the tail of a long chain of links never gets a key
@@ -41,6 +39,9 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B188](B188-dead-values-push-out-live-ones.md): values that had expired or been cleared pushed out the only live one
 - [B193](B193-flush-behind-bulk.md): other groups' bulk makes a key late at a thin site
 - [B198](B198-qos-0-value-repeated.md): a retained value is repeated after each older one that was left in a socket
+- [B205](B205-overshoot.md): near its uplinks' limit, a group's backlog drains too slowly
+- [B228](B228-cookies-fill-an-uplink.md): a stranger's junk draws replies that fill a thin uplink
+- [B235](B235-fade-before-full-queues.md): a fade that is followed at once by full queues ends a view
 
 ## Fixed bugs
 
@@ -101,6 +102,7 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B59](B59-behind-one-nat.md): two laptops on one Wi-Fi behind a NAT were each alone when the uplink died
 - [B60](B60-all-new-addresses.md): nodes that all got new addresses never met again, and a name was looked up only once
 - [B63](B63-mere-suspicion.md): a mere suspicion ended a view
+- [B64](B64-waiting-for-leavers.md): searches and roll calls waited for members that had left or could not come
 - [B65](B65-lost-frame.md): one lost frame of a roll call missed the deadline on a satellite link
 - [B67](B67-urgent-under-flood.md): under a flood of normal sends, most urgent ones are refused
 - [B69](B69-sleep-is-no-queue.md): after a sleep an idle link was taken for congested
@@ -118,6 +120,7 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B88](B88-lost-grant.md): members hung for good from a node whose new credential lacked the group
 - [B89](B89-own-revocation.md): a node that was given its own revocation never ended its open sends
 - [B90](B90-held-for-others.md): one client's held sends got every other client's sends refused
+- [B91](B91-two-of-one-name.md): two running devices of one name stop its groups
 - [B92](B92-full-node-called-stopped.md): a node with 256 clients was said not to be running
 - [B95](B95-backup-and-restore.md): restoring from a backup lost revocations, or could not revoke
 - [B96](B96-value-that-waited.md): a retained value that waited at a paused node replaced one that was published 8 s later
@@ -215,7 +218,6 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B202](B202-will-dated-early.md): a will lost to a value from before its client died
 - [B203](B203-netcheck-fellows.md): `netcheck` had not heard of a fellow member, and `status` listed a refused peer twice
 - [B204](B204-frozen-out-unheard.md): a member that missed its install was not heard for 3 s
-- [B205](B205-overshoot.md): near its uplinks' limit, a group's backlog drains too slowly
 - [B206](B206-root-leaves-in-flush.md): a root's leave was confirmed while its own next view was in use
 - [B207](B207-busy-listener.md): a node's acknowledgements keep its own sends from going out
 - [B208](B208-a-hung-disk-holds-both-copies.md): a state disk that hangs keeps the second copy of the revocations unwritten
@@ -227,6 +229,29 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B214](B214-large-send-starved.md): a large send waited for as long as smaller ones kept coming
 - [B215](B215-wills-behind-a-backlog.md): a will that waited behind a backlog was lost
 - [B216](B216-rosters-kept-for-twins.md): past lists of members were kept outside the ration
+- [B217](B217-stop-takes-over-five-seconds.md): a stop took just over 5 s if a leave could not be confirmed
+- [B218](B218-replay-hides-a-twin.md): a replayed dial hides a twin, and delays its takeover
+- [B219](B219-builds-without-a-number.md): the builds between wire versions 1 and 2 were never named as another version
+- [B220](B220-swapped-addresses.md): two laptops that swap addresses never meet again
+- [B221](B221-name-resolves-to-the-nat.md): a name that once resolves to the NAT's address is never looked up again
+- [B222](B222-seen-at-the-loopback-address.md): a node whose first peer is on its own machine gives out 127.0.0.1
+- [B223](B223-memory-sum.md): the lab started a run that it should have refused for its memory
+- [B224](B224-suspicion-flaps.md): a suspicion ended without an answer, and a dead root was offered again
+- [B225](B225-root-waits-after-a-decline.md): a root waited for seconds before it called again
+- [B226](B226-declined-below-the-root.md): a member that declined below the root was left out
+- [B227](B227-slow-look-up-skips-the-wait.md): a slow look-up of a peer's name skips the wait for its revocations
+- [B229](B229-will-waits-for-a-view.md): a will that ended `unknown` waited for the next view
+- [B230](B230-way-through-a-leaver.md): a member took a way to a root that it knew to have left
+- [B231](B231-crowded-packet.md): on a thin link, receipts leave no room for a repair, and messages stand still
+- [B232](B232-machine-on-two-networks.md): a machine on two networks gives out only the address at which it was first seen
+- [B233](B233-name-not-followed.md): a peer's name is not followed to its other addresses
+- [B234](B234-netcheck-and-old-addresses.md): `netcheck` fails on a healthy network after an address has changed hands
+- [B236](B236-leaver-missed-for-ever.md): a member that was away when another left missed it for ever
+- [B237](B237-expiry-stops-counting.md): a publication was heard long after its Message Expiry
+- [B238](B238-interrupt-ends-client.md): a listener's interrupt flag ended the client
+- [B239](B239-values-that-came-together.md): one of two clients' simultaneous values was heard dozens of times
+- [B240](B240-takeover-after-a-polite-stop.md): a twin's takeover is late after a polite stop of the other
+- [B241](B241-dates-too-early.md): dates were too early throughout a view that began late at the sender
 
 ## Design and measurements
 
