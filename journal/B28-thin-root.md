@@ -19,6 +19,8 @@ Before, 3 seeds of 11 had not recovered by the end. Run for 40 s longer, 15 seed
 
 A tester found that the longer wait for a tail made a split take 10.5 s, when the tail's holder died two hops below a root that needed it. A root waits 4 s again, and is now told when the way to a tail is gone (`LostTailTest`).
 
+Tried since, under 20 draws: to give a member that is called while it flushes its full patience, always or only on a congested link. 19 draws failed either way, as without it, and about as late. The root's uplink is simply full: with 20 far children, a roll call takes it 10 s. What is left is to keep such a site from being the root, which needs ranks that all agree on and that know the uplinks. That was not built.
+
 **Test.** `TroubledViewsTest`, for the first three. `scenarios/known-failures/thin-root.toml` is still expected to fail.
 
 **Found by** review.

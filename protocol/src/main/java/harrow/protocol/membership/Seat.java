@@ -250,10 +250,15 @@ final class Seat implements Rekey.Host {
 
   private void onMissing(Link from, TreeFrame.Missing news) {
     long weight = Member.weightOf(news.members());
+    Set<Member> leavers = farewells.pastLeavers();
     if (newest() instanceof View view
         && view.lists(from)
         && station.rosters.grants(weight, weight)
-        && absentees.onMissing(from, news, view.roster(), farewells.pastLeavers())) {
+        && absentees.onMissing(
+            from,
+            news,
+            view.roster(),
+            member -> obituaries.refutes(from, member) || leavers.contains(member))) {
       hasHistory = true;
       weighRosters();
     }

@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +36,7 @@ public final class Absentees {
   private final Station station;
   private final Tree tree;
   private final Scout scout;
+  private final Rumour rumour;
   private final Tenures tenures = new Tenures();
 
   /** Those who are new to this member, until a view with them has reached all its members. */
@@ -49,6 +51,9 @@ public final class Absentees {
   /** All through whom the scout's hearsay has come. */
   private final Set<Teller> tellers = new LinkedHashSet<>();
 
+  /** Where in the scout's hearsay the rumour begins. */
+  private int rumourFrom;
+
   private boolean settled;
 
   private boolean hasForgotten;
@@ -58,6 +63,7 @@ public final class Absentees {
     this.station = station;
     this.tree = tree;
     this.scout = scout;
+    rumour = new Rumour(tree);
   }
 
   /** Called before the scout hears of the new view. */
@@ -65,6 +71,9 @@ public final class Absentees {
     newcomers.removeIf(name -> old.indexOf(name) < 0 && !scout.seeks(name));
     owed.replaceAll((_, _) -> EVERYONE);
     told.clear();
+    rumour.onInstalled();
+    // Those who have come back leave the hearsay, so the places in it move.
+    rumourFrom = 0;
     settled = false;
     // Only its teller knows that news was under way, and may not be a neighbour again.
     boolean mayHaveLostNews = newcomers.stream().anyMatch(scout::seeks);
@@ -97,9 +106,9 @@ public final class Absentees {
   /**
    * The news is from a member of that roster. Returns whether any of it was new.
    *
-   * @param leavers those that are known here to have left, which the teller may have missed
+   * @param hasEnded whether a membership is known here to be over, which the teller may have missed
    */
-  public boolean onMissing(Link from, Missing news, Roster roster, Set<Member> leavers) {
+  public boolean onMissing(Link from, Missing news, Roster roster, Predicate<Member> hasEnded) {
     if (news.members().isEmpty()) {
       owed.put(from, EVERYONE);
       return false;
@@ -110,14 +119,16 @@ public final class Absentees {
       return false;
     }
     int before = scout.hearsay().size();
-    boolean fresh =
-        scout.learn(news.members().stream().filter(not(leavers::contains)).toList(), roster);
+    boolean fresh = scout.learn(news.members().stream().filter(not(hasEnded)).toList(), roster);
     if (fresh) {
       noteTellers(from, news.tellers(), before == 0);
 
       tree.neighbours().stream()
           .filter(link -> link != from)
           .forEach(link -> owed.putIfAbsent(link, before));
+      rumourFrom = rumour.isOver() ? before : Math.min(rumourFrom, before);
+      rumour.onNews(from);
+      rumour.takeUninformed();
     }
     if (owed.get(from) instanceof Integer since
         && Set.copyOf(news.members()).containsAll(newsFor(from, since))) {
@@ -129,6 +140,7 @@ public final class Absentees {
   /** Some hearsay has been struck out, so the places in it have moved. */
   public void onCorrection() {
     owed.replaceAll((_, debt) -> Math.min(debt, 0));
+    rumourFrom = 0;
   }
 
   private void noteTellers(Link from, List<Teller> earlier, boolean first) {
@@ -171,6 +183,7 @@ public final class Absentees {
 
       newcomers.removeIf(name -> roster.indexOf(name) >= 0);
     }
+    rumour.takeUninformed().forEach(link -> owed.putIfAbsent(link, rumourFrom));
     for (Iterator<Map.Entry<Link, Integer>> each = owed.entrySet().iterator(); each.hasNext(); ) {
       Map.Entry<Link, Integer> debt = each.next();
       Link link = debt.getKey();

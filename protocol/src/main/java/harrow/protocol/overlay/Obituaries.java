@@ -7,6 +7,7 @@ import harrow.protocol.frame.TreeFrame.Ended;
 import harrow.protocol.link.Link;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,22 +20,29 @@ import java.util.stream.Stream;
 public final class Obituaries {
   private final Tree tree;
   private final Scout scout;
+  private final Rumour rumour;
 
   /** The incarnations that have ended since nobody was away. Overflow forgets the oldest. */
   private final LinkedHashSet<Long> ended = new LinkedHashSet<>();
+
+  /** Those that have joined singly since the last loss. Nobody who is away knows of them. */
+  private final Set<Long> visitors = new HashSet<>();
 
   private final Set<Link> owed = new LinkedHashSet<>();
 
   public Obituaries(Tree tree, Scout scout) {
     this.tree = tree;
     this.scout = scout;
+    rumour = new Rumour(tree);
   }
 
   /** Called before the scout hears of the new view, which has lost some without a word. */
   public void onInstalled(Roster old, Roster next, List<Member> lost) {
-    if (scout.missing().isEmpty() && lost.isEmpty()) {
+    rumour.onInstalled();
+    if (scout.missing().isEmpty() && lost.isEmpty() && rumour.isOver()) {
       ended.clear();
       owed.clear();
+      visitors.clear();
       return;
     }
     Set<Member> silent = Set.copyOf(lost);
@@ -42,7 +50,15 @@ public final class Obituaries {
             old.members().stream().filter(member -> !silent.contains(member)),
             scout.missing().stream().filter(member -> next.indexOf(member.name()) >= 0))
         .filter(member -> !isListed(member, next))
-        .forEach(member -> note(member.incarnation()));
+        .map(Member::incarnation)
+        .filter(not(visitors::remove))
+        .forEach(this::note);
+    List<Member> joined = next.members().stream().filter(each -> !isListed(each, old)).toList();
+    if (!lost.isEmpty() || joined.stream().anyMatch(scout::misses)) {
+      visitors.clear();
+    } else if (joined.size() == 1) {
+      visitors.add(joined.getFirst().incarnation());
+    }
     tree.neighbours().stream().filter(link -> old.indexOf(link.name()) < 0).forEach(owed::add);
   }
 
@@ -61,16 +77,29 @@ public final class Obituaries {
   /** The news is from a member of that roster. Returns whether any of them was missed here. */
   public boolean onEnded(Link from, Ended news, Roster roster) {
     Set<Long> present = roster.members().stream().map(Member::incarnation).collect(toSet());
-    news.incarnations().stream().filter(not(present::contains)).forEach(this::note);
-    boolean missed = scout.forgetEnded(ended);
-    if (missed) {
-      tree.neighbours().stream().filter(link -> link != from).forEach(owed::add);
+    List<Long> fresh =
+        news.incarnations().stream()
+            .filter(incarnation -> !present.contains(incarnation) && !ended.contains(incarnation))
+            .toList();
+    if (!fresh.isEmpty()) {
+      fresh.forEach(this::note);
+      rumour.onNews(from);
     }
-    return missed;
+    return scout.forgetEnded(ended);
+  }
+
+  /** Whether that teller is wrong to miss that member. If so, it is put right. */
+  public boolean refutes(Link teller, Member member) {
+    boolean over = ended.contains(member.incarnation());
+    if (over) {
+      owed.add(teller);
+    }
+    return over;
   }
 
   /** It must run ahead of {@link Absentees}, which may name a later incarnation of one of these. */
   public void poll(Roster roster) {
+    owed.addAll(rumour.takeUninformed());
     owed.removeIf(link -> ended.isEmpty() || link.isDown() || roster.indexOf(link.name()) < 0);
     owed.removeIf(link -> {
       boolean hasRoom = !link.isFlooded();
