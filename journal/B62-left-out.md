@@ -18,8 +18,8 @@ Sixteen members, thirty seeds each, runs with a short view before and after: a h
 Three more showed in random networks at 600 ms. A member that had just taken over presumed everybody lost, and so did not look for one that moved away from under its call. A member crossed to a better tree alone while its root was moving there, and the call passed it by.
 And a root in the old one's stead finished its roll call although the old one had greeted it. Three networks with eight such views now have none.
 
-**Still open:** where the only way round is found after the other side has answered, as in those nine; and a merge that draws off part of a view.
+**Still open:** where the only way round is found after the other side has answered, as in those nine; and a merge that draws off part of a view. A root that is left with one member at 600 ms no longer shows it in 200 seeds; it did in about one of 25 before [B226](B226-declined-below-the-root.md) and the last fixes of [B93](B93-bridged-cut.md).
 
-**Test.** `NobodyLeftOutTest`, of which the case of long ways is expected to fail, and `DropoutTest`.
+**Test.** `NobodyLeftOutTest`, of which the case of halves on long ways is expected to fail, and `DropoutTest`.
 
 **Found by** review.

@@ -18,9 +18,11 @@ import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.frame.TreeFrame.Sighted;
 import harrow.testing.OpenBug;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -164,12 +166,25 @@ class NobodyLeftOutTest {
 
   /** The others have a view of their own before the root has found the one that still hears it. */
   @Test
-  @OpenBug(id = "B62", failsWith = "but these elements did not|but this element did not")
   void theRootIsLeftWithOneMemberOnLongWays() {
-    // About one seed in twenty-five shows it, and which ones shifts with any change of timing.
+    // About one seed in twenty-five showed it, and which ones shifts with any change of timing.
     for (int seed = 1; seed <= 200; seed++) {
       int kept = 1 + (seed - 1) % (4 * EACH - 1);
       assertNoShortView(seed, 300 * MS, (one, other) -> one == 0 && other != 0 && other != kept);
+    }
+  }
+
+  /** A half has a view of its own before the way round has been found. */
+  @Test
+  @OpenBug(id = "B62", failsWith = "but these elements did not|but this element did not")
+  void halvesMeetInOneMemberOnLongWays() {
+    for (int seed = 1; seed <= 200; seed++) {
+      List<Integer> order = new ArrayList<>(IntStream.range(0, 4 * EACH).boxed().toList());
+      Collections.shuffle(order, new Random(seed * 7919L));
+      assertNoShortView(
+          seed,
+          300 * MS,
+          (one, other) -> order.indexOf(one) > 2 * EACH && order.indexOf(other) < 2 * EACH);
     }
   }
 
