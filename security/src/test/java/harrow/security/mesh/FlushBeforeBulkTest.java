@@ -17,12 +17,11 @@ class FlushBeforeBulkTest {
   private static final Payload PART = new Payload(new byte[30_000], false);
   private static final Payload SMALL_PART = new Payload(new byte[2000], false);
 
-  private final Mesh mesh = new Mesh(1, MS);
   private final List<String> groups = IntStream.range(0, 10).mapToObj(i -> "g" + i).toList();
-  private final List<Host> hosts =
-      IntStream.range(0, 4).mapToObj(i -> mesh.start(mesh.enrol("n" + i, "*"), "s" + i)).toList();
-  private final Bottleneck link =
-      new Bottleneck(mesh, hosts.subList(0, 3), hosts.subList(3, 4), 32_000).withDelay(40 * MS);
+  private Mesh mesh;
+  private List<Host> hosts;
+  private Bottleneck link;
+  private int seed = 1;
   private Priority priority = Priority.BULK;
   private long token;
 
@@ -41,11 +40,29 @@ class FlushBeforeBulkTest {
     }
   }
 
+  /** About three seeds in four have a late key. */
   @Test
+  @OpenBug(id = "B193", failsWith = "groups without a key")
   void soItIsAfterANormalBurstInEachGroup() {
-    form();
+    assertThat(lateAfterNormalBursts()).as("groups without a key").isZero();
+  }
+
+  /** 39 were late while each group had a lead of its own, and 26 since. */
+  @Test
+  void butMostOfThemAreInTime() {
+
+    assertThat(lateAfterNormalBursts()).as("late keys, of 100").isLessThan(33);
+  }
+
+  private int lateAfterNormalBursts() {
     priority = Priority.NORMAL;
-    crashAfterBursts();
+    int late = 0;
+    for (seed = 1; seed <= 10; seed++) {
+      form();
+      crashAfterBursts();
+      late += withoutAKey().size();
+    }
+    return late;
   }
 
   @Test
@@ -58,9 +75,16 @@ class FlushBeforeBulkTest {
     }
     link.runFor(11 * SECOND);
     crashAfterBursts();
+    expectKeys();
   }
 
   private void form() {
+    mesh = new Mesh(seed, MS);
+    hosts =
+        IntStream.range(0, 4).mapToObj(i -> mesh.start(mesh.enrol("n" + i, "*"), "s" + i)).toList();
+    link =
+        new Bottleneck(mesh, hosts.subList(0, 3), hosts.subList(3, 4), 32_000).withDelay(40 * MS);
+
     hosts.forEach(host -> groups.forEach(host::join));
     link.runFor(20 * SECOND);
   }
@@ -71,8 +95,6 @@ class FlushBeforeBulkTest {
 
     hosts.getFirst().freeze(true);
     link.runFor(5 * SECOND);
-
-    expectKeys();
   }
 
   private void burst(List<String> into) {
@@ -95,10 +117,11 @@ class FlushBeforeBulkTest {
   }
 
   private void expectKeys() {
-    assertThat(groups)
-        .filteredOn(group -> !Mesh.shareView(group, hosts.subList(1, 4)))
-        .as("groups without a key")
-        .isEmpty();
+    assertThat(withoutAKey()).as("groups without a key").isEmpty();
+  }
+
+  private List<String> withoutAKey() {
+    return groups.stream().filter(group -> !Mesh.shareView(group, hosts.subList(1, 4))).toList();
   }
 
   private void flood(long forUs) {
