@@ -15,4 +15,6 @@ Even an urgent message waits behind what a thin link has taken on (B68), so a st
 
 **Test.** `ArrivalsTest.theWillOfAClientThatHasGoneGoesOutBeforeTheStopEnds`, and the two after it, and `ReconciliationTest.aRetainedWillDoesNotExpireWhileItWaitsBehindItsClientsReadings`. In the three cases the will now arrives (one run each): 12 s after the signal, or 33 s after the death behind the 400 readings. So does a retained one, and it is retained.
 
+[B247](B247-will-after-failover.md) mended a fault of this fix. **Still open:** a will that cannot go out in 15 s is lost, since a stop must end and the bridge has no disk (`ArrivalsTest.aStopLosesNoWillThoughItsGroupStandsStillFor20s`, expected to fail).
+
 **Found by.** A tester.

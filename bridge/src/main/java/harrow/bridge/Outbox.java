@@ -175,10 +175,13 @@ final class Outbox {
 
   /** A retained one is put back in order by its stamp. */
   private boolean mustKeepItsPlace(Entry will) {
-    return !will.publication.retain()
-        && inFlight.stream()
-            .filter(entry -> !entry.isWill && entry.verdict == null)
-            .anyMatch(entry -> entry.publication.topic().equals(will.publication.topic()));
+    return !will.publication.retain() && followsItsClientsOwn(will);
+  }
+
+  private boolean followsItsClientsOwn(Entry will) {
+    return inFlight.stream()
+        .filter(entry -> !entry.isWill && entry.verdict == null)
+        .anyMatch(entry -> entry.publication.topic().equals(will.publication.topic()));
   }
 
   /** The topics on which it waits for {@link Turns}. */
@@ -261,8 +264,6 @@ final class Outbox {
   private boolean mayStart(Entry entry) {
     return entry.joined.isDone()
         && inFlight.size() < MOST_IN_FLIGHT
-        // An urgent one would overtake its client's last, and they may yet get through.
-        && !(stopping.getAsBoolean() && entry.isWill && !inFlight.isEmpty())
         && !busyTopics.contains(entry.publication.topic())
         && (!entry.publication.retain() || turns.isNext(entry.publication.topic(), entry.stamp));
   }
@@ -271,7 +272,9 @@ final class Outbox {
     if (entry.isWill) {
       entry.publishedMs = clock.getAsLong();
       // The node may hold other clients' publications for longer than a stop lasts.
-      entry.priority = stopping.getAsBoolean() ? Priority.URGENT : Priority.NORMAL;
+      if (stopping.getAsBoolean() && !followsItsClientsOwn(entry)) {
+        entry.priority = Priority.URGENT;
+      }
     }
     Optional<String> refusal = entry.joined.join();
     Payload payload = Envelope.wrap(entry.publication);

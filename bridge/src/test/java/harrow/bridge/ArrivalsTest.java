@@ -200,6 +200,30 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
     assertThat(sent).map(Send::priority).containsExactly(Priority.NORMAL, Priority.URGENT);
   }
 
+  /** Its client may be at another bridge long before the farthest member has confirmed those. */
+  @ParameterizedTest
+  @ValueSource(strings = {READING, "30060003672f7831"})
+  void atAStopAWillDoesNotWaitForItsClientsReadingsToBeConfirmed(String reading) {
+    dialsWithRoomToSpare().writeInbound(bytes(reading));
+    for (; nowMs <= 1000; nowMs += 100) {
+      var _ = roomy.stop();
+    }
+    assertThat(sent).hasSize(2);
+    assertThat(sent.getLast().payload().bytes()).containsExactly('w');
+  }
+
+  @Test
+  @OpenBug(id = "B215", failsWith = "the will is out")
+  void aStopLosesNoWillThoughItsGroupStandsStillFor20s() {
+    var _ = dialsWithRoomToSpare();
+    for (; !roomy.stop() && !roomy.isOutOfTime(); nowMs += 100) {
+      if (nowMs == 20_000) {
+        outcome.complete(new Outcome.Stable("v", 1, List.of()));
+      }
+    }
+    assertThat(roomy.stop()).as("the will is out").isTrue();
+  }
+
   /** Even an urgent message waits behind what its link has taken on. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
