@@ -161,8 +161,11 @@ final class Values {
     rounds.values().forEach(Reconciliation::retry);
     long dateMs = Math.min(clocks.nowMs(), message.dateMs().orElse(Long.MAX_VALUE));
     switch (content) {
-      case Publication publication when !publication.retain() ->
-          publication.after(clocks.nowMs() - dateMs).ifPresent(subscribers);
+      case Publication publication when !publication.retain() -> {
+        // Nobody is told of one that expires, so no estimate may count.
+        long nowMs = clocks.nowMs();
+        publication.after(nowMs - message.sureDateMs().orElse(nowMs)).ifPresent(subscribers);
+      }
       case Publication publication -> {
         Lineage lineage = new Lineage(new Stamp(message.view(), message.seq()), List.of());
         replace(new Value(publication, lineage, clocks.nowMs(), round));

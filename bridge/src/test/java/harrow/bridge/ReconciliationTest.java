@@ -1518,6 +1518,60 @@ class ReconciliationTest {
         .isEqualTo(waitS < 5 ? "30130007" + hex("g/level") + "050200000002" + hex("open") : "");
   }
 
+  @Test
+  void aFreshPublicationIsHeardThoughItsSendersClockHasLostTime() {
+    assertThat(heardOfOneThatIsDatedTooEarly("30")).endsWith("050200000005" + hex("open"));
+  }
+
+  @Test
+  @OpenBug(id = "B248", failsWith = "the fresh value")
+  void andSoIsARetainedOne() {
+    assertThat(heardOfOneThatIsDatedTooEarly("31")).as("the fresh value").endsWith(hex("open"));
+  }
+
+  private String heardOfOneThatIsDatedTooEarly(String header) {
+    EmbeddedChannel client = ben.dials5("820d" + "000100" + "0007" + hex("g/level") + "00");
+    var _ = heard(client);
+    ben.tooEarlyMs = 7000;
+    var _ = ana.dials5(header + "130007" + hex("g/level") + "050200000005" + hex("open"));
+    deliver(sent.remove().send().payload(), ana, ben);
+    return heard(client);
+  }
+
+  /**
+   * The client is back in 200 ms, the will's date is late by a trip of 400, and the root stalls.
+   */
+  @Test
+  @OpenBug(id = "B249", failsWith = "the connected client's value")
+  void aClientThatFailsOverFasterThanItsWillTravelsDoesNotGiveWayToIt() {
+    Peer dev = new Peer("dev", 0);
+    view(dev, ben);
+    sent.clear();
+    Payload will = dev.isStoppedWithAWill("gone");
+    datesMs.put(will, nowMs + 400);
+    nowMs += 200;
+    var _ = ben.dials("310d0007" + hex("g/level" + "here"));
+    Payload back = sent.remove().send().payload();
+    nowMs += 1500;
+    deliver(will, dev, ben);
+    deliver(back, dev, ben);
+    deliverAll(dev, ben);
+    assertThat(ben.serves("here")).as("the connected client's value").isTrue();
+  }
+
+  /** The others get all that Ana's bridge sent while it lived. */
+  @Test
+  @OpenBug(id = "B250", failsWith = "the will")
+  void theWillsOfAKilledBridgeGoOut() {
+    var _ = ana.dialsWithAWill("gone");
+    deliverAll(ana, ben);
+    view(ben);
+    nowMs += 60_000;
+    ben.broker.tick();
+    deliverAll(ben);
+    assertThat(ben.serves("gone")).as("the will").isTrue();
+  }
+
   /** Its expiry of 20 s counts from when it goes out, or is kept because it cannot. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -1649,6 +1703,7 @@ class ReconciliationTest {
     final Broker broker;
     final List<Sent> sends = new ArrayList<>();
     long offsetMs;
+    long tooEarlyMs;
     String view = "";
 
     Peer(String name, long startMs) {
@@ -1714,7 +1769,10 @@ class ReconciliationTest {
           datesMs.get(m.payload()) instanceof Long trueMs
               ? OptionalLong.of(trueMs + offsetMs)
               : OptionalLong.empty();
-      broker.on(new Event.Message(m.group(), m.view(), m.seq(), m.from(), m.payload(), dateMs));
+      OptionalLong estimateMs = dateMs.stream().map(ms -> ms - tooEarlyMs).findAny();
+      broker.on(
+          new Event.Message(
+              m.group(), m.view(), m.seq(), m.from(), m.payload(), estimateMs, dateMs));
     }
 
     boolean serves(String... values) {

@@ -38,13 +38,20 @@ public sealed interface Event {
    *
    * @param seq 1, 2, … within the view, without gaps
    * @param dateMs its {@linkplain Send#dated date} on this client's clock, if it was sent with one
+   * @param sureDateMs the same, but for its wait in the network, which is only an estimate
    */
   record Message(
-      String group, String view, long seq, Member from, Payload payload, OptionalLong dateMs)
+      String group,
+      String view,
+      long seq,
+      Member from,
+      Payload payload,
+      OptionalLong dateMs,
+      OptionalLong sureDateMs)
       implements Event {
     /** A delivery without a date. */
     public Message(String group, String view, long seq, Member from, Payload payload) {
-      this(group, view, seq, from, payload, OptionalLong.empty());
+      this(group, view, seq, from, payload, OptionalLong.empty(), OptionalLong.empty());
     }
   }
 

@@ -52,7 +52,8 @@ public final class Repeats {
             message.seq(),
             message.from(),
             bare,
-            message.dateMs()));
+            message.dateMs(),
+            message.sureDateMs()));
   }
 
   static boolean isMarked(Payload payload) {

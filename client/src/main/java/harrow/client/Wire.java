@@ -58,9 +58,14 @@ final class Wire {
         json.has("text")
             ? new Payload.Text(text(json, "text"))
             : new Payload.Data(Base64.getDecoder().decode(text(json, "data"))),
-        json.has("date_ms")
-            ? OptionalLong.of(originMs + json.get("date_ms").asLong())
-            : OptionalLong.empty());
+        date(json, "date_ms", originMs),
+        date(json, "sure_date_ms", originMs));
+  }
+
+  private static OptionalLong date(JsonNode json, String field, long originMs) {
+    return json.has(field)
+        ? OptionalLong.of(originMs + json.get(field).asLong())
+        : OptionalLong.empty();
   }
 
   static Event.Left left(JsonNode json) {

@@ -18,6 +18,7 @@ final class MessageWriter {
   private static final SerializableString TEXT = new SerializedString(",\"text\":");
   private static final SerializableString DATA = new SerializedString(",\"data\":");
   private static final SerializableString DATE = new SerializedString(",\"date_ms\":");
+  private static final SerializableString SURE_DATE = new SerializedString(",\"sure_date_ms\":");
   private static final SerializableString END = new SerializedString("}\n");
 
   /** Overflow forgets them all. */
@@ -51,6 +52,10 @@ final class MessageWriter {
     if (message.dateMs().isPresent()) {
       json.writeRaw(DATE);
       json.writeNumber(message.dateMs().getAsLong());
+    }
+    if (message.sureDateMs().isPresent()) {
+      json.writeRaw(SURE_DATE);
+      json.writeNumber(message.sureDateMs().getAsLong());
     }
     json.writeRaw(END);
     json.flush();

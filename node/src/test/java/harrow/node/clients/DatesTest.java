@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
+import harrow.testing.OpenBug;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,45 @@ class DatesTest {
       arrival.run();
     }
     assertThat(dateAt(to)).isBetween(dateMs - 1, dateMs + (paused ? 10 : 1200));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSureDateCountsTheWaitsAtBothEnds(boolean reversed) {
+    assertThat(sureAgeOfOneThatWaited3sAndThen8s(true, reversed)).isBetween(10_990L, 11_001L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andNoEstimate(boolean reversed) {
+    assertThat(sureAgeOfOneThatWaited3sAndThen8s(false, reversed)).isBetween(2990L, 3001L);
+  }
+
+  /** The bridge lets a publication expire by it. */
+  @Test
+  @OpenBug(id = "B237", failsWith = "the wait in the network")
+  void thoughAWaitInTheNetworkAgesAMessageToo() {
+    assertThat(sureAgeOfOneThatWaited3sAndThen8s(false, false))
+        .as("the wait in the network")
+        .isGreaterThan(9000);
+  }
+
+  private long sureAgeOfOneThatWaited3sAndThen8s(boolean paused, boolean reversed) {
+    Pair.Client bo = pair.join(pair.bo);
+    bo.awaitMembers(2);
+    pair.runFor(2_000_000);
+    Pair.Client from = reversed ? bo : ana;
+    Pair.Client to = reversed ? ana : bo;
+    send(from, 1, pair.nowUs / 1000 - 3000);
+    from.node.advance(pair.nowUs);
+    List<Runnable> detained = pair.detain();
+    pair.nowUs += 8_000_000;
+    long nowMs = pair.nowUs / 1000;
+    for (Runnable arrival : detained) {
+      to.node.protocol().waited(pair.nowUs, paused ? 8_000_000 : 0);
+      arrival.run();
+    }
+    return nowMs - to.await(Notice.Message.class).message().sureDateMs().orElseThrow();
   }
 
   /** No view lasts an hour (K7), which bounds the allowance for drift. */

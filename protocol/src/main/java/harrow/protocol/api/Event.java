@@ -23,12 +23,18 @@ public sealed interface Event {
   /** The view has ended, and sends are held until the next. */
   record Rekeying(String group) implements Event {}
 
-  /** It has a date, on this node's clock, if its send had one (O17). */
+  /** It has both dates, on this node's clock, if its send had one (O17). */
   record Message(
-      String group, String view, long seq, String from, Payload payload, OptionalLong dateMs)
+      String group,
+      String view,
+      long seq,
+      String from,
+      Payload payload,
+      OptionalLong dateMs,
+      OptionalLong sureDateMs)
       implements Event {
     public Message(String group, String view, long seq, String from, Payload payload) {
-      this(group, view, seq, from, payload, OptionalLong.empty());
+      this(group, view, seq, from, payload, OptionalLong.empty(), OptionalLong.empty());
     }
   }
 

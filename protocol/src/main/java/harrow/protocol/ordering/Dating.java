@@ -76,6 +76,15 @@ final class Dating {
     return Math.min(sealedUs, agenda.nowUs()) / MS - ages.messageMs;
   }
 
+  /**
+   * Counts only waits that one clock has timed, so a clock that loses time cannot make it early.
+   */
+  long sureDateMs(Ages ages, boolean own) {
+    return own
+        ? dateMs(ages, true)
+        : Math.min(sequencer ? submittedUs : cameUs(), agenda.nowUs()) / MS - ages.messageMs;
+  }
+
   /** A datagram may have lain in the socket of a node that was paused. */
   private long cameUs() {
     return agenda.nowUs() - agenda.waitUs();

@@ -402,12 +402,15 @@ public final class View {
     }
     if (content != null) {
       station.counters.count(Counter.MESSAGES_DELIVERED);
-      OptionalLong dateMs =
-          content.ages() instanceof Dating.Ages ages
-              ? OptionalLong.of(dating.dateMs(ages, entry.sender() == me))
-              : OptionalLong.empty();
+      OptionalLong dateMs = OptionalLong.empty();
+      OptionalLong sureMs = OptionalLong.empty();
+      if (content.ages() instanceof Dating.Ages ages) {
+        dateMs = OptionalLong.of(dating.dateMs(ages, entry.sender() == me));
+        sureMs = OptionalLong.of(dating.sureDateMs(ages, entry.sender() == me));
+      }
       String from = roster.get(entry.sender()).toString();
-      station.effects.emit(new Event.Message(group, label, ++seq, from, content.payload(), dateMs));
+      station.effects.emit(
+          new Event.Message(group, label, ++seq, from, content.payload(), dateMs, sureMs));
     }
     if (entry.sender() == me) {
       pending.ordered(entry, delivered, seq);
