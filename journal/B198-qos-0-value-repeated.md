@@ -12,6 +12,6 @@ The bridge cannot know which topics are in a socket that it has no room to read.
 Beside one client with 11,000 readings waiting, another's value on a topic of its own then took 36 s, where it takes 0.1 s, and a larger socket holds hours of them. That is worse than a repeat, and was taken out again.
 To peek into such sockets for the topic would narrow that wait, at the price of scanning megabytes for each value. That was not tried.
 
-**Test.** `ArrivalsTest.aLaterValueWaitsForTheRestOfItsTopicsBacklog` and `twoClientsWhoseBytesCameTogetherDoNotShareAStamp`. In the first case `once` now comes once. `aLaterValueAtQos0IsHeardOnceAllTheSame` shows the rest, and is expected to fail.
+**Test.** `ArrivalsTest.aLaterValueWaitsForTheRestOfItsTopicsBacklog` and `twoClientsWhoseBytesCameTogetherDoNotShareAStamp`. In the first case `once` now comes once. `aLaterValueAtQos0IsHeardOnceAllTheSame` and `andAtAStarvedBridge` show the rest, and are expected to fail.
 
 **Found by.** A tester.

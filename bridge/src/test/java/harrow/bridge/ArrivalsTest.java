@@ -291,6 +291,17 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
   void aLaterValueAtQos0IsHeardOnceAllTheSame() {
     come(READING.repeat(200));
     read();
+    isHeardOnceThoughOlderOnesLieUnread();
+  }
+
+  /** The outbox has room, but the bridge is slow to get to that socket. */
+  @Test
+  @OpenBug(id = "B198", failsWith = "times heard")
+  void andAtAStarvedBridge() {
+    isHeardOnceThoughOlderOnesLieUnread();
+  }
+
+  private void isHeardOnceThoughOlderOnesLieUnread() {
     nowMs += 1000;
     come(RETAINED + RETAINED);
     nowMs += 5000;
