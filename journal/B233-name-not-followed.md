@@ -4,7 +4,7 @@
 
 **Cause.** Only a name's first address was taken, and a name was not looked up again once anybody answered there.
 
-**Fix.** Its addresses take turns, 5 s each, until one is reached, and from then on it is still looked up once a minute. *Cost:* that look-up. A node cannot tell that it has reached the wrong peer, so the second case can take that minute.
+**Fix.** Its addresses take turns, 5 s each, until one is reached, and from then on it is still looked up once a minute. *Cost:* that look-up. A node cannot tell that it has reached the wrong peer, so the second case can take that minute. Since B242 the addresses are all tried at once.
 
 **Test.** `LifecycleIT.eachAddressOfANameIsTried` and `PeerNamesTest.anotherNodeMayHaveAnsweredWhereItFirstLed`. The tester's first case now has one view; the second was not run again.
 

@@ -69,7 +69,7 @@ public final class Node {
                           listeners.andThen(log::record),
                           listeners.hasRoom(),
                           log),
-                      settings.peerNames().size() - names.first().size(),
+                      names.unresolved(),
                       clock.nowUs()),
               saved -> state.whenSaved(ok -> running.join().submit(_ -> saved.accept(ok))));
       for (String group : settings.groups()) {
@@ -86,8 +86,7 @@ public final class Node {
               ("ready node=" + settings.identity().name())
                   + (" listen=" + settings.listen())
                   + (" socket=" + settings.socket()));
-          names.follow(
-              peer -> isAnother(peer, settings) && seek(loop, switchboard.protocol(), peer));
+          names.follow(peer -> seek(loop, switchboard.protocol(), peer, settings));
           warmUp();
           try {
             loop.run();
@@ -150,9 +149,10 @@ public final class Node {
     return !Interfaces.leadsTo(peer, settings.listen());
   }
 
-  private static boolean seek(Loop loop, Protocol protocol, Address peer) {
+  private static boolean seek(Loop loop, Protocol protocol, List<Address> peer, Settings settings) {
+    Address[] others = peer.stream().filter(at -> isAnother(at, settings)).toArray(Address[]::new);
     CompletableFuture<Boolean> reached = new CompletableFuture<>();
-    loop.submit(nowUs -> reached.complete(protocol.seek(nowUs, peer)));
+    loop.submit(nowUs -> reached.complete(protocol.seek(nowUs, others)));
     return reached.join();
   }
 

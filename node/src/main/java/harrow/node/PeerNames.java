@@ -7,7 +7,6 @@ import java.security.Security;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -34,7 +33,9 @@ final class PeerNames implements AutoCloseable {
   private final Duration gap;
   private final List<Thread> threads = new ArrayList<>();
   private final List<Address> first = new ArrayList<>();
-  private final CompletableFuture<Predicate<Address>> node = new CompletableFuture<>();
+  private final CompletableFuture<Predicate<List<Address>>> node = new CompletableFuture<>();
+
+  private int unresolved;
 
   PeerNames(List<String> names, Consumer<String> warn) {
     this(names, warn, PeerNames::resolve, GAP);
@@ -47,25 +48,34 @@ final class PeerNames implements AutoCloseable {
       Duration gap) {
     this.resolver = resolver;
     this.gap = gap;
-    List<CompletableFuture<Optional<Address>>> answers = new ArrayList<>();
+    List<CompletableFuture<List<Address>>> answers = new ArrayList<>();
     for (String name : names) {
-      var answer = new CompletableFuture<Optional<Address>>();
-      answers.add(answer.completeOnTimeout(Optional.empty(), FIRST_WAIT_MS, TimeUnit.MILLISECONDS));
+      var answer = new CompletableFuture<List<Address>>();
+      answers.add(answer.completeOnTimeout(List.of(), FIRST_WAIT_MS, TimeUnit.MILLISECONDS));
       threads.add(Thread.ofPlatform().name("peer-name").daemon().start(() -> run(name, answer)));
     }
     for (int i = 0; i < names.size(); i++) {
-      String unresolved = "the peer " + names.get(i) + " does not resolve; it will be tried again";
-      answers.get(i).join().ifPresentOrElse(first::add, () -> warn.accept(unresolved));
+      List<Address> addresses = answers.get(i).join();
+      first.addAll(addresses);
+      if (addresses.isEmpty()) {
+        unresolved++;
+        warn.accept("the peer " + names.get(i) + " does not resolve; it will be tried again");
+      }
     }
   }
 
-  /** Those that resolved in time for the start. */
+  /** Every address of those that resolved in time for the start. A peer may be at any (R6). */
   List<Address> first() {
     return first;
   }
 
-  /** From now on every address is given to that, which says whether the node has reached it. */
-  void follow(Predicate<Address> seek) {
+  /** How many did not. */
+  int unresolved() {
+    return unresolved;
+  }
+
+  /** From now on each name's addresses are given to that, which says whether any is reached. */
+  void follow(Predicate<List<Address>> seek) {
     node.complete(seek);
   }
 
@@ -74,33 +84,24 @@ final class PeerNames implements AutoCloseable {
     threads.forEach(Thread::interrupt);
   }
 
-  private void run(String name, CompletableFuture<Optional<Address>> answer) {
-    Optional<Address> address = resolver.apply(name).stream().findFirst();
-    answer.complete(address);
-    Predicate<Address> seek = node.join();
+  private void run(String name, CompletableFuture<List<Address>> answer) {
+    List<Address> addresses = resolver.apply(name);
+    answer.complete(addresses);
+    Predicate<List<Address>> seek = node.join();
     try {
       for (long gaps = 1; ; gaps++) {
-        boolean reached = address.filter(seek).isPresent();
+        boolean reached = !addresses.isEmpty() && seek.test(addresses);
         Thread.sleep(gap);
-        if (!reached && address.filter(seek).isEmpty()) {
-          address = next(resolver.apply(name), address);
+        if (!reached && (addresses.isEmpty() || !seek.test(addresses))) {
+          addresses = resolver.apply(name);
         } else if (gaps % GAPS_WHILE_REACHED == 0) {
           List<Address> latest = resolver.apply(name);
-          if (!latest.isEmpty() && address.filter(latest::contains).isEmpty()) {
-            address = Optional.of(latest.getFirst());
-          }
+          addresses = latest.isEmpty() ? addresses : latest;
         }
       }
     } catch (InterruptedException _) {
       // The node has stopped.
     }
-  }
-
-  /** A name's addresses take turns until one is reached. */
-  private static Optional<Address> next(List<Address> all, Optional<Address> last) {
-    return all.isEmpty()
-        ? Optional.empty()
-        : Optional.of(all.get((last.map(all::indexOf).orElse(-1) + 1) % all.size()));
   }
 
   private static List<Address> resolve(String name) {

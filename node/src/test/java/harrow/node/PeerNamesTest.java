@@ -32,10 +32,10 @@ class PeerNamesTest {
             _ -> answers.get(Math.min(2, lookups.getAndIncrement())),
             GAP)) {
       names.follow(address -> {
-        if (address.equals(NEW) && reached.incrementAndGet() == 10) {
+        if (address.equals(List.of(NEW)) && reached.incrementAndGet() == 10) {
           lookupsAtLast.complete(lookups.get());
         }
-        return address.equals(NEW);
+        return address.equals(List.of(NEW));
       });
 
       assertThat(lookupsAtLast.join()).isEqualTo(answers.size());
@@ -48,30 +48,42 @@ class PeerNamesTest {
   @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void anotherNodeMayHaveAnsweredWhereItFirstLed() {
     AtomicInteger lookups = new AtomicInteger();
-    CompletableFuture<Address> moved = new CompletableFuture<>();
+    CompletableFuture<List<Address>> moved = new CompletableFuture<>();
     try (PeerNames names =
         new PeerNames(
             List.of("hub"),
             warnings::add,
             _ -> List.of(lookups.getAndIncrement() == 0 ? OLD : NEW),
             GAP)) {
-      names.follow(address -> address.equals(OLD) || moved.complete(address));
+      names.follow(address -> address.equals(List.of(OLD)) || moved.complete(address));
 
-      assertThat(moved.join()).isEqualTo(NEW);
+      assertThat(moved.join()).containsExactly(NEW);
     }
   }
 
   @Test
   void aNameServerThatIsSilentDoesNotKeepTheNodeFromStarting() {
     CompletableFuture<List<Address>> late = new CompletableFuture<>();
-    CompletableFuture<Address> sought = new CompletableFuture<>();
+    CompletableFuture<List<Address>> sought = new CompletableFuture<>();
     try (PeerNames names = new PeerNames(List.of("a", "b"), warnings::add, _ -> late.join(), GAP)) {
       assertThat(warnings).hasSize(2);
+      assertThat(names.unresolved()).isEqualTo(2);
 
       names.follow(sought::complete);
       late.complete(List.of(NEW));
 
-      assertThat(sought.join()).isEqualTo(NEW);
+      assertThat(sought.join()).containsExactly(NEW);
+    }
+  }
+
+  @Test
+  void theStartIsGivenEveryAddressOfAName() {
+    try (PeerNames names =
+        new PeerNames(List.of("hub"), warnings::add, _ -> List.of(OLD, NEW), GAP)) {
+      names.follow(_ -> true);
+
+      assertThat(names.first()).containsExactly(OLD, NEW);
+      assertThat(names.unresolved()).isZero();
     }
   }
 }

@@ -281,12 +281,13 @@ public final class Engine implements Protocol {
   }
 
   @Override
-  public boolean seek(long nowUs, Address peer) {
+  public boolean seek(long nowUs, Address... peer) {
     moveTo(nowUs);
-    if (!settings.seeds.contains(peer)) {
-      briefing.onResolved(peer);
+    List<Address> addresses = List.of(peer);
+    if (!settings.seeds.containsAll(addresses)) {
+      briefing.onResolved(addresses);
     }
-    return directory.seek(peer);
+    return directory.seek(addresses);
   }
 
   @Override
@@ -366,13 +367,21 @@ public final class Engine implements Protocol {
         new Status.Site(station.contact().site(), (long) uplink.capacity(), uplink.isLimited()),
         groups.stream().map(Group::status).toList(),
         Stream.concat(
-                links.status().stream().filter(peer -> !hasMoved(peer)), probes.aliases().stream())
+                links.status().stream().filter(peer -> !hasMoved(peer) && !isSpare(peer)),
+                probes.aliases().stream())
             .toList(),
         station.revocations.names(),
         station.revocations.generations(),
         reissued(),
         revocations.informed(),
         station.counters.snapshot());
+  }
+
+  /** Whether it is only another address of a name whose peer answers. */
+  private boolean isSpare(Status.Peer peer) {
+    return peer.name().isEmpty()
+        && peer.reach() == Status.Reach.NO_ANSWER
+        && directory.isSpare(peer.address());
   }
 
   /** Whether it is only the remembered address of a peer that has since been met at another. */

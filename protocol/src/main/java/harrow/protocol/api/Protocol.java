@@ -51,8 +51,11 @@ public interface Protocol {
    */
   void probe(long nowUs, Address address);
 
-  /** Adds a peer to those given at the start, and returns whether it is known to answer. */
-  default boolean seek(long nowUs, Address peer) {
+  /**
+   * Adds a peer to those given at the start, by all the addresses of its name, and returns whether
+   * it is known to answer at any.
+   */
+  default boolean seek(long nowUs, Address... peer) {
     return false;
   }
 

@@ -242,9 +242,14 @@ public final class Directory {
     knocker.onKnock(from, datagram);
   }
 
-  /** Takes that address as a given peer's, and returns whether a node is known to answer there. */
-  public boolean seek(Address address) {
-    return neighbours.seek(address);
+  /** Takes those addresses as a given peer's, and returns whether a node answers at any. */
+  public boolean seek(List<Address> peer) {
+    return neighbours.seek(peer);
+  }
+
+  /** Whether nobody has been met there, and a node answers at another address of the same name. */
+  public boolean isSpare(Address address) {
+    return neighbours.isSpare(address);
   }
 
   public void onRevocation() {

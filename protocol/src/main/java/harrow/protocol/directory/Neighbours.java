@@ -10,8 +10,10 @@ import harrow.protocol.link.Links;
 import harrow.protocol.station.Station;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** The few, lasting peers of the directory: those given, those remembered, those who call (D1). */
@@ -34,6 +36,10 @@ final class Neighbours {
   private final Station station;
   private final Links links;
   private final List<Address> addresses;
+
+  /** For each of those that a name has led to, all of that name's. */
+  private final Map<Address, List<Address>> siblings = new HashMap<>();
+
   private final LinkedHashSet<Link> callers = new LinkedHashSet<>();
   private final int atStart;
   private final ArrayDeque<Address> knockers = new ArrayDeque<>();
@@ -99,16 +105,24 @@ final class Neighbours {
     }
   }
 
-  /** Takes that address as given, and returns whether a node is known to answer there. */
-  boolean seek(Address address) {
-    if (!addresses.contains(address)) {
-      addresses.add(address);
-      if (addresses.size() > atStart + MAX_ADDED) {
-        addresses.remove(atStart);
+  /** Takes a name's addresses as given, and returns whether a node is known to answer at any. */
+  boolean seek(List<Address> peer) {
+    for (Address address : peer) {
+      siblings.put(address, peer);
+      if (!addresses.contains(address)) {
+        addresses.add(address);
+        if (addresses.size() > atStart + MAX_ADDED) {
+          siblings.remove(addresses.remove(atStart));
+        }
+        links.probe(address);
       }
-      links.probe(address);
     }
-    return answers(address);
+    return peer.stream().anyMatch(this::answers);
+  }
+
+  boolean isSpare(Address address) {
+    return links.at(address) == null
+        && siblings.getOrDefault(address, List.of()).stream().anyMatch(this::answers);
   }
 
   /** D9: a node of another backbone has knocked from there. */
@@ -125,7 +139,7 @@ final class Neighbours {
   }
 
   private boolean isUnreached(Address address) {
-    return !station.isAt(address) && !answers(address);
+    return !station.isAt(address) && !answers(address) && !isSpare(address);
   }
 
   private boolean answers(Address address) {

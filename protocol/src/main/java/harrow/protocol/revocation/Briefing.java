@@ -68,12 +68,12 @@ public final class Briefing {
   }
 
   /**
-   * A given name has led to that address. Its peer is dialled only now, so the wait begins anew.
+   * A given name has led to those addresses. Its peer is dialled only now, so the wait begins anew.
    */
-  public void onResolved(Address peer) {
-    if (unresolved > 0 && resolved.add(peer)) {
+  public void onResolved(List<Address> peer) {
+    if (unresolved > 0 && resolved.addAll(peer)) {
       unresolved--;
-      awaited.add(peer);
+      awaited.addAll(peer);
       startUs = nextPollUs = station.nowUs();
       owesDial = true;
     }

@@ -38,6 +38,15 @@ class SlowNamesTest {
   }
 
   @Test
+  void atEachOfItsAddresses() {
+    Machine spare = field.add("spare", "east").start();
+    ana.start().join(GROUP);
+    ana.engine().seek(field.nowUs(), spare.address(), hq.address());
+
+    assertThatTheThiefStaysOut();
+  }
+
+  @Test
   void ifItNeverDoesItsLastAddressMayServe() {
     ana.disk = new Memory(List.of(hq.address()), List.of());
     ana.start().join(GROUP);

@@ -32,6 +32,20 @@ class StatusTest {
   }
 
   @Test
+  void aNamesOtherAddressIsMissedOnlyWhileNoneAnswers() {
+    Field world = new Field(1);
+    Machine hq = world.add("hq", "west").start();
+    Machine node = world.add("ana", "east").start();
+    node.engine().seek(world.nowUs(), world.newAddress("west"), hq.address());
+    world.run(Field.MINUTE);
+    assertThat(node.status().peers()).extracting(peer -> peer.name()).containsExactly("hq");
+
+    hq.kill();
+    world.run(2 * Field.MINUTE);
+    assertThat(node.status().peers()).extracting(peer -> peer.name()).contains("");
+  }
+
+  @Test
   void aRevokedNodeDoesNotCallItsPeerRevokedNorADeadOneAnswering() {
     Machine ana = field.add("ana", "here").start();
     Machine ben = field.add("ben", "here");
