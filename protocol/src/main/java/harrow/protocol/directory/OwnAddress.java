@@ -54,6 +54,9 @@ public final class OwnAddress {
     if (!asks || address.isWildcard()) {
       return;
     }
+    if (address.isLoopback()) {
+      station.seenAtLoopback(address);
+    }
     Word former = said.get(link);
     if (former == null || !address.equals(former.address)) {
       said.put(link, new Word(link, address, station.nowUs(), former != null));

@@ -140,7 +140,17 @@ public final class Links {
         && (contact.twoNetworks() || mayShareNetwork(contact.address(), local))) {
       link.hint(new Contact(contact.name(), contact.site(), local));
     }
+    if (station.loopback() instanceof Address mine && mayShareMachine(contact, mine)) {
+      Address theirs = new Address(mine.high(), mine.low(), contact.inner().port());
+      link.hint(new Contact(contact.name(), contact.site(), theirs));
+    }
     return link;
+  }
+
+  /** D10: the loopback outlasts the machine's networks, and needs no way back through its NAT. */
+  private boolean mayShareMachine(Contact other, Address loopback) {
+    return other.inner().machine() == station.contact().inner().machine()
+        && other.inner().port() != loopback.port();
   }
 
   /**

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Where a node is said to be. Only a handshake proves it.
  *
  * @param local its address on its own network if peers see it at another, as behind a NAT (D10)
- * @param twoNetworks whether both are the machine's own, so that either may be the one to dial
+ * @param twoNetworks whether peers see it at both, so that either may be the one to dial
  */
 public record Contact(
     String name, String site, Address address, @Nullable Address local, boolean twoNetworks) {
@@ -26,6 +26,11 @@ public record Contact(
 
   public Contact(String name, String site, Address address) {
     this(name, site, address, null);
+  }
+
+  /** The address that is its machine's own, as far as it knows. */
+  public Address inner() {
+    return local == null || twoNetworks ? address : local;
   }
 
   public void write(Writer out) {

@@ -43,6 +43,7 @@ public final class Station {
   private final String label;
   private Contact contact;
   private boolean hasLeftAddress;
+  private @Nullable Address loopback;
   private int joins;
   private long twinNotedUs = Agenda.LONG_AGO;
 
@@ -91,6 +92,15 @@ public final class Station {
     boolean twoNetworks = direct && second != null;
     contact =
         new Contact(contact.name(), contact.site(), address, direct ? second : local, twoNetworks);
+  }
+
+  /** Where another node of this machine has seen this one, if any has (D10). */
+  public @Nullable Address loopback() {
+    return loopback;
+  }
+
+  public void seenAtLoopback(Address address) {
+    loopback = address;
   }
 
   /** Whether that is this node's address. One that its machine has given up may be a peer's now. */

@@ -51,6 +51,12 @@ final class Machine implements Effects {
   /** A node of the same host, which it sees at the loopback address, and is seen by so. */
   @Nullable Machine housemate;
 
+  /** The same, for any number of nodes: those of one host are each other's housemates. */
+  @Nullable String host;
+
+  /** Its only interface is a modem's, which has no network. */
+  boolean pointToPoint;
+
   BiConsumer<Address, byte[]> tap = (_, _) -> {};
 
   /** How many of its peers' names have not resolved when its node starts. */
@@ -99,7 +105,7 @@ final class Machine implements Effects {
   /** Starts or restarts the node, with what is on the disk. */
   Machine start(Machine... peers) {
     List<Address> seeds =
-        Stream.of(peers).map(peer -> peer == housemate ? peer.loopback() : peer.address()).toList();
+        Stream.of(peers).map(peer -> isHousemate(peer) ? peer.loopback() : peer.address()).toList();
     var settings =
         new Engine.Settings(identity, Address.v4(0, 7400), site, seeds, List.of(), unresolved);
     engine = new Engine(settings, disk, Entropy.seeded(field.entropy.nextLong()), this, clockUs());
@@ -198,7 +204,7 @@ final class Machine implements Effects {
   }
 
   boolean isAt(Address address, Machine seenFrom) {
-    if (seenFrom == housemate && address.equals(loopback())) {
+    if (isHousemate(seenFrom) && address.equals(loopback())) {
       return true;
     }
     return outside != null && !site.equals(seenFrom.site)
@@ -206,12 +212,16 @@ final class Machine implements Effects {
         : addresses.contains(address);
   }
 
-  private Address loopback() {
+  private boolean isHousemate(Machine other) {
+    return other == housemate || (host != null && host.equals(other.host));
+  }
+
+  Address loopback() {
     return Address.v4(0x7f000001, 7400 + field.machines.indexOf(this));
   }
 
   Address addressSeenFrom(Machine other) {
-    if (other == housemate) {
+    if (isHousemate(other)) {
       return loopback();
     }
     return outside != null && !site.equals(other.site) ? outside : address();
@@ -275,6 +285,9 @@ final class Machine implements Effects {
 
   @Override
   public List<LocalNetwork> localNetworks() {
+    if (pointToPoint) {
+      return List.of();
+    }
     return ownsOutside && outside != null
         ? List.of(new LocalNetwork(outside, 24), network())
         : List.of(network());
