@@ -10,6 +10,7 @@ import harrow.protocol.station.Station;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Finds the address of a node that listens on every interface, from where its peers see it (D8).
@@ -93,9 +94,9 @@ public final class OwnAddress {
       }
     }
     Address first = held.address;
+    // Where there is no second of its own, a NAT's address may be a port that is forwarded to it.
     Address second =
-        words.stream()
-            .filter(this::isOwn)
+        Stream.concat(words.stream().filter(this::isOwn), words.stream().filter(this::isOfNat))
             .map(word -> word.address)
             .filter(other -> !other.equals(first))
             .findFirst()
@@ -124,6 +125,10 @@ public final class OwnAddress {
   /** While the machine has no network at all, what it last had is the best guess. */
   private boolean isOutdated(Word word) {
     return word.direct && !isOwn(word) && !station.effects.localNetworks().isEmpty();
+  }
+
+  private boolean isOfNat(Word word) {
+    return !word.direct && !word.address.isLoopback() && !word.link.isBystander();
   }
 
   private boolean isOwn(Word word) {

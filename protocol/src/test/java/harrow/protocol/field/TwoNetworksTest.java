@@ -11,12 +11,21 @@ import org.junit.jupiter.api.Test;
 class TwoNetworksTest {
   @Test
   void aMemberThatCannotBeDialledFindsIt() {
+    assertThatItIsFound(true);
+  }
+
+  @Test
+  void alsoIfTheWiderAddressIsAForwardedPort() {
+    assertThatItIsFound(false);
+  }
+
+  private static void assertThatItIsFound(boolean ownsOutside) {
     Field field = new Field(1);
     Machine pal = field.add("pal", "hq").start();
     Machine seed = field.add("seed", "cloud").start();
     Machine hq = field.add("hq", "hq");
     hq.outside = Address.v4(0xcb007101, 7400);
-    hq.ownsOutside = true;
+    hq.ownsOutside = ownsOutside;
     field.cut((one, other) -> one == pal && other != hq);
     hq.start(pal, seed).join(GROUP);
     field.run(HEAL_US);
