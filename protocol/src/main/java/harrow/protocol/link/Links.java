@@ -144,6 +144,11 @@ public final class Links {
       Address theirs = new Address(mine.high(), mine.low(), contact.inner().port());
       link.hint(new Contact(contact.name(), contact.site(), theirs));
     }
+    if (link.credential() == null) {
+      // Until a handshake the last hint is the contact, and a referral must pass on all of it
+      // (T11).
+      link.hint(contact);
+    }
     return link;
   }
 
