@@ -18,7 +18,7 @@ A long message that was followed by a leave ended `unknown`, since a leaver wait
 A roll call now lifts a link's slow start only if it used that link, so a change of view elsewhere no longer unguards a thin site.
 
 On the link that the roll call did use, one message of 60 kB still split the group nearly always: on simulated time at 128 kbit/s, in 76 runs of 96 (thin way in, way out or both; 80 and 560 ms). Now only what has a deadline goes unpaced in those 5 s, and the rest starts slowly as at any other time (L12). To hold it to a window or a pace as it was queued, a whole piece at a time, was tried first, and left a thin root's view ending. None of the 96 ends a view, and at 64 kbit/s 29 do, where 95 did.
-*Cost:* a burst just after a change of view starts as slowly as any other: 60 kB on a fast path of 80 ms takes 1.2 s, not 0.6. Of 200 kB that a newcomer sent just before it left, at 150 ms, 32 kB were delivered, not 156; bursts of up to 60 kB fared about as before.
+*Cost:* a burst just after a change of view starts as slowly as any other: 60 kB on a fast path of 80 ms takes 1.2 s, not 0.6. Of 200 kB that a newcomer sent just before it left, at 150 ms, 32 kB were delivered, not 156; bursts of up to 60 kB fared about as before. At 560 ms, of 60 kB sent a second before a leave, 10 messages of 15 were heard, where all had been.
 
 **Still open.** The stream and the leave at 600 ms (`SlowStartCostTest`). Several nodes of a site that each send their first large message at once. To divide every start among a site's nodes would slow all sites, and was not tried. A way in of 64 kbit/s, where the view ended under two seeds of three at 150 ms. To cap what is in flight as well, and to time the link by its receipts, was tried, and ended as many. Two pieces are a second's queue there, and the answers on the site's idle links stand in it, timed by their idle round trip. And on 128 kbit/s the promise check found one message of 64 KiB `stable` only after 18 to 30 s, and three at once still splitting the group; that was not traced. On simulated time one takes 9 to 15 s among five sites, and three at once 19 s among three.
 

@@ -62,6 +62,7 @@ public final class Link {
   private long confirmedUs = LONG_AGO;
 
   private long answeredUs = LONG_AGO;
+  private long overrunUs = LONG_AGO;
   private long probedUs = LONG_AGO;
   private long firstUnansweredUs = LONG_AGO;
   private long unheardUs = LONG_AGO;
@@ -305,9 +306,17 @@ public final class Link {
    */
   public boolean isOverrun() {
     long dueUs = Math.min(longRttUs(), minRttUs() + PathEstimator.JITTER_US) + Watch.ACK_DELAY_US;
-    return stream.messagesOut.inFlightBytes() > Payload.MAX_BYTES
-        && stream.messagesOut.oldestOpen() instanceof Outbound.Sent oldest
-        && agenda.nowUs() - oldest.sentUs > dueUs;
+    boolean overrun =
+        stream.messagesOut.inFlightBytes() > Payload.MAX_BYTES
+            && stream.messagesOut.oldestOpen() instanceof Outbound.Sent oldest
+            && agenda.nowUs() - oldest.sentUs > dueUs;
+    overrunUs = overrun ? agenda.nowUs() : overrunUs;
+    return overrun;
+  }
+
+  /** If so, a silence is more likely its queue than a cut. */
+  public boolean wasLatelyOverrun() {
+    return agenda.nowUs() - overrunUs < Promised.SPLIT_US;
   }
 
   /**

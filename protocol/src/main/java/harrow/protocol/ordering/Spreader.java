@@ -112,7 +112,7 @@ final class Spreader {
   private long appetiteOf(Follower follower) {
     if (follower.link.isOverrun()) {
       return 0;
-    } else if (follower.link.isSuspect() && !follower.outrun) {
+    } else if (follower.link.isSuspect() && !follower.outrun && !follower.link.wasLatelyOverrun()) {
       return Long.MAX_VALUE;
     }
     int unsent = weightAfter(follower.sent);
