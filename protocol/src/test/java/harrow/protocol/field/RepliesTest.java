@@ -70,6 +70,33 @@ class RepliesTest {
     field.awaitView(HEAL_US, field.machines);
   }
 
+  @Test
+  void soAreMostRequestsForACookie() {
+    assertThatMostAreAnsweredAmidAFloodFrom(1);
+  }
+
+  @Test
+  @OpenBug(id = "B252", failsWith = "honest requests that were answered")
+  void evenIfTwoMachinesFlood() {
+    assertThatMostAreAnsweredAmidAFloodFrom(2);
+  }
+
+  private void assertThatMostAreAnsweredAmidAFloodFrom(int machines) {
+    flood(bareHeader(), machines, 2 * MINUTE);
+    talk(60);
+    List<Address> answered = new ArrayList<>();
+    thin.tap = (to, _) -> answered.add(to);
+    for (int i = 0; i < 40; i++) {
+      thin.receive(Address.v4(0x0c000001 + i, 7401), bareHeader());
+      talk(1);
+      field.run(137);
+    }
+
+    assertThat(answered.stream().filter(to -> to.port() == 7401).count())
+        .as("honest requests that were answered, of 40")
+        .isGreaterThan(20);
+  }
+
   /** For longer than congestion is remembered. */
   private void assertThatThereIsRoomAmid(byte[] packet, int machines) {
     flood(packet, machines, 4 * MINUTE);
