@@ -6,8 +6,9 @@
 
 **Fix.** A delivery also has a `sure_date_ms`, which counts only the wait before sealing and the wait since its arrival. Each is timed by one clock. A publication that is not retained expires by that.
 *Cost:* one more field for clients in a dated `message`, and no change on the wire. A wait in the network no longer ages such a publication, which reopens that part of B237.
-**Still open** for retained values, where it is older than B237's fix: one date serves both to compare them and to expire them, and comparing needs the estimate. Giving them two was not tried.
+Retained values had the fault before B237's fix. Each now has two dates: it is compared by the estimate, as before, and expires by the sure one. A value that is sent again says how far apart they are.
+*Cost:* `spared_ms` in such a value's envelope. A wait in the network no longer ages a retained value either, so it is served that much longer.
 
-**Test.** `ReconciliationTest.aFreshPublicationIsHeardThoughItsSendersClockHasLostTime`, `DatesTest.theSureDateCountsTheWaitsAtBothEnds` and `andNoEstimate`. `ReconciliationTest.andSoIsARetainedOne` is expected to fail. On real processes all five commands are now heard, and B237's three cases still pass (one run each).
+**Test.** `ReconciliationTest.aFreshPublicationIsHeardThoughItsSendersClockHasLostTime`, `DatesTest.theSureDateCountsTheWaitsAtBothEnds` and `andNoEstimate`. For retained values, `ReconciliationTest.andSoIsARetainedOne` and the test after it. On real processes all five commands are now heard, and B237's three cases still pass (one run each).
 
 **Found by** review.

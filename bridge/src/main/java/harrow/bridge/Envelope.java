@@ -74,8 +74,15 @@ final class Envelope {
    * A retained value for those who missed it, with its age when the round began.
    *
    * @param elsewhere whether its topic {@link Retained#isHeldElsewhere}
+   * @param sparedMs how long after its date its expiry began to count
    */
-  record Again(long round, Publication publication, Lineage lineage, long ageMs, boolean elsewhere)
+  record Again(
+      long round,
+      Publication publication,
+      Lineage lineage,
+      long ageMs,
+      boolean elsewhere,
+      long sparedMs)
       implements Content {}
 
   /** A bridge's own values, up to a stamp, were delivered late and must give way to this one. */
@@ -128,6 +135,9 @@ final class Envelope {
     ObjectNode json = describe(again.publication());
     json.put("again", again.lineage().stamp().toString()).put("age_ms", again.ageMs());
     json.put("round", again.round());
+    if (again.sparedMs() != 0 && again.publication().expiryS().isPresent()) {
+      json.put("spared_ms", again.sparedMs());
+    }
     if (again.elsewhere()) {
       json.put("elsewhere", true);
     }
@@ -219,7 +229,8 @@ final class Envelope {
                 publication,
                 new Lineage(stamp(json.get("again")), replaced),
                 Math.clamp(json.path("age_ms").asLong(), -MOST_AGE_MS, MOST_AGE_MS),
-                json.path("elsewhere").asBoolean());
+                json.path("elsewhere").asBoolean(),
+                Math.clamp(json.path("spared_ms").asLong(), -MOST_AGE_MS, MOST_AGE_MS));
         return json.has("undoes") ? new Undo(stamp(json.get("undoes")), again) : again;
       }
       Optional<Occasion> occasion =

@@ -316,14 +316,14 @@ final class Reconciliation {
     }
   }
 
-  void onAgain(Envelope.Again again, long dateMs) {
+  void onAgain(Envelope.Again again, long dateMs, OptionalLong sureMs) {
     askIfMissed();
     if (again.round() != round) {
       return;
     }
     String topic = again.publication().topic();
     anchored = true;
-    Value heard = valueOf(again, dateMs);
+    Value heard = valueOf(again, dateMs, sureMs);
     Optional<Value> held = retained.on(topic);
     int owed = unheard.size();
     Value next = choose(topic, held, heard);
@@ -383,15 +383,17 @@ final class Reconciliation {
     return !undoings.isEmpty();
   }
 
-  void onUndo(Envelope.Undo undo, long dateMs) {
+  void onUndo(Envelope.Undo undo, long dateMs, OptionalLong sureMs) {
     String topic = undo.by().publication().topic();
     if (!(retained.on(topic).orElse(null) instanceof Value held)) {
       return;
     }
-    Value told = valueOf(undo.by(), dateMs);
+    Value told = valueOf(undo.by(), dateMs, sureMs);
     // More of that bridge's values may still be on their way.
     Lineage lineage = told.lineage().replacing(new Lineage(undo.upTo(), List.of()));
-    Value by = new Value(told.publication(), lineage, told.sinceMs(), RESTORED + undo.upTo());
+    Value by =
+        new Value(
+            told.publication(), lineage, told.sinceMs(), RESTORED + undo.upTo(), told.sureMs());
     if (held.isCopyOf(by)) {
       retained.keep(held.replacing(by));
     } else if (givesWay(held, undo)) {
@@ -429,13 +431,16 @@ final class Reconciliation {
         value.publication(),
         value.lineage(),
         beganMs - value.sinceMs(),
-        retained.isHeldElsewhere(value.topic()));
+        retained.isHeldElsewhere(value.topic()),
+        // A node takes a date that is yet to come for now.
+        value.sureMs() - Math.min(value.sinceMs(), clocks.nowMs()));
   }
 
-  private Value valueOf(Envelope.Again again, long dateMs) {
+  private Value valueOf(Envelope.Again again, long dateMs, OptionalLong sureMs) {
     boolean shared = round != MISSED && again.round() == round;
     long sinceMs = shared ? Math.min(clocks.nowMs(), beganMs - again.ageMs()) : dateMs;
-    return new Value(again.publication(), again.lineage(), sinceMs, "");
+    long expiringMs = sureMs.orElse(sinceMs) + again.sparedMs();
+    return new Value(again.publication(), again.lineage(), sinceMs, "", expiringMs);
   }
 
   private Value choose(String topic, Optional<Value> held, Value heard) {

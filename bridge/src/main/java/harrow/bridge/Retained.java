@@ -40,8 +40,15 @@ final class Retained {
    *
    * @param sinceMs when it was published, on this bridge's clock
    * @param round the {@link Reconciliation} in which it was delivered or dated here, if any
+   * @param sureMs whence its expiry counts. Nobody is told of one that expires, so unlike the other
+   *     date this rests on no estimate
    */
-  record Value(Publication publication, Lineage lineage, long sinceMs, String round) {
+  record Value(Publication publication, Lineage lineage, long sinceMs, String round, long sureMs) {
+    /** One whose date is exact. */
+    Value(Publication publication, Lineage lineage, long sinceMs, String round) {
+      this(publication, lineage, sinceMs, round, sinceMs);
+    }
+
     String topic() {
       return publication.topic();
     }
@@ -52,7 +59,7 @@ final class Retained {
     }
 
     Value dated(long atMs) {
-      return new Value(publication, lineage, atMs, round);
+      return new Value(publication, lineage, atMs, round, sureMs);
     }
 
     /** Returns the winner, which has replaced the other. A tie goes to this one. */
@@ -75,12 +82,13 @@ final class Retained {
      */
     Value replacing(Value loser) {
       long earliestMs = isCopyOf(loser) ? Math.min(sinceMs, loser.sinceMs) : sinceMs;
-      return new Value(publication, lineage.replacing(loser.lineage), earliestMs, round);
+      long surestMs = isCopyOf(loser) ? Math.min(sureMs, loser.sureMs) : sureMs;
+      return new Value(publication, lineage.replacing(loser.lineage), earliestMs, round, surestMs);
     }
 
     /** Returns it with the time that it has left, or nothing if it has expired. */
     Optional<Publication> servedAt(long nowMs) {
-      return publication.after(nowMs - sinceMs).filter(left -> left.expiryS().orElse(1) > 0);
+      return publication.after(nowMs - sureMs).filter(left -> left.expiryS().orElse(1) > 0);
     }
 
     boolean isLiveAt(long nowMs) {
@@ -165,7 +173,8 @@ final class Retained {
                 expired.publication().withoutBody(),
                 expired.lineage(),
                 expired.sinceMs(),
-                expired.round()));
+                expired.round(),
+                expired.sureMs()));
       } else {
         dropOldest();
       }
@@ -177,7 +186,7 @@ final class Retained {
 
   private static Optional<Place> expiryOf(Value value, Place place) {
     return value.publication().expiryS().stream()
-        .mapToObj(seconds -> new Place(place.sinceMs() + seconds * 1000, place.arrival()))
+        .mapToObj(seconds -> new Place(value.sureMs() + seconds * 1000, place.arrival()))
         .findAny();
   }
 

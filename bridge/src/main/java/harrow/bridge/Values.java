@@ -175,15 +175,16 @@ final class Values {
       case Envelope.Stamped(Publication publication, Stamp stamp, Optional<Occasion> occasion) -> {
         current.ifPresent(Reconciliation::askIfMissed);
         long sinceMs = clocks.read(stamp, dateMs);
+        long sureMs = message.sureDateMs().orElse(sinceMs);
         if (current.isEmpty() || occasion.stream().allMatch(o -> o.view().equals(message.view()))) {
           replace(
-              new Value(publication, new Lineage(stamp, List.of()), sinceMs, round),
+              new Value(publication, new Lineage(stamp, List.of()), sinceMs, round, sureMs),
               occasion.map(Occasion::replaced).orElse(List.of()));
         } else {
           Lineage lineage = new Lineage(stamp, occasion.orElseThrow().replaced());
           // A bridge that was not in the group could not name what it replaced, and ages are rough.
           long benefitMs = occasion.orElseThrow().view().isEmpty() ? Clocks.PRECISION_MS : 0;
-          onLate(new Value(publication, lineage, sinceMs + benefitMs, ""), current.get());
+          onLate(new Value(publication, lineage, sinceMs + benefitMs, "", sureMs), current.get());
         }
       }
       case Envelope.Ask ask -> {
@@ -200,10 +201,12 @@ final class Values {
         current.ifPresent(each -> each.onDigest(digest, madeMs));
       }
       case Envelope.Undo undo ->
-          current.ifPresent(
-              each -> change(undo.by().publication(), () -> each.onUndo(undo, dateMs)));
+          current.ifPresent(each ->
+              change(
+                  undo.by().publication(), () -> each.onUndo(undo, dateMs, message.sureDateMs())));
       case Envelope.Again again ->
-          current.ifPresent(each -> change(again.publication(), () -> each.onAgain(again, dateMs)));
+          current.ifPresent(each ->
+              change(again.publication(), () -> each.onAgain(again, dateMs, message.sureDateMs())));
     }
   }
 
@@ -250,7 +253,7 @@ final class Values {
 
   /** Hands a delivered value to the subscribers, and returns whether they may be left with it. */
   private boolean announce(Value value) {
-    value.publication().after(clocks.nowMs() - value.sinceMs()).ifPresent(subscribers);
+    value.publication().after(clocks.nowMs() - value.sureMs()).ifPresent(subscribers);
     // A resend came after its successor. Subscribers may lack it, but must not be left with it.
     Optional<Value> successor =
         served(value.topic())

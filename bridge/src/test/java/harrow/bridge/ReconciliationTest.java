@@ -1524,9 +1524,22 @@ class ReconciliationTest {
   }
 
   @Test
-  @OpenBug(id = "B248", failsWith = "the fresh value")
   void andSoIsARetainedOne() {
     assertThat(heardOfOneThatIsDatedTooEarly("31")).as("the fresh value").endsWith(hex("open"));
+  }
+
+  /** Ben alone is left to tell Cho of it, and later all three compare their dates. */
+  @Test
+  void andItIsServedForItsWholeTimeWhereverItIsSentAgain() {
+    nowMs += 60_000;
+    var _ = heardOfOneThatIsDatedTooEarly("31");
+    view(ben, cho);
+    deliverAll(ben, cho);
+    heal();
+    nowMs += 2999;
+    assertThat(all).allMatch(peer -> peer.serves("open"));
+    nowMs += 1;
+    assertThat(all).allMatch(Peer::serves);
   }
 
   private String heardOfOneThatIsDatedTooEarly(String header) {
