@@ -49,13 +49,13 @@ final class Envelope {
   sealed interface Content permits Publication, Stamped, Ask, Digest, Again, Undo {}
 
   /** A retained publication from a bridge. A second copy bears the same stamp. */
-  record Stamped(Publication publication, Stamp stamp, Optional<Occasion> occasion)
+  record Stamped(Publication publication, Stamp stamp, Optional<Occasion> occasion, boolean will)
       implements Content {
     /**
      * A will is dated by when it fell due, but expires as if published then (MQTT 5, 3.1.3.2.4).
      */
     Stamped asWillAt(long publishedMs) {
-      return new Stamped(publication.spared(publishedMs - stamp.madeMs()), stamp, occasion);
+      return new Stamped(publication.spared(publishedMs - stamp.madeMs()), stamp, occasion, true);
     }
   }
 
@@ -114,6 +114,9 @@ final class Envelope {
   static Payload wrap(Stamped stamped) {
     ObjectNode json = describe(stamped.publication());
     json.put("stamp", stamped.stamp().toString());
+    if (stamped.will()) {
+      json.put("will", true);
+    }
     stamped
         .occasion()
         .ifPresent(occasion -> {
@@ -236,7 +239,8 @@ final class Envelope {
       Optional<Occasion> occasion =
           Optional.ofNullable(json.get("view")).map(view -> new Occasion(view.asText(), replaced));
       return json.has("stamp")
-          ? new Stamped(publication, stamp(json.get("stamp")), occasion)
+          ? new Stamped(
+              publication, stamp(json.get("stamp")), occasion, json.path("will").asBoolean())
           : publication;
     } catch (IOException | IllegalArgumentException unsound) {
       return bare;

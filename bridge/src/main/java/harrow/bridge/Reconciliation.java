@@ -352,7 +352,9 @@ final class Reconciliation {
    * bridge's, and the other was published later, that one is restored.
    */
   void giveWay(Value fresh, Value old, Priority priority) {
-    Stamp before = new Stamp(clocks.self(), old.sinceMs() * 1000 - 1);
+    // Another bridge's date is late by its trip, and a client can fail over in less time than that.
+    long doubtMs = old.will() && !fresh.will() ? Clocks.PRECISION_MS : 0;
+    Stamp before = new Stamp(clocks.self(), (old.sinceMs() - doubtMs) * 1000 - 1);
     if (before.covers(fresh.lineage().stamp())
         && !old.lineage().stamp().author().equals(clocks.self())) {
       undo(before, old, priority);

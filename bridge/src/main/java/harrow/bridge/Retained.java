@@ -42,8 +42,19 @@ final class Retained {
    * @param round the {@link Reconciliation} in which it was delivered or dated here, if any
    * @param sureMs whence its expiry counts. Nobody is told of one that expires, so unlike the other
    *     date this rests on no estimate
+   * @param will whether it was delivered here as a will
    */
-  record Value(Publication publication, Lineage lineage, long sinceMs, String round, long sureMs) {
+  record Value(
+      Publication publication,
+      Lineage lineage,
+      long sinceMs,
+      String round,
+      long sureMs,
+      boolean will) {
+    Value(Publication publication, Lineage lineage, long sinceMs, String round, long sureMs) {
+      this(publication, lineage, sinceMs, round, sureMs, false);
+    }
+
     /** One whose date is exact. */
     Value(Publication publication, Lineage lineage, long sinceMs, String round) {
       this(publication, lineage, sinceMs, round, sinceMs);
@@ -59,7 +70,7 @@ final class Retained {
     }
 
     Value dated(long atMs) {
-      return new Value(publication, lineage, atMs, round, sureMs);
+      return new Value(publication, lineage, atMs, round, sureMs, will);
     }
 
     /** Returns the winner, which has replaced the other. A tie goes to this one. */
@@ -83,7 +94,8 @@ final class Retained {
     Value replacing(Value loser) {
       long earliestMs = isCopyOf(loser) ? Math.min(sinceMs, loser.sinceMs) : sinceMs;
       long surestMs = isCopyOf(loser) ? Math.min(sureMs, loser.sureMs) : sureMs;
-      return new Value(publication, lineage.replacing(loser.lineage), earliestMs, round, surestMs);
+      return new Value(
+          publication, lineage.replacing(loser.lineage), earliestMs, round, surestMs, will);
     }
 
     /** Returns it with the time that it has left, or nothing if it has expired. */

@@ -55,7 +55,8 @@ final class Values {
             .stream()
             .toList();
     String view = round(publication.group()).map(Reconciliation::view).orElse("");
-    return new Envelope.Stamped(publication, stamp, Optional.of(new Occasion(view, replaced)));
+    return new Envelope.Stamped(
+        publication, stamp, Optional.of(new Occasion(view, replaced)), false);
   }
 
   /** Returns how a publication ends, given that its message has ended so. */
@@ -172,19 +173,25 @@ final class Values {
       }
       case Envelope.Stamped stamped when !stamped.publication().retain() ->
           subscribers.accept(stamped.publication());
-      case Envelope.Stamped(Publication publication, Stamp stamp, Optional<Occasion> occasion) -> {
+      case Envelope.Stamped(
+              Publication publication,
+              Stamp stamp,
+              Optional<Occasion> occasion,
+              boolean will) -> {
         current.ifPresent(Reconciliation::askIfMissed);
         long sinceMs = clocks.read(stamp, dateMs);
         long sureMs = message.sureDateMs().orElse(sinceMs);
         if (current.isEmpty() || occasion.stream().allMatch(o -> o.view().equals(message.view()))) {
           replace(
-              new Value(publication, new Lineage(stamp, List.of()), sinceMs, round, sureMs),
+              new Value(publication, new Lineage(stamp, List.of()), sinceMs, round, sureMs, will),
               occasion.map(Occasion::replaced).orElse(List.of()));
         } else {
           Lineage lineage = new Lineage(stamp, occasion.orElseThrow().replaced());
           // A bridge that was not in the group could not name what it replaced, and ages are rough.
           long benefitMs = occasion.orElseThrow().view().isEmpty() ? Clocks.PRECISION_MS : 0;
-          onLate(new Value(publication, lineage, sinceMs + benefitMs, "", sureMs), current.get());
+          onLate(
+              new Value(publication, lineage, sinceMs + benefitMs, "", sureMs, will),
+              current.get());
         }
       }
       case Envelope.Ask ask -> {

@@ -1555,13 +1555,33 @@ class ReconciliationTest {
    * The client is back in 200 ms, the will's date is late by a trip of 400, and the root stalls.
    */
   @Test
-  @OpenBug(id = "B249", failsWith = "the connected client's value")
   void aClientThatFailsOverFasterThanItsWillTravelsDoesNotGiveWayToIt() {
+    failsOverAheadOfAWillThatIsDatedLateBy(400);
+  }
+
+  @Test
+  @OpenBug(id = "B249", failsWith = "the connected client's value")
+  void norIfTheWillTravelsOverASecondLonger() {
+    failsOverAheadOfAWillThatIsDatedLateBy(1400);
+  }
+
+  @Test
+  void butAValueThatWaitedGivesWayToAWillThatIsSurelyLater() {
+    heal();
+    Payload held = ben.publishes("here");
+    nowMs += 1001;
+    deliver(ana.isStoppedWithAWill("gone"), ana, ben);
+    deliver(held, ana, ben);
+    deliverAll(ana, ben);
+    assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("gone"));
+  }
+
+  private void failsOverAheadOfAWillThatIsDatedLateBy(long lateMs) {
     Peer dev = new Peer("dev", 0);
     view(dev, ben);
     sent.clear();
     Payload will = dev.isStoppedWithAWill("gone");
-    datesMs.put(will, nowMs + 400);
+    datesMs.put(will, nowMs + lateMs);
     nowMs += 200;
     var _ = ben.dials("310d0007" + hex("g/level" + "here"));
     Payload back = sent.remove().send().payload();
