@@ -9,6 +9,6 @@
 Retained values had the fault before B237's fix. Each now has two dates: it is compared by the estimate, as before, and expires by the sure one. A value that is sent again says how far apart they are.
 *Cost:* `spared_ms` in such a value's envelope. A wait in the network no longer ages a retained value either, so it is served that much longer.
 
-**Test.** `ReconciliationTest.aFreshPublicationIsHeardThoughItsSendersClockHasLostTime`, `DatesTest.theSureDateCountsTheWaitsAtBothEnds` and `andNoEstimate`. For retained values, `ReconciliationTest.andSoIsARetainedOne` and the test after it. On real processes all five commands are now heard, and B237's three cases still pass (one run each).
+**Test.** `ReconciliationTest.aFreshPublicationIsHeardThoughItsSendersClockHasLostTime`, `DatesTest.theSureDateCountsTheWaitsAtBothEnds` and `andNoEstimate`. For retained values, `ReconciliationTest.andSoIsARetainedOne` and the test after it. On real processes all five commands are now heard, and B237's three cases still pass; five retained ones are heard too, where none was (one run each).
 
 **Found by** review.

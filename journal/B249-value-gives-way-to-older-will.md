@@ -9,6 +9,6 @@
 
 **Still open** if the will's date is late by over a second more than the failover took. That needs every recent stamp of its bridge to have come as slowly. No margin covers every trip, and a wider one leaves more dead clients as `online`.
 
-**Test.** `ReconciliationTest.aClientThatFailsOverFasterThanItsWillTravelsDoesNotGiveWayToIt` and `butAValueThatWaitedGivesWayToAWillThatIsSurelyLater`. `norIfTheWillTravelsOverASecondLonger` is expected to fail.
+**Test.** `ReconciliationTest.aClientThatFailsOverFasterThanItsWillTravelsDoesNotGiveWayToIt` and `butAValueThatWaitedGivesWayToAWillThatIsSurelyLater`. `norIfTheWillTravelsOverASecondLonger` is expected to fail. On real processes `online` now stays (four runs).
 
 **Found by** review.
