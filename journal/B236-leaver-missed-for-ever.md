@@ -8,7 +8,8 @@
 *Cost:* a new frame (wire version 6), of up to 2 kB on the edges of a merge. 
 
 A tester then showed it in 6 of 16 groups if anybody had joined during the split. A stale `Missing` crossed the news, and the news went only to the neighbours of that instant. A member now refutes what it knows to be stale, and both kinds of news are owed to every later neighbour too, until the view after the next.
-Nor is a member counted that joined alone after the loss, as each `pub` does: nobody who is away can miss it.
+Members that joined alone after the loss, as each `pub` does, are forgotten first. At first they were not counted at all, and a tester showed that one which had come from the other side was then missed there for good.
+*Cost:* while anybody is missing, the list goes to every joiner. With it full, a root's leave and return among seven took 53 to 86 kB, not 28.
 
 **Still open.** A member that lies can make others forget who is missing, and its revocation does not bring them back. Only the leaver's own signature could prove a leave, and that was not built. One that has seen more than 256 of its earlier fellows end during a split tells only the latest.
 

@@ -1,6 +1,5 @@
 package harrow.protocol.overlay;
 
-import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.toSet;
 
 import harrow.protocol.frame.TreeFrame.Ended;
@@ -22,10 +21,13 @@ public final class Obituaries {
   private final Scout scout;
   private final Rumour rumour;
 
-  /** The incarnations that have ended since nobody was away. Overflow forgets the oldest. */
+  /**
+   * The incarnations that have ended since nobody was away. Overflow forgets a visitor, or else the
+   * oldest.
+   */
   private final LinkedHashSet<Long> ended = new LinkedHashSet<>();
 
-  /** Those that have joined singly since the last loss. Nobody who is away knows of them. */
+  /** Those that have joined singly since the last loss. Those who are away seldom know of them. */
   private final Set<Long> visitors = new HashSet<>();
 
   private final Set<Link> owed = new LinkedHashSet<>();
@@ -51,7 +53,6 @@ public final class Obituaries {
             scout.missing().stream().filter(member -> next.indexOf(member.name()) >= 0))
         .filter(member -> !isListed(member, next))
         .map(Member::incarnation)
-        .filter(not(visitors::remove))
         .forEach(this::note);
     List<Member> joined = next.members().stream().filter(each -> !isListed(each, old)).toList();
     if (!lost.isEmpty() || joined.stream().anyMatch(scout::misses)) {
@@ -70,7 +71,9 @@ public final class Obituaries {
   private void note(long incarnation) {
     ended.addLast(incarnation);
     if (ended.size() > Ended.MOST) {
-      ended.removeFirst();
+      Long least = ended.stream().filter(visitors::contains).findFirst().orElse(ended.getFirst());
+      ended.remove(least);
+      visitors.remove(least);
     }
   }
 

@@ -47,6 +47,28 @@ class WhoIsMissingTest {
   }
 
   @Test
+  void aVisitorThatChangesSidesAndLeavesIsNotMissed() {
+    Mesh mesh = new Mesh(1);
+    List<Host> hosts = new ArrayList<>(mesh.sites(3, 1, 10 * SECOND));
+    Host visitor = hosts.removeLast();
+    visitor.leave(GROUP);
+    mesh.runFor(SECOND);
+    mesh.split(List.of(hosts.getFirst(), visitor));
+    mesh.runFor(5 * SECOND);
+    mesh.awaitView(10 * SECOND, List.of(hosts.getFirst(), visitor.join(GROUP)));
+    mesh.split(hosts.subList(0, 1));
+    mesh.awaitView(30 * SECOND, List.of(hosts.getLast(), visitor));
+    mesh.runFor(5 * SECOND);
+    visitor.leave(GROUP);
+    mesh.runFor(5 * SECOND);
+    mesh.heal();
+    mesh.awaitView(10 * SECOND, hosts);
+    mesh.runFor(SECOND);
+
+    assertThat(hosts.getFirst().status().groups().getFirst().missing()).isEmpty();
+  }
+
+  @Test
   @OpenBug(id = "B236", failsWith = "after a false word that it has left")
   void aMemberCannotMakeOthersForgetWhoIsMissing() {
     Mesh mesh = new Mesh(1);
