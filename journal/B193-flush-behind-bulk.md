@@ -18,7 +18,7 @@ On real processes the tester's script took 1.6 and 3.0 s for such `bulk`. For `n
 **Still open** for `normal`: where couriers carry the thin site's copies, as in that script, so that the root's own link to it has room; under a lasting flood, after each group has had the link to itself (6 to 10 s), and at 560 ms (5.5 s, and 10 s after such use). Several roots each fill the thin site's queue before their own link shows as full.
 To let the pace lapse for `normal` too, or to start it from 2 KiB on a congested link, was tried. Each gained about a second, left most keys late, and would slow ordinary bursts. To count a full uplink as a full link left three of the script's four keys late.
 
-The test of one burst of `normal` in each of ten groups had passed by its seed: with the fix, 30 seeds of 40 still have a late key, where all 40 had. It now runs under ten seeds and is expected to fail, and a second bounds how many keys are late (26 of 100, where 39 were).
+The test of one burst of `normal` in each of ten groups had passed by its seed: with the fix, 30 seeds of 40 still have a late key, where all 40 had. It now runs under ten seeds and is expected to fail, and a second wants one seed of twenty to be in time.
 
 **Test.** `FlushBeforeBulkTest`, whose lasting flood and burst of `normal` are expected to fail, and `FlushTurnTest`.
 

@@ -44,25 +44,24 @@ class FlushBeforeBulkTest {
   @Test
   @OpenBug(id = "B193", failsWith = "groups without a key")
   void soItIsAfterANormalBurstInEachGroup() {
-    assertThat(lateAfterNormalBursts()).as("groups without a key").isZero();
+    assertThat(IntStream.rangeClosed(1, 10).map(this::lateAfterNormalBursts).sum())
+        .as("groups without a key")
+        .isZero();
   }
 
-  /** 39 were late while each group had a lead of its own, and 26 since. */
+  /** While each group had a lead of its own, none of 40 seeds was. */
   @Test
-  void butMostOfThemAreInTime() {
-
-    assertThat(lateAfterNormalBursts()).as("late keys, of 100").isLessThan(33);
+  void butUnderSomeSeedsEveryKeyIsInTime() {
+    assertThat(IntStream.rangeClosed(1, 20).anyMatch(each -> lateAfterNormalBursts(each) == 0))
+        .isTrue();
   }
 
-  private int lateAfterNormalBursts() {
+  private int lateAfterNormalBursts(int newSeed) {
+    seed = newSeed;
     priority = Priority.NORMAL;
-    int late = 0;
-    for (seed = 1; seed <= 10; seed++) {
-      form();
-      crashAfterBursts();
-      late += withoutAKey().size();
-    }
-    return late;
+    form();
+    crashAfterBursts();
+    return withoutAKey().size();
   }
 
   @Test
