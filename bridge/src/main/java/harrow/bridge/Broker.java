@@ -44,6 +44,7 @@ final class Broker {
   private final Values values;
   private final Guesses guesses = new Guesses();
   private final Turns turns = new Turns();
+  private final Echoes echoes = new Echoes();
   private final Repeats repeats = new Repeats();
   private long retryAtMs = Long.MIN_VALUE;
   private long stoppedMs = Long.MAX_VALUE;
@@ -88,6 +89,7 @@ final class Broker {
             new Outbox(
                 groups,
                 turns,
+                echoes,
                 spare,
                 values,
                 clocks::nowMs,
@@ -274,6 +276,7 @@ final class Broker {
       case Event.Message message -> repeats.admit(message).ifPresent(this::deliver);
       case Event.View view -> {
         used.add(view.group());
+        echoes.onView(view);
         values.onView(view);
         sendUnsentWills(_ -> true);
         publishView(view.group(), describe(view).getBytes(UTF_8));
@@ -310,6 +313,7 @@ final class Broker {
   }
 
   private void deliver(Event.Message message) {
+    echoes.onMessage(message);
     values.onMessage(message, Envelope.unwrap(message.group(), message.payload()));
   }
 

@@ -51,6 +51,7 @@ final class Outbox {
     long publishedMs;
 
     boolean isWill;
+    boolean delivered;
     boolean shed;
     Priority priority = Priority.NORMAL;
 
@@ -73,6 +74,7 @@ final class Outbox {
 
   private final Groups groups;
   private final Turns turns;
+  private final Echoes echoes;
   private final Spare spare;
   private final Values values;
   private final LongSupplier clock;
@@ -88,6 +90,7 @@ final class Outbox {
   Outbox(
       Groups groups,
       Turns turns,
+      Echoes echoes,
       Spare spare,
       Values values,
       LongSupplier clock,
@@ -97,6 +100,7 @@ final class Outbox {
     this.spare = spare;
     this.groups = groups;
     this.turns = turns;
+    this.echoes = echoes;
     this.values = values;
     this.clock = clock;
     this.whenEmpty = whenEmpty;
@@ -159,6 +163,7 @@ final class Outbox {
         || !will.isWill
         || will.priority == Priority.URGENT
         || will.verdict != null
+        || will.delivered
         || !will.joined.isDone()
         || mustKeepItsPlace(will)) {
       return;
@@ -306,7 +311,8 @@ final class Outbox {
   private CompletableFuture<Outcome> attempt(Entry entry) {
     String group = entry.publication.group();
     if (entry.publication.retain()) {
-      return groups.send(
+      return hand(
+          entry,
           Send.of(group, Envelope.wrap(entry.going()))
               .withPriority(entry.priority)
               .dated(entry.stamp.madeMs()));
@@ -317,13 +323,21 @@ final class Outbox {
     }
     Send send = Send.of(group, Envelope.wrap(left.get())).withPriority(entry.priority);
     if (left.get().expiryS().isEmpty()) {
-      return groups.send(send);
+      return hand(entry, send);
     }
     // It may yet wait in many places, so receivers count down from when that much was left.
     long leftS = left.get().expiryS().getAsLong();
     long dateMs = entry.publishedMs + 1000 * (entry.publication.expiryS().orElseThrow() - leftS);
     long holdS = Math.clamp(leftS, 1, send.hold().toSeconds());
-    return groups.send(send.holdingFor(Duration.ofSeconds(holdS)).dated(dateMs));
+    return hand(entry, send.holdingFor(Duration.ofSeconds(holdS)).dated(dateMs));
+  }
+
+  private CompletableFuture<Outcome> hand(Entry entry, Send send) {
+    CompletableFuture<Outcome> outcome = groups.send(send);
+    if (entry.isWill) {
+      echoes.await(send, outcome, () -> entry.delivered = true);
+    }
+    return outcome;
   }
 
   private void send(Entry entry, int resends) {

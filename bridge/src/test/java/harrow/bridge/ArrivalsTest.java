@@ -200,6 +200,19 @@ class ArrivalsTest implements Groups, Arrivals.Kernel {
     assertThat(sent).map(Send::priority).containsExactly(Priority.NORMAL, Priority.URGENT);
   }
 
+  /** A member is slow to confirm it. Another bridge's will may look just the same. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a/1", "b/1"})
+  void butNotOneThatHasBeenDelivered(String from) {
+    Member me = Member.parse("a/1");
+    roomy.on(new Event.View("g", "v", me, List.of(me), List.of(me), "key", 1));
+    sent.clear();
+    dialsWithRoomToSpare().close();
+    roomy.on(new Event.Message("g", "v", 1, Member.parse(from), sent.getFirst().payload()));
+    stopsWithNothingConfirmed();
+    assertThat(sent).hasSize(from.equals("a/1") ? 1 : 2);
+  }
+
   /** Its client may be at another bridge long before the farthest member has confirmed those. */
   @ParameterizedTest
   @ValueSource(strings = {READING, "30060003672f7831"})
