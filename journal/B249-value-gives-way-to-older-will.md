@@ -4,11 +4,12 @@
 
 **Cause.** A value that has waited over a second gives way to one that was published later. `Reconciliation.giveWay` compares its exact stamp with the latest that the other's date can be, which is late by the trip between the bridges.
 
-**Fix.** The envelope says what is a will, and a client's value gives way to one only if that is over a second later. A margin for all would only move the fault: a will that waited must give way to the `online` that followed it at once.
-*Cost:* a `will` field in a retained will's envelope. A value that waited now stays though a will fell due on its topic at another bridge up to a second after it.
+**Fix.** The value of a client that is still connected gives way to what may be its own will only if that is over a second later. That is any will that a stop set off, which its envelope says, or a value just like the will that the client has here.
+A margin for all would only move the fault: a will that waited must give way to the `online` that followed it at once. A first fix allowed it against every will, and left a client as `online` that had disconnected, moved to another bridge and died there within the second.
+*Cost:* `stop_will` in the envelope. A connected client's value that waited now stays though such a will followed it within a second.
 
 **Still open** if the will's date is late by over a second more than the failover took. That needs every recent stamp of its bridge to have come as slowly. No margin covers every trip, and a wider one leaves more dead clients as `online`.
 
-**Test.** `ReconciliationTest.aClientThatFailsOverFasterThanItsWillTravelsDoesNotGiveWayToIt` and `butAValueThatWaitedGivesWayToAWillThatIsSurelyLater`. `norIfTheWillTravelsOverASecondLonger` is expected to fail. On real processes `online` now stays (four runs).
+**Test.** `ReconciliationTest.aClientThatFailsOverFasterThanItsWillTravelsDoesNotGiveWayToIt` and `butAValueThatWaitedGivesWayToAWillThatIsSurelyLater`, with the three after it. `norIfTheWillTravelsOverASecondLonger` is expected to fail. On real processes `online` now stays (one run, and four of the first fix), and the dead client is `offline` (one run).
 
 **Found by** review.

@@ -6,6 +6,6 @@
 
 **Fix.** The bridge notes when its own will is delivered to it, and sends no such copy after that. It costs a look-up for each of its own messages while a will is in flight.
 
-**Test.** `ArrivalsTest.butNotOneThatHasBeenDelivered`.
+**Test.** `ArrivalsTest.butNotOneThatHasBeenDelivered`. On real processes the will now comes once, retained or not (one run each).
 
 **Found by** review.

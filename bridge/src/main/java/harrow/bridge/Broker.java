@@ -61,7 +61,7 @@ final class Broker {
     this.log = log;
     this.groups = new OrderedJoins(groups);
     this.clocks = new Clocks(clock);
-    this.values = new Values(clocks, groups, this::offer, this::log);
+    this.values = new Values(clocks, groups, this::offer, this::mayBeItsWill, this::log);
   }
 
   void attach(String clientId, Session session) {
@@ -97,6 +97,17 @@ final class Broker {
                 () -> dropIdleOutbox(clientId)));
   }
 
+  /**
+   * Whether the publisher is still connected here, and the value may be its will from elsewhere.
+   */
+  private boolean mayBeItsWill(Stamp published, Retained.Value value) {
+    return published.author().equals(clocks.self())
+        && sessions.entrySet().stream()
+            .filter(each -> value.stopWill() || each.getValue().hasAsItsWill(value.publication()))
+            .map(each -> outboxes.get(each.getKey()))
+            .anyMatch(outbox -> outbox != null && outbox.isSending(published));
+  }
+
   private void dropIdleOutbox(String clientId) {
     if (!sessions.containsKey(clientId)) {
       outboxes.computeIfPresent(clientId, (_, outbox) -> outbox.isEmpty() ? null : outbox);
@@ -126,7 +137,7 @@ final class Broker {
     Envelope.Stamped stamped = values.stamp(will, stamp);
     outbox(clientId)
         .add(
-            stamped,
+            stoppedMs == Long.MAX_VALUE ? stamped : stamped.asStopWill(),
             true,
             verdict -> {
               if (verdict.code() != PubAck.SUCCESS) {

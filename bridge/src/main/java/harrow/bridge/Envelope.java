@@ -49,13 +49,20 @@ final class Envelope {
   sealed interface Content permits Publication, Stamped, Ask, Digest, Again, Undo {}
 
   /** A retained publication from a bridge. A second copy bears the same stamp. */
-  record Stamped(Publication publication, Stamp stamp, Optional<Occasion> occasion, boolean will)
+  record Stamped(
+      Publication publication, Stamp stamp, Optional<Occasion> occasion, boolean stopWill)
       implements Content {
     /**
      * A will is dated by when it fell due, but expires as if published then (MQTT 5, 3.1.3.2.4).
      */
     Stamped asWillAt(long publishedMs) {
-      return new Stamped(publication.spared(publishedMs - stamp.madeMs()), stamp, occasion, true);
+      return new Stamped(
+          publication.spared(publishedMs - stamp.madeMs()), stamp, occasion, stopWill);
+    }
+
+    /** Its client has not died, but was dropped by its bridge's stop. */
+    Stamped asStopWill() {
+      return new Stamped(publication, stamp, occasion, true);
     }
   }
 
@@ -114,8 +121,8 @@ final class Envelope {
   static Payload wrap(Stamped stamped) {
     ObjectNode json = describe(stamped.publication());
     json.put("stamp", stamped.stamp().toString());
-    if (stamped.will()) {
-      json.put("will", true);
+    if (stamped.stopWill()) {
+      json.put("stop_will", true);
     }
     stamped
         .occasion()
@@ -240,7 +247,7 @@ final class Envelope {
           Optional.ofNullable(json.get("view")).map(view -> new Occasion(view.asText(), replaced));
       return json.has("stamp")
           ? new Stamped(
-              publication, stamp(json.get("stamp")), occasion, json.path("will").asBoolean())
+              publication, stamp(json.get("stamp")), occasion, json.path("stop_will").asBoolean())
           : publication;
     } catch (IOException | IllegalArgumentException unsound) {
       return bare;

@@ -129,6 +129,10 @@ final class Outbox {
     return waiting.stream().anyMatch(entry -> entry.isWill);
   }
 
+  boolean isSending(Stamp stamp) {
+    return inFlight.stream().anyMatch(entry -> !entry.isWill && entry.stamp.equals(stamp));
+  }
+
   boolean owesAWill() {
     return holdsAWill()
         || inFlight.stream().anyMatch(entry -> entry.isWill && entry.verdict == null);

@@ -349,11 +349,9 @@ final class Reconciliation {
 
   /**
    * A value that has waited, as behind a backlog, has taken the place of another. If it is this
-   * bridge's, and the other was published later, that one is restored.
+   * bridge's, and the other was published later by more than the doubt, that one is restored.
    */
-  void giveWay(Value fresh, Value old, Priority priority) {
-    // Another bridge's date is late by its trip, and a client can fail over in less time than that.
-    long doubtMs = old.will() && !fresh.will() ? Clocks.PRECISION_MS : 0;
+  void giveWay(Value fresh, Value old, long doubtMs, Priority priority) {
     Stamp before = new Stamp(clocks.self(), (old.sinceMs() - doubtMs) * 1000 - 1);
     if (before.covers(fresh.lineage().stamp())
         && !old.lineage().stamp().author().equals(clocks.self())) {

@@ -42,7 +42,7 @@ final class Retained {
    * @param round the {@link Reconciliation} in which it was delivered or dated here, if any
    * @param sureMs whence its expiry counts. Nobody is told of one that expires, so unlike the other
    *     date this rests on no estimate
-   * @param will whether it was delivered here as a will
+   * @param stopWill whether it was delivered here as a will that a bridge's stop set off
    */
   record Value(
       Publication publication,
@@ -50,7 +50,7 @@ final class Retained {
       long sinceMs,
       String round,
       long sureMs,
-      boolean will) {
+      boolean stopWill) {
     Value(Publication publication, Lineage lineage, long sinceMs, String round, long sureMs) {
       this(publication, lineage, sinceMs, round, sureMs, false);
     }
@@ -70,7 +70,7 @@ final class Retained {
     }
 
     Value dated(long atMs) {
-      return new Value(publication, lineage, atMs, round, sureMs, will);
+      return new Value(publication, lineage, atMs, round, sureMs, stopWill);
     }
 
     /** Returns the winner, which has replaced the other. A tie goes to this one. */
@@ -95,7 +95,7 @@ final class Retained {
       long earliestMs = isCopyOf(loser) ? Math.min(sinceMs, loser.sinceMs) : sinceMs;
       long surestMs = isCopyOf(loser) ? Math.min(sureMs, loser.sureMs) : sureMs;
       return new Value(
-          publication, lineage.replacing(loser.lineage), earliestMs, round, surestMs, will);
+          publication, lineage.replacing(loser.lineage), earliestMs, round, surestMs, stopWill);
     }
 
     /** Returns it with the time that it has left, or nothing if it has expired. */

@@ -22,6 +22,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -398,5 +399,11 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     inTurn(() -> close(brokeMs()));
+  }
+
+  boolean hasAsItsWill(Publication other) {
+    return will != null
+        && will.topic().equals(other.topic())
+        && Arrays.equals(will.body(), other.body());
   }
 }

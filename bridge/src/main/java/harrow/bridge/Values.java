@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /**
@@ -24,6 +25,7 @@ final class Values {
   private final Clocks clocks;
   private final Groups groups;
   private final Consumer<Publication> subscribers;
+  private final BiPredicate<Stamp, Value> mayBeItsWill;
   private final Retained retained;
   private final LateValues late = new LateValues();
   private final Map<String, Reconciliation> rounds = new HashMap<>();
@@ -37,7 +39,13 @@ final class Values {
 
   private boolean stopping;
 
-  Values(Clocks clocks, Groups groups, Consumer<Publication> subscribers, Consumer<String> log) {
+  Values(
+      Clocks clocks,
+      Groups groups,
+      Consumer<Publication> subscribers,
+      BiPredicate<Stamp, Value> mayBeItsWill,
+      Consumer<String> log) {
+    this.mayBeItsWill = mayBeItsWill;
     this.retained = new Retained(clocks::nowMs, log);
     this.clocks = clocks;
     this.groups = groups;
@@ -177,20 +185,20 @@ final class Values {
               Publication publication,
               Stamp stamp,
               Optional<Occasion> occasion,
-              boolean will) -> {
+              boolean stop) -> {
         current.ifPresent(Reconciliation::askIfMissed);
         long sinceMs = clocks.read(stamp, dateMs);
         long sureMs = message.sureDateMs().orElse(sinceMs);
         if (current.isEmpty() || occasion.stream().allMatch(o -> o.view().equals(message.view()))) {
           replace(
-              new Value(publication, new Lineage(stamp, List.of()), sinceMs, round, sureMs, will),
+              new Value(publication, new Lineage(stamp, List.of()), sinceMs, round, sureMs, stop),
               occasion.map(Occasion::replaced).orElse(List.of()));
         } else {
           Lineage lineage = new Lineage(stamp, occasion.orElseThrow().replaced());
           // A bridge that was not in the group could not name what it replaced, and ages are rough.
           long benefitMs = occasion.orElseThrow().view().isEmpty() ? Clocks.PRECISION_MS : 0;
           onLate(
-              new Value(publication, lineage, sinceMs + benefitMs, "", sureMs, will),
+              new Value(publication, lineage, sinceMs + benefitMs, "", sureMs, stop),
               current.get());
         }
       }
@@ -242,7 +250,10 @@ final class Values {
         && rounds.get(group) instanceof Reconciliation round) {
       displaced(group).onReplaced(held.get(), value, named, round.round());
       if (waited) {
-        round.giveWay(value, held.get(), stopping ? Priority.URGENT : Priority.BULK);
+        // A will's date is late by its trip, and its client can be back here in less time.
+        long doubtMs =
+            mayBeItsWill.test(value.lineage().stamp(), held.get()) ? Clocks.PRECISION_MS : 0;
+        round.giveWay(value, held.get(), doubtMs, stopping ? Priority.URGENT : Priority.BULK);
       }
     }
   }

@@ -1568,9 +1568,53 @@ class ReconciliationTest {
   @Test
   void butAValueThatWaitedGivesWayToAWillThatIsSurelyLater() {
     heal();
-    Payload held = ben.publishes("here");
-    nowMs += 1001;
+    var _ = ben.dials("310d0007" + hex("g/level" + "here"));
+    givesWayToAWillAfter(1001);
+  }
+
+  /** It has left Ben's bridge with a DISCONNECT, and dies at Ana's. */
+  @Test
+  void andToAnyLaterWillIfItsClientHasGone() {
+    heal();
+    var _ = ben.dials("310d0007" + hex("g/level" + "here") + "e000").close();
+    givesWayToAWillAfter(500);
+  }
+
+  /** A controller at Ben's bridge, and a watchdog that dies at Ana's. */
+  @Test
+  void orIfItIsAnotherClients() {
+    heal();
+    var _ = ben.dials("310d0007" + hex("g/level" + "open"));
+    nowMs += 500;
+    ana.dialsWithAWill("shut").close();
+    nowMs += 1000;
+    deliver(sent.removeLast().send().payload(), ana, ben);
+    deliver(sent.remove().send().payload(), ana, ben);
+    deliverAll(ana, ben);
+    assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("shut"));
+  }
+
+  /** No bridge is stopped: its connection breaks, and it brings the same will to Ben's. */
+  @Test
+  void butNotToItsOwnClientsThatOnlySeemsLater() {
+    heal();
+    ana.dialsWithAWill("gone").close();
+    datesMs.put(sent.element().send().payload(), nowMs + 400);
+    nowMs += 200;
+    byte[] back = HexFormat.of().parseHex("310d0007" + hex("g/level" + "here"));
+    ben.dialsWithAWill("gone").writeInbound(Unpooled.wrappedBuffer(back));
+    nowMs += 1500;
+    deliver(sent.remove().send().payload(), ana, ben);
+    deliver(sent.remove().send().payload(), ana, ben);
+    deliverAll(ana, ben);
+    assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("here"));
+  }
+
+  private void givesWayToAWillAfter(long ms) {
+    Payload held = sent.remove().send().payload();
+    nowMs += ms;
     deliver(ana.isStoppedWithAWill("gone"), ana, ben);
+    nowMs += 1000;
     deliver(held, ana, ben);
     deliverAll(ana, ben);
     assertThat(List.of(ana, ben)).allMatch(peer -> peer.serves("gone"));
