@@ -40,8 +40,14 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B193](B193-flush-behind-bulk.md): other groups' bulk makes a key late at a thin site
 - [B198](B198-qos-0-value-repeated.md): a retained value is repeated after each older one that was left in a socket
 - [B205](B205-overshoot.md): near its uplinks' limit, a group's backlog drains too slowly
+- [B215](B215-wills-behind-a-backlog.md): a will that waited behind a backlog was lost
 - [B228](B228-cookies-fill-an-uplink.md): a stranger's junk draws replies that fill a thin uplink
 - [B235](B235-fade-before-full-queues.md): a fade that is followed at once by full queues ends a view
+- [B236](B236-leaver-missed-for-ever.md): a member that was away when another left missed it for ever
+- [B237](B237-expiry-stops-counting.md): a publication was heard long after its Message Expiry
+- [B249](B249-value-gives-way-to-older-will.md): a client that has failed over can be left retained as `offline`
+- [B250](B250-killed-bridge-loses-wills.md): a killed bridge loses its wills
+- [B252](B252-two-addresses-take-the-cookies.md): junk from two addresses takes all the cookies
 
 ## Fixed bugs
 
@@ -227,7 +233,6 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B212](B212-a-parent-aims-dials.md): a parent can aim any number of its children's dials
 - [B213](B213-a-leaver-that-stays-is-named-late.md): a leaver that stays under another member is named late
 - [B214](B214-large-send-starved.md): a large send waited for as long as smaller ones kept coming
-- [B215](B215-wills-behind-a-backlog.md): a will that waited behind a backlog was lost
 - [B216](B216-rosters-kept-for-twins.md): past lists of members were kept outside the ration
 - [B217](B217-stop-takes-over-five-seconds.md): a stop took just over 5 s if a leave could not be confirmed
 - [B218](B218-replay-hides-a-twin.md): a replayed dial hides a twin, and delays its takeover
@@ -246,12 +251,19 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B232](B232-machine-on-two-networks.md): a machine on two networks gives out only the address at which it was first seen
 - [B233](B233-name-not-followed.md): a peer's name is not followed to its other addresses
 - [B234](B234-netcheck-and-old-addresses.md): `netcheck` fails on a healthy network after an address has changed hands
-- [B236](B236-leaver-missed-for-ever.md): a member that was away when another left missed it for ever
-- [B237](B237-expiry-stops-counting.md): a publication was heard long after its Message Expiry
 - [B238](B238-interrupt-ends-client.md): a listener's interrupt flag ended the client
 - [B239](B239-values-that-came-together.md): one of two clients' simultaneous values was heard dozens of times
 - [B240](B240-takeover-after-a-polite-stop.md): a twin's takeover is late after a polite stop of the other
 - [B241](B241-dates-too-early.md): dates were too early throughout a view that began late at the sender
+- [B242](B242-second-address-not-awaited.md): a start does not wait at a name's second address, and a revoked device reads on
+- [B243](B243-one-machine-offline.md): nodes of one machine part when it goes offline
+- [B244](B244-other-address-fails-netcheck.md): after an outage, a name's other address fails `netcheck`
+- [B245](B245-forwarded-port.md): a machine behind a forwarded port gives out only its private address
+- [B246](B246-referral-private-address.md): a referral names only the private address of a machine on two networks
+- [B247](B247-will-after-failover.md): at a stop a will came after its client was back at another bridge
+- [B248](B248-expired-on-an-estimate.md): a fresh publication was dropped as expired
+- [B251](B251-outrun-in-many-groups.md): groups that shared a link which had slowed each ran far ahead of it
+- [B253](B253-delivered-will-sent-again.md): a stop sent a delivered will again, after its client was back
 
 ## Design and measurements
 
