@@ -6,6 +6,6 @@
 
 **Fix.** Its addresses take turns, 5 s each, until one is reached, and from then on it is still looked up once a minute. *Cost:* that look-up. A node cannot tell that it has reached the wrong peer, so the second case can take that minute. Since B242 the addresses are all tried at once.
 
-**Test.** `LifecycleIT.eachAddressOfANameIsTried` and `PeerNamesTest.anotherNodeMayHaveAnsweredWhereItFirstLed`. The tester's first case now has one view; the second was not run again.
+**Test.** `LifecycleIT.eachAddressOfANameIsTried` and `PeerNamesTest.anotherNodeMayHaveAnsweredWhereItFirstLed`. The tester's first case now has one view; the second still had none after 45 s. `PeerNamesTest.andThenTheCorrectedRecordIsFollowedAsSoonAsASplitHeals` shows that minute, and is expected to fail.
 
 **Found by** a tester.

@@ -3,6 +3,7 @@ package harrow.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
+import harrow.testing.OpenBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +59,33 @@ class PeerNamesTest {
       names.follow(address -> address.equals(List.of(OLD)) || moved.complete(address));
 
       assertThat(moved.join()).containsExactly(NEW);
+    }
+  }
+
+  /** Counted in gaps, of which a heal may take two. Each asks once whether the peer is reached. */
+  @Test
+  @OpenBug(id = "B233", failsWith = "gaps until the corrected record was followed")
+  void andThenTheCorrectedRecordIsFollowedAsSoonAsASplitHeals() {
+    AtomicInteger lookups = new AtomicInteger();
+    AtomicInteger gaps = new AtomicInteger();
+    CompletableFuture<Integer> gapsAtLast = new CompletableFuture<>();
+    try (PeerNames names =
+        new PeerNames(
+            List.of("hub"),
+            warnings::add,
+            _ -> List.of(lookups.getAndIncrement() == 0 ? OLD : NEW),
+            GAP)) {
+      names.follow(address -> {
+        if (address.equals(List.of(NEW))) {
+          gapsAtLast.complete(gaps.get());
+        }
+        gaps.incrementAndGet();
+        return true;
+      });
+
+      assertThat(gapsAtLast.join())
+          .as("gaps until the corrected record was followed")
+          .isLessThanOrEqualTo(2);
     }
   }
 
