@@ -4,8 +4,11 @@
 
 **Cause.** B228's fix rations cookies, and one machine may take half of the ration. Two take all, and an honest request gets one by luck.
 
-**Fix.** None, and none was tried. A second ration for machines that have been quiet might do. B228's fix stays, since without it a flood splits the site from its groups.
+**Fix.** A quiet machine may overdraw the ration, and the busy ones wait until that is paid back (`link.Replies`, S10). Unanswered requests count against being quiet. A second ration beside the first was tried, and let 100 machines fill too much of the uplink.
+*Cost:* under a flood, an honest machine that asks often, such as a crowded NAT, may be left only half of the ration to compete for.
 
-**Test.** `RepliesTest.evenIfTwoMachinesFlood` is expected to fail.
+**Still open.** A flood from more than the 64 machines that are remembered, or from dozens that each ask once a second, passes for quiet. From 1,000 addresses, 7 of 40 honest requests were answered. B228's fix stays, since without it a flood splits the site from its groups.
+
+**Test.** `RepliesTest.evenIfTwoMachinesFlood` and `orSomeDozens`: 40 of 40 are answered, where 6 or 7 were. `orAThousand` is expected to fail. In the first case the slowest of 25 joins now took 2.4 s, and in B228's all 40 sends were still `stable`.
 
 **Found by** review.

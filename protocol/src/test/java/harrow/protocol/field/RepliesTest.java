@@ -76,9 +76,21 @@ class RepliesTest {
   }
 
   @Test
-  @OpenBug(id = "B252", failsWith = "honest requests that were answered")
   void evenIfTwoMachinesFlood() {
     assertThatMostAreAnsweredAmidAFloodFrom(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 50})
+  void orSomeDozens(int machines) {
+    assertThatMostAreAnsweredAmidAFloodFrom(machines);
+  }
+
+  /** Each of those asks as seldom as an honest machine does. */
+  @Test
+  @OpenBug(id = "B252", failsWith = "honest requests that were answered")
+  void orAThousand() {
+    assertThatMostAreAnsweredAmidAFloodFrom(1000);
   }
 
   private void assertThatMostAreAnsweredAmidAFloodFrom(int machines) {
