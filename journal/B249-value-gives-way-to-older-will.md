@@ -12,4 +12,4 @@ A margin for all would only move the fault: a will that waited must give way to 
 
 **Test.** `ReconciliationTest.aClientThatFailsOverFasterThanItsWillTravelsDoesNotGiveWayToIt` and `butAValueThatWaitedGivesWayToAWillThatIsSurelyLater`, with the three after it. `norIfTheWillTravelsOverASecondLonger` is expected to fail. On real processes `online` now stays (one run, and four of the first fix), and the dead client is `offline` (one run).
 
-**Found by** review.
+**Found by** a tester.

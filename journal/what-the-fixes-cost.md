@@ -78,11 +78,36 @@ Each page has its own figures. The costs that a user is likeliest to meet:
 On the simulator, `survey --first 9000 -n 84` had 2 networks failing and 4 with a reachable member left out, both at c79f9c35 and at 7424e042. The stretch's p50 and p95 went from 1.33 and 6.03 to 1.24 and 3.80.
 The failures are splits of 5.05 to 5.55 s at round trips near 600 ms.
 
+## Since bc8af65f
+
+BENCH
+
+On the simulator, under seeds that had not been run before:
+
+| | 823493d, on other seeds | 3e4eee6b and f73c3bd1 | the aim |
+| --- | --- | --- | --- |
+| 400 networks: failing | 9 to 12 | **6** | 2 |
+| with a reachable member left out | about 62 | 12 | 20 |
+| 200 rough networks: failing | 9 to 17 | 1 | 4 |
+| with a reachable member left out | not noted | 2 | |
+
+All seven failures are late views, or leaves that such a view left unconfirmed ([B75](B75-green-by-luck.md)). The stretch's p50 and p95 are 1.25 and 5.2, and 1.18 and 3.9 on the rough ones.
+Among 70 other rough networks at bc8af65f one left messages unconfirmed, and that cause is not mended ([B70](B70-own-congestion.md)).
+
+The costs that a user is likeliest to meet:
+
+- **A burst just after a change of view starts slowly** (B94), so more of what is sent just before a leave or a crash ends `unknown` (B193).
+- **A start waits at every address of a `--peer` name,** and for a name that is slow to resolve: up to 2 s more (B227, B242).
+- **While a device is missing, each join costs up to 2 kB an edge** (B236).
+- **A stop's leaves get 4.5 s, not 5** (B217). A bridge may take 15 s to stop (B215), and 8 MiB more (B188). A node needs `awk` to stop well (B111).
+- **A wait in the network does not count towards a Message Expiry** (B248).
+
 ## Formats
 
-- **The wire is version 6,** and talks to none before it; each names the other. Version 6 adds tellers to `Missing` (B154), `Ended` (B236), and a set of members to `Call` (B64). Version 5 has `Missing` (B154), disputes and vouchers (B50), and dates in messages (B131).
+- **The wire is version 6,** and talks to none before it; each names the other. Version 6 adds tellers to `Missing` (B154), `Ended` (B236), a set of members to `Call` (B64), and a second address to a contact (B232). Version 5 has `Missing` (B154), disputes and vouchers (B50), and dates in messages (B131).
   Version 4 has lanes (B67), pieces (B27), more in `Report` and `Call` (B104, B160), `Twin` (B91), the way in a claim (B116) and a countersigned cookie (B117).
   Version 3 brought a third lane (B37), tags and proofs (B36), introductions (B56), a local address in contacts (B59),
   notices of a lost session (B58), a local broadcast (B60), and more in `Gone` and `Released` (B64, B138). Upgrade all nodes together.
-- **Bridges** put other envelopes around retained values (B6, B127, B131, B188). Upgrade a group's bridges together. One that listens beyond loopback needs `--password-file` or `--allow-anonymous` (B46).
+- **Bridges** put other envelopes around retained values (B6, B127, B131, B188, B248, B249). Upgrade a group's bridges together. One that listens beyond loopback needs `--password-file` or `--allow-anonymous` (B46).
+- **The socket** has `sure_date_ms` in a `message`, and the library's `Event.Message` one more component (B248).
 - **Credentials.** Each issue of a name is a new generation (B42). Old credentials and state directories still work. A node keeps a second copy of the revocations beside its credentials (B140), and its service needs `KillMode=process` (B111).
