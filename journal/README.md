@@ -42,6 +42,7 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B205](B205-overshoot.md): near its uplinks' limit, a group's backlog drains too slowly
 - [B215](B215-wills-behind-a-backlog.md): a will that waited behind a backlog was lost
 - [B228](B228-cookies-fill-an-uplink.md): a stranger's junk draws replies that fill a thin uplink
+- [B233](B233-name-not-followed.md): a peer's name is not followed to its other addresses
 - [B235](B235-fade-before-full-queues.md): a fade that is followed at once by full queues ends a view
 - [B236](B236-leaver-missed-for-ever.md): a member that was away when another left missed it for ever
 - [B237](B237-expiry-stops-counting.md): a publication was heard long after its Message Expiry
@@ -249,7 +250,6 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B230](B230-way-through-a-leaver.md): a member took a way to a root that it knew to have left
 - [B231](B231-crowded-packet.md): on a thin link, receipts leave no room for a repair, and messages stand still
 - [B232](B232-machine-on-two-networks.md): a machine on two networks gives out only the address at which it was first seen
-- [B233](B233-name-not-followed.md): a peer's name is not followed to its other addresses
 - [B234](B234-netcheck-and-old-addresses.md): `netcheck` fails on a healthy network after an address has changed hands
 - [B238](B238-interrupt-ends-client.md): a listener's interrupt flag ended the client
 - [B239](B239-values-that-came-together.md): one of two clients' simultaneous values was heard dozens of times
@@ -264,6 +264,7 @@ The README's [known issues](../README.md#known-issues) say what to do meanwhile.
 - [B248](B248-expired-on-an-estimate.md): a fresh publication was dropped as expired
 - [B251](B251-outrun-in-many-groups.md): groups that shared a link which had slowed each ran far ahead of it
 - [B253](B253-delivered-will-sent-again.md): a stop sent a delivered will again, after its client was back
+- [B254](B254-guessed-address-fails-netcheck.md): `netcheck` failed on an address that was dialled only for a supposed twin
 
 ## Design and measurements
 

@@ -208,6 +208,15 @@ public final class Links {
     }
   }
 
+  /** The same for an address that is only a guess, whose silence is no fault to report. */
+  public void guess(Address address) {
+    boolean listed = strangers.has(address);
+    probe(address);
+    if (!listed) {
+      strangers.remove(address);
+    }
+  }
+
   /** Whether the uplink can afford one more dial in turn, if all of this site make as many. */
   public boolean mayCanvass() {
     return uplink.mayCanvass(station.nowUs(), nearbyBut(null).size() + 1);

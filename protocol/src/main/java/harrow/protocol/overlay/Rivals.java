@@ -73,7 +73,7 @@ public final class Rivals {
   public void onSighted(Contact contact, Roster roster) {
     if (tree.parentLink() instanceof Link parent && parent.name().equals(contact.name())) {
       if (twinDials.take(station.nowUs())) {
-        links.probe(contact.address());
+        links.guess(contact.address());
       }
       return;
     }

@@ -39,4 +39,19 @@ class FalseTwinTest {
 
     assertThat(dials[0]).as("dials in 5 s").isBetween(1, 10);
   }
+
+  /** A node with several addresses passes for its own twin, and `netcheck` reads the status. */
+  @Test
+  void aSilentTwinIsNoPeerThatFailsToAnswer() {
+    Mesh mesh = new Mesh(7);
+    List<Host> members = mesh.group("ana", "bo");
+    Host parent = members.getFirst();
+    Contact twin = new Contact(parent.name(), "", Address.v4(0x0b000001, 1));
+
+    new Implant(parent).say(members.getLast(), new Sighted(GROUP, twin, Rank.of(GROUP, twin)));
+    mesh.runFor(5 * SECOND);
+
+    assertThat(members.getLast().status().peers())
+        .noneMatch(peer -> peer.address().equals(twin.address()));
+  }
 }
