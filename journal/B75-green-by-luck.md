@@ -40,6 +40,8 @@ With wire version 6 the draws have shifted again. `hunt-5272` passes all ten, an
 Six of 400 surveyed networks are late. In five of them most members have the new view in time, and the reports show sites that are still rekeying. Two were traced, and the courier is confirmed: the site has its install, and waits 1.3 and 2.1 s for one or two messages that a courier was given before the call.
 To have a member ask its parent for a hole of up to 8 entries, or 24, was tried. Of 120 runs of two such networks 7 were late, against 10, and the slowest split gained 70 ms on average. To ask without a hole made 12 late. That was too little for a rule that sends more because something is late, so none was kept. In the sixth, a site of 190 kbit/s that was cut off took 5.3 to 6.1 s to make its own view; it was not traced.
 
+`hunt-18128` is listed too, unchanged, since its own draw now fails. It fails 16 draws of 30 at 1e3121bf, and failed 11 at bc8af65f: a heal up to 1.2 s late with a needless view, or up to 134 messages unconfirmed at the end. Its own draw passed before [B251](B251-outrun-in-many-groups.md)'s fix; whether that or another fix made it worse was not traced.
+
 **Test.** `OpenBugsTest` for the mechanism; `RegressionTest`.
 
 **Found by** review.

@@ -80,7 +80,7 @@ The failures are splits of 5.05 to 5.55 s at round trips near 600 ms.
 
 ## Since bc8af65f
 
-BENCH
+`relief-300` has no figures for this code. The latest are those of 43bf36d2, above.
 
 On the simulator, under seeds that had not been run before:
 
