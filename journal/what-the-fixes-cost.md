@@ -80,7 +80,20 @@ The failures are splits of 5.05 to 5.55 s at round trips near 600 ms.
 
 ## Since bc8af65f
 
-`relief-300` has no figures for this code. The latest are those of 43bf36d2, above.
+`relief-300` on real processes, in turn, on a 32-core machine that ran nothing else. No run is left out, and none broke a promise, missed a message or left a member out.
+
+| runs 1, 2, 3 | 823493d | 139d1704 |
+| --- | --- | --- |
+| wait p50, ms | 282, 274, 264 | 270, 269, 272 |
+| wait p99, ms | 1,124, 882, 813 | 1,057, 970, 955 |
+| calm wait p99, ms | 902, 656, 555 | 743, 642, 630 |
+| slowest split, ms | 2,791, 1,717, 2,280 | 2,067, 2,489, 1,956 |
+| slowest heal, ms | 951, 1,185, 1,010 | 1,296, 2,179, 1,315 |
+| cores for a node | 0.049, 0.049, 0.048 | 0.057, 0.054, 0.057 |
+| largest node, MB | 82, 83, 83 | 89, 92, 89 |
+| peers of a node | 55, 54, 54 | 88, 86, 86 |
+
+By the medians, the wait's p99 is 10% longer and the slowest heal 30%, and a node takes 16% more processor time. The host disturbed the older code's first run, and its second a little, which flatters the newer.
 
 On the simulator, under seeds that had not been run before:
 
