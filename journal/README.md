@@ -5,266 +5,266 @@ After them come the notes on how Harrow was designed and measured, which speak o
 
 ## Bugs that are open, in whole or in part
 
-The README's [known issues](../README.md#known-issues) say what to do meanwhile.
+The README's [known issues](../docs/defects.md#known-issues) say what to do meanwhile.
 
-- [B3](B3-revoked-hub.md): revoking the device that others had as their only peer never reached them
-- [B19](B19-unknown-yet-delivered.md): an `unknown` message was delivered by a member that `moved_with` names
-- [B28](B28-thin-root.md): a large group whose root is on a thin uplink does not recover from ten restarts
-- [B49](B49-unfinished-joins.md): a device that never finishes joining ends views
-- [B50](B50-spoilt-answers.md): a member stalls every change of view, and the logs name honest nodes
-- [B51](B51-false-stable.md): a listed member makes `stable` false
-- [B52](B52-copied-key.md): a copied key confirms a leave, and one group delays others on a link
-- [B61](B61-heal-through-one-pair.md): a heal through one pair of members is found by chance
-- [B62](B62-left-out.md): reachable members were left out of a view
-- [B66](B66-stale-routes.md): verdicts come late after bad times, and members chase routes to a dead root
-- [B68](B68-perishable-flood.md): a flood of perishable sends holds everything else up for a minute
-- [B70](B70-own-congestion.md): Harrow congests its own uplinks
-- [B71](B71-thin-uplinks.md): on thin uplinks the search fills the link that the roll call needs
-- [B72](B72-starved-and-frozen.md): a starved processor makes splits late, and frozen machines end views
-- [B75](B75-green-by-luck.md): the regressions were green by the luck of their random numbers
-- [B76](B76-tests-that-cannot-fail.md): two tests passed with the failure detector off, and none ran the known failures
-- [B78](B78-untrue-documents.md): statements in the documents were untrue, and promises had been weakened
-- [B87](B87-burst-in-many-groups.md): one burst in many groups ended their views, and threw the sends away
-- [B93](B93-bridged-cut.md): one bridged cut in five is not mended within 5 s
-- [B94](B94-large-message-splits.md): one large message on a thin uplink with a deep queue splits a calm group
-- [B104](B104-long-chain.md): the tail of a long chain of links never gets a key
-- [B117](B117-strangers-use-up-handshakes.md): a stranger uses up a node's handshakes, or its notices
-- [B118](B118-another-groups-device.md): a device of another group can stop a group that it was not granted
-- [B131](B131-first-stamp-read-late.md): a value that is read late is misdated if it bears its bridge's first stamp in the view
-- [B135](B135-one-generation-twice.md): of two credentials of one generation, the earlier keeps the later out
-- [B140](B140-forgotten-revocation.md): a node that restarts with an empty disk shares a key with a revoked device that it meets first
-- [B169](B169-late-more-often.md): two marginal splits are late more often than they were
-- [B176](B176-site-outrun.md): the sequencer runs a megabyte ahead of a thin site
-- [B185](B185-dated-when-read.md): a value that waited in the bridge's socket was dated when it was read
-- [B188](B188-dead-values-push-out-live-ones.md): values that had expired or been cleared pushed out the only live one
-- [B193](B193-flush-behind-bulk.md): other groups' bulk makes a key late at a thin site
-- [B198](B198-qos-0-value-repeated.md): a retained value is repeated after each older one that was left in a socket
-- [B205](B205-overshoot.md): near its uplinks' limit, a group's backlog drains too slowly
-- [B215](B215-wills-behind-a-backlog.md): a will that waited behind a backlog was lost
-- [B228](B228-cookies-fill-an-uplink.md): a stranger's junk draws replies that fill a thin uplink
-- [B233](B233-name-not-followed.md): a peer's name is not followed to its other addresses
-- [B235](B235-fade-before-full-queues.md): a fade that is followed at once by full queues ends a view
-- [B236](B236-leaver-missed-for-ever.md): a member that was away when another left missed it for ever
-- [B237](B237-expiry-stops-counting.md): a publication was heard long after its Message Expiry
-- [B249](B249-value-gives-way-to-older-will.md): a client that has failed over can be left retained as `offline`
-- [B250](B250-killed-bridge-loses-wills.md): a killed bridge loses its wills
-- [B252](B252-two-addresses-take-the-cookies.md): junk from two addresses takes all the cookies
+- [B3](bugs/B3-revoked-hub.md): revoking the device that others had as their only peer never reached them
+- [B19](bugs/B19-unknown-yet-delivered.md): an `unknown` message was delivered by a member that `moved_with` names
+- [B28](bugs/B28-thin-root.md): a large group whose root is on a thin uplink does not recover from ten restarts
+- [B49](bugs/B49-unfinished-joins.md): a device that never finishes joining ends views
+- [B50](bugs/B50-spoilt-answers.md): a member stalls every change of view, and the logs name honest nodes
+- [B51](bugs/B51-false-stable.md): a listed member makes `stable` false
+- [B52](bugs/B52-copied-key.md): a copied key confirms a leave, and one group delays others on a link
+- [B61](bugs/B61-heal-through-one-pair.md): a heal through one pair of members is found by chance
+- [B62](bugs/B62-left-out.md): reachable members were left out of a view
+- [B66](bugs/B66-stale-routes.md): verdicts come late after bad times, and members chase routes to a dead root
+- [B68](bugs/B68-perishable-flood.md): a flood of perishable sends holds everything else up for a minute
+- [B70](bugs/B70-own-congestion.md): Harrow congests its own uplinks
+- [B71](bugs/B71-thin-uplinks.md): on thin uplinks the search fills the link that the roll call needs
+- [B72](bugs/B72-starved-and-frozen.md): a starved processor makes splits late, and frozen machines end views
+- [B75](bugs/B75-green-by-luck.md): the regressions were green by the luck of their random numbers
+- [B76](bugs/B76-tests-that-cannot-fail.md): two tests passed with the failure detector off, and none ran the known failures
+- [B78](bugs/B78-untrue-documents.md): statements in the documents were untrue, and promises had been weakened
+- [B87](bugs/B87-burst-in-many-groups.md): one burst in many groups ended their views, and threw the sends away
+- [B93](bugs/B93-bridged-cut.md): one bridged cut in five is not mended within 5 s
+- [B94](bugs/B94-large-message-splits.md): one large message on a thin uplink with a deep queue splits a calm group
+- [B104](bugs/B104-long-chain.md): the tail of a long chain of links never gets a key
+- [B117](bugs/B117-strangers-use-up-handshakes.md): a stranger uses up a node's handshakes, or its notices
+- [B118](bugs/B118-another-groups-device.md): a device of another group can stop a group that it was not granted
+- [B131](bugs/B131-first-stamp-read-late.md): a value that is read late is misdated if it bears its bridge's first stamp in the view
+- [B135](bugs/B135-one-generation-twice.md): of two credentials of one generation, the earlier keeps the later out
+- [B140](bugs/B140-forgotten-revocation.md): a node that restarts with an empty disk shares a key with a revoked device that it meets first
+- [B169](bugs/B169-late-more-often.md): two marginal splits are late more often than they were
+- [B176](bugs/B176-site-outrun.md): the sequencer runs a megabyte ahead of a thin site
+- [B185](bugs/B185-dated-when-read.md): a value that waited in the bridge's socket was dated when it was read
+- [B188](bugs/B188-dead-values-push-out-live-ones.md): values that had expired or been cleared pushed out the only live one
+- [B193](bugs/B193-flush-behind-bulk.md): other groups' bulk makes a key late at a thin site
+- [B198](bugs/B198-qos-0-value-repeated.md): a retained value is repeated after each older one that was left in a socket
+- [B205](bugs/B205-overshoot.md): near its uplinks' limit, a group's backlog drains too slowly
+- [B215](bugs/B215-wills-behind-a-backlog.md): a will that waited behind a backlog was lost
+- [B228](bugs/B228-cookies-fill-an-uplink.md): a stranger's junk draws replies that fill a thin uplink
+- [B233](bugs/B233-name-not-followed.md): a peer's name is not followed to its other addresses
+- [B235](bugs/B235-fade-before-full-queues.md): a fade that is followed at once by full queues ends a view
+- [B236](bugs/B236-leaver-missed-for-ever.md): a member that was away when another left missed it for ever
+- [B237](bugs/B237-expiry-stops-counting.md): a publication was heard long after its Message Expiry
+- [B249](bugs/B249-value-gives-way-to-older-will.md): a client that has failed over can be left retained as `offline`
+- [B250](bugs/B250-killed-bridge-loses-wills.md): a killed bridge loses its wills
+- [B252](bugs/B252-two-addresses-take-the-cookies.md): junk from two addresses takes all the cookies
 
 ## Fixed bugs
 
-- [B1](B1-false-leave.md): a leave was confirmed, and a member then sealed under the leaver's key
-- [B2](B2-forgotten-leave.md): a member forgot a leave, and sealed in a view that listed the leaver
-- [B4](B4-revocation-after-full-disk.md): a revocation that met a full disk was never saved
-- [B5](B5-stop-drops-queued.md): SIGTERM threw away stable messages that a client was still reading
-- [B6](B6-retained-rolls-back.md): after a pause, an old retained value replaced a newer one at every bridge
-- [B7](B7-retained-forgotten.md): a running bridge erased its retained values when its node restarted
-- [B8](B8-old-connection-overtakes.md): a client's old connection and its will overwrote what it had published since
-- [B9](B9-not-authorized-while-away.md): while its node was away the bridge said "not authorized", and subscribers stayed deaf
-- [B10](B10-no-local.md): No Local hid messages from a client of the same id at another bridge
-- [B11](B11-poison-topic.md): one retained topic with a control character shut out every Mosquitto subscriber
-- [B12](B12-pub-exits-0.md): `pub` exited 0 without sending, or after destroying the text
-- [B13](B13-sub-full-disk.md): `sub` to a full disk exited 0 in silence
-- [B14](B14-library-wrong-answers.md): the library gave wrong answers, and stranded futures
-- [B15](B15-no-rejoin-after-restart.md): after a polite restart of the node, no client rejoined its groups
-- [B16](B16-ca-destroys-files.md): `ca init` emptied a ledger, and two commands at once overwrote keys
-- [B17](B17-expired-hold.md): a held send went out long after its `hold_ms`
-- [B17](B17-held-send-outlives-client.md): a held send went out after its sender had gone
-- [B18](B18-sated-flush.md): when the memory ration ended a view, connected members missed messages
-- [B19](B19-left-out-of-order.md): messages followed a `left`
-- [B20](B20-socket-replaces-fifo.md): `--socket` at a FIFO deleted it
-- [B21](B21-wedged-by-load.md): load alone stopped a group for good
-- [B22](B22-muted-sender.md): after a burst, a dropped send was never repeated
-- [B23](B23-last-message.md): the last message before a silence got no outcome
-- [B24](B24-repairs-after-loss.md): a busy link crawled for a minute after a short spell of loss
-- [B25](B25-left-alone.md): a node that was cut off from a large network ran out of memory
-- [B26](B26-long-sleep.md): after a sleep of 18 to 36 minutes a laptop ended its group's view again and again
-- [B27](B27-large-messages.md): a few large messages on a thin uplink stop a group for minutes
-- [B29](B29-log-not-read.md): a node or bridge whose log was not being read stopped dead
-- [B30](B30-out-of-descriptors.md): running out of descriptors ended the node, and left the bridge dead but running
-- [B31](B31-names-and-probes.md): a client's field names filled the node's heap, and its probes had no bound
-- [B32](B32-announce-stops-the-node.md): `ca announce` stopped the node for as long as its disk took
-- [B33](B33-fetched-tail.md): a fetched tail was delivered all at once
-- [B34](B34-long-list-of-revocations.md): over 8,192 revocations locked a new node out
-- [B35](B35-stranger-spends-the-budget.md): a stranger held a revocation back, and prevented heals
-- [B36](B36-only-members-speak.md): a joiner could falsify the view that it was never in
-- [B37](B37-burst-fills-a-link.md): one burst stopped a group, and held a revocation back for a minute
-- [B38](B38-granted-device-fills-the-heap.md): one granted device ran a node out of memory
-- [B39](B39-false-delay.md): a device without the grant stopped a group with ten packets a second
-- [B40](B40-costly-frames-and-hoards.md): a device without the grant ended a view, and a dozen ended a node
-- [B41](B41-lies-that-outlast-the-liar.md): a device broke the directory, or a node's address, beyond its own revocation
-- [B42](B42-earlier-credential.md): an earlier credential kept the real device out, and signed in a group that it was not granted
-- [B43](B43-revoked-parent.md): revoking a group's root stopped the group for 8 s or more
-- [B44](B44-local-impostor.md): another user of the machine could pose as the node, or get onto its socket
-- [B45](B45-commands-escape.md): the commands passed others' escape sequences to the terminal
-- [B45](B45-labels-on-the-wire.md): a peer's label wrote on the operator's terminal
-- [B46](B46-any-password.md): a bridge that listened beyond loopback took any password
-- [B47](B47-suites-disagree.md): the two suites judged a signature differently
-- [B48](B48-false-root-keeps-key.md): a false root keeps a dead member's key in use
-- [B53](B53-strangers.md): a laptop that started out of range never merged, unless it could reach the root
-- [B54](B54-second-address.md): a laptop that gained a second address dropped out of its group
-- [B55](B55-answer-from-elsewhere.md): a peer that answered from another of its addresses was never reached
-- [B56](B56-lost-hub.md): nodes that met through a peer that had died did not find each other
-- [B57](B57-own-address.md): a node gave out its first address for as long as it ran
-- [B58](B58-useless-sessions.md): a heal waited up to 32 s for a dial
-- [B59](B59-behind-one-nat.md): two laptops on one Wi-Fi behind a NAT were each alone when the uplink died
-- [B60](B60-all-new-addresses.md): nodes that all got new addresses never met again, and a name was looked up only once
-- [B63](B63-mere-suspicion.md): a mere suspicion ended a view
-- [B64](B64-waiting-for-leavers.md): searches and roll calls waited for members that had left or could not come
-- [B65](B65-lost-frame.md): one lost frame of a roll call missed the deadline on a satellite link
-- [B67](B67-urgent-under-flood.md): under a flood of normal sends, most urgent ones are refused
-- [B69](B69-sleep-is-no-queue.md): after a sleep an idle link was taken for congested
-- [B73](B73-ended-view-counts.md): the lab took a view that has ended for a key
-- [B74](B74-lenient-judge.md): the lab passed splits that take over 5 s
-- [B77](B77-stray-packets.md): a plain restart was counted as an attack
-- [B79](B79-reversed-by-a-join.md): publications that waited for the bridge's join went out in reverse, so the oldest retained value won
-- [B80](B80-view-read-late.md): a bridge that was stopped across a heal took its newer retained value for the older
-- [B81](B81-wills-thrown-away.md): wills were thrown away while the node was away, and when the bridge was stopped
-- [B82](B82-announce-at-a-revoked-node.md): revocations that followed a node's own went nowhere, and the command exited 0
-- [B83](B83-old-authority-misses-generation.md): a revocation from a restored authority looked like success, and left the thief in
-- [B84](B84-netcheck-wrong-answers.md): `netcheck` and `status` gave wrong answers about dead, refused and revoked peers
-- [B85](B85-chat-drops-tabs.md): `chat` dropped the tabs from what was typed
-- [B86](B86-idle-logs.md): idle groups kept their last burst, until the ration ended calm views
-- [B88](B88-lost-grant.md): members hung for good from a node whose new credential lacked the group
-- [B89](B89-own-revocation.md): a node that was given its own revocation never ended its open sends
-- [B90](B90-held-for-others.md): one client's held sends got every other client's sends refused
-- [B91](B91-two-of-one-name.md): two running devices of one name stop its groups
-- [B92](B92-full-node-called-stopped.md): a node with 256 clients was said not to be running
-- [B95](B95-backup-and-restore.md): restoring from a backup lost revocations, or could not revoke
-- [B96](B96-value-that-waited.md): a retained value that waited at a paused node replaced one that was published 8 s later
-- [B97](B97-speaker-stops.md): if the bridge that spoke for a digest stopped, the others never agreed
-- [B98](B98-one-group-holds-up-all.md): one congested group held up the bridge's publications to every other
-- [B99](B99-netcheck-fills-the-uplink.md): netcheck threw its own node out of the group
-- [B100](B100-deaf-from-the-start.md): a firewall that was there from the start was never called "one way"
-- [B101](B101-false-capacity.md): false news of an uplink outlasted its sender's revocation
-- [B102](B102-later-view-lists-the-leaver.md): a leave was confirmed while a later view that listed the leaver was in use
-- [B103](B103-junk-proofs.md): proofs in reports exhausted a node's heap
-- [B105](B105-check-said-ok.md): `node --check` said "ok" of settings with which the node could not start
-- [B106](B106-directory-sync.md): `ca` failed where a directory cannot be synced
-- [B107](B107-broken-pipe-translated.md): a broken pipe was an error in other languages
-- [B108](B108-own-directory-refused.md): clients refused the directory that their own node had made
-- [B109](B109-gap-in-unread.md): a memory that was set aside was never read once an earlier one was deleted
-- [B110](B110-old-authority-unseen-device.md): a revocation from a restored authority looked like success at a node that did not see the device
-- [B111](B111-slow-stop.md): a stop takes over 5 s while a client is behind
-- [B112](B112-dropped-claims.md): the last of a hundred groups never met
-- [B113](B113-forged-alias.md): one forged packet ended the dials to a peer
-- [B114](B114-news-waited.md): a bystander heard of a revocation 48 s late
-- [B115](B115-outdated-word.md): two members that both moved never met, if their hub was not granted the group
-- [B116](B116-flood-of-claims.md): a flood of claims keeps groups from meeting
-- [B119](B119-kept-will-poisons.md): a kept will carried its Will Delay Interval, and subscribers hung up
-- [B120](B120-kept-will-outlasts-its-client.md): a live gauge that reconnected while the node was away read `offline` for good
-- [B121](B121-retained-repeats.md): two publishers on one retained topic made QoS 0 messages repeat
-- [B122](B122-will-after-failover.md): a will at SIGTERM replaced what its client had since published at another bridge
-- [B123](B123-will-in-an-unused-group.md): a kept will never went out in a group that the bridge had not used
-- [B124](B124-payload-like-a-mark.md): the bridge altered or dropped a payload that began with `[once UUID] `
-- [B125](B125-aborted-scrapes.md): scrapes that hung up early put the metrics port out of service
-- [B126](B126-stop-during-a-revoke.md): SIGTERM left a `revoke` that waited for the disk unanswered
-- [B127](B127-round-cut-short.md): a value that waited at its node wins if the round is cut short
-- [B128](B128-stopping-node-keeps-its-port.md): a node that waited for a client kept the next from starting
-- [B129](B129-old-address-fails-netcheck.md): a bare `netcheck` fails for the old address of a peer that has moved
-- [B130](B130-false-move.md): any device could choose a node's address, by changing its word
-- [B132](B132-retained-overflow.md): over 8 MiB of retained values, a heal brings a replaced one back
-- [B133](B133-started-in-mid-view.md): a bridge that starts in the middle of a view has no retained values
-- [B134](B134-queued-replies.md): many granted devices can fill a node's memory with replies
-- [B136](B136-notices-used-up.md): a stranger's junk delayed a heal after a change of address
-- [B137](B137-first-word.md): a first word on an address did not replace an outdated one
-- [B138](B138-rivals-view.md): a leave was confirmed while a rival root's view that listed the leaver was in use
-- [B139](B139-leave-after-merge.md): a root leaves just after a merge, and its site-mate makes a view of itself alone
-- [B141](B141-memory-changed-under-the-node.md): revocations were lost when `memory` changed under a running node
-- [B142](B142-announce-stops-at-the-first.md): at a node with a full disk, only the first of several revocations was handed over
-- [B143](B143-hold-across-a-suspend.md): a held send outlived its `hold_ms` while the laptop was suspended
-- [B144](B144-second-try-from-an-old-authority.md): the second `ca revoke` from a restored authority exited 0
-- [B145](B145-large-publications-refused.md): the bridge's large publications were refused long before 32 MiB waited
-- [B146](B146-password-guesses.md): passwords could be guessed at the bridge as fast as it answered
-- [B147](B147-takeover-drops-unread.md): a client that connected again lost what its old connection had written
-- [B148](B148-three-of-mqtts-rules.md): No Local, Maximum Packet Size and Message Expiry each had a gap
-- [B149](B149-list-at-each-start.md): a node that kept nothing waited 47 s for the revocations at its third start
-- [B150](B150-own-revocation-first.md): a node's own revocation outran the others that it held
-- [B151](B151-backlog-beats-a-later-value.md): retained values that waited behind a backlog replaced a later one
-- [B152](B152-listener-throws-a-checked-exception.md): a listener's checked exception ended the client for good
-- [B153](B153-payload-that-looks-marked.md): `pub` exited 0 for lines that `sub` altered or dropped
-- [B154](B154-newcomer-knows-no-missing.md): a member that joins during a split is not told who is missing
-- [B155](B155-netcheck-on-a-healthy-network.md): `netcheck` said "no answer" on a healthy network, in three ways
-- [B156](B156-starved-node.md): a starved node refuses late, and goes at a slow reader's pace
-- [B157](B157-confirmed-after-left.md): a retained publication got its PUBACK, and was retained nowhere
-- [B158](B158-silent-rival.md): a root gave up a rival that did not answer
-- [B159](B159-own-claims.md): a node's own claims were dropped, the same ones each time
-- [B160](B160-no-backstop.md): a view that stood still for an unknown reason stayed so for good
-- [B161](B161-live-clients-dropped-as-silent.md): a bridge that had stood still dropped live clients as silent
-- [B162](B162-straddling-echo.md): one echo that straddles a change of route makes a link crawl
-- [B164](B164-followed-answer.md): a forged answer drew a whole initiation to an unproved address
-- [B166](B166-seek-storm.md): a suspect child that is accounted for is sought at every poll
-- [B167](B167-bulk-fills-the-window.md): a node's starved bulk messages hold back its normal ones
-- [B168](B168-slow-cold-start.md): new nodes that wait for revocations form their groups late
-- [B170](B170-refused-after-a-flood.md): just after a flood, a plain bulk send is refused as overload
-- [B171](B171-a-waiting-node-holds-its-group.md): a node that waits for its given peers holds up its whole group
-- [B172](B172-refused-undoing.md): an undoing that the node refused was not sent again
-- [B173](B173-needless-ask.md): `sub` printed, and counted, a joining bridge's request to compare
-- [B174](B174-stop-drops-unread.md): a stopped bridge lost the QoS 0 publications that it had not yet read
-- [B175](B175-churn-numbers-little.md): under churn, sends wait several times as long as they did
-- [B177](B177-second-copy-lost.md): the second copy of the revocations is overwritten, or not looked for
-- [B178](B178-absent-for-good.md): a peer that once said it was absent is never greeted again
-- [B179](B179-backup-without-the-marks.md): `ca revoke` from a backup of key and ledger exited 0, and voided nothing
-- [B180](B180-hung-disk.md): at a node whose disk hangs, only the first of several revocations was handed over
-- [B181](B181-revocations-lost-from-both-copies.md): a refused second copy is not tried again, and a run under another authority wipes both
-- [B182](B182-own-address-among-peers.md): a node takes its own address for a dead peer
-- [B183](B183-kept-will-beats-a-later-value.md): a will that could not go out replaced a later value
-- [B184](B184-short-rounds-never-end.md): with many retained topics and frequent views, the bridges never agreed
-- [B186](B186-restarted-neighbour.md): a neighbour that had just restarted took a head's orphans into a view of their own
-- [B187](B187-wait-for-a-latecomer.md): a root waited for a latecomer, and then called again anyway
-- [B189](B189-no-local-keeps-the-loser.md): a subscriber with No Local was left with the losing value
-- [B190](B190-expired-value-is-heard.md): a retained publication that had expired on its way reached subscribers
-- [B191](B191-urgent-burst.md): a burst of urgent sends stops its group for minutes
-- [B192](B192-groups-take-turns.md): a flood in one group stops another on the same link
-- [B194](B194-tail-of-a-mover.md): a heal took over 10 s when the holder of a tail moved
-- [B195](B195-restarted-root.md): a root that had just restarted made a view of the first piece that found it
-- [B196](B196-slow-start-uses-up-the-wait.md): a slow start uses up the wait for the given peers
-- [B197](B197-round-begins-apart.md): bridges that saw a round begin seconds apart kept the older value, or disagreed
-- [B199](B199-two-bursts-cut-short.md): two kinds of burst are cut short
-- [B200](B200-road.md): a crash split a side whose members stand along a road
-- [B201](B201-will-dated-late.md): a stopping bridge dated a will up to 10 s late
-- [B202](B202-will-dated-early.md): a will lost to a value from before its client died
-- [B203](B203-netcheck-fellows.md): `netcheck` had not heard of a fellow member, and `status` listed a refused peer twice
-- [B204](B204-frozen-out-unheard.md): a member that missed its install was not heard for 3 s
-- [B206](B206-root-leaves-in-flush.md): a root's leave was confirmed while its own next view was in use
-- [B207](B207-busy-listener.md): a node's acknowledgements keep its own sends from going out
-- [B208](B208-a-hung-disk-holds-both-copies.md): a state disk that hangs keeps the second copy of the revocations unwritten
-- [B209](B209-a-name-that-leads-home.md): a name that once resolves to this machine is never looked up again
-- [B210](B210-dials-fill-a-thin-link.md): dials to members that are off fill their site's thin link
-- [B211](B211-notices-fill-an-uplink.md): junk makes a node that has met no peer yet fill its uplink
-- [B212](B212-a-parent-aims-dials.md): a parent can aim any number of its children's dials
-- [B213](B213-a-leaver-that-stays-is-named-late.md): a leaver that stays under another member is named late
-- [B214](B214-large-send-starved.md): a large send waited for as long as smaller ones kept coming
-- [B216](B216-rosters-kept-for-twins.md): past lists of members were kept outside the ration
-- [B217](B217-stop-takes-over-five-seconds.md): a stop took just over 5 s if a leave could not be confirmed
-- [B218](B218-replay-hides-a-twin.md): a replayed dial hides a twin, and delays its takeover
-- [B219](B219-builds-without-a-number.md): the builds between wire versions 1 and 2 were never named as another version
-- [B220](B220-swapped-addresses.md): two laptops that swap addresses never meet again
-- [B221](B221-name-resolves-to-the-nat.md): a name that once resolves to the NAT's address is never looked up again
-- [B222](B222-seen-at-the-loopback-address.md): a node whose first peer is on its own machine gives out 127.0.0.1
-- [B223](B223-memory-sum.md): the lab started a run that it should have refused for its memory
-- [B224](B224-suspicion-flaps.md): a suspicion ended without an answer, and a dead root was offered again
-- [B225](B225-root-waits-after-a-decline.md): a root waited for seconds before it called again
-- [B226](B226-declined-below-the-root.md): a member that declined below the root was left out
-- [B227](B227-slow-look-up-skips-the-wait.md): a slow look-up of a peer's name skips the wait for its revocations
-- [B229](B229-will-waits-for-a-view.md): a will that ended `unknown` waited for the next view
-- [B230](B230-way-through-a-leaver.md): a member took a way to a root that it knew to have left
-- [B231](B231-crowded-packet.md): on a thin link, receipts leave no room for a repair, and messages stand still
-- [B232](B232-machine-on-two-networks.md): a machine on two networks gives out only the address at which it was first seen
-- [B234](B234-netcheck-and-old-addresses.md): `netcheck` fails on a healthy network after an address has changed hands
-- [B238](B238-interrupt-ends-client.md): a listener's interrupt flag ended the client
-- [B239](B239-values-that-came-together.md): one of two clients' simultaneous values was heard dozens of times
-- [B240](B240-takeover-after-a-polite-stop.md): a twin's takeover is late after a polite stop of the other
-- [B241](B241-dates-too-early.md): dates were too early throughout a view that began late at the sender
-- [B242](B242-second-address-not-awaited.md): a start does not wait at a name's second address, and a revoked device reads on
-- [B243](B243-one-machine-offline.md): nodes of one machine part when it goes offline
-- [B244](B244-other-address-fails-netcheck.md): after an outage, a name's other address fails `netcheck`
-- [B245](B245-forwarded-port.md): a machine behind a forwarded port gives out only its private address
-- [B246](B246-referral-private-address.md): a referral names only the private address of a machine on two networks
-- [B247](B247-will-after-failover.md): at a stop a will came after its client was back at another bridge
-- [B248](B248-expired-on-an-estimate.md): a fresh publication was dropped as expired
-- [B251](B251-outrun-in-many-groups.md): groups that shared a link which had slowed each ran far ahead of it
-- [B253](B253-delivered-will-sent-again.md): a stop sent a delivered will again, after its client was back
-- [B254](B254-guessed-address-fails-netcheck.md): `netcheck` failed on an address that was dialled only for a supposed twin
+- [B1](bugs/B1-false-leave.md): a leave was confirmed, and a member then sealed under the leaver's key
+- [B2](bugs/B2-forgotten-leave.md): a member forgot a leave, and sealed in a view that listed the leaver
+- [B4](bugs/B4-revocation-after-full-disk.md): a revocation that met a full disk was never saved
+- [B5](bugs/B5-stop-drops-queued.md): SIGTERM threw away stable messages that a client was still reading
+- [B6](bugs/B6-retained-rolls-back.md): after a pause, an old retained value replaced a newer one at every bridge
+- [B7](bugs/B7-retained-forgotten.md): a running bridge erased its retained values when its node restarted
+- [B8](bugs/B8-old-connection-overtakes.md): a client's old connection and its will overwrote what it had published since
+- [B9](bugs/B9-not-authorized-while-away.md): while its node was away the bridge said "not authorized", and subscribers stayed deaf
+- [B10](bugs/B10-no-local.md): No Local hid messages from a client of the same id at another bridge
+- [B11](bugs/B11-poison-topic.md): one retained topic with a control character shut out every Mosquitto subscriber
+- [B12](bugs/B12-pub-exits-0.md): `pub` exited 0 without sending, or after destroying the text
+- [B13](bugs/B13-sub-full-disk.md): `sub` to a full disk exited 0 in silence
+- [B14](bugs/B14-library-wrong-answers.md): the library gave wrong answers, and stranded futures
+- [B15](bugs/B15-no-rejoin-after-restart.md): after a polite restart of the node, no client rejoined its groups
+- [B16](bugs/B16-ca-destroys-files.md): `ca init` emptied a ledger, and two commands at once overwrote keys
+- [B17](bugs/B17-expired-hold.md): a held send went out long after its `hold_ms`
+- [B17](bugs/B17-held-send-outlives-client.md): a held send went out after its sender had gone
+- [B18](bugs/B18-sated-flush.md): when the memory ration ended a view, connected members missed messages
+- [B19](bugs/B19-left-out-of-order.md): messages followed a `left`
+- [B20](bugs/B20-socket-replaces-fifo.md): `--socket` at a FIFO deleted it
+- [B21](bugs/B21-wedged-by-load.md): load alone stopped a group for good
+- [B22](bugs/B22-muted-sender.md): after a burst, a dropped send was never repeated
+- [B23](bugs/B23-last-message.md): the last message before a silence got no outcome
+- [B24](bugs/B24-repairs-after-loss.md): a busy link crawled for a minute after a short spell of loss
+- [B25](bugs/B25-left-alone.md): a node that was cut off from a large network ran out of memory
+- [B26](bugs/B26-long-sleep.md): after a sleep of 18 to 36 minutes a laptop ended its group's view again and again
+- [B27](bugs/B27-large-messages.md): a few large messages on a thin uplink stop a group for minutes
+- [B29](bugs/B29-log-not-read.md): a node or bridge whose log was not being read stopped dead
+- [B30](bugs/B30-out-of-descriptors.md): running out of descriptors ended the node, and left the bridge dead but running
+- [B31](bugs/B31-names-and-probes.md): a client's field names filled the node's heap, and its probes had no bound
+- [B32](bugs/B32-announce-stops-the-node.md): `ca announce` stopped the node for as long as its disk took
+- [B33](bugs/B33-fetched-tail.md): a fetched tail was delivered all at once
+- [B34](bugs/B34-long-list-of-revocations.md): over 8,192 revocations locked a new node out
+- [B35](bugs/B35-stranger-spends-the-budget.md): a stranger held a revocation back, and prevented heals
+- [B36](bugs/B36-only-members-speak.md): a joiner could falsify the view that it was never in
+- [B37](bugs/B37-burst-fills-a-link.md): one burst stopped a group, and held a revocation back for a minute
+- [B38](bugs/B38-granted-device-fills-the-heap.md): one granted device ran a node out of memory
+- [B39](bugs/B39-false-delay.md): a device without the grant stopped a group with ten packets a second
+- [B40](bugs/B40-costly-frames-and-hoards.md): a device without the grant ended a view, and a dozen ended a node
+- [B41](bugs/B41-lies-that-outlast-the-liar.md): a device broke the directory, or a node's address, beyond its own revocation
+- [B42](bugs/B42-earlier-credential.md): an earlier credential kept the real device out, and signed in a group that it was not granted
+- [B43](bugs/B43-revoked-parent.md): revoking a group's root stopped the group for 8 s or more
+- [B44](bugs/B44-local-impostor.md): another user of the machine could pose as the node, or get onto its socket
+- [B45](bugs/B45-commands-escape.md): the commands passed others' escape sequences to the terminal
+- [B45](bugs/B45-labels-on-the-wire.md): a peer's label wrote on the operator's terminal
+- [B46](bugs/B46-any-password.md): a bridge that listened beyond loopback took any password
+- [B47](bugs/B47-suites-disagree.md): the two suites judged a signature differently
+- [B48](bugs/B48-false-root-keeps-key.md): a false root keeps a dead member's key in use
+- [B53](bugs/B53-strangers.md): a laptop that started out of range never merged, unless it could reach the root
+- [B54](bugs/B54-second-address.md): a laptop that gained a second address dropped out of its group
+- [B55](bugs/B55-answer-from-elsewhere.md): a peer that answered from another of its addresses was never reached
+- [B56](bugs/B56-lost-hub.md): nodes that met through a peer that had died did not find each other
+- [B57](bugs/B57-own-address.md): a node gave out its first address for as long as it ran
+- [B58](bugs/B58-useless-sessions.md): a heal waited up to 32 s for a dial
+- [B59](bugs/B59-behind-one-nat.md): two laptops on one Wi-Fi behind a NAT were each alone when the uplink died
+- [B60](bugs/B60-all-new-addresses.md): nodes that all got new addresses never met again, and a name was looked up only once
+- [B63](bugs/B63-mere-suspicion.md): a mere suspicion ended a view
+- [B64](bugs/B64-waiting-for-leavers.md): searches and roll calls waited for members that had left or could not come
+- [B65](bugs/B65-lost-frame.md): one lost frame of a roll call missed the deadline on a satellite link
+- [B67](bugs/B67-urgent-under-flood.md): under a flood of normal sends, most urgent ones are refused
+- [B69](bugs/B69-sleep-is-no-queue.md): after a sleep an idle link was taken for congested
+- [B73](bugs/B73-ended-view-counts.md): the lab took a view that has ended for a key
+- [B74](bugs/B74-lenient-judge.md): the lab passed splits that take over 5 s
+- [B77](bugs/B77-stray-packets.md): a plain restart was counted as an attack
+- [B79](bugs/B79-reversed-by-a-join.md): publications that waited for the bridge's join went out in reverse, so the oldest retained value won
+- [B80](bugs/B80-view-read-late.md): a bridge that was stopped across a heal took its newer retained value for the older
+- [B81](bugs/B81-wills-thrown-away.md): wills were thrown away while the node was away, and when the bridge was stopped
+- [B82](bugs/B82-announce-at-a-revoked-node.md): revocations that followed a node's own went nowhere, and the command exited 0
+- [B83](bugs/B83-old-authority-misses-generation.md): a revocation from a restored authority looked like success, and left the thief in
+- [B84](bugs/B84-netcheck-wrong-answers.md): `netcheck` and `status` gave wrong answers about dead, refused and revoked peers
+- [B85](bugs/B85-chat-drops-tabs.md): `chat` dropped the tabs from what was typed
+- [B86](bugs/B86-idle-logs.md): idle groups kept their last burst, until the ration ended calm views
+- [B88](bugs/B88-lost-grant.md): members hung for good from a node whose new credential lacked the group
+- [B89](bugs/B89-own-revocation.md): a node that was given its own revocation never ended its open sends
+- [B90](bugs/B90-held-for-others.md): one client's held sends got every other client's sends refused
+- [B91](bugs/B91-two-of-one-name.md): two running devices of one name stop its groups
+- [B92](bugs/B92-full-node-called-stopped.md): a node with 256 clients was said not to be running
+- [B95](bugs/B95-backup-and-restore.md): restoring from a backup lost revocations, or could not revoke
+- [B96](bugs/B96-value-that-waited.md): a retained value that waited at a paused node replaced one that was published 8 s later
+- [B97](bugs/B97-speaker-stops.md): if the bridge that spoke for a digest stopped, the others never agreed
+- [B98](bugs/B98-one-group-holds-up-all.md): one congested group held up the bridge's publications to every other
+- [B99](bugs/B99-netcheck-fills-the-uplink.md): netcheck threw its own node out of the group
+- [B100](bugs/B100-deaf-from-the-start.md): a firewall that was there from the start was never called "one way"
+- [B101](bugs/B101-false-capacity.md): false news of an uplink outlasted its sender's revocation
+- [B102](bugs/B102-later-view-lists-the-leaver.md): a leave was confirmed while a later view that listed the leaver was in use
+- [B103](bugs/B103-junk-proofs.md): proofs in reports exhausted a node's heap
+- [B105](bugs/B105-check-said-ok.md): `node --check` said "ok" of settings with which the node could not start
+- [B106](bugs/B106-directory-sync.md): `ca` failed where a directory cannot be synced
+- [B107](bugs/B107-broken-pipe-translated.md): a broken pipe was an error in other languages
+- [B108](bugs/B108-own-directory-refused.md): clients refused the directory that their own node had made
+- [B109](bugs/B109-gap-in-unread.md): a memory that was set aside was never read once an earlier one was deleted
+- [B110](bugs/B110-old-authority-unseen-device.md): a revocation from a restored authority looked like success at a node that did not see the device
+- [B111](bugs/B111-slow-stop.md): a stop takes over 5 s while a client is behind
+- [B112](bugs/B112-dropped-claims.md): the last of a hundred groups never met
+- [B113](bugs/B113-forged-alias.md): one forged packet ended the dials to a peer
+- [B114](bugs/B114-news-waited.md): a bystander heard of a revocation 48 s late
+- [B115](bugs/B115-outdated-word.md): two members that both moved never met, if their hub was not granted the group
+- [B116](bugs/B116-flood-of-claims.md): a flood of claims keeps groups from meeting
+- [B119](bugs/B119-kept-will-poisons.md): a kept will carried its Will Delay Interval, and subscribers hung up
+- [B120](bugs/B120-kept-will-outlasts-its-client.md): a live gauge that reconnected while the node was away read `offline` for good
+- [B121](bugs/B121-retained-repeats.md): two publishers on one retained topic made QoS 0 messages repeat
+- [B122](bugs/B122-will-after-failover.md): a will at SIGTERM replaced what its client had since published at another bridge
+- [B123](bugs/B123-will-in-an-unused-group.md): a kept will never went out in a group that the bridge had not used
+- [B124](bugs/B124-payload-like-a-mark.md): the bridge altered or dropped a payload that began with `[once UUID] `
+- [B125](bugs/B125-aborted-scrapes.md): scrapes that hung up early put the metrics port out of service
+- [B126](bugs/B126-stop-during-a-revoke.md): SIGTERM left a `revoke` that waited for the disk unanswered
+- [B127](bugs/B127-round-cut-short.md): a value that waited at its node wins if the round is cut short
+- [B128](bugs/B128-stopping-node-keeps-its-port.md): a node that waited for a client kept the next from starting
+- [B129](bugs/B129-old-address-fails-netcheck.md): a bare `netcheck` fails for the old address of a peer that has moved
+- [B130](bugs/B130-false-move.md): any device could choose a node's address, by changing its word
+- [B132](bugs/B132-retained-overflow.md): over 8 MiB of retained values, a heal brings a replaced one back
+- [B133](bugs/B133-started-in-mid-view.md): a bridge that starts in the middle of a view has no retained values
+- [B134](bugs/B134-queued-replies.md): many granted devices can fill a node's memory with replies
+- [B136](bugs/B136-notices-used-up.md): a stranger's junk delayed a heal after a change of address
+- [B137](bugs/B137-first-word.md): a first word on an address did not replace an outdated one
+- [B138](bugs/B138-rivals-view.md): a leave was confirmed while a rival root's view that listed the leaver was in use
+- [B139](bugs/B139-leave-after-merge.md): a root leaves just after a merge, and its site-mate makes a view of itself alone
+- [B141](bugs/B141-memory-changed-under-the-node.md): revocations were lost when `memory` changed under a running node
+- [B142](bugs/B142-announce-stops-at-the-first.md): at a node with a full disk, only the first of several revocations was handed over
+- [B143](bugs/B143-hold-across-a-suspend.md): a held send outlived its `hold_ms` while the laptop was suspended
+- [B144](bugs/B144-second-try-from-an-old-authority.md): the second `ca revoke` from a restored authority exited 0
+- [B145](bugs/B145-large-publications-refused.md): the bridge's large publications were refused long before 32 MiB waited
+- [B146](bugs/B146-password-guesses.md): passwords could be guessed at the bridge as fast as it answered
+- [B147](bugs/B147-takeover-drops-unread.md): a client that connected again lost what its old connection had written
+- [B148](bugs/B148-three-of-mqtts-rules.md): No Local, Maximum Packet Size and Message Expiry each had a gap
+- [B149](bugs/B149-list-at-each-start.md): a node that kept nothing waited 47 s for the revocations at its third start
+- [B150](bugs/B150-own-revocation-first.md): a node's own revocation outran the others that it held
+- [B151](bugs/B151-backlog-beats-a-later-value.md): retained values that waited behind a backlog replaced a later one
+- [B152](bugs/B152-listener-throws-a-checked-exception.md): a listener's checked exception ended the client for good
+- [B153](bugs/B153-payload-that-looks-marked.md): `pub` exited 0 for lines that `sub` altered or dropped
+- [B154](bugs/B154-newcomer-knows-no-missing.md): a member that joins during a split is not told who is missing
+- [B155](bugs/B155-netcheck-on-a-healthy-network.md): `netcheck` said "no answer" on a healthy network, in three ways
+- [B156](bugs/B156-starved-node.md): a starved node refuses late, and goes at a slow reader's pace
+- [B157](bugs/B157-confirmed-after-left.md): a retained publication got its PUBACK, and was retained nowhere
+- [B158](bugs/B158-silent-rival.md): a root gave up a rival that did not answer
+- [B159](bugs/B159-own-claims.md): a node's own claims were dropped, the same ones each time
+- [B160](bugs/B160-no-backstop.md): a view that stood still for an unknown reason stayed so for good
+- [B161](bugs/B161-live-clients-dropped-as-silent.md): a bridge that had stood still dropped live clients as silent
+- [B162](bugs/B162-straddling-echo.md): one echo that straddles a change of route makes a link crawl
+- [B164](bugs/B164-followed-answer.md): a forged answer drew a whole initiation to an unproved address
+- [B166](bugs/B166-seek-storm.md): a suspect child that is accounted for is sought at every poll
+- [B167](bugs/B167-bulk-fills-the-window.md): a node's starved bulk messages hold back its normal ones
+- [B168](bugs/B168-slow-cold-start.md): new nodes that wait for revocations form their groups late
+- [B170](bugs/B170-refused-after-a-flood.md): just after a flood, a plain bulk send is refused as overload
+- [B171](bugs/B171-a-waiting-node-holds-its-group.md): a node that waits for its given peers holds up its whole group
+- [B172](bugs/B172-refused-undoing.md): an undoing that the node refused was not sent again
+- [B173](bugs/B173-needless-ask.md): `sub` printed, and counted, a joining bridge's request to compare
+- [B174](bugs/B174-stop-drops-unread.md): a stopped bridge lost the QoS 0 publications that it had not yet read
+- [B175](bugs/B175-churn-numbers-little.md): under churn, sends wait several times as long as they did
+- [B177](bugs/B177-second-copy-lost.md): the second copy of the revocations is overwritten, or not looked for
+- [B178](bugs/B178-absent-for-good.md): a peer that once said it was absent is never greeted again
+- [B179](bugs/B179-backup-without-the-marks.md): `ca revoke` from a backup of key and ledger exited 0, and voided nothing
+- [B180](bugs/B180-hung-disk.md): at a node whose disk hangs, only the first of several revocations was handed over
+- [B181](bugs/B181-revocations-lost-from-both-copies.md): a refused second copy is not tried again, and a run under another authority wipes both
+- [B182](bugs/B182-own-address-among-peers.md): a node takes its own address for a dead peer
+- [B183](bugs/B183-kept-will-beats-a-later-value.md): a will that could not go out replaced a later value
+- [B184](bugs/B184-short-rounds-never-end.md): with many retained topics and frequent views, the bridges never agreed
+- [B186](bugs/B186-restarted-neighbour.md): a neighbour that had just restarted took a head's orphans into a view of their own
+- [B187](bugs/B187-wait-for-a-latecomer.md): a root waited for a latecomer, and then called again anyway
+- [B189](bugs/B189-no-local-keeps-the-loser.md): a subscriber with No Local was left with the losing value
+- [B190](bugs/B190-expired-value-is-heard.md): a retained publication that had expired on its way reached subscribers
+- [B191](bugs/B191-urgent-burst.md): a burst of urgent sends stops its group for minutes
+- [B192](bugs/B192-groups-take-turns.md): a flood in one group stops another on the same link
+- [B194](bugs/B194-tail-of-a-mover.md): a heal took over 10 s when the holder of a tail moved
+- [B195](bugs/B195-restarted-root.md): a root that had just restarted made a view of the first piece that found it
+- [B196](bugs/B196-slow-start-uses-up-the-wait.md): a slow start uses up the wait for the given peers
+- [B197](bugs/B197-round-begins-apart.md): bridges that saw a round begin seconds apart kept the older value, or disagreed
+- [B199](bugs/B199-two-bursts-cut-short.md): two kinds of burst are cut short
+- [B200](bugs/B200-road.md): a crash split a side whose members stand along a road
+- [B201](bugs/B201-will-dated-late.md): a stopping bridge dated a will up to 10 s late
+- [B202](bugs/B202-will-dated-early.md): a will lost to a value from before its client died
+- [B203](bugs/B203-netcheck-fellows.md): `netcheck` had not heard of a fellow member, and `status` listed a refused peer twice
+- [B204](bugs/B204-frozen-out-unheard.md): a member that missed its install was not heard for 3 s
+- [B206](bugs/B206-root-leaves-in-flush.md): a root's leave was confirmed while its own next view was in use
+- [B207](bugs/B207-busy-listener.md): a node's acknowledgements keep its own sends from going out
+- [B208](bugs/B208-a-hung-disk-holds-both-copies.md): a state disk that hangs keeps the second copy of the revocations unwritten
+- [B209](bugs/B209-a-name-that-leads-home.md): a name that once resolves to this machine is never looked up again
+- [B210](bugs/B210-dials-fill-a-thin-link.md): dials to members that are off fill their site's thin link
+- [B211](bugs/B211-notices-fill-an-uplink.md): junk makes a node that has met no peer yet fill its uplink
+- [B212](bugs/B212-a-parent-aims-dials.md): a parent can aim any number of its children's dials
+- [B213](bugs/B213-a-leaver-that-stays-is-named-late.md): a leaver that stays under another member is named late
+- [B214](bugs/B214-large-send-starved.md): a large send waited for as long as smaller ones kept coming
+- [B216](bugs/B216-rosters-kept-for-twins.md): past lists of members were kept outside the ration
+- [B217](bugs/B217-stop-takes-over-five-seconds.md): a stop took just over 5 s if a leave could not be confirmed
+- [B218](bugs/B218-replay-hides-a-twin.md): a replayed dial hides a twin, and delays its takeover
+- [B219](bugs/B219-builds-without-a-number.md): the builds between wire versions 1 and 2 were never named as another version
+- [B220](bugs/B220-swapped-addresses.md): two laptops that swap addresses never meet again
+- [B221](bugs/B221-name-resolves-to-the-nat.md): a name that once resolves to the NAT's address is never looked up again
+- [B222](bugs/B222-seen-at-the-loopback-address.md): a node whose first peer is on its own machine gives out 127.0.0.1
+- [B223](bugs/B223-memory-sum.md): the lab started a run that it should have refused for its memory
+- [B224](bugs/B224-suspicion-flaps.md): a suspicion ended without an answer, and a dead root was offered again
+- [B225](bugs/B225-root-waits-after-a-decline.md): a root waited for seconds before it called again
+- [B226](bugs/B226-declined-below-the-root.md): a member that declined below the root was left out
+- [B227](bugs/B227-slow-look-up-skips-the-wait.md): a slow look-up of a peer's name skips the wait for its revocations
+- [B229](bugs/B229-will-waits-for-a-view.md): a will that ended `unknown` waited for the next view
+- [B230](bugs/B230-way-through-a-leaver.md): a member took a way to a root that it knew to have left
+- [B231](bugs/B231-crowded-packet.md): on a thin link, receipts leave no room for a repair, and messages stand still
+- [B232](bugs/B232-machine-on-two-networks.md): a machine on two networks gives out only the address at which it was first seen
+- [B234](bugs/B234-netcheck-and-old-addresses.md): `netcheck` fails on a healthy network after an address has changed hands
+- [B238](bugs/B238-interrupt-ends-client.md): a listener's interrupt flag ended the client
+- [B239](bugs/B239-values-that-came-together.md): one of two clients' simultaneous values was heard dozens of times
+- [B240](bugs/B240-takeover-after-a-polite-stop.md): a twin's takeover is late after a polite stop of the other
+- [B241](bugs/B241-dates-too-early.md): dates were too early throughout a view that began late at the sender
+- [B242](bugs/B242-second-address-not-awaited.md): a start does not wait at a name's second address, and a revoked device reads on
+- [B243](bugs/B243-one-machine-offline.md): nodes of one machine part when it goes offline
+- [B244](bugs/B244-other-address-fails-netcheck.md): after an outage, a name's other address fails `netcheck`
+- [B245](bugs/B245-forwarded-port.md): a machine behind a forwarded port gives out only its private address
+- [B246](bugs/B246-referral-private-address.md): a referral names only the private address of a machine on two networks
+- [B247](bugs/B247-will-after-failover.md): at a stop a will came after its client was back at another bridge
+- [B248](bugs/B248-expired-on-an-estimate.md): a fresh publication was dropped as expired
+- [B251](bugs/B251-outrun-in-many-groups.md): groups that shared a link which had slowed each ran far ahead of it
+- [B253](bugs/B253-delivered-will-sent-again.md): a stop sent a delivered will again, after its client was back
+- [B254](bugs/B254-guessed-address-fails-netcheck.md): `netcheck` failed on an address that was dialled only for a supposed twin
 
 ## Design and measurements
 

@@ -3,7 +3,7 @@
 **The problem.** On 89 of 200 random networks inside the promises' limits the first timing layer failed, most often with messages
 never confirmed. Each earlier failure had been met with another rule, and the rules answered lateness with more load.
 
-This is the design as it was before any of it ran, but for admission, which was built twice. [The protocol](../docs/protocol.md#links) has the rules as they are now.
+This is the design as it was before any of it ran, but for admission, which was built twice. [The protocol](../docs/protocol/links.md#links) has the rules as they are now.
 [What the measurements changed](timing-measurements.md) is a separate entry.
 
 ## Links

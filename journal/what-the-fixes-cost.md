@@ -104,8 +104,8 @@ On the simulator, under seeds that had not been run before:
 | 200 rough networks: failing | 9 to 17 | 1 | 4 |
 | with a reachable member left out | not noted | 2 | |
 
-All seven failures are late views, or leaves that such a view left unconfirmed ([B75](B75-green-by-luck.md)). The stretch's p50 and p95 are 1.25 and 5.2, and 1.18 and 3.9 on the rough ones.
-Among 70 other rough networks at bc8af65f one left messages unconfirmed, and that cause is not mended ([B70](B70-own-congestion.md)).
+All seven failures are late views, or leaves that such a view left unconfirmed ([B75](bugs/B75-green-by-luck.md)). The stretch's p50 and p95 are 1.25 and 5.2, and 1.18 and 3.9 on the rough ones.
+Among 70 other rough networks at bc8af65f one left messages unconfirmed, and that cause is not mended ([B70](bugs/B70-own-congestion.md)).
 
 The costs that a user is likeliest to meet:
 

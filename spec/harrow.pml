@@ -1,5 +1,5 @@
 /*
- * The view change and stability of docs/protocol.md, for three members. See README.md.
+ * The view change and stability of docs/protocol/, for three members. See README.md.
  *
  * Every step is one member's reaction to one frame or one timeout. Nothing forces a step, so a
  * frame may be late or lost, and any child may be given up though it is alive.

@@ -44,7 +44,7 @@ public final class MqttCommand implements Callable<Integer> {
 
   // Off by default: beyond loopback it opens every granted group to whoever reaches the port. It
   // lets in devices that cannot give a password. Turn it on only where the network itself keeps
-  // strangers out. See journal/B46-any-password.md.
+  // strangers out. See journal/bugs/B46-any-password.md.
   @Option(
       names = "--allow-anonymous",
       description = "Let anyone in without a password, even beyond loopback.")

@@ -2,7 +2,7 @@
 
 **How it showed.** A granted device that begins to join and never answers ended everyone's view, and held the group up until it was revoked. So did an honest joiner that kept dying: 21 nodes on the simulator made 17 views in 80 s.
 
-**Cause.** A join ends the view before the joiner has shown that it will answer, and nothing remembered that it had failed. [The ways that we know](unlisted-devices.md) are older than this entry.
+**Cause.** A join ends the view before the joiner has shown that it will answer, and nothing remembered that it had failed. [The ways that we know](../unlisted-devices.md) are older than this entry.
 
 **Fix.** Members and the root back off from a newcomer that keeps failing (V19). A joiner that dies within 2.5 s now ends one view, and that scenario has 6 or 7. A device that spoils every attempt no longer keeps honest joiners out.
 *Cost:* after a merge that a fault has broken off, the next join or heal takes 2.5 s longer. A newcomer that has kept three attempts waiting waits 4 s, and then longer.
