@@ -193,10 +193,16 @@ public final class CredentialFiles {
   private static Map<String, Entry> readLedger(Path file) throws CredentialException {
     Pattern format = Pattern.compile("(\\S+) (\\d{1,9}) (valid|revoked)");
     Map<String, Entry> ledger = new TreeMap<>();
+    int number = 0;
     for (String line : TextFiles.read(file, MAX_LEDGER_BYTES).lines().toList()) {
-      Matcher fields = format.matcher(line);
+      number++;
+      if (line.isBlank()) {
+        continue;
+      }
+      Matcher fields = format.matcher(line.strip());
       if (!fields.matches()) {
-        throw TextFiles.damaged(file);
+        throw new CredentialException(
+            file + " is damaged: line " + number + " is not NAME GENERATION valid|revoked");
       }
       ledger.put(
           fields.group(1),

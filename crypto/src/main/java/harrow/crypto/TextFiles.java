@@ -3,14 +3,11 @@ package harrow.crypto;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -31,20 +28,26 @@ final class TextFiles {
   private TextFiles() {}
 
   static String kindOf(Path file) throws CredentialException {
-    String word = read(file, MAX_LINE_BYTES).strip().split(" ", 2)[0];
+    String word = words(file)[0];
     return word.startsWith(PREFIX) ? word.substring(PREFIX.length()) : "";
   }
 
   static byte[] readLine(Path file, String kind) throws CredentialException {
-    String[] words = read(file, MAX_LINE_BYTES).strip().split(" ", 2);
+    String[] words = words(file);
     if (words.length != 2 || !words[0].equals(PREFIX + kind)) {
       throw new CredentialException(file + " is not a Harrow " + kind + " file");
     }
     try {
-      return Base64.getDecoder().decode(words[1]);
+      return Base64.getDecoder().decode(words[1].replace(" ", ""));
     } catch (IllegalArgumentException e) {
-      throw damaged(file);
+      throw new CredentialException(
+          file + " is damaged: what follows " + words[0] + " is cut short, or is not all base64");
     }
+  }
+
+  /** The first word and the rest. Mail wraps lines anywhere, and may put in no-break spaces. */
+  private static String[] words(Path file) throws CredentialException {
+    return read(file, MAX_LINE_BYTES).replaceAll("[\\h\\v]+", " ").strip().split(" ", 2);
   }
 
   static void writeLine(Path file, String kind, byte[] bytes, String mode)
@@ -62,16 +65,11 @@ final class TextFiles {
   }
 
   static String read(Path file, int maxBytes) throws CredentialException {
-    byte[] bytes;
-    try (InputStream in = Files.newInputStream(file)) {
-      bytes = in.readNBytes(maxBytes + 1);
+    try {
+      return SavedText.read(file, maxBytes);
     } catch (IOException e) {
-      throw new CredentialException("cannot read " + file + ": " + reason(e));
+      throw new CredentialException(String.valueOf(e.getMessage()));
     }
-    if (bytes.length > maxBytes) {
-      throw damaged(file);
-    }
-    return new String(bytes, ISO_8859_1);
   }
 
   /** Replaces the file whole or not at all. It is never readable beyond its mode, even briefly. */
@@ -111,7 +109,7 @@ final class TextFiles {
         throw e;
       }
     } catch (IOException e) {
-      throw new CredentialException("cannot write " + file + ": " + reason(e));
+      throw new CredentialException("cannot write " + file + ": " + SavedText.reason(e));
     }
     if (!placed) {
       throw new CredentialException(file + " exists, and a key is never overwritten");
@@ -144,15 +142,5 @@ final class TextFiles {
 
   static CredentialException damaged(Path file) {
     return new CredentialException(file + " is damaged");
-  }
-
-  private static String reason(IOException e) {
-    return switch (e) {
-      case NoSuchFileException _ -> "no such file";
-      case AccessDeniedException _ -> "permission denied";
-      case FileAlreadyExistsException other -> other.getFile() + " is not a directory";
-      case FileSystemException other when other.getReason() != null -> other.getReason();
-      default -> String.valueOf(e.getMessage());
-    };
   }
 }

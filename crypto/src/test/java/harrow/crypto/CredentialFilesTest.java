@@ -59,6 +59,26 @@ class CredentialFilesTest {
     assertUnusable("cannot read " + file + ": no such file");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", " \r\n  ", "\u00a0"})
+  void filesThatMailHasWrappedLoadTheSame(String fold) throws IOException {
+    for (String name : List.of("device.key", "credential", "authority")) {
+      Path file = root.resolve("ann").resolve(name);
+      String wrapped = Files.readString(file).replace(" ", fold).replaceAll("\\S{30}", "$0" + fold);
+      Files.writeString(file, "\uFEFF" + wrapped);
+    }
+    assertThat(CredentialFiles.kindOf(root.resolve("ann/credential"))).isEqualTo("credential");
+    assertThat(CredentialFiles.loadIdentity(root.resolve("ann")).credential())
+        .isEqualTo(ann.credential());
+  }
+
+  @Test
+  void aLedgerSavedOnWindowsLoadsTheSame() throws IOException {
+    Path file = root.resolve("ca/ledger");
+    Files.writeString(file, "\uFEFF" + Files.readString(file).replace("\n", " \r\n\r\n"));
+    assertThat(CredentialFiles.loadCa(root.resolve("ca")).ledger()).isEqualTo(ca.ledger());
+  }
+
   @Test
   void anotherDevicesKeyIsNoticed() throws IOException {
     CredentialFiles.saveIdentity(root.resolve("bob"), ca.issue("bob", List.of(), entropy));

@@ -1,5 +1,6 @@
 package harrow.lab.hosts;
 
+import harrow.crypto.SavedText;
 import harrow.lab.linux.MachineException;
 import harrow.lab.plan.Plan;
 import harrow.lab.real.Endpoint;
@@ -8,7 +9,6 @@ import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +26,7 @@ public record Hosts(Plan plan, List<InetAddress> addresses, int port) {
   /** Reads one name or IPv4 address to a line. */
   public static Hosts read(Plan plan, Path file, int port) throws IOException {
     List<InetAddress> addresses = new ArrayList<>();
-    for (String line : Files.readAllLines(file)) {
+    for (String line : SavedText.read(file).lines().toList()) {
       if (!line.isBlank()) {
         addresses.add(
             Arrays.stream(InetAddress.getAllByName(line.strip()))

@@ -2,8 +2,8 @@ package harrow.lab.scenario;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import harrow.crypto.SavedText;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalInt;
@@ -24,7 +24,7 @@ public final class ScenarioParser {
   private ScenarioParser() {}
 
   public static Scenario read(Path file) throws IOException {
-    return parse(Files.readString(file));
+    return parse(SavedText.read(file));
   }
 
   public static Scenario parse(String toml) {

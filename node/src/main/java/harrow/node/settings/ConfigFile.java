@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
-import java.io.CharConversionException;
+import harrow.crypto.SavedText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,13 +28,11 @@ public final class ConfigFile {
       throw new IOException(file + " is a directory, not a TOML file");
     }
     try {
-      return new ConfigFile(file, new TomlMapper().readTree(Files.readAllBytes(file))).options();
+      return new ConfigFile(file, new TomlMapper().readTree(SavedText.read(file))).options();
     } catch (JsonProcessingException e) {
       JsonLocation at = e.getLocation();
       String line = at == null ? "" : ":" + at.getLineNr();
       throw new IOException(file + line + ": " + e.getOriginalMessage(), e);
-    } catch (CharConversionException e) {
-      throw new IOException(file + " is not UTF-8 text", e);
     }
   }
 

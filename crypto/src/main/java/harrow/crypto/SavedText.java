@@ -1,0 +1,63 @@
+package harrow.crypto;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+
+/** The one reader of files that people type, paste or save. */
+public final class SavedText {
+  /** Far more than anybody types, and little enough that a wrong file is refused at once. */
+  private static final int MAX_BYTES = 16 << 20;
+
+  private SavedText() {}
+
+  /**
+   * Returns a UTF-8 file's text, with no byte-order mark, and with {@code \n} between its lines.
+   *
+   * @throws IOException with one line that names the file and the cause
+   */
+  public static String read(Path file) throws IOException {
+    return read(file, MAX_BYTES);
+  }
+
+  static String read(Path file, int maxBytes) throws IOException {
+    ByteBuffer bytes;
+    try (InputStream in = Files.newInputStream(file)) {
+      bytes = ByteBuffer.wrap(in.readNBytes(maxBytes + 1));
+    } catch (IOException e) {
+      throw new IOException("cannot read " + file + ": " + reason(e), e);
+    }
+    if (bytes.limit() > maxBytes) {
+      throw new IOException(file + " is too large: the limit is " + (maxBytes >> 10) + " KiB");
+    }
+    try {
+      String text = UTF_8.newDecoder().decode(bytes).toString();
+      // Files that were joined with cat have a mark at the start of each part.
+      return text.replaceAll("\r\n?", "\n").replaceAll("(?m)^\uFEFF+", "");
+    } catch (CharacterCodingException e) {
+      long line =
+          1 + IntStream.range(0, bytes.position()).filter(i -> bytes.get(i) == '\n').count();
+      throw new IOException(file + " is not UTF-8 text at line " + line + ": save it as UTF-8", e);
+    }
+  }
+
+  static String reason(IOException e) {
+    return switch (e) {
+      case NoSuchFileException _ -> "no such file";
+      case AccessDeniedException _ -> "permission denied";
+      case FileAlreadyExistsException other -> other.getFile() + " is not a directory";
+      case FileSystemException other when other.getReason() != null -> other.getReason();
+      default -> String.valueOf(e.getMessage());
+    };
+  }
+}
