@@ -42,6 +42,7 @@ final class Envelopes {
   private static final int UNFINISHED = 2;
   private static final int CONTINUED = 4;
   private static final int DATED = 8;
+  private static final int STORED = 16;
 
   /** What a message says. It has ages only if its sender dated it. */
   record Content(Payload payload, Dating.@Nullable Ages ages) {}
@@ -102,7 +103,8 @@ final class Envelopes {
   }
 
   private static void describe(Content content, int bits, Writer out) {
-    out.number(bits | (content.payload.text() ? TEXT : 0) | (content.ages == null ? 0 : DATED));
+    int form = (content.payload.text() ? TEXT : 0) | (content.payload.stored() ? STORED : 0);
+    out.number(bits | form | (content.ages == null ? 0 : DATED));
     if (content.ages != null) {
       content.ages.write(out);
     }
@@ -130,7 +132,7 @@ final class Envelopes {
         new Reader(
             key.open(lane, entry.counter(), entry.sealed())
                 .orElseThrow(() -> new MalformedException("not sealed in this view")));
-    int bits = in.upTo(TEXT | UNFINISHED | CONTINUED | DATED);
+    int bits = in.upTo(TEXT | UNFINISHED | CONTINUED | DATED | STORED);
     boolean continued = (bits & CONTINUED) != 0;
     if ((bits & UNFINISHED) != 0) {
       require(in.remaining() == PIECE_BYTES, "a short piece");
@@ -138,7 +140,7 @@ final class Envelopes {
       return null;
     }
     Dating.Ages ages = (bits & DATED) == 0 ? null : Dating.Ages.read(in);
-    Content content = read(entry, (bits & TEXT) != 0, continued, ages, in);
+    Content content = read(entry, bits, continued, ages, in);
     lastOpened[lane] = entry.counter();
     return content;
   }
@@ -148,7 +150,7 @@ final class Envelopes {
   }
 
   private Content read(
-      Entry entry, boolean text, boolean continued, Dating.@Nullable Ages ages, Reader in) {
+      Entry entry, int bits, boolean continued, Dating.@Nullable Ages ages, Reader in) {
     if (signed && lastOpened[entry.lane()] == 0) {
       identity
           .authority()
@@ -158,7 +160,8 @@ final class Envelopes {
           .ifPresent(credential -> credentials.put(entry.sender(), credential));
     }
     byte[] signature = signed ? in.blob() : null;
-    Payload payload = new Payload(pieces.finish(entry, continued, in.raw(in.remaining())), text);
+    byte[] bytes = pieces.finish(entry, continued, in.raw(in.remaining()));
+    Payload payload = new Payload(bytes, (bits & TEXT) != 0, (bits & STORED) != 0);
     Content content = new Content(payload, ages);
     if (signature != null) {
       Credential credential = credentials.get(entry.sender());
