@@ -17,6 +17,7 @@ import harrow.protocol.station.Contact;
 import harrow.protocol.station.Promised;
 import harrow.protocol.wire.Reader;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,7 +191,18 @@ public final class Link {
     if (links.actingFor instanceof String group && asideBytes() > 0) {
       stream.putAside(group, new Siding.Waiting(note, Urgency.MESSAGES, key));
     } else {
-      stream.post(key, note);
+      stream.post(key, () -> note);
+    }
+  }
+
+  /** The same for a frame that is written only as it leaves, and can gather news until then. */
+  public void post(long key, Supplier<byte[]> frame) {
+    begin();
+    if (links.actingFor instanceof String group && asideBytes() > 0) {
+      stream.putAside(
+          group, new Siding.Waiting(Slices.escape(frame.get()), Urgency.MESSAGES, null));
+    } else {
+      stream.post(key, () -> Slices.escape(frame.get()));
     }
   }
 

@@ -4,6 +4,7 @@ import harrow.protocol.station.Promised;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,7 @@ final class Stream {
   private final Slices slices = new Slices();
 
   /** Small frames that wait for a packet, each of which a later one of its key replaces. */
-  private final Map<Long, byte[]> notes = new LinkedHashMap<>();
+  private final Map<Long, Supplier<byte[]>> notes = new LinkedHashMap<>();
 
   private long notesTurnBytes;
   private boolean hadPreamble;
@@ -92,13 +93,13 @@ final class Stream {
   void takeFromSiding() {
     Siding.Waiting next = siding.next();
     if (next.key() instanceof Long key) {
-      post(key, next.frame());
+      post(key, next::frame);
     } else {
       add(next.frame(), next.urgency());
     }
   }
 
-  void post(long key, byte[] note) {
+  void post(long key, Supplier<byte[]> note) {
     notes.put(key, note);
   }
 
@@ -117,8 +118,8 @@ final class Stream {
    */
   long releaseNotes() {
     long before = messagesOut.addedBytes();
-    for (byte[] note : notes.values()) {
-      messagesOut.addFirst(note, controlOut.endNumber());
+    for (Supplier<byte[]> note : notes.values()) {
+      messagesOut.addFirst(note.get(), controlOut.endNumber());
     }
     notes.clear();
     long bytes = messagesOut.addedBytes() - before;
