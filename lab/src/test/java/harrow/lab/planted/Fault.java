@@ -76,10 +76,10 @@ enum Fault {
       List.of(Promise.RESTART_IS_NEW),
       new Edit("protocol.roster.Incarnation", "new Writer(16).id(run)", "new Writer(16)"),
       new Edit(
-          "protocol.Engine",
+          "protocol.Persistence",
           "for (byte[] statement : memory.revocations()) {",
           "Hoard.keep(station, memory.revocations()); for (byte[] statement : List.<byte[]>of()) {"),
-      new Edit("protocol.Engine", "station.effects.remember(latest);", ""),
+      new Edit("protocol.Persistence", "station.effects.remember(latest);", ""),
       new Edit(
           "protocol.membership.Seat",
           "incarnation = new Incarnation(station.runKey.id(), station.nextJoin());",

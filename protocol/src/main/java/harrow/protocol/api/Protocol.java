@@ -6,7 +6,7 @@ package harrow.protocol.api;
  */
 public interface Protocol {
   /** Raise it with any change to what nodes say to each other (S15). */
-  byte WIRE_VERSION = 6;
+  byte WIRE_VERSION = 7;
 
   /** No datagram is longer: it fits a 1,500-byte MTU under IPv6. */
   int MAX_DATAGRAM_BYTES = 1452;

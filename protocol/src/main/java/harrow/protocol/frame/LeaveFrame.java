@@ -1,11 +1,27 @@
 package harrow.protocol.frame;
 
 import harrow.protocol.link.Urgency;
+import harrow.protocol.roster.Roster;
 import harrow.protocol.wire.Writer;
 import java.util.BitSet;
+import java.util.List;
 
 /** Frames of a polite leave (V10, V11). */
 public sealed interface LeaveFrame extends Frame.ForGroup {
+  static List<Kind> kinds() {
+    return List.of(
+        new Kind(
+            0,
+            Gone.class,
+            in -> new Gone(in.text(), in.id(), in.id(), in.bits(Roster.MAX_MEMBERS))),
+        new Kind(
+            1,
+            Released.class,
+            in ->
+                new Released(
+                    in.text(), in.id(), in.bits(Roster.MAX_MEMBERS), in.bits(Roster.MAX_MEMBERS))));
+  }
+
   @Override
   default Urgency urgency() {
     return Urgency.URGENT;

@@ -12,6 +12,35 @@ import java.util.stream.Stream;
 
 /** Frames between any two enrolled nodes, whatever their groups (D1 to D7, R1). */
 public sealed interface NodeFrame extends Frame {
+  static List<Kind> kinds() {
+    return List.of(
+        new Kind(0, Preamble.class, in -> new Preamble(in.address(), in.blob())),
+        new Kind(1, Beacon.class, in -> new Beacon(in.id(), in.number(), in.flag())),
+        new Kind(2, Claim.class, Claim::read),
+        new Kind(
+            3,
+            Referral.class,
+            in -> new Referral(in.text(), in.text(), in.list(Referral.MAX_RIVALS, Contact::read))),
+        new Kind(
+            4,
+            SiteName.class,
+            in -> new SiteName(in.upTo(Integer.MAX_VALUE), in.flag(), in.text())),
+        new Kind(
+            5, Compare.class, in -> new Compare(in.upTo(Integer.MAX_VALUE), in.id(), in.blob())),
+        new Kind(
+            6,
+            Revoked.class,
+            in ->
+                new Revoked(
+                    in.oneOf(Revoked.Why.values()), in.list(Revoked.MAX_STATEMENTS, Reader::blob))),
+        new Kind(7, UplinkNews.class, in -> new UplinkNews(in.number(), in.number(), in.number())),
+        new Kind(8, OutageNews.class, in -> new OutageNews(in.number(), in.number())),
+        new Kind(
+            9,
+            Introduction.class,
+            in -> new Introduction(in.list(Introduction.MAX_OTHERS, Contact::read))));
+  }
+
   /** Sends it in place of any of its kind that has not left, so a flood is not passed on (V15). */
   default void postTo(Link link) {
     link.post(Codec.typeOf(this), Codec.encode(this));

@@ -13,6 +13,16 @@ import java.util.List;
 
 /** Frames of one attempt at a new view (V1 to V9). */
 public sealed interface RollCallFrame extends Frame.ForGroup {
+  static List<Kind> kinds() {
+    return List.of(
+        new Kind(0, Call.class, in -> Call.read(in.text(), in)),
+        new Kind(1, Decline.class, in -> new Decline(in.text(), in.id())),
+        new Kind(2, Answer.class, in -> Answer.read(in.text(), in)),
+        new Kind(3, Install.class, in -> Install.read(in.text(), in)),
+        new Kind(4, Fetch.class, in -> new Fetch(in.text(), in.id(), in.id(), in.number())),
+        new Kind(5, Tail.class, in -> Tail.read(in.text(), in)));
+  }
+
   int MAX_BASES = 3;
   int MAX_DISPUTED = 32;
 

@@ -12,6 +12,16 @@ import java.util.List;
 
 /** Frames that carry a view's messages, heard only from that view's members (O1 to O6). */
 public sealed interface StreamFrame extends Frame {
+  static List<Kind> kinds() {
+    return List.of(
+        new Kind(0, Submit.class, in -> new Submit(in.id(), Entry.readAll(in))),
+        new Kind(1, Ordered.class, Ordered::read),
+        new Kind(2, Ack.class, in -> new Ack(in.id(), in.number(), in.number())),
+        new Kind(3, Shared.class, Shared::read),
+        new Kind(
+            4, Unreachable.class, in -> new Unreachable(in.id(), in.bits(Roster.MAX_MEMBERS))));
+  }
+
   long view();
 
   @Override

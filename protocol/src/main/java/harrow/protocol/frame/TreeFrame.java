@@ -16,6 +16,24 @@ import java.util.List;
 
 /** Frames that build and mend a group's tree (T1 to T9). */
 public sealed interface TreeFrame extends Frame.ForGroup {
+  static List<Kind> kinds() {
+    return List.of(
+        new Kind(0, Hello.class, in -> Hello.read(in.text(), in)),
+        new Kind(1, Absent.class, in -> new Absent(in.text())),
+        new Kind(2, Sighted.class, in -> new Sighted(in.text(), Contact.read(in), in.id())),
+        new Kind(3, Attach.class, in -> new Attach(in.text())),
+        new Kind(4, Detach.class, in -> new Detach(in.text())),
+        new Kind(5, Seek.class, in -> new Seek(in.text(), in.id(), in.bits(Roster.MAX_MEMBERS))),
+        new Kind(6, Lead.class, in -> Lead.read(in.text(), in)),
+        new Kind(7, Report.class, in -> Report.read(in.text(), in)),
+        new Kind(8, Alarm.class, in -> Alarm.read(in.text(), in)),
+        new Kind(9, Check.class, in -> new Check(in.text())),
+        new Kind(10, Proved.class, in -> new Proved(in.text(), in.id(), Proof.readAll(in))),
+        new Kind(11, Twin.class, in -> Twin.read(in.text(), in)),
+        new Kind(12, Missing.class, in -> Missing.read(in.text(), in)),
+        new Kind(13, Ended.class, in -> Ended.read(in.text(), in)));
+  }
+
   @Override
   default void write(Writer out) {}
 

@@ -125,7 +125,7 @@ public final class Implant {
   }
 
   private Group group(String name) {
-    for (Group group : Fields.<List<Group>>named(engine, "groups")) {
+    for (Group group : Fields.<List<Group>>named(Fields.named(engine, "groups"), "groups")) {
       if (group.name().equals(name)) {
         return group;
       }

@@ -64,7 +64,10 @@ class SatedFlushTest {
           // Its ration has just run out.
           Fields.set(
               Fields.named(
-                  Fields.named(Fields.<List<?>>named(child.engine(), "groups").getFirst(), "seat"),
+                  Fields.named(
+                      Fields.<List<?>>named(Fields.named(child.engine(), "groups"), "groups")
+                          .getFirst(),
+                      "seat"),
                   "traffic"),
               long.class,
               inside.view(GROUP).id());

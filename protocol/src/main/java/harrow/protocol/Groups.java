@@ -1,0 +1,187 @@
+package harrow.protocol;
+
+import harrow.crypto.Credential;
+import harrow.crypto.Names;
+import harrow.protocol.directory.Directory;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.StreamFrame;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.link.Urgency;
+import harrow.protocol.membership.Group;
+import harrow.protocol.station.Contact;
+import harrow.protocol.station.Station;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The groups that a node is in: which of them a frame is for, and whose turn comes first. */
+final class Groups {
+  /** Overflow is refused. */
+  private static final int MAX_GROUPS = 1024;
+
+  private static final int PEERS_GREETED = 6;
+
+  private final Station station;
+  private final Links links;
+  private final Runnable onChange;
+  private final List<Group> groups = new ArrayList<>();
+
+  /** The view that each group last took messages for. It only saves a search. */
+  private final Map<Long, Group> byView = new HashMap<>();
+
+  Groups(Station station, Links links, Runnable onChange) {
+    this.station = station;
+    this.links = links;
+    this.onChange = onChange;
+  }
+
+  /** In the order of their turns. */
+  List<Group> all() {
+    return groups;
+  }
+
+  @Nullable Group find(String name) {
+    for (Group group : groups) {
+      if (group.name().equals(name)) {
+        return group;
+      }
+    }
+    return null;
+  }
+
+  /** Throws {@link IllegalArgumentException}, with the reason, if the node may not join. */
+  void join(String name, Supplier<Group> membership) {
+    Credential credential = station.identity.credential();
+    if (!credential.grants(Names.checkGroup(name))) {
+      throw new IllegalArgumentException(
+          "this node was not granted the group "
+              + name
+              + "; its credential grants "
+              + credential.grants());
+    }
+    if (find(name) != null || groups.size() >= MAX_GROUPS) {
+      throw new IllegalArgumentException(
+          "this node is in " + (find(name) != null ? name + " already" : "too many groups"));
+    }
+    Group group = membership.get();
+    groups.add(group);
+    onChanged();
+    greetPeers(group);
+  }
+
+  /** Asks a few peers about each group, since one of them may be a member. */
+  void greetPeers() {
+    groups.forEach(this::greetPeers);
+  }
+
+  private void greetPeers(Group group) {
+    links.all().stream()
+        .filter(link -> link.isLively() && link.mayJoin(group.name()))
+        .limit(PEERS_GREETED)
+        .toList()
+        .forEach(group::greet);
+    station.agenda.soon();
+  }
+
+  /** Each group in turn has the first call on what is scarce. */
+  void takeTurns() {
+    if (station.checks.refill() || station.clientsWereFull || links.budget().room() <= 0) {
+      station.clientsWereFull = false;
+      Collections.rotate(groups, 1);
+    } else if (station.linksWereFull && groups.size() > 1) {
+      // By lot: room comes with a peer's receipts, whose beat could always favour one group.
+      Collections.rotate(groups, station.pick(groups.size()));
+    }
+    station.linksWereFull = false;
+  }
+
+  /**
+   * Polls each group, and tells the directory which of them this node heads.
+   *
+   * @return whether any of them is changing its view
+   */
+  boolean poll(Directory directory) {
+    boolean changing = false;
+    for (int i = 0; i < groups.size(); i++) {
+      Group group = groups.get(i);
+      boolean lives = links.actFor(group.name(), group::poll);
+      changing |= group.isChanging();
+      directory.stand(group.name(), lives && group.isRoot() && station.isBriefed());
+      if (!lives) {
+        groups.remove(i--);
+        byView.values().remove(group);
+        onChanged();
+      }
+    }
+    station.backlogs.endPoll(groups.size());
+    station.tails.endPoll(groups.size());
+    station.rosters.endPoll(groups.size());
+    return changing;
+  }
+
+  private void onChanged() {
+    links.setGroups(groups.stream().map(Group::name).toList());
+    onChange.run();
+  }
+
+  void onStreamFrame(Link link, StreamFrame frame) {
+    Group likely = byView.get(frame.view());
+    if (likely != null && offer(likely, link, frame)) {
+      return;
+    }
+    for (Group group : groups) {
+      if (offer(group, link, frame)) {
+        byView.values().remove(group);
+        byView.put(frame.view(), group);
+        return;
+      }
+    }
+    if (frame instanceof StreamFrame.Ordered run) {
+      groups.forEach(group -> group.keepEarly(link, run));
+    }
+  }
+
+  private boolean offer(Group group, Link link, StreamFrame frame) {
+    return links.actFor(group.name(), () -> group.receive(link, frame));
+  }
+
+  void onGroupFrame(Link link, Frame.ForGroup frame) {
+    Group group = find(frame.group());
+    if (group == null || !station.isBriefed()) {
+      Group.turnAway(link, frame);
+      return;
+    }
+    if (frame.urgency() == Urgency.URGENT) {
+      station.agenda.urgent();
+    }
+    links.actFor(
+        group.name(),
+        () -> {
+          group.receive(link, frame);
+          return true;
+        });
+  }
+
+  /** That node says that it heads a tree of the group. */
+  void noteClaim(String name, Contact claimant) {
+    if (find(name) instanceof Group group) {
+      group.onClaim(claimant.name());
+    }
+  }
+
+  /** The directory has heard of another that heads a tree of the group. */
+  void introduce(String name, Contact rival) {
+    noteClaim(name, rival);
+    Group group = find(name);
+    if (group != null && rival.name().equals(station.contact().name())) {
+      group.onTwin(rival);
+    } else if (group != null && !group.lists(rival.name()) && links.hasRoomFor(rival)) {
+      group.greet(links.to(rival));
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package harrow.protocol.directory;
+
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.NodeFrame;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.service.Service;
+import harrow.protocol.station.Station;
+
+/** What a node finds out for itself: its address, its site, and who else is there (D1 to D10). */
+public final class Discovery implements Service {
+  private final Directory directory;
+  private final OwnAddress ownAddress;
+  private final SiteFinder siteFinder;
+  private final UplinkGossip uplinkGossip;
+  private final OutageGossip outageGossip;
+
+  public Discovery(Station station, Links links, Directory directory) {
+    this.directory = directory;
+    ownAddress = new OwnAddress(station);
+    siteFinder = new SiteFinder(station, links);
+    uplinkGossip = new UplinkGossip(station, links);
+    outageGossip = new OutageGossip(station, links);
+  }
+
+  @Override
+  public void poll() {
+    ownAddress.poll();
+    directory.poll();
+    uplinkGossip.poll();
+    outageGossip.poll();
+  }
+
+  @Override
+  public void onFrame(Link from, Frame frame) {
+    switch (frame) {
+      case NodeFrame.Preamble preamble -> ownAddress.onSeenAt(from, preamble.seenAt());
+      case NodeFrame.Beacon beacon -> directory.onBeacon(from, beacon);
+      case NodeFrame.Introduction others -> directory.onIntroduction(from, others);
+      case NodeFrame.Claim claim -> directory.onClaim(from, claim);
+      case NodeFrame.Referral referral -> directory.onReferral(from, referral);
+      case NodeFrame.SiteName name -> siteFinder.onName(from, name);
+      case NodeFrame.UplinkNews news -> uplinkGossip.onNews(from, news);
+      case NodeFrame.OutageNews news -> outageGossip.onNews(from, news);
+      default -> {}
+    }
+  }
+
+  @Override
+  public void onAnswer(Link link) {
+    directory.onAnswer(link);
+  }
+
+  @Override
+  public void onReset(Link link) {
+    directory.onReset(link);
+  }
+
+  @Override
+  public void onDistance(Link link) {
+    siteFinder.onDistance(link);
+    uplinkGossip.onDistance(link);
+    outageGossip.onDistance(link);
+  }
+
+  @Override
+  public void onMoved(Link link) {
+    directory.onMoved(link);
+  }
+
+  @Override
+  public void onRevocation() {
+    directory.onRevocation();
+    uplinkGossip.onRevocation();
+    ownAddress.review();
+  }
+
+  @Override
+  public void onGroupsChanged() {
+    ownAddress.review();
+  }
+}
