@@ -17,7 +17,10 @@ public final class Credential {
   /** The largest encoding, chosen so that a handshake message fits three small datagrams. */
   public static final int MAX_BYTES = 1000;
 
+  public static final int SHORT_ID_BYTES = 4;
+
   private final byte[] encoded;
+  private final long shortId;
   private final String name;
   private final int generation;
   private final byte[] dhKey;
@@ -36,6 +39,7 @@ public final class Credential {
       globs.add(Names.checkGlob(Statement.getText(fields)));
     }
     grants = List.copyOf(globs);
+    shortId = Integer.toUnsignedLong(ByteBuffer.wrap(digest()).getInt());
   }
 
   static Credential sign(
@@ -136,7 +140,19 @@ public final class Credential {
 
   /** Tells this credential from any other, in 32 hexadecimal digits. */
   public String id() {
-    return HexFormat.of().formatHex(Hash.of("credential id", encoded), 0, 16);
+    return HexFormat.of().formatHex(digest(), 0, 16);
+  }
+
+  /**
+   * The start of the {@link #id}, which tells apart two credentials of one name and generation. It
+   * covers the authority's signature, so a device cannot search for a key that makes two alike.
+   */
+  public long shortId() {
+    return shortId;
+  }
+
+  private byte[] digest() {
+    return Hash.of("credential id", encoded);
   }
 
   byte[] verifyingKey() {

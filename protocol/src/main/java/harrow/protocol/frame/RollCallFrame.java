@@ -24,7 +24,7 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
   }
 
   int MAX_BASES = 3;
-  int MAX_DISPUTED = 32;
+  int MAX_DISPUTED = 24;
 
   /**
    * How many leavers the holdings of one answer or install may name together: as many as if four

@@ -617,6 +617,7 @@ public final class Link {
     }
     boolean moved = !proved.address().equals(contact().address());
     peer.proved(proved, session.credential(), session.run());
+    links.station.credentials.add(session.credential());
     weighGrants();
     String label = links.station.label();
     if (!label.isEmpty() && !proved.site().isEmpty()) {

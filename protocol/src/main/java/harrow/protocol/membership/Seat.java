@@ -120,13 +120,7 @@ final class Seat implements Rekey.Host {
   @Override
   public Member me(Contact contact) {
     if (me == null || !me.contact().equals(contact)) {
-      me =
-          new Member(
-              group,
-              contact,
-              incarnation,
-              station.identity.credential().generation(),
-              wantsSignatures);
+      me = new Member(group, contact, incarnation, station.identity.credential(), wantsSignatures);
     }
     return me;
   }

@@ -15,14 +15,30 @@ public final class Member implements Comparable<Member> {
   private final Contact contact;
   private final Incarnation origin;
   private final int generation;
+  private final long credentialId;
   private final boolean wantsSignatures;
   private final long rank;
   private final String label;
   private final byte[] encoded;
 
+  public Member(
+      String group,
+      Contact contact,
+      Incarnation origin,
+      Credential credential,
+      boolean wantsSignatures) {
+    this(group, contact, origin, credential.generation(), credential.shortId(), wantsSignatures);
+  }
+
   /** The generation is that of the node's credential, by which it can be revoked. */
   public Member(
-      String group, Contact contact, Incarnation origin, int generation, boolean wantsSignatures) {
+      String group,
+      Contact contact,
+      Incarnation origin,
+      int generation,
+      long credentialId,
+      boolean wantsSignatures) {
+    this.credentialId = credentialId;
     this.contact = contact;
     this.origin = origin;
     this.generation = generation;
@@ -32,12 +48,21 @@ public final class Member implements Comparable<Member> {
     Writer out = new Writer(48);
     contact.write(out);
     origin.write(out);
-    encoded = out.number(generation).flag(wantsSignatures).toBytes();
+    encoded =
+        out.number(generation)
+            .fixed(credentialId, Credential.SHORT_ID_BYTES)
+            .flag(wantsSignatures)
+            .toBytes();
   }
 
   public static Member read(String group, Reader in) {
     return new Member(
-        group, Contact.read(in), Incarnation.read(in), in.upTo(Integer.MAX_VALUE), in.flag());
+        group,
+        Contact.read(in),
+        Incarnation.read(in),
+        in.upTo(Integer.MAX_VALUE),
+        in.fixed(Credential.SHORT_ID_BYTES),
+        in.flag());
   }
 
   public void write(Writer out) {
@@ -64,13 +89,20 @@ public final class Member implements Comparable<Member> {
     return generation;
   }
 
+  /** The {@link Credential#shortId} of its credential. */
+  public long credentialId() {
+    return credentialId;
+  }
+
   public boolean wantsSignatures() {
     return wantsSignatures;
   }
 
   /** R3: a stolen device and its replacement share a name, and only the generation tells which. */
   public boolean holds(Credential credential) {
-    return name().equals(credential.name()) && generation == credential.generation();
+    return name().equals(credential.name())
+        && generation == credential.generation()
+        && credentialId == credential.shortId();
   }
 
   /** R4: a copy of a device's key shares its credential too, and only the run tells which. */

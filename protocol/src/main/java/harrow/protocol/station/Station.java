@@ -19,6 +19,7 @@ public final class Station {
   public final Agenda agenda;
   public final Counters counters = new Counters();
   public final Revocations revocations;
+  public final Credentials credentials = new Credentials();
 
   /** For the messages of views, and apart from that, for those fetched to end one. */
   public final Ration backlogs = new Ration(24 << 20);
@@ -56,6 +57,7 @@ public final class Station {
     runKey = new RunKey(identity, entropy);
     agenda = new Agenda(nowUs);
     revocations = new Revocations(identity.authority());
+    credentials.add(identity.credential());
   }
 
   public boolean isBriefed() {

@@ -37,7 +37,7 @@ class LongestFramesTest {
       new Contact(LONG_NAME, LONG_NAME, Address.of(new byte[16], 1), Address.of(new byte[16], 2));
   private final Member member =
       new Member(
-          LONG_NAME, contact, new Incarnation(1, Integer.MAX_VALUE), Integer.MAX_VALUE, true);
+          LONG_NAME, contact, new Incarnation(1, Integer.MAX_VALUE), Integer.MAX_VALUE, 0, true);
   private final Holding holding =
       new Holding(1, LONG_NUMBER, LONG_NUMBER, farApart(RollCallFrame.MAX_DEPARTED / MOST));
 

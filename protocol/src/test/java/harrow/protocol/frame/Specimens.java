@@ -58,6 +58,7 @@ final class Specimens {
               (Contact) value(Contact.class),
               new Incarnation(random.nextLong(), random.nextInt(999)),
               random.nextInt(9),
+              0,
               random.nextBoolean());
       case "SiteName" ->
           new SiteName(

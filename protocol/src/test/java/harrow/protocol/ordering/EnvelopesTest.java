@@ -35,7 +35,7 @@ class EnvelopesTest {
                   "ops",
                   new Contact("ana", "here", Address.v4(1, 7400)),
                   new Incarnation(1, 0),
-                  ana.credential().generation(),
+                  ana.credential(),
                   true)));
   private final Envelopes receiver = envelopes();
 

@@ -22,7 +22,8 @@ class SpreaderTest {
   private final Roster roster =
       Roster.of(
           Stream.of(family.parent, family.child)
-              .map(end -> new Member("ops", end.station.contact(), new Incarnation(1, 0), 0, false))
+              .map(end ->
+                  new Member("ops", end.station.contact(), new Incarnation(1, 0), 0, 0, false))
               .toList());
   private final int child = roster.indexOf("child");
   private final Log log = new Log(0);

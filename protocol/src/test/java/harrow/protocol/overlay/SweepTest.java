@@ -50,7 +50,8 @@ class SweepTest {
   private boolean isAwaited(int number, String site) {
     network.run(2 * ROUND_TRIP_US);
     end.station.agenda.moveTo(network.nowUs());
-    sweep.poll(List.of(new Member("ops", contact(number, site), new Incarnation(1, 0), 0, false)));
+    sweep.poll(
+        List.of(new Member("ops", contact(number, site), new Incarnation(1, 0), 0, 0, false)));
     return sweep.isPending(ROUND_TRIP_US);
   }
 

@@ -31,7 +31,7 @@ class RosterTest {
 
   @Test
   void theDigestCoversAWishForSignatures() {
-    members.set(0, new Member(Crowd.GROUP, first.contact(), first.origin(), 1, true));
+    members.set(0, new Member(Crowd.GROUP, first.contact(), first.origin(), 1, 0, true));
     assertThat(Roster.of(members).digest()).isNotEqualTo(roster.digest());
   }
 

@@ -172,7 +172,7 @@ class CrossGroupTest {
       Contact invented = new Contact("x" + view, "", mallory.host.address());
       List<Member> listed =
           withMembers
-              ? List.of(new Member(GROUP, invented, new Incarnation(view, 0), 0, false))
+              ? List.of(new Member(GROUP, invented, new Incarnation(view, 0), 0, 0, false))
               : List.of();
       Party padding = party(view, Math.min(Roster.MAX_MEMBERS / 2, (left - 58) / 2), listed);
       left -= lengthOf(List.of(padding), key) - lengthOf(List.of(), key);

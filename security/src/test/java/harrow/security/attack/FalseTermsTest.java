@@ -54,7 +54,10 @@ class FalseTermsTest {
   @Test
   void theParentIsListedUnderALaterGeneration() {
     assertListRefused(
-        me, child, colleague, new Member(GROUP, parent.contact(), parent.origin(), 1, false));
+        me,
+        child,
+        colleague,
+        new Member(GROUP, parent.contact(), parent.origin(), 1, parent.credentialId(), false));
   }
 
   @Test

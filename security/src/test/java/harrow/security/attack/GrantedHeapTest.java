@@ -105,11 +105,13 @@ class GrantedHeapTest {
   private Answer ghosts(Call call) {
     Incarnation run = new Incarnation(liar.host.runKey().id(), 0);
     List<Member> listed = new ArrayList<>();
-    listed.add(new Member(call.group(), liar.host.contact(), run, 0, false));
+    listed.add(
+        new Member(
+            call.group(), liar.host.contact(), run, liar.host.identity().credential(), false));
     for (int i = 0; i < 4000; i++) {
       String name = "n".repeat(54) + (1_000_000_000 + answers * 4000 + i);
       Contact contact = new Contact(name, "s".repeat(64), Address.v4(0x0b000000 + i, 7400));
-      listed.add(new Member(call.group(), contact, new Incarnation(i, 0), 0, false));
+      listed.add(new Member(call.group(), contact, new Incarnation(i, 0), 0, 0, false));
     }
     answers++;
     Party party = new Party(new Holding(0, 0, 0, NONE), new Delta(0, NONE, listed));

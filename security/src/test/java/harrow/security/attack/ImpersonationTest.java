@@ -128,7 +128,8 @@ class ImpersonationTest {
         (from, frame) -> {
           if (from.equals(wary.name()) && frame instanceof Answer answer) {
             Member asked = answer.parties().getFirst().members().added().getFirst();
-            Member meek = new Member(GROUP, asked.contact(), asked.origin(), 0, false);
+            Member meek =
+                new Member(GROUP, asked.contact(), asked.origin(), 0, asked.credentialId(), false);
             return List.of(KeyAgreementTest.listing(answer, meek));
           }
           return List.of(frame);

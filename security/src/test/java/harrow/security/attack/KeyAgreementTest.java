@@ -159,7 +159,13 @@ class KeyAgreementTest {
   @Test
   void anAnswerUnderAnotherName() {
     Incarnation incarnation = siege.view.roster().get(1).origin();
-    Member renamed = new Member(GROUP, siege.intruder.contact(), incarnation, 0, false);
+    Member renamed =
+        new Member(
+            GROUP,
+            siege.intruder.contact(),
+            incarnation,
+            siege.intruder.identity().credential(),
+            false);
     onAnswer(answer -> listing(answer, renamed));
   }
 
@@ -167,7 +173,13 @@ class KeyAgreementTest {
   @Test
   void aJoinersAnswerUnderAnotherName() {
     Incarnation incarnation = siege.view.roster().get(1).origin();
-    Member renamed = new Member(GROUP, siege.intruder.contact(), incarnation, 0, false);
+    Member renamed =
+        new Member(
+            GROUP,
+            siege.intruder.contact(),
+            incarnation,
+            siege.intruder.identity().credential(),
+            false);
     onAnswer(answer -> Stowaway.answer(answer.attempt(), answer.blinded(), renamed));
 
     assertThat(siege.members)
@@ -181,7 +193,16 @@ class KeyAgreementTest {
   @Test
   void anAnswerUnderALaterGeneration() {
     Incarnation incarnation = siege.view.roster().get(1).origin();
-    onAnswer(answer -> listing(answer, new Member(GROUP, victim.contact(), incarnation, 9, false)));
+    onAnswer(answer ->
+        listing(
+            answer,
+            new Member(
+                GROUP,
+                victim.contact(),
+                incarnation,
+                9,
+                victim.identity().credential().shortId(),
+                false)));
   }
 
   static Answer listing(Answer answer, Member member) {

@@ -272,7 +272,8 @@ class SpoilerTest {
       Holding none = new Holding(0, 0, 0, new BitSet());
       Member me = entryOf(thief);
       for (Incarnation origin : origins) {
-        Member copy = new Member(GROUP, me.contact(), origin, me.generation(), false);
+        Member copy =
+            new Member(GROUP, me.contact(), origin, me.generation(), me.credentialId(), false);
         parties.add(party(none, copy));
         Writer out = new Writer(96).text(GROUP).id(answer.attempt()).id(none.view());
         copy.write(out);

@@ -66,6 +66,6 @@ final class Stowaway {
 
   static Member ghost(String name) {
     Contact nowhere = new Contact(name, "", Address.v4(0x0b000001, 1));
-    return new Member(GROUP, nowhere, new Incarnation(Long.MAX_VALUE, 0), 0, false);
+    return new Member(GROUP, nowhere, new Incarnation(Long.MAX_VALUE, 0), 0, 0, false);
   }
 }

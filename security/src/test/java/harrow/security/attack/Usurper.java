@@ -51,7 +51,11 @@ final class Usurper {
 
   static Member entryOf(Host host) {
     return new Member(
-        GROUP, host.contact(), new Incarnation(host.runKey().id(), Integer.MAX_VALUE), 0, false);
+        GROUP,
+        host.contact(),
+        new Incarnation(host.runKey().id(), Integer.MAX_VALUE),
+        host.identity().credential(),
+        false);
   }
 
   void seize(Cause cause) {

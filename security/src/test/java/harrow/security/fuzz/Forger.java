@@ -134,6 +134,7 @@ final class Forger {
               (Contact) invent(Contact.class),
               new Incarnation(number(), 0),
               0,
+              0,
               choices.below(2) == 1);
       default -> throw new LinkageError("teach the forger to make a " + kind);
     };

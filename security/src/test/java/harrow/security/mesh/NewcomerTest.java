@@ -364,7 +364,7 @@ class NewcomerTest {
 
   private static Missing newsOf(String madeUpName) {
     Contact nowhere = new Contact(madeUpName, "", Address.v4(0x0b000001, 1));
-    Member ghost = new Member(GROUP, nowhere, new Incarnation(1, 0), 0, false);
+    Member ghost = new Member(GROUP, nowhere, new Incarnation(1, 0), 0, 0, false);
     return new Missing(GROUP, new byte[0], List.of(ghost), List.of());
   }
 
