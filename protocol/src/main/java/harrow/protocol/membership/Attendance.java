@@ -1,0 +1,76 @@
+package harrow.protocol.membership;
+
+import harrow.protocol.ordering.View;
+import harrow.protocol.overlay.Overlay;
+import harrow.protocol.overlay.Tree;
+import java.util.BitSet;
+
+/** Which members of the old view are accounted for, and so whom the tree must look for (T7, V5). */
+final class Attendance {
+  private final Overlay overlay;
+  private final Views views;
+  private final Rekey rekey;
+  private final Coordinator coordinator;
+  private final Alarms alarms;
+  private final Tree tree;
+
+  /**
+   * At a root: those who were in the tree when it called the roll, and have not been missed yet.
+   */
+  private BitSet called = new BitSet();
+
+  /** Of the alarms, those that were raised or presumed before then say nothing of them. */
+  private BitSet namedAtCall = new BitSet();
+
+  Attendance(Overlay overlay, Views views, Rekey rekey, Coordinator coordinator, Alarms alarms) {
+    this.overlay = overlay;
+    this.views = views;
+    this.rekey = rekey;
+    this.coordinator = coordinator;
+    this.alarms = alarms;
+    tree = overlay.tree;
+  }
+
+  /** This root is calling the roll, and its tree covers those members. */
+  void onCall(BitSet covered) {
+    called = (BitSet) covered.clone();
+    namedAtCall = (BitSet) alarms.named().clone();
+  }
+
+  void poll(View view) {
+    boolean suspects = false;
+    for (Tree.Child child : tree.children()) {
+      if (child.link.isSuspect() && view.followers().includes(child.link)) {
+        overlay.muster.miss(child.link, view.followers().coveredBy(child.link));
+        suspects = true;
+      }
+    }
+    BitSet accounted =
+        suspects
+            ? view.followers().coveredBy(link -> !link.isSuspect())
+            : view.followers().covered();
+    if (rekey.ownCall() instanceof RollCall call) {
+      accounted = call.accountedFor(view);
+      missDropouts(accounted);
+    }
+    if (!views.departed().isEmpty()) {
+      accounted = (BitSet) accounted.clone();
+      accounted.or(views.departed());
+    }
+    boolean leads = tree.isRoot() && !rekey.isUnderWay();
+    overlay.muster.poll(accounted, leads && (!view.isSequencer() || coordinator.isShort()));
+  }
+
+  /** V5: nothing is known against a member that has moved away from under the call. */
+  private void missDropouts(BitSet accounted) {
+    BitSet dropouts = (BitSet) called.clone();
+    dropouts.andNot(accounted);
+    BitSet namedSince = (BitSet) alarms.named().clone();
+    namedSince.andNot(namedAtCall);
+    dropouts.andNot(namedSince);
+    if (!dropouts.isEmpty()) {
+      called.andNot(dropouts);
+      overlay.muster.miss(dropouts);
+    }
+  }
+}

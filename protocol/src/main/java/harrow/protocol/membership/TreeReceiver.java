@@ -1,0 +1,130 @@
+package harrow.protocol.membership;
+
+import harrow.protocol.frame.TreeFrame;
+import harrow.protocol.frame.TreeFrame.Alarm;
+import harrow.protocol.frame.TreeFrame.Lead;
+import harrow.protocol.frame.TreeFrame.Report;
+import harrow.protocol.link.Link;
+import harrow.protocol.ordering.View;
+import harrow.protocol.overlay.Overlay;
+import harrow.protocol.overlay.Tree;
+
+/** Hands each frame about the tree to the parts that it concerns. */
+final class TreeReceiver {
+  private final String group;
+  private final Overlay overlay;
+  private final Views views;
+  private final Rekey rekey;
+  private final Traffic traffic;
+  private final ProofRelay proofs;
+  private final Twins twins;
+  private final Losses losses;
+  private final PastMembers past;
+  private final Tree tree;
+
+  TreeReceiver(
+      String group,
+      Overlay overlay,
+      Views views,
+      Rekey rekey,
+      Traffic traffic,
+      ProofRelay proofs,
+      Twins twins,
+      Losses losses,
+      PastMembers past) {
+    this.group = group;
+    this.overlay = overlay;
+    this.views = views;
+    this.rekey = rekey;
+    this.traffic = traffic;
+    this.proofs = proofs;
+    this.twins = twins;
+    this.losses = losses;
+    this.past = past;
+    tree = overlay.tree;
+  }
+
+  void receive(Link from, TreeFrame frame) {
+    switch (frame) {
+      case TreeFrame.Hello hello -> {
+        overlay.offers.onHello(from, hello);
+        overlay.muster.onHello(from, hello);
+        overlay.rivals.onHeard(from);
+        if (views.open() instanceof View open) {
+          twins.onHello(from, hello, open);
+        }
+      }
+      case TreeFrame.Sighted sighted
+          when tree.isParent(from) && views.current() instanceof View view ->
+          overlay.rivals.onSighted(sighted.contact(), view.roster());
+      case TreeFrame.Sighted sighted -> {
+        overlay.offers.onSighted(sighted);
+        overlay.muster.onSighted(sighted);
+      }
+      case TreeFrame.Absent _ -> {
+        losses.onAbsent(from);
+        overlay.scout.onAbsent(from);
+        overlay.greeter.onAbsent(from);
+        overlay.rivals.onHeard(from);
+      }
+      // It would take our path for a loop and let go, having ended the view in passing (T4).
+      case TreeFrame.Attach _
+          when views.open() instanceof View open && twins.isTwinOfAncestor(from, open) ->
+          new TreeFrame.Absent(group).sendTo(from);
+      case TreeFrame.Attach _ -> {
+        losses.dropChild(from);
+        overlay.offers.withdraw(from);
+        tree.addChild(from);
+        rekey.childAdded(from);
+        if (rekey.awaitsInstall() && views.current() instanceof View view && view.lists(from)) {
+          overlay.offers.reportLatecomer(from);
+        }
+      }
+      case TreeFrame.Detach _ -> losses.dropChild(from);
+      case TreeFrame.Check _ -> {
+        if (tree.child(from) instanceof Tree.Child child) {
+          overlay.offers.onCheck(child);
+        }
+      }
+      case TreeFrame.Seek seek -> overlay.muster.onSeek(from, seek);
+      case Lead lead -> onLead(from, lead);
+      case TreeFrame.Proved proved -> proofs.onProved(from, proved);
+      case TreeFrame.Twin twin -> {
+        // It follows a call, so an open view has no need of it.
+        if (tree.isParent(from) && views.open() == null) {
+          bar(twin);
+        }
+      }
+      case TreeFrame.Missing news -> past.onMissing(from, news, losses.newest());
+      case TreeFrame.Ended news -> past.onEnded(from, news, losses.newest());
+      case Report report -> traffic.onReport(from, report);
+      case Alarm alarm -> losses.onAlarm(from, alarm);
+    }
+  }
+
+  /** V18: to each other, the barred device and this member are no longer in the group. */
+  void bar(TreeFrame.Twin twin) {
+    twins.bar(twin);
+    for (Link link : tree.neighbours()) {
+      if (twins.bars(link)) {
+        losses.part(link);
+        new TreeFrame.Absent(group).sendTo(link);
+      }
+    }
+  }
+
+  private void onLead(Link from, Lead lead) {
+    Tree.Edge edge = tree.edge(from);
+    if (edge != null && !tree.led(edge, lead)) {
+      overlay.offers.distrust(tree.place().root());
+      overlay.letGo(from);
+    } else if (tree.isParent(from)
+        && !lead.open()
+        && views.open() instanceof View view
+        && view.id() == lead.view()
+        && view.lists(from)) {
+      // V19: the call that should follow may be kept from us.
+      views.end();
+    }
+  }
+}
