@@ -311,7 +311,7 @@ final class Broker {
       }
       case Event.Disconnected _ -> log("the node has stopped; waiting for it to return");
       case Event.Problem(String reason) -> log(reason);
-      case Event.Rekeying _ -> {}
+      case Event.Rekeying _, Event.Gap _ -> {}
     }
   }
 

@@ -33,7 +33,8 @@ import java.util.function.LongSupplier;
  *
  * <p><b>Reconnection.</b> If the node goes away, politely or not, open sends end {@link
  * Outcome.Unknown} and each group ends with {@link Event.Left}. When the node is back the client
- * joins those groups again, as a new member that has missed whatever was sent meanwhile.
+ * joins those groups again, as a new member, and an {@link Event.Gap} says that it may have missed
+ * messages.
  */
 public final class Client implements AutoCloseable {
   /** How many sends of each priority may be waiting for their outcomes. */
@@ -47,6 +48,7 @@ public final class Client implements AutoCloseable {
   private final Map<Priority, Semaphore> windows = new ConcurrentHashMap<>();
   private final Map<Priority, Room> rooms = new ConcurrentHashMap<>();
   private final Set<String> wanted = ConcurrentHashMap.newKeySet();
+  private final Positions positions = new Positions();
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread reader =
       Thread.ofPlatform().daemon().name("harrow-client").unstarted(this::serve);
@@ -56,7 +58,7 @@ public final class Client implements AutoCloseable {
     this.clock = clock;
     this.socket = socket;
     this.listener = listener;
-    this.session = new Session(Connection.open(socket, clock), this::tell, wanted);
+    this.session = new Session(Connection.open(socket, clock), this::tell, wanted, positions);
   }
 
   /** Connects to the node that {@link NodeSocket#find} finds. */
@@ -100,6 +102,7 @@ public final class Client implements AutoCloseable {
 
   /** Leaves a group politely. The node itself stays a member while any of its clients is one. */
   public synchronized CompletableFuture<Event.Left> leave(String group) {
+    positions.forget(group);
     return session.leave(group);
   }
 
@@ -224,7 +227,7 @@ public final class Client implements AutoCloseable {
 
   /** Under the lock, so that a group which is being left is not joined again. */
   private synchronized void resume(Connection connection) {
-    session = new Session(connection, this::tell, wanted);
+    session = new Session(connection, this::tell, wanted, positions);
     if (isClosed()) {
       session.close();
     }
@@ -237,6 +240,7 @@ public final class Client implements AutoCloseable {
     if (isClosed()) {
       return;
     }
+    positions.note(event);
     try {
       listener.accept(event);
     } catch (Throwable e) {

@@ -30,6 +30,23 @@ public sealed interface Event {
       long nextSeq)
       implements Event {}
 
+  /**
+   * This client may have missed messages. It follows the {@link View} that shows this.
+   *
+   * @param reason {@link #SPLIT}, {@link #MERGE} or {@link #REJOIN}
+   * @param devices the names on the other side, which others may have joined meanwhile
+   */
+  record Gap(String group, String view, String reason, List<String> devices) implements Event {
+    /** The devices are out of touch, and what they send does not arrive. */
+    public static final String SPLIT = "split";
+
+    /** The devices come from a view that this member was not in. */
+    public static final String MERGE = "merge";
+
+    /** This client was away: it was too slow, or its connection or its node had ended. */
+    public static final String REJOIN = "rejoin";
+  }
+
   /** The view is ending. Sends are held until the next one. */
   record Rekeying(String group) implements Event {}
 

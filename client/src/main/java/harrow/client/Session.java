@@ -41,6 +41,7 @@ final class Session {
   private final Connection connection;
   private final Consumer<Event> listener;
   private final Set<String> wanted;
+  private final Positions positions;
   private final Map<String, Membership> memberships = new LinkedHashMap<>();
   private final Map<String, Open> sends = new LinkedHashMap<>();
   private final Queue<CompletableFuture<Status>> statuses = new ArrayDeque<>();
@@ -48,7 +49,9 @@ final class Session {
   private boolean ended;
 
   /** Keeps {@code wanted}, which outlives it, as the groups to be in when the node is back. */
-  Session(Connection connection, Consumer<Event> listener, Set<String> wanted) {
+  Session(
+      Connection connection, Consumer<Event> listener, Set<String> wanted, Positions positions) {
+    this.positions = positions;
     this.wanted = wanted;
     this.connection = connection;
     this.listener = listener;
@@ -66,7 +69,7 @@ final class Session {
     if (membership == null) {
       membership = new Membership();
       memberships.put(group, membership);
-      connection.write(Wire.request("join").put("group", group));
+      connection.write(positions.join(group));
     }
     return membership.leaving ? failure("still leaving " + group) : membership.joined.copy();
   }
@@ -144,6 +147,7 @@ final class Session {
       case "message" -> listener.accept(Wire.message(json, connection.originMs()));
       case "rekeying" -> listener.accept(new Event.Rekeying(Wire.text(json, "group")));
       case "view" -> onView(Wire.view(json));
+      case "gap" -> listener.accept(Wire.gap(json));
       case "left" -> onLeft(Wire.left(json));
       case "outcome" -> onOutcome(json);
       case "status" -> complete(takeStatus(), Wire.status(json));

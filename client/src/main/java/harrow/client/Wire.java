@@ -49,6 +49,11 @@ final class Wire {
         json.path("next_seq").asLong(1));
   }
 
+  static Event.Gap gap(JsonNode json) {
+    return new Event.Gap(
+        text(json, "group"), text(json, "view"), text(json, "reason"), texts(json, "devices"));
+  }
+
   static Event.Message message(JsonNode json, long originMs) {
     return new Event.Message(
         text(json, "group"),

@@ -247,7 +247,8 @@ class ClientTest {
     assertThat(outcome.get()).isEqualTo(new Outcome.Unknown());
     accept();
 
-    assertThat(request().toString()).isEqualTo("{\"op\":\"join\",\"group\":\"g\"}");
+    assertThat(request().toString())
+        .isEqualTo("{\"op\":\"join\",\"group\":\"g\",\"after_view\":\"v\",\"after_seq\":0}");
     assertThat(List.of(events.take(), events.take(), events.take()))
         .containsExactly(
             new Event.Disconnected(),

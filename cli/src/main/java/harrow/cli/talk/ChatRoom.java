@@ -44,7 +44,7 @@ final class ChatRoom {
   }
 
   synchronized void on(Event event) {
-    narrator.tell(event).ifPresent(sentence -> print(Ink.NOTE.on(sentence)));
+    narrator.tell(event).ifPresent(sentence -> print(Narrator.ink(event).on(sentence)));
     switch (event) {
       case Event.Connected(String node) -> name = node;
       case Event.Message message -> repeats.admit(message).ifPresent(this::heard);
@@ -54,7 +54,7 @@ final class ChatRoom {
         rekeying = false;
       }
       case Event.Left _ -> view = null;
-      case Event.Disconnected _, Event.Problem _ -> {}
+      case Event.Gap _, Event.Disconnected _, Event.Problem _ -> {}
     }
     redraw();
   }

@@ -1,5 +1,6 @@
 package harrow.cli.talk;
 
+import harrow.cli.front.Ink;
 import harrow.cli.front.Words;
 import harrow.client.Client;
 import harrow.client.Event;
@@ -15,7 +16,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Tells of joins, leaves, splits and merges in plain sentences. */
+/** Tells of joins, leaves, splits, merges and gaps in plain sentences. */
 final class Narrator {
   private final Function<String, List<String>> missingFrom;
   private final Map<String, Event.View> views = new ConcurrentHashMap<>();
@@ -46,6 +47,7 @@ final class Narrator {
   Optional<String> tell(Event event) {
     return switch (event) {
       case Event.View view -> Optional.of(change(view));
+      case Event.Gap gap -> Optional.of(warning(gap));
       case Event.Disconnected _ -> Optional.of("The node has stopped. Waiting for it to return.");
       case Event.Problem(String reason) -> Optional.of("The node says: " + reason);
       case Event.Left left -> {
@@ -53,6 +55,23 @@ final class Narrator {
         yield Optional.empty();
       }
       case Event.Connected _, Event.Rekeying _, Event.Message _ -> Optional.empty();
+    };
+  }
+
+  static Ink ink(Event event) {
+    return event instanceof Event.Gap ? Ink.WARN : Ink.NOTE;
+  }
+
+  private static String warning(Event.Gap gap) {
+    String who = Words.list(gap.devices());
+    return switch (gap.reason()) {
+      case Event.Gap.SPLIT ->
+          "Gap: you may be missing messages in %s while apart from %s.".formatted(gap.group(), who);
+      case Event.Gap.MERGE ->
+          "Gap: you may have missed messages in %s while apart from %s."
+              .formatted(gap.group(), who);
+      default ->
+          "Gap: you may have missed messages in %s while disconnected.".formatted(gap.group());
     };
   }
 

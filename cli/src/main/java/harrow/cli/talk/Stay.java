@@ -18,9 +18,13 @@ final class Stay {
 
   void on(Event event) {
     if (event instanceof Event.Left left && !left.nodeWentAway()) {
-      over.completeExceptionally(
-          new IOException("put out of " + left.group() + ": " + left.reason()));
+      over.completeExceptionally(putOut(left));
     }
+  }
+
+  static IOException putOut(Event.Left left) {
+    String loss = left.reason().equals(Event.Left.SLOW) ? ", so later messages are missed" : "";
+    return new IOException("put out of " + left.group() + ": " + left.reason() + loss);
   }
 
   boolean isOver() {

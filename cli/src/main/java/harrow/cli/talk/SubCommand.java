@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
     header = "Print a group's messages as they arrive.",
     description = {
       "A terminal shows each message on one line, with its sender; a pipe gets only the messages,"
-          + " unchanged, each followed by a newline. Joins, leaves, splits and merges are told on standard error."
+          + " unchanged, each followed by a newline. Joins, leaves, splits and merges are told on standard error, and so is every gap in which messages may have been missed."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -48,7 +48,7 @@ public final class SubCommand implements Callable<Integer> {
       description = "Give a file or a pipe the bytes of each message, and no newline.")
   private boolean raw;
 
-  @Option(names = "--json", description = "Print messages and views as lines of JSON.")
+  @Option(names = "--json", description = "Print messages, views and gaps as lines of JSON.")
   private boolean json;
 
   @Mixin private final NodeOption node = new NodeOption();
@@ -83,11 +83,12 @@ public final class SubCommand implements Callable<Integer> {
     } else if (json) {
       write(Json.line(Json.event(event)));
     } else {
-      narrator.tell(event).ifPresent(sentence -> System.err.println(Ink.NOTE.on(sentence)));
+      narrator
+          .tell(event)
+          .ifPresent(sentence -> System.err.println(Narrator.ink(event).on(sentence)));
     }
     if (event instanceof Event.Left left && !left.nodeWentAway()) {
-      done.completeExceptionally(
-          new IOException("put out of " + left.group() + ": " + left.reason()));
+      done.completeExceptionally(Stay.putOut(left));
     }
     // Main tells a full disk from a pipe whose reader has seen enough.
     if (remaining == 0 || System.out.checkError()) {

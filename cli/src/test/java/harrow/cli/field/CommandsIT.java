@@ -108,6 +108,21 @@ class CommandsIT {
   }
 
   @Test
+  void aReceiverWhoseNodeWasPausedIsToldOfTheGap() {
+    Job sub = field.cho.start("harrow sub ops").shows("You are in ops with ana and ben");
+    Job json = field.cho.start("harrow sub ops --json").shows("\"event\":\"view\"");
+    Job chat = field.cho.start("harrow chat ops").shows("You are in ops");
+    assertThat(sub.err()).doesNotContain("Gap");
+    long node = field.cho.node.process().pid();
+    field.cho.run("kill -STOP " + node);
+    field.ana.sees(2);
+    field.cho.run("kill -CONT " + node);
+    sub.shows("Gap: you may have missed messages in ops while apart from ana and ben").kill();
+    chat.shows("Gap: you may have missed messages in ops while apart from ana and ben").kill();
+    json.shows("\"event\":\"gap\".*\"reason\":\"merge\",\"devices\":\\[\"ana\",\"ben\"]").kill();
+  }
+
+  @Test
   void statusShowsTheSiteThatTheNodesFoundAndTheirUplink() {
     String site = "harrow status | grep -o 'in site ~[0-9a-v]*' || true";
 
@@ -155,6 +170,7 @@ class CommandsIT {
     sub.shows("\"event\":\"left\".*\"reason\":\"disconnected\"");
     field.cho.startNode();
     sub.shows("(?s)\"left\".*\"members\":\\[\"[^\"]+\",\"[^\"]+\",\"[^\"]+\"]");
+    sub.shows("\"event\":\"gap\".*\"reason\":\"rejoin\"");
     field.cho.run("harrow pub ops --min-members 3 again");
     sub.shows("\"text\":\"again\"").kill();
     assertThat(sub.out().substring(sub.out().indexOf("\"left\""))).doesNotContain(me);

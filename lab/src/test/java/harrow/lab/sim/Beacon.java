@@ -47,7 +47,9 @@ final class Beacon implements Protocol {
 
   @Override
   public void join(long nowUs, String group) {
-    effects.emit(new Event.View(group, me, me, List.of(me), List.of(me), me, null, "alone"));
+    effects.emit(
+        new Event.View(
+            group, me, me, List.of(me), List.of(me), List.of(me), List.of(), me, null, "alone"));
   }
 
   @Override

@@ -46,6 +46,7 @@ final class Audience {
     sessions.add(session);
     if (view != null) {
       session.tell(new Notice.View(view, nextSeq));
+      tellOfAbsence(session, view);
       if (rekeying) {
         session.tell(new Notice.Rekeying(group));
       }
@@ -55,15 +56,19 @@ final class Audience {
   /** The node is still a member, so nobody has stopped sending, and nothing is confirmed. */
   void detach(Session session, String reason) {
     sessions.remove(session);
-    session.tell(new Notice.Left(group, reason, false));
+    seeOut(session, new Notice.Left(group, reason, false));
   }
 
   /** Returns whether a client had to be put out instead. */
   boolean install(Event.View next) {
+    List<Notice.Gap> gaps = view == null ? List.of() : Gaps.between(view, next);
     view = next;
     nextSeq = 1;
     rekeying = false;
-    return offer(new Notice.View(next, nextSeq));
+    boolean anyPutOut = offer(new Notice.View(next, nextSeq));
+    sessions.forEach(session -> tellOfAbsence(session, next));
+    gaps.forEach(this::tellAll);
+    return anyPutOut;
   }
 
   void rekey() {
@@ -85,9 +90,25 @@ final class Audience {
   }
 
   void dismiss(Event.Left left) {
-    tellAll(new Notice.Left(group, left.reason(), left.confirmed()));
+    Notice.Left notice = new Notice.Left(group, left.reason(), left.confirmed());
+    sessions.forEach(session -> seeOut(session, notice));
     sessions.clear();
     view = null;
+  }
+
+  private void seeOut(Session session, Notice.Left left) {
+    if (left.reason().equals(SLOW)) {
+      session.positions.put(group, Position.LOST);
+    }
+    session.tell(left);
+  }
+
+  private void tellOfAbsence(Session session, Event.View current) {
+    session
+        .positions
+        .take(group)
+        .flatMap(heard -> Gaps.since(heard, current, nextSeq))
+        .ifPresent(session::tell);
   }
 
   private boolean offer(Notice notice) {

@@ -3,6 +3,7 @@ package harrow.node.clients;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Status;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a node tells one client. */
@@ -16,6 +17,18 @@ public sealed interface Notice {
   record Hello(long clockMs) implements Notice {}
 
   record View(Event.View view, long nextSeq) implements Notice {}
+
+  /** The client may have missed messages. It follows the view that shows this. */
+  record Gap(String group, String view, Reason reason, List<String> devices) implements Notice {
+    public enum Reason {
+      /** The devices are out of touch, and what they send does not arrive. */
+      SPLIT,
+      /** The devices come from a view that this member was not in. */
+      MERGE,
+      /** The client itself was away. */
+      REJOIN
+    }
+  }
 
   record Rekeying(String group) implements Notice {}
 

@@ -3,11 +3,17 @@ package harrow.node.clients;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** What a client asks of its node. */
 public sealed interface Request {
-  record Join(String group) implements Request {}
+  /** A client that has heard the group before says how far, and is told of any gap since. */
+  record Join(String group, Optional<Position> after) implements Request {
+    public Join(String group) {
+      this(group, Optional.empty());
+    }
+  }
 
   record Leave(String group) implements Request {}
 

@@ -4,6 +4,7 @@ package harrow.node.clients;
 public final class Session {
   final long id;
   final Pace pace = new Pace();
+  final Positions positions = new Positions();
   private final Outlet outlet;
   private boolean connected = true;
 

@@ -92,7 +92,10 @@ public final class Switchboard {
   public void handle(long nowUs, Session session, Request request) {
     switch (request) {
       case Request.Send send -> send(nowUs, session, send);
-      case Request.Join join -> join(nowUs, session, join.group());
+      case Request.Join join -> {
+        join.after().ifPresent(heard -> session.positions.put(join.group(), heard));
+        join(nowUs, session, join.group());
+      }
       case Request.Leave leave -> leave(nowUs, session, leave.group());
       case Request.Status _ -> session.tell(new Notice.Report(protocol.status(nowUs)));
       case Request.Revoke revoke -> revoke(nowUs, session, revoke.statement());

@@ -37,6 +37,7 @@ public final class NoticeWriter {
       }
       case Notice.Outcome outcome -> outcome(outcome);
       case Notice.View view -> view(view.view(), view.nextSeq());
+      case Notice.Gap gap -> gap(gap);
       case Notice.Rekeying rekeying -> begin("rekeying", rekeying.group());
       case Notice.Left left -> left(left);
       case Notice.Report report -> status(report.status());
@@ -89,6 +90,13 @@ public final class NoticeWriter {
     if (view.audit() != null) {
       audit(view.audit());
     }
+  }
+
+  private void gap(Notice.Gap gap) throws IOException {
+    begin("gap", gap.group());
+    json.writeStringField("view", gap.view());
+    json.writeStringField("reason", gap.reason().name().toLowerCase(Locale.ROOT));
+    strings("devices", gap.devices());
   }
 
   private void audit(Audit audit) throws IOException {

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import harrow.crypto.Names;
 import harrow.node.clients.Notice;
+import harrow.node.clients.Position;
 import harrow.node.clients.Request;
 import harrow.node.udp.Addresses;
 import harrow.protocol.api.Payload;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,8 @@ public final class RequestParser {
       Set.of(
           "op",
           "group",
+          "after_view",
+          "after_seq",
           "ref",
           "text",
           "data",
@@ -109,7 +113,7 @@ public final class RequestParser {
   private Request request() {
     return switch (string("op")) {
       case "send" -> send();
-      case "join" -> new Request.Join(group());
+      case "join" -> new Request.Join(group(), after());
       case "leave" -> new Request.Leave(group());
       case "status" -> new Request.Status();
       case "revoke" -> new Request.Revoke(data());
@@ -118,6 +122,18 @@ public final class RequestParser {
           throw new IllegalArgumentException(
               "'op' must be join, leave, send, status, revoke or probe");
     };
+  }
+
+  private Optional<Position> after() {
+    if (!fields.containsKey("after_view") && !fields.containsKey("after_seq")) {
+      return Optional.empty();
+    }
+    String view = string("after_view");
+    require(view.length() <= MAX_VIEW_CHARS, "'after_view' is not the id of a view");
+    if (fields.getOrDefault("after_seq", 0) instanceof Number seq && seq.doubleValue() >= 0) {
+      return Optional.of(new Position(view, (long) seq.doubleValue()));
+    }
+    throw new IllegalArgumentException("'after_seq' must be a whole number, 0 or more");
   }
 
   private Request send() {

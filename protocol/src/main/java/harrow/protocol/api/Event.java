@@ -8,13 +8,21 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Event {
   String group();
 
-  /** A view was installed. The cause is a few words for the log. */
+  /**
+   * A view was installed.
+   *
+   * @param joined the members whose first view it is
+   * @param left the members of the view before that are known to have left, or to be revoked
+   * @param cause a few words for the log
+   */
   record View(
       String group,
       String view,
       String me,
       List<String> members,
       List<String> movedWith,
+      List<String> joined,
+      List<String> left,
       String keyId,
       @Nullable Audit audit,
       String cause)

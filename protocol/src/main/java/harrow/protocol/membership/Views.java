@@ -59,6 +59,9 @@ final class Views {
 
   private long widestUs;
 
+  /** The members that come from no view into the one that was last created. */
+  private List<Member> joiners = List.of();
+
   Views(View.Context context) {
     this.context = context;
     station = context.station();
@@ -67,6 +70,11 @@ final class Views {
 
   /** A view that is not installed yet. */
   View create(Terms terms, Member me, ViewKey key) {
+    joiners =
+        terms.origins().stream()
+            .filter(origin -> origin.holding().view() == 0)
+            .flatMap(origin -> terms.roster().select(origin.movers()).stream())
+            .toList();
     return new View(context, terms.roster(), terms.roster().indexOf(me), terms.sequencer(), key);
   }
 
@@ -216,6 +224,8 @@ final class Views {
             me.toString(),
             labels,
             movers.size() == labels.size() ? labels : Roster.labels(movers),
+            Roster.labels(joiners),
+            old == null ? List.of() : goneForGood(old.roster(), leavers),
             next.keyId(),
             next.audit(),
             cause.name().toLowerCase(Locale.ROOT)));
@@ -228,6 +238,17 @@ final class Views {
     next.throttle(throttled);
     next.resume();
     return new Succession(old, next, stopped, leavers);
+  }
+
+  private List<String> goneForGood(Roster old, BitSet leavers) {
+    List<String> gone = new ArrayList<>();
+    for (int place = 0; place < old.size(); place++) {
+      Member member = old.get(place);
+      if (leavers.get(place) || station.revocations.covers(member.name(), member.generation())) {
+        gone.add(member.toString());
+      }
+    }
+    return gone;
   }
 
   /** Gives the outcomes that are known by now, and returns who has stopped in the old view. */

@@ -1,0 +1,53 @@
+package harrow.node.clients;
+
+import harrow.node.clients.Notice.Gap;
+import harrow.protocol.api.Event;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Works out when a receiver may have missed messages.
+ *
+ * <p>Within a view nothing is missed, and members that move together from one view to the next have
+ * delivered the same (V9). So a message can pass a client by in only three ways: it is sent by a
+ * member that has gone on without this one, or by one that now comes from another view, or while
+ * the client was not attached.
+ */
+final class Gaps {
+  private Gaps() {}
+
+  /** The gaps for a client that has heard both views. */
+  static List<Gap> between(Event.View old, Event.View next) {
+    List<String> lost = devices(old.members(), next.members(), next.left());
+    List<String> returned = devices(next.members(), next.movedWith(), next.joined());
+    return Stream.of(gap(next, Gap.Reason.SPLIT, lost), gap(next, Gap.Reason.MERGE, returned))
+        .filter(gap -> !gap.devices().isEmpty())
+        .toList();
+  }
+
+  /** The gap for a client that had heard the group so far, and now goes on from that number. */
+  static Optional<Gap> since(Position heard, Event.View view, long nextSeq) {
+    return heard.equals(new Position(view.view(), nextSeq - 1))
+        ? Optional.empty()
+        : Optional.of(gap(view, Gap.Reason.REJOIN, List.of()));
+  }
+
+  private static Gap gap(Event.View view, Gap.Reason reason, List<String> devices) {
+    return new Gap(view.group(), view.view(), reason, devices);
+  }
+
+  /** The names of the members that are in neither of the other two lists. */
+  private static List<String> devices(
+      List<String> members, List<String> present, List<String> excused) {
+    Set<String> accounted = new HashSet<>(present);
+    accounted.addAll(excused);
+    return members.stream()
+        .filter(member -> !accounted.contains(member))
+        .map(member -> member.substring(0, member.lastIndexOf('/')))
+        .sorted()
+        .toList();
+  }
+}

@@ -1,0 +1,116 @@
+package harrow.node.clients;
+
+import static harrow.node.clients.Pair.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.node.clients.Notice.Gap;
+import harrow.node.clients.Pair.Client;
+import harrow.protocol.api.Event;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class GapsTest {
+  private final Pair pair = new Pair();
+  private final Client ana = pair.join(pair.ana);
+
+  @Test
+  void aJoinAndALeaveAreNoGap() {
+    ana.awaitMembers(1);
+    Client bo = both();
+    bo.leave();
+    ana.awaitMembers(1);
+    bo.join();
+    ana.awaitMembers(2);
+    assertThat(gaps(ana)).isEmpty();
+    assertThat(gaps(bo)).isEmpty();
+  }
+
+  @Test
+  void aSplitIsToldAtItsStartAndAtItsEnd() {
+    Client bo = both();
+    cutUntilAlone(ana, bo);
+    assertThat(gaps(ana)).containsExactly("SPLIT [bo]");
+    Event.View healed = ana.awaitMembers(2);
+    assertThat(ana.heard)
+        .endsWith(
+            new Notice.View(healed, 1),
+            new Gap(GROUP, healed.view(), Gap.Reason.MERGE, List.of("bo")));
+  }
+
+  @Test
+  void aFirstViewAloneEndsInAGap() {
+    cutUntilAlone(ana, pair.join(pair.bo));
+    ana.awaitMembers(2);
+    assertThat(gaps(ana)).containsExactly("MERGE [bo]");
+  }
+
+  /** As after a pause: this member never noticed that the others had gone on without it. */
+  @Test
+  void theSameMembersFromAnotherViewAreAGap() {
+    List<String> all = List.of("ana/1", "bo/1", "cy/1");
+    Event.View old =
+        new Event.View(GROUP, "v", "ana/1", all, all, List.of(), List.of(), "k", null, "");
+    Event.View next =
+        new Event.View(
+            GROUP, "w", "ana/1", all, all.subList(0, 2), List.of(), List.of(), "l", null, "");
+    assertThat(Gaps.between(old, next))
+        .containsExactly(new Gap(GROUP, "w", Gap.Reason.MERGE, List.of("cy")));
+  }
+
+  @Test
+  void aClientThatComesBackIsToldOnlyIfTheGroupHasMovedOn() {
+    Client bo = both().send("1");
+    Position heard = new Position(ana.await(Notice.Message.class).message().view(), 1);
+    assertThat(gaps(resume(heard))).isEmpty();
+    bo.send("2");
+    pair.runUntil(() -> ana.all(Notice.Message.class).size() == 2);
+    assertThat(gaps(resume(heard))).containsExactly("REJOIN []");
+  }
+
+  @Test
+  void soIsOneWhoseNodeBeginsANewMembership() {
+    Position heard = new Position(ana.awaitMembers(1).view(), 0);
+    ana.leave().await(Notice.Left.class);
+    Client back = resume(heard);
+    back.awaitMembers(1);
+    assertThat(gaps(back)).containsExactly("REJOIN []");
+  }
+
+  @Test
+  void aSlowClientIsToldWhenItJoinsAgain() {
+    both();
+    ana.backlogBytes = Pace.LIMIT_BYTES;
+    assertThat(ana.await(Notice.Left.class).reason()).isEqualTo("slow");
+    ana.backlogBytes = 0;
+    ana.join().await(Gap.class);
+    assertThat(gaps(ana)).containsExactly("REJOIN []");
+  }
+
+  private Client both() {
+    Client bo = pair.join(pair.bo);
+    bo.awaitMembers(2);
+    ana.awaitMembers(2);
+    return bo;
+  }
+
+  private Client resume(Position heard) {
+    return pair.new Client(pair.ana).ask(new Request.Join(GROUP, Optional.of(heard)));
+  }
+
+  private void cutUntilAlone(Client one, Client other) {
+    pair.runUntil(() -> {
+      pair.detain();
+      return isAlone(one) && isAlone(other);
+    });
+  }
+
+  private static boolean isAlone(Client client) {
+    List<Notice.View> views = client.all(Notice.View.class);
+    return !views.isEmpty() && views.getLast().view().members().size() == 1;
+  }
+
+  private static List<String> gaps(Client client) {
+    return client.all(Gap.class).stream().map(gap -> gap.reason() + " " + gap.devices()).toList();
+  }
+}
