@@ -108,22 +108,25 @@
   </build>
 
   <profiles>
-    <!-- Static checks triple the compile time, so only `./harrow test` turns them on. -->
+    <!-- Static checks triple the compile time, so only `./harrow test`, `check` and `lint` turn them on. -->
     <!-- They find likely bugs and nulls; how many was not measured.
          Use -Pchecks before a commit. No journal entry covers it. -->
     <profile>
       <id>checks</id>
+      <properties>
+        <!-- BadInstanceof is off because an unconditional pattern, as in
+             `find() instanceof View view`, is our null check with a binding. -->
+        <harrow.errorProne>-Xplugin:ErrorProne -XepOpt:NullAway:AnnotatedPackages=harrow -Xep:ArrayRecordComponent:OFF -Xep:BadInstanceof:OFF</harrow.errorProne>
+      </properties>
       <build>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
-              <!-- BadInstanceof is off because an unconditional pattern, as in
-                   `find() instanceof View view`, is our null check with a binding. -->
               <compilerArgs>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=harrow -XepExcludedPaths:.*/src/test/.* -Xep:ArrayRecordComponent:OFF -Xep:BadInstanceof:OFF</arg>
+                <arg>${harrow.errorProne} -Xep:NullAway:ERROR</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>
@@ -138,6 +141,19 @@
                 </path>
               </annotationProcessorPaths>
             </configuration>
+            <executions>
+              <execution>
+                <id>default-testCompile</id>
+                <configuration>
+                  <!-- Tests pass null on purpose, and do not say what may be null. -->
+                  <compilerArgs>
+                    <arg>-XDcompilePolicy=simple</arg>
+                    <arg>--should-stop=ifError=FLOW</arg>
+                    <arg>${harrow.errorProne} -Xep:NullAway:OFF</arg>
+                  </compilerArgs>
+                </configuration>
+              </execution>
+            </executions>
           </plugin>
           <plugin>
             <groupId>com.diffplug.spotless</groupId>
@@ -152,6 +168,22 @@
             </executions>
           </plugin>
         </plugins>
+      </build>
+    </profile>
+    <!-- .ci/test runs one Maven for each module, side by side. Each marks the other modules, of
+         which it then compiles a copy of its own, and runs no test. -->
+    <profile>
+      <id>dependency-only</id>
+      <activation>
+        <file>
+          <exists>${basedir}/target/for-${harrow.tested}</exists>
+        </file>
+      </activation>
+      <properties>
+        <skipTests>true</skipTests>
+      </properties>
+      <build>
+        <directory>${project.basedir}/target/for-${harrow.tested}</directory>
       </build>
     </profile>
   </profiles>

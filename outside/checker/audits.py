@@ -1,12 +1,13 @@
 """The rule about key audits: what the members of a view say of its key must fit together."""
 
-from .history import Violation
+from .history import Entry, Violation
 
 NONE = "0" * 16
 
 
 def key_audit(history, seen):
-    leaves, tops = {}, {}
+    leaves: dict[str, Entry] = {}
+    tops: dict[str, Entry] = {}
     for stays in history.by_view.values():
         views = list({stay.view.me: stay.view for stay in stays if stay.view.audit}.values())
         yield from (Violation("a view without an audit", [s.view.line]) for s in stays if not s.view.audit)

@@ -2,9 +2,10 @@
 
 from bisect import bisect
 from collections import defaultdict
+from itertools import pairwise
 from math import inf
 
-from .history import Violation, name_of
+from .history import Entry, Violation, name_of
 from .holding import TRANSIT_S
 from .sides import RIDDEN_OUT_S, touches
 
@@ -18,7 +19,8 @@ LEAST_ROUND_TRIP_S = 0.125
 
 def installs(history, group):
     """For each node, the views that it installed, each when its first client heard, and when it `ended`."""
-    found, known = defaultdict(list), {}
+    found = defaultdict(list)
+    known: dict[tuple[str, str], Entry] = {}
     for stay in (stay for stay in history.stays if stay.view.group == group):
         view = known.setdefault((stay.view.me, stay.view.view), stay.view)
         if view is stay.view:
@@ -58,8 +60,9 @@ def has_to_merge(installed, side, t):
 def deadlines(history, seen):
     for group, touched in touches(history).items():
         installed = installs(history, group)
-        before, grew = frozenset(), {}
-        for (entry, sides), (following, _) in zip(touched, touched[1:]):
+        before: frozenset[frozenset[str]] = frozenset()
+        grew: dict[str, float] = {}
+        for (entry, sides), (following, _) in pairwise(touched):
             for side in sides or ():
                 grows = not any(side <= old for old in before)
                 if grows:
@@ -89,7 +92,7 @@ def steady(history, seen):
     blinks += [start for spans in pauses for start, stop in spans if stop - start <= RIDDEN_OUT_S]
     for group, touched in touches(history).items():
         installed = installs(history, group)
-        for (entry, sides), (following, _) in zip(touched, touched[1:]):
+        for (entry, sides), (following, _) in pairwise(touched):
             start, stop = entry.t + HEAL_S, following.t
             for side in sides if sides and start < stop else ():
                 seen["calm spells"] += 1

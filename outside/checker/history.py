@@ -3,16 +3,24 @@
 from collections import defaultdict, namedtuple
 from dataclasses import dataclass, field
 from sys import intern
+from typing import Any
 
 Delivery = namedtuple("Delivery", "line t view seq sender id payload")
 Violation = namedtuple("Violation", "text lines")
+
+ABSENT: Any = None  # where a line has the field, it holds any JSON value
 
 
 class Entry:
     """A line of the record, with its body's fields beside its own. An absent field reads as None."""
 
-    client = op = event = group = view = missing = reason = confirmed = hold_ms = min_members = None
-    node = protocol = audit = unlisted = priority = site = sites = held_because = None
+    line: int
+    t: float
+    kind: str
+    next_seq: int  # of a view
+    ended: float  # of a view, once deadlines.installs has looked at it
+    client = op = event = group = view = missing = reason = confirmed = hold_ms = min_members = ABSENT
+    node = protocol = audit = unlisted = priority = site = sites = held_because = ABSENT
 
     def __init__(self, number, line):
         body = line.pop("body", {})
@@ -28,8 +36,8 @@ class Client:
     said: list = field(default_factory=list)  # requests other than sends
     heard: list = field(default_factory=list)  # events other than messages and outcomes
     current: dict = field(default_factory=dict)
-    first_event: Entry = None
-    closed: Entry = None
+    first_event: Entry | None = None
+    closed: Entry | None = None
 
 
 @dataclass(eq=False)
@@ -38,10 +46,10 @@ class Stay:
 
     client: Client
     view: Entry
-    before: "Stay" = None
-    after: "Stay" = None
-    rekeying: Entry = None
-    left: Entry = None
+    before: "Stay | None" = None
+    after: "Stay | None" = None
+    rekeying: Entry | None = None
+    left: Entry | None = None
     deliveries: list = field(default_factory=list)
 
     @property
@@ -53,9 +61,9 @@ class Stay:
 class Send:
     client: Client
     request: Entry
-    stay: Stay  # the last view that its client had heard of
+    stay: Stay | None  # the last view that its client had heard of
     outcomes: list = field(default_factory=list)
-    delivery: Delivery = None  # the first, anywhere
+    delivery: Delivery | None = None  # the first, anywhere
 
 
 def name_of(member):
@@ -99,18 +107,19 @@ class History:
     def _take(self, entry):
         if self.events and self.events[-1].kind == "end":
             return
-        client = self.clients.get(entry.client)
         if entry.kind == "start":
             self._lives[entry.node] += 1
         elif entry.kind == "open":
             self.clients[entry.client] = Client(entry.client, entry.node, self._lives[entry.node])
         elif entry.kind == "close":
-            client.closed = entry
+            self.clients[entry.client].closed = entry
         elif entry.op == "send":
+            client = self.clients[entry.client]
             self.sends[entry.ref] = Send(client, entry, client.current.get(entry.group))
         elif entry.kind == "out":
-            client.said.append(entry)
+            self.clients[entry.client].said.append(entry)
         elif entry.kind == "in":
+            client = self.clients[entry.client]
             client.first_event = client.first_event or entry
             self._hear(client, entry)
         if (entry.op or entry.event) not in ("send", "message", "outcome", "status"):

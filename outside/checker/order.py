@@ -1,6 +1,6 @@
 """Rules about what is delivered, where, and in which order."""
 
-from .history import Violation, name_of
+from .history import Delivery, Violation, name_of
 
 
 def no_gaps(history, seen):
@@ -18,7 +18,8 @@ def no_gaps(history, seen):
 
 def one_order(history, seen):
     """A place holds one message, and a message has one place: so nothing is ever sent again."""
-    by_place, by_id = {}, {}
+    by_place: dict[tuple, Delivery] = {}
+    by_id: dict[str, Delivery] = {}
     for stay in history.stays:
         for delivery in stay.deliveries:
             place = delivery.view, delivery.seq
@@ -52,7 +53,7 @@ def as_sent(history, seen):
 
 def sender_order(history, seen):
     """One client's messages to a group keep their order within a priority."""
-    latest = {}
+    latest: dict[tuple, tuple[int, int]] = {}
     for stay in history.stays:
         for delivery in stay.deliveries:
             if send := history.sends.get(delivery.id):

@@ -72,7 +72,7 @@ def vanished(history, member, view):
 def no_false_witness(history, seen):
     """A member that did not run at any time between a send and its outcome cannot hold the message."""
     absences = history.spans("pause", "resume", "node")
-    deaths = {}
+    deaths: dict[str, float] = {}
     for kill in history.of_kind("kill"):
         for (group, member), stays in history.by_member.items():
             if name_of(member) == kill.node and stays[0].view.line < kill.line:

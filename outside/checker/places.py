@@ -1,7 +1,7 @@
 """The rule about sites. No deadline is promised for finding one, so a heal's is borrowed."""
 
 from .deadlines import HEAL_S
-from .history import Violation
+from .history import Entry, Violation
 
 UPSETS = ("start", "kill", "terminate", "cuts", "pause", "resume")
 
@@ -13,7 +13,8 @@ def sites_are_found(history, seen):
         return
     answers = [event for client in history.clients.values() for event in client.heard if event.event == "status"]
     revocations = history.of_kind("revoke")
-    calm_from, is_cut, latest, wrong = 0, False, {}, set()
+    calm_from, is_cut, wrong = 0, False, set()
+    latest: dict[str, Entry] = {}
     for entry in sorted(answers + history.of_kind(*UPSETS), key=lambda each: each.line):
         if entry.kind in UPSETS:
             calm_from, latest = entry.t + HEAL_S, {}

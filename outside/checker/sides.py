@@ -99,7 +99,9 @@ class World:
 def touches(history):
     """For each group, its touches in order. The end of the run is the last."""
     groups = sorted({group for granted in history.grants.values() for group in granted})
-    world, states, found = World(history), {}, {group: [] for group in groups}
+    world = World(history)
+    states: dict[str, tuple] = {}
+    found: dict[str, list[Touch]] = {group: [] for group in groups}
     for entry in history.events:
         if world.apply(entry):
             for group in groups:

@@ -4,7 +4,18 @@ import gc
 import json
 from collections import Counter
 
-from . import audits, conduct, deadlines, holding, naming, order, outcomes, overload, places, views
+from . import (
+    audits,
+    conduct,
+    deadlines,
+    holding,
+    naming,
+    order,
+    outcomes,
+    overload,
+    places,
+    views,
+)
 from .history import History
 
 SHOWN = 4
@@ -33,7 +44,7 @@ UNTIMED = tuple(rule for rule in RULES if rule not in TIMED)
 def judge(history, rules=RULES):
     """Yields each rule's name, its violations, and the counts of what it judged."""
     for rule in rules:
-        seen = Counter()
+        seen: Counter[str] = Counter()
         yield rule.__name__, list(rule(history, seen)), seen
 
 

@@ -1,10 +1,10 @@
 """Rules about keys, member lists and incarnations. Each yields violations, and counts what it judged."""
 
-from .history import Violation, name_of
+from .history import Entry, Violation, name_of
 
 
 def one_key(history, seen):
-    views_of_keys = {}
+    views_of_keys: dict[str, Entry] = {}
     for stay in history.stays:
         view, first = stay.view, history.by_view[stay.view.view][0].view
         seen["views"] += view is first
@@ -22,7 +22,7 @@ def one_key(history, seen):
 
 
 def only_members(history, seen):
-    asked = {}
+    asked: dict[tuple[str, str], int] = {}
     for entry in history.events:
         if entry.op == "join":
             node = history.clients[entry.client].node

@@ -10,6 +10,8 @@ OpenView = namedtuple("OpenView", "id names")
 
 
 class Client(asyncio.Protocol):
+    _transport: asyncio.Transport  # once it is connected
+
     def __init__(self, record, name, node, groups):
         self.name = name
         self.node = node
@@ -23,7 +25,6 @@ class Client(asyncio.Protocol):
         self.stalled = False
         self.closed = False
         self._record = record
-        self._transport = None
         self._rest = b""
         self._serial = 0
 

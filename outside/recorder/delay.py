@@ -41,7 +41,8 @@ def start(sites, round_trip_ms, uplink_mbit_s):
 def carry(tun, one_way_s, bytes_per_s):
     if os.geteuid() == 0 and Path("/proc/self/uid_map").read_text().split()[1] == "0":
         os.nice(-10)  # a late delay line is a cut that the record does not show
-    waiting, free_at = [], defaultdict(float)
+    waiting: list[tuple[float, bytes]] = []
+    free_at: defaultdict[int, float] = defaultdict(float)
     while True:
         now = time.monotonic()
         if waiting and now - waiting[0][0] > LATE_S:

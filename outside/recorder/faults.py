@@ -2,6 +2,7 @@
 
 import asyncio
 from asyncio import gather, sleep
+from itertools import pairwise
 
 from .network import between
 from .traffic import LARGEST
@@ -12,7 +13,9 @@ BEHIND_S = 0.8  # of the 1.5 s after which a reader is put out
 LONGEST_FLOOD = 100
 HOARDERS = 12  # at 4 MiB each, they would pass the 40 MiB that a node holds for all its clients
 DISKS = ("kept", "old", "empty")
-EPISODES = "revoke storm crash pause split one_way bridged leave stall terminate storm storm".split()
+EPISODES = [
+    "revoke", "storm", "crash", "pause", "split", "one_way", "bridged", "leave", "stall", "terminate", "storm", "storm",
+]
 
 
 class Faults:
@@ -219,7 +222,7 @@ class Faults:
     def _deal(self, parts):
         names = self._random.sample(self._names, len(self._names))
         edges = [0, *sorted(self._random.sample(range(2, len(names)), parts - 1)), len(names)]
-        return [names[start:end] for start, end in zip(edges, edges[1:])]
+        return [names[start:end] for start, end in pairwise(edges)]
 
     def _scattered(self):
         parts = self._deal(self._random.randint(2, 4))

@@ -14,6 +14,10 @@ STARVED_MS = 100
 
 
 class Node:
+    # Both are of its latest start.
+    _process: asyncio.subprocess.Process
+    _exit: asyncio.Task[None]
+
     def __init__(self, record, name, command, home, log, groups, client_count):
         self.name = name
         self.groups = groups
@@ -27,8 +31,6 @@ class Node:
         self._log = log
         self._client_count = client_count
         self._client_numbers = itertools.count()
-        self._process = None
-        self._exit = None
         self._waited_ns = {}
 
     async def start(self, disk="kept"):
@@ -38,7 +40,7 @@ class Node:
         if disk == "old":
             shutil.copytree(self._old_state, self._state)
         self._record.add("start", node=self.name, disk=disk)
-        with open(self._log, "a") as log:
+        with open(self._log, "a") as log:  # noqa: ASYNC230 (the child needs a plain descriptor)
             print(f"--- started at t={self._record.now():.3f} on a disk that is {disk}", file=log, flush=True)
             self._process = await asyncio.create_subprocess_exec(
                 *self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log

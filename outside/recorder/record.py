@@ -25,7 +25,7 @@ def condense(body):
 
 class Record:
     def __init__(self, path):
-        self._file = open(path, "w", encoding="utf-8")
+        self._file = open(path, "w", encoding="utf-8")  # noqa: SIM115 (it stays open until close)
         self._start = time.monotonic()
 
     def now(self):

@@ -76,7 +76,7 @@ async def drain(record, nodes):
 
 async def play(harrow, given):
     given.out.mkdir(parents=True, exist_ok=True)
-    subprocess.run(["mount", "-t", "tmpfs", "outside", HOME], check=True)
+    await asyncio.to_thread(subprocess.run, ["mount", "-t", "tmpfs", "outside", str(HOME)], check=True)
     random = Random(given.seed)
     addresses = {f"n{index:02}": f"10.0.{index % SITES}.{index + 1}" for index in range(given.nodes)}
     names = list(addresses)

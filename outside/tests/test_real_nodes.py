@@ -6,8 +6,8 @@ import unittest
 from pathlib import Path
 
 CHECK = Path(__file__).resolve().parent.parent / "check"
-OPTIONS = "--untimed --nodes 12 --rate 60 --mixed".split()
-MUST_HAVE_JUDGED = "one_key moved_with key_audit one_order one_outcome stable_is_saved sender_order".split()
+OPTIONS = ["--untimed", "--nodes", "12", "--rate", "60", "--mixed"]
+MUST_HAVE_JUDGED = ["one_key", "moved_with", "key_audit", "one_order", "one_outcome", "stable_is_saved", "sender_order"]
 
 
 class RealNodes(unittest.TestCase):
