@@ -1,5 +1,7 @@
 package harrow.lab.planted;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.regex.Matcher;
@@ -14,6 +16,8 @@ import java.util.stream.Collectors;
  * @param replacement may call {@link Hoard}
  */
 public record Edit(String type, String anchor, String replacement) {
+  static final String HOME = "lab/src/test/java/harrow/lab/planted/Fault.java";
+
   Path source() {
     String module = type.substring(0, type.indexOf('.'));
     return Path.of("..", module, "src/main/java/harrow", type.replace('.', '/') + ".java");
@@ -27,11 +31,27 @@ public record Edit(String type, String anchor, String replacement) {
     Matcher matcher = Pattern.compile(loosely).matcher(text);
     long count = matcher.results().count();
     if (count != 1) {
-      throw new AssertionError(
-          "%s has `%s` %d times, not once: make this edit fit the code again"
-              .formatted(source(), anchor, count));
+      throw stale("has the text %d times, not once".formatted(count));
     }
     String qualified = replacement.replace("Hoard.", Hoard.class.getName() + ".");
     return matcher.replaceFirst(Matcher.quoteReplacement(qualified));
+  }
+
+  String original() throws IOException {
+    if (!Files.exists(source())) {
+      throw stale("is gone");
+    }
+    return Files.readString(source());
+  }
+
+  private AssertionError stale(String problem) {
+    return new AssertionError(
+        """
+        A planted fault no longer fits: %s %s.
+        In %s, update
+          new Edit("%s", "%s", ...)
+        so that it names the class and the text where the same mistake would now be made.\
+        """
+            .formatted(source(), problem, HOME, type, anchor));
   }
 }

@@ -6,7 +6,6 @@ import java.io.OutputStream;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,7 +35,9 @@ final class Editor extends ForwardingJavaFileManager<JavaFileManager> {
       if (!javac
           .getTask(errors, editor, null, List.of("-proc:none"), null, sources(edits))
           .call()) {
-        throw new AssertionError("these edits no longer compile: " + edits + "\n" + errors);
+        throw new AssertionError(
+            "A planted fault no longer compiles. Update its edits in %s:%n%s%n%s"
+                .formatted(Edit.HOME, edits, errors));
       }
       return editor.classes;
     } catch (IOException e) {
@@ -48,8 +49,7 @@ final class Editor extends ForwardingJavaFileManager<JavaFileManager> {
     Map<Path, String> texts = new HashMap<>();
     for (Edit edit : edits) {
       Path file = edit.source();
-      texts.put(
-          file, edit.applyTo(texts.containsKey(file) ? texts.get(file) : Files.readString(file)));
+      texts.put(file, edit.applyTo(texts.containsKey(file) ? texts.get(file) : edit.original()));
     }
     List<JavaFileObject> sources = new ArrayList<>();
     texts.forEach((file, text) -> sources.add(SimpleJavaFileObject.forSource(file.toUri(), text)));

@@ -113,6 +113,20 @@ enum Fault {
       List.of(Promise.ONLY_MEMBERS, Flaw.NONCE_USED_TWICE),
       new Edit("crypto.Aead", "putInt(0, lane)", "putInt(0, 0)"));
 
+  /** No fault: every variant has this, so that the attacker hears the cipher suite. */
+  static final Edit TAP =
+      new Edit("crypto.Suite", "Suites.choose()", "new TappedSuite(Suites.choose())");
+
+  /** This and the next are for {@link PlantedDeparturesTest}. */
+  static final Edit VIEW_OPENS_WITH_A_LEAVER =
+      new Edit(
+          "protocol.membership.Farewells",
+          "recent.values().forEach(past -> endIfListed(past, succession.next()));",
+          "");
+
+  static final Edit SEALS_AFTER_A_VERDICT =
+      new Edit("protocol.ordering.View", "hold.impose();", "");
+
   /** What the checker counts without holding it to be a broken promise. */
   enum Symptom {
     EVICTION

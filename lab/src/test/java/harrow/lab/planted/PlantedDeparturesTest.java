@@ -19,8 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The simulator's check of promise 5 can fail. These faults are not in {@link Fault}, because no
- * client can see them, and they need departures that fall into a change of view.
+ * The simulator's check of promise 5 can fail. These faults are not among the values of {@link
+ * Fault}, because no client can see them, and they need departures that fall into a change of view.
  */
 class PlantedDeparturesTest {
   @ParameterizedTest
@@ -32,14 +32,8 @@ class PlantedDeparturesTest {
   /** A run need not meet the fault: a member must send in such a view before any other news. */
   @Test
   void aViewThatOpensWithALeaverIsCaught() throws IOException {
-    Edit forgetful =
-        new Edit(
-            "protocol.membership.Farewells",
-            "recent.values().forEach(past -> endIfListed(past, succession.next()));",
-            "");
-
     assertThat(underTenSeeds("stragglers")).allMatch(List::isEmpty);
-    assertThat(underTenSeeds("stragglers", forgetful))
+    assertThat(underTenSeeds("stragglers", Fault.VIEW_OPENS_WITH_A_LEAVER))
         .filteredOn(
             lines -> lines.stream().anyMatch(line -> line.matches("held_or_refused.*had left")))
         .hasSizeGreaterThanOrEqualTo(5);
@@ -47,9 +41,7 @@ class PlantedDeparturesTest {
 
   @Test
   void sealingAfterAVerdictIsCaught() throws IOException {
-    Edit heedless = new Edit("protocol.ordering.View", "hold.impose();", "");
-
-    assertThat(violations("departures", heedless))
+    assertThat(violations("departures", Fault.SEALS_AFTER_A_VERDICT))
         .anyMatch(line -> line.matches("held_or_refused.*verdict.*"));
   }
 

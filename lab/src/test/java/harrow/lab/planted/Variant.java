@@ -23,9 +23,6 @@ public final class Variant extends ClassLoader {
   private static final List<String> COPIED =
       List.of("harrow.crypto.", "harrow.protocol.", "harrow.node.", "harrow.lab.sim.");
 
-  private static final Edit TAP =
-      new Edit("crypto.Suite", "Suites.choose()", "new TappedSuite(Suites.choose())");
-
   private final Map<String, byte[]> edited;
 
   private Variant(Map<String, byte[]> edited) {
@@ -34,7 +31,8 @@ public final class Variant extends ClassLoader {
   }
 
   public static Variant of(List<Edit> edits) {
-    return new Variant(Editor.compile(Stream.concat(Stream.of(TAP), edits.stream()).toList()));
+    return new Variant(
+        Editor.compile(Stream.concat(Stream.of(Fault.TAP), edits.stream()).toList()));
   }
 
   public Recording run(Plan plan, Transcript transcript) {

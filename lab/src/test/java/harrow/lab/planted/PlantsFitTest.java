@@ -1,0 +1,24 @@
+package harrow.lab.planted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Says in seconds, without a simulation, whether code has moved from under a planted fault. */
+class PlantsFitTest {
+  static Stream<List<Edit>> plants() {
+    return Stream.concat(
+        Stream.of(Fault.values()).map(fault -> fault.edits),
+        Stream.of(Fault.TAP, Fault.VIEW_OPENS_WITH_A_LEAVER, Fault.SEALS_AFTER_A_VERDICT)
+            .map(List::of));
+  }
+
+  @ParameterizedTest
+  @MethodSource("plants")
+  void appliesAndCompiles(List<Edit> edits) {
+    assertThat(Editor.compile(edits)).containsKey("harrow." + edits.getFirst().type());
+  }
+}
