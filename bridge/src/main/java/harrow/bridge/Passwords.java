@@ -3,7 +3,6 @@ package harrow.bridge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -11,6 +10,9 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,19 @@ public final class Passwords {
   public static final Passwords NONE = new Passwords(null, true);
 
   private static final int HASH_BYTES = 64;
+
+  /** White space, with the no-break and zero-width kinds that pasting and joining files leave. */
+  private static final Pattern MARGIN =
+      Pattern.compile("^[\\s\\p{Z}\\p{Cf}]+|[\\s\\p{Z}\\p{Cf}]+$");
+
+  private static final Pattern HASH =
+      Pattern.compile(
+          "\\$(6|7\\$(?<rounds>[1-9]\\d{0,8}))"
+              + "\\$(?<salt>[A-Za-z0-9+/]+=*)\\$(?<hash>[A-Za-z0-9+/]{86}(==)?)");
+
+  /** The forms of crypt(3) and of LDAP, even in quotes or behind something else. */
+  private static final Pattern LIKE_A_HASH =
+      Pattern.compile("^\\$|\\$[\\w-]+\\$.+\\$.{16}|\\{(S?SHA\\d*|S?MD5|CRYPT)}");
 
   /** With no iterations, it is one SHA-512 of the password and then the salt. */
   private record Hash(int iterations, byte[] salt, byte[] expected) {
@@ -38,29 +53,35 @@ public final class Passwords {
   }
 
   /**
-   * Reads lines of {@code USER:PASSWORD}, plain or as {@code mosquitto_passwd} hashes them.
+   * Reads lines of {@code USER:PASSWORD}, plain or as {@code mosquitto_passwd} hashes them. Spaces
+   * around either field are ignored.
    *
+   * @param file where the text came from, for messages
    * @param anonymous whether a client that gives no name is let in too
    */
-  public static Passwords read(Path file, boolean anonymous) throws IOException {
+  public static Passwords parse(Path file, String text, boolean anonymous) throws IOException {
     Map<String, Hash> byUser = new HashMap<>();
-    List<String> lines = Files.readAllLines(file, UTF_8);
+    List<String> lines = text.lines().map(Passwords::trim).toList();
     for (int i = 0; i < lines.size(); i++) {
-      String line = lines.get(i).strip();
+      String line = lines.get(i);
       if (line.isEmpty() || line.startsWith("#")) {
         continue;
       }
-      String[] fields = line.split(":", 2);
       try {
-        require(fields.length == 2 && !fields[0].isEmpty() && !fields[1].isEmpty());
-        require(byUser.put(fields[0], parse(fields[1])) == null);
-      } catch (IllegalArgumentException _) {
-        throw new IOException(
-            "%s, line %d: each user needs one USER:PASSWORD, plain or hashed as $6$ or $7$"
-                .formatted(file, i + 1));
+        List<String> fields = Stream.of(line.split(":", 2)).map(Passwords::trim).toList();
+        require(fields.size() == 2 && !fields.contains(""), "it is not USER:PASSWORD");
+        require(
+            byUser.put(fields.getFirst(), hashOf(fields.getLast())) == null,
+            "its user is on an earlier line too");
+      } catch (IllegalArgumentException e) {
+        throw new IOException("%s, line %d: %s".formatted(file, i + 1, e.getMessage()), e);
       }
     }
     return new Passwords(byUser, anonymous);
+  }
+
+  private static String trim(String text) {
+    return MARGIN.matcher(text).replaceAll("");
   }
 
   /** Returns the name if the file has it, and otherwise an empty one. */
@@ -76,19 +97,19 @@ public final class Passwords {
     return hash != null && password != null && hash.matches(password);
   }
 
-  /** A hash of an unknown kind must not be taken for a plain password, which it would then be. */
-  private static Hash parse(String text) {
-    if (!text.startsWith("$")) {
+  /** A hash that cannot be read must not be taken for a plain password, which it would then be. */
+  private static Hash hashOf(String text) {
+    if (!LIKE_A_HASH.matcher(text).find()) {
       return new Hash(0, new byte[0], hash(text.getBytes(UTF_8), new byte[0], 0));
     }
-    String[] parts = text.split("\\$", -1);
-    boolean iterated = parts[1].equals("7");
-    require(iterated ? parts.length == 5 : parts[1].equals("6") && parts.length == 4);
-    int iterations = iterated ? Integer.parseInt(parts[2]) : 0;
-    byte[] salt = Base64.getDecoder().decode(parts[parts.length - 2]);
-    byte[] expected = Base64.getDecoder().decode(parts[parts.length - 1]);
-    require((!iterated || iterations > 0) && salt.length > 0 && expected.length == HASH_BYTES);
-    return new Hash(iterations, salt, expected);
+    Matcher parts = HASH.matcher(text);
+    require(
+        parts.matches(),
+        "its password looks like a hash, but is not just one whole $6$ or $7$ of mosquitto_passwd");
+    return new Hash(
+        parts.group("rounds") == null ? 0 : Integer.parseInt(parts.group("rounds")),
+        Base64.getDecoder().decode(parts.group("salt")),
+        Base64.getDecoder().decode(parts.group("hash")));
   }
 
   private static byte[] hash(byte[] password, byte[] salt, int iterations) {
@@ -107,9 +128,9 @@ public final class Passwords {
     }
   }
 
-  private static void require(boolean sound) {
+  private static void require(boolean sound, String otherwise) {
     if (!sound) {
-      throw new IllegalArgumentException();
+      throw new IllegalArgumentException(otherwise);
     }
   }
 }

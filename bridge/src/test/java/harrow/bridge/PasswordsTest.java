@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,8 +22,6 @@ class PasswordsTest {
               + "p3lsQlrdcTcnqoytkx5a1PiKKFXOsDPQh1BYG9lS4R3EpQ==",
           "old:$6$ka9yLCQuaZPveFXb$Z5ZMm+s+0y4oAHa5D4ILDvBb3sKCjBJPaZCglo3pF1Spg7"
               + "Lin7KW6jmnRV1JbJGw7a8hiMmtHMWTvY6kzNYoDg==");
-
-  @TempDir Path directory;
 
   @ParameterizedTest
   @CsvSource({"plain, a:b", "gauge, sécret", "old, hunter2"})
@@ -55,7 +51,37 @@ class PasswordsTest {
         .withMessageContaining("line");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"gauge: %s", " gauge\t:\t%s \r\n", "gauge:\u00a0%s", "a:b\n\ufeffgauge:\u200b%s"})
+  void spaceAroundAFieldChangesNothing(String form) throws IOException {
+    String line = form.formatted(LINES.get(2).substring("gauge:".length()));
+    Passwords passwords = read(List.of(line), false);
+    assertThat(passwords.admit("gauge", "sécret".getBytes(UTF_8))).isTrue();
+    String field = line.substring(line.lastIndexOf(':') + 1);
+    assertThat(passwords.admit("gauge", field.getBytes(UTF_8))).isFalse();
+    assertThat(passwords.admit("gauge", field.strip().getBytes(UTF_8))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"%s\"",
+        ":%s",
+        "gauge:%s",
+        "!%s",
+        "%s # by the river",
+        "{SHA}W6ph5Mm5Pz8GgiULbPgzG37mj9g=",
+        "'$2y$05$c4WoMPo3SXsafkva.HHa6uXQZWr7oboPiC2bT/r7q1BB8I2s0BRqC'"
+      })
+  void aHashIsNeverTakenForAPlainPassword(String form) {
+    String line = "gauge:" + form.formatted(LINES.get(2).substring("gauge:".length()));
+    assertThatIOException()
+        .isThrownBy(() -> read(List.of("# sensors", line), false))
+        .withMessageStartingWith("passwords, line 2: its password looks like a hash");
+  }
+
   private Passwords read(List<String> lines, boolean anonymous) throws IOException {
-    return Passwords.read(Files.write(directory.resolve("passwords"), lines), anonymous);
+    return Passwords.parse(Path.of("passwords"), String.join("\n", lines), anonymous);
   }
 }

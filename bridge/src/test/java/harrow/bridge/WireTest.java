@@ -13,7 +13,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,7 +24,6 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -595,10 +593,8 @@ class WireTest {
   }
 
   @Test
-  void afterTenWrongPasswordsOneASecondIsTriedAndOtherUsersGetIn(@TempDir Path directory)
-      throws IOException {
-    Passwords passwords =
-        Passwords.read(Files.writeString(directory.resolve("p"), "a:1\nb:1"), false);
+  void afterTenWrongPasswordsOneASecondIsTriedAndOtherUsersGetIn() throws IOException {
+    Passwords passwords = Passwords.parse(Path.of("p"), "a:1\nb:1", false);
     for (int guess = 0; guess < 10; guess++) {
       assertThat(logIn(passwords, "61", "32")).isEqualTo("20020005");
     }

@@ -3,6 +3,7 @@ package harrow.cli.talk;
 import harrow.bridge.Bridge;
 import harrow.bridge.Passwords;
 import harrow.cli.front.NodeOption;
+import harrow.crypto.SavedText;
 import harrow.node.Spool;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -84,7 +85,7 @@ public final class MqttCommand implements Callable<Integer> {
 
   private Passwords passwords(InetSocketAddress address) throws IOException {
     if (passwordFile != null) {
-      return Passwords.read(passwordFile, anonymous);
+      return Passwords.parse(passwordFile, SavedText.read(passwordFile), anonymous);
     }
     if (!anonymous && !address.getAddress().isLoopbackAddress()) {
       throw new IllegalArgumentException(

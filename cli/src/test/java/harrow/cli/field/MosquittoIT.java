@@ -121,7 +121,10 @@ class MosquittoIT {
     assertThat(field.ana.start(bridge).complaint())
         .contains("--password-file", "--allow-anonymous");
 
-    field.ana.run("echo gauge:secret > passwords");
+    field.ana.run("printf '# caf\\351\\ngauge:secret\\n' > passwords");
+    assertThat(field.ana.start(bridge + " --password-file passwords").complaint())
+        .contains("passwords", "UTF-8");
+    field.ana.run("printf '\\357\\273\\277gauge : secret\\r\\n' > passwords");
     Job guarded = field.ana.start(bridge + " --password-file passwords").shows("served on");
     String publish = "mosquitto_pub -h " + field.ana.ip + " -p 1885 -q 1 -t ops/x -m 1 ";
     for (String wrong : List.of("", "-u gauge", "-u gauge -P guess", "-V 5 -u nobody -P secret")) {
