@@ -3,6 +3,7 @@ package harrow.protocol.link;
 import static harrow.protocol.wire.MalformedException.require;
 import static java.util.Objects.requireNonNull;
 
+import harrow.protocol.api.Invariant;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -101,6 +102,7 @@ final class Inbound {
     }
     byte[] frame = wholes.remove().frame;
     heldBytes -= frame.length + HELD_OVERHEAD_BYTES;
+    Invariant.check(heldBytes >= 0, "no chunk is handed over twice");
     return frame;
   }
 

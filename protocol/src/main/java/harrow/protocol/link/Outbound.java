@@ -1,5 +1,6 @@
 package harrow.protocol.link;
 
+import harrow.protocol.api.Invariant;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -151,6 +152,10 @@ final class Outbound {
       queue.remove();
       queuedBytes -= QUEUED_OVERHEAD_BYTES;
     }
+    Invariant.check(queue.isEmpty() == (queuedBytes == 0), "the queue's bytes are its frames'");
+    Invariant.check(
+        !lane.isInOrder() || queue.isEmpty() == (nextNumber == endNumber),
+        "an ordered lane's chunks have the numbers that other lanes wait for");
     inFlightBytes += length;
     inFlight.add(new Sent(chunk, first.urgency));
     return inFlight.getLast();
@@ -179,6 +184,9 @@ final class Outbound {
     while (!inFlight.isEmpty() && inFlight.element().held) {
       inFlight.remove();
     }
+    Invariant.check(
+        inFlight.isEmpty() ? inFlightBytes == 0 : inFlightBytes >= 0,
+        "each chunk is counted into the window and out of it once");
   }
 
   void forEachOpen(Consumer<Sent> visit) {

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Who is at the other end of a link: hearsay at first, and then what a handshake proved. */
+/** Who is at the other end of a link: hints at first, and then what a handshake proved. */
 final class Peer {
   /** One each from the roster and the directory, which may disagree. Overflow drops the oldest. */
   private static final int MAX_HINTS = 2;

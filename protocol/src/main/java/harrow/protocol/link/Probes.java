@@ -69,7 +69,8 @@ public final class Probes {
       if (links.at(address) instanceof Link link) {
         link.forgetPacketSize();
       }
-      targets.computeIfAbsent(address, Target::new).wasListed = links.strangers.has(address);
+      targets.computeIfAbsent(address, Target::new).wasListed =
+          links.unprovedAddresses.has(address);
       links.forgetAlias(address);
     }
     targets.computeIfAbsent(address, Target::new).untilUs = agenda.nowUs() + DURATION_US;
@@ -107,7 +108,7 @@ public final class Probes {
     // A mistyped address must not stay in the status.
     targets.values().stream()
         .filter(target -> target.untilUs < roundUs && !target.wasListed)
-        .forEach(target -> links.strangers.remove(target.address));
+        .forEach(target -> links.unprovedAddresses.remove(target.address));
     targets.values().removeIf(target -> target.untilUs < roundUs);
     UplinkController uplink = links.budget().controller;
     long quantum = (long) (SHARE * Math.min(uplink.rate(), uplink.capacity()) * ROUND_US / SECOND);

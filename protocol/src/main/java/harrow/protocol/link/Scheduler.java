@@ -34,17 +34,17 @@ final class Scheduler {
     int busy = 0;
     int silent = 0;
     for (Link link : active) {
-      link.prepare();
+      link.poller.prepare();
       if (link.drawsOnBudget()) {
         busy += agenda.nowUs() - link.lastPacketUs() < Promised.FADE_US ? 1 : 0;
-        silent += link.isOverdue() ? 1 : 0;
+        silent += link.poller.isOverdue() ? 1 : 0;
       }
-      while (link.need() != Sender.Need.NOTHING) {
+      while (link.poller.need() != Sender.Need.NOTHING) {
         if (link.isFar() && (budget.controller.isLimited() || startsSlowly(link))) {
           (link.isBystander() ? bystanders : waiting).add(link);
           break;
         }
-        link.sendNext();
+        link.poller.sendNext();
       }
     }
     uplink.count(busy, silent);
@@ -73,24 +73,24 @@ final class Scheduler {
   private boolean startsSlowly(Link link) {
     return budget.hasBurst()
         && link.drawsOnBudget()
-        && link.need() == Sender.Need.MESSAGES
+        && link.poller.need() == Sender.Need.MESSAGES
         && (uplink.isCalm(agenda.nowUs()) || !link.isHurried());
   }
 
   private void serveOneOf(List<Link> links) {
     Link next = mostPressing(links);
     next.turn = ++turns;
-    next.sendNext();
-    if (next.need() == Sender.Need.NOTHING) {
+    next.poller.sendNext();
+    if (next.poller.need() == Sender.Need.NOTHING) {
       links.remove(next);
     }
   }
 
   private static Link mostPressing(List<Link> waiting) {
     Link best = waiting.getFirst();
-    Sender.Need bestNeed = best.need();
+    Sender.Need bestNeed = best.poller.need();
     for (Link link : waiting) {
-      Sender.Need need = link.need();
+      Sender.Need need = link.poller.need();
       if (need.compareTo(bestNeed) < 0 || (need == bestNeed && link.turn < best.turn)) {
         best = link;
         bestNeed = need;

@@ -52,7 +52,7 @@ final class Sender {
   private long urgentUs = LONG_AGO;
   private long notesPaidUpUs = LONG_AGO;
   private int burstBytes;
-  private boolean sidingsTurn;
+  private boolean deferredTurn;
 
   Sender(Station station, Uplink uplink, Path path, Watch watch, Writer scratch) {
     this.station = station;
@@ -98,8 +98,8 @@ final class Sender {
     if (!control && stream.repeats.due(agenda) != null) {
       return Need.REPEATS;
     }
-    boolean aside = stream.isSidingReady(window);
-    if (!control && !aside && !stream.messagesOut.isReady(window)) {
+    boolean deferred = stream.hasDeferredReady(window);
+    if (!control && !deferred && !stream.messagesOut.isReady(window)) {
       return hasCopies(stream) && agenda.due(packetUs + TICK_US) ? Need.COPIES : Need.NOTHING;
     }
     if (packetUs == agenda.nowUs() && burstBytes >= burstLimit()) {
@@ -109,7 +109,7 @@ final class Sender {
     if (control) {
       return express ? Need.EXPRESS : Need.CONTROL;
     }
-    if (aside) {
+    if (deferred) {
       return Need.MESSAGES;
     }
     return isGathering(stream)
@@ -208,7 +208,7 @@ final class Sender {
         && repeat.chunk.length() <= room(limit)) {
       pack(stream, repeat);
     }
-    fillFromSiding(stream, limit);
+    fillWithDeferred(stream, limit);
     fill(stream, stream.messagesOut, limit);
     while (hasCopies(stream)
         && stream.copies.element().sentUs < agenda.nowUs()
@@ -217,7 +217,7 @@ final class Sender {
     }
     boolean crowdedOut = packed.isEmpty() && out.size() > Header.MAX_BARE_BYTES;
     finish(session);
-    if (!careful && limit < suitableBytes() && stream.queuedBytes() + stream.siding.bytes() > 0) {
+    if (!careful && limit < suitableBytes() && stream.queuedBytes() + stream.deferred.bytes() > 0) {
       path.mtu.onWaste(Budget.HEADER_BYTES);
       probeSize(session, stream);
     }
@@ -231,12 +231,12 @@ final class Sender {
         : Protocol.MAX_DATAGRAM_BYTES;
   }
 
-  /** L17: the siding and the messages have a packet each in turn. */
-  private void fillFromSiding(Stream stream, int limit) {
+  /** L17: deferred frames and messages have a packet each in turn. */
+  private void fillWithDeferred(Stream stream, int limit) {
     int window = path.window.bytes();
-    sidingsTurn = !sidingsTurn || !stream.messagesOut.isReady(window);
-    while (sidingsTurn && stream.isSidingReady(window) && room(limit) >= Chunk.MAX_BYTES) {
-      stream.takeFromSiding();
+    deferredTurn = !deferredTurn || !stream.messagesOut.isReady(window);
+    while (deferredTurn && stream.hasDeferredReady(window) && room(limit) >= Chunk.MAX_BYTES) {
+      stream.takeDeferred();
       fill(stream, stream.controlOut, limit);
     }
   }

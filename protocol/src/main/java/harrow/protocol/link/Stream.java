@@ -30,12 +30,12 @@ final class Stream {
   final ArrayDeque<Outbound.Sent> copies = new ArrayDeque<>(0);
 
   final Repeats repeats = new Repeats();
-  final Siding siding = new Siding();
+  final GroupQueues deferred = new GroupQueues();
 
   private final Inbound expressIn = new Inbound(true);
   private final Inbound controlIn = new Inbound(true);
   private final Inbound messagesIn = new Inbound(false);
-  private final Slices slices = new Slices();
+  private final Fragments fragments = new Fragments();
 
   /** Small frames that wait for a packet, each of which a later one of its key replaces. */
   private final Map<Long, Supplier<byte[]>> notes = new LinkedHashMap<>();
@@ -76,22 +76,22 @@ final class Stream {
     }
   }
 
-  void putAside(String group, Siding.Waiting waiting) {
-    overflowed |= queuedBytes() + siding.bytes() > MAX_QUEUED_BYTES;
+  void defer(String group, GroupQueues.Waiting waiting) {
+    overflowed |= queuedBytes() + deferred.bytes() > MAX_QUEUED_BYTES;
     if (!overflowed) {
-      siding.add(group, waiting);
+      deferred.add(group, waiting);
     }
   }
 
-  /** L17: whether something may leave the siding. It is never queued ahead of another frame. */
-  boolean isSidingReady(int windowBytes) {
-    return siding.isReady(controlOut.inFlightBytes())
+  /** L17: whether a deferred frame may leave. It is never queued ahead of another frame. */
+  boolean hasDeferredReady(int windowBytes) {
+    return deferred.isReady(controlOut.inFlightBytes())
         && controlOut.isClear(windowBytes)
         && !fillsPeersHold();
   }
 
-  void takeFromSiding() {
-    Siding.Waiting next = siding.next();
+  void takeDeferred() {
+    GroupQueues.Waiting next = deferred.next();
     if (next.key() instanceof Long key) {
       post(key, next::frame);
     } else {
@@ -147,7 +147,7 @@ final class Stream {
   /** The next frame for the layers above. Messages go first where they may, as they were first. */
   byte @Nullable [] nextFrame() {
     for (byte[] next = nextOfLanes(); next != null; next = nextOfLanes()) {
-      if (slices.take(next) instanceof byte[] frame) {
+      if (fragments.take(next) instanceof byte[] frame) {
         return frame;
       }
     }
@@ -176,7 +176,7 @@ final class Stream {
     return expressOut.isReady(windowBytes)
         || controlOut.isReady(windowBytes)
         || messagesOut.isReady(windowBytes)
-        || isSidingReady(windowBytes);
+        || hasDeferredReady(windowBytes);
   }
 
   void hurry() {
@@ -200,7 +200,7 @@ final class Stream {
     return (long) expressIn.heldBytes()
         + controlIn.heldBytes()
         + messagesIn.heldBytes()
-        + slices.heldBytes();
+        + fragments.heldBytes();
   }
 
   long queuedBytes() {
@@ -275,7 +275,7 @@ final class Stream {
         && controlOut.isIdle()
         && messagesOut.isIdle()
         && notes.isEmpty()
-        && siding.bytes() == 0;
+        && deferred.bytes() == 0;
   }
 
   boolean isInUse() {

@@ -29,13 +29,13 @@ final class Uplink {
   final DialAllowance firstDials = new DialAllowance(budget, 512);
 
   /** For the directory's frames that are passed on for other nodes (V15). */
-  final Share hearsay = new Share(budget);
+  final Share hints = new Share(budget);
 
   /** For all that goes to bystanders, in place of the budget (L15). */
   final Share bystanders = new Share(budget);
 
   /** For the replies to handshakes that the budget does not pay for (S10). */
-  final Replies replies = new Replies(budget);
+  final ReplyLimiter replies = new ReplyLimiter(budget);
 
   /**
    * For trying every missing member (T8), while the uplink has other work and while it has none.

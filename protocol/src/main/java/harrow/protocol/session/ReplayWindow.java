@@ -1,5 +1,7 @@
 package harrow.protocol.session;
 
+import harrow.protocol.api.Invariant;
+
 /** Which recent counters have been seen: a ring of bits, as in RFC 6479. */
 final class ReplayWindow {
   private static final int WORDS = 32;
@@ -20,6 +22,7 @@ final class ReplayWindow {
    * late.
    */
   int mark(long counter) {
+    Invariant.check(fresh(counter), "no packet is accepted twice");
     int skipped = Math.clamp(counter - highest - 1, -1, SPAN);
     if (counter > highest) {
       long passed = Math.min(WORDS, counter / Long.SIZE - highest / Long.SIZE);

@@ -8,6 +8,7 @@ import harrow.crypto.Credential;
 import harrow.crypto.RunKey;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
+import harrow.protocol.api.Invariant;
 import harrow.protocol.api.Protocol;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +122,7 @@ public final class Session {
     if (closed || nextCounter == COUNTER_END) {
       return;
     }
+    Invariant.check(unproven == null, "nothing is sent to a peer that has not proved itself");
     long counter = nextCounter++;
     byte[] packet = endpoint.outgoing;
     Packets.writeShort(packet, Packets.TRANSPORT_INDEX, remoteIndex);

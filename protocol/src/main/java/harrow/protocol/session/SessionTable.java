@@ -1,5 +1,6 @@
 package harrow.protocol.session;
 
+import harrow.protocol.api.Invariant;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,9 @@ final class SessionTable {
   }
 
   void put(int index, Session session) {
+    Invariant.check(
+        taken.get(index ^ mask) && get(index) == null,
+        "a session has an index that was reserved for it");
     sessions[index ^ mask] = session;
   }
 
@@ -53,6 +57,7 @@ final class SessionTable {
   }
 
   void release(int index) {
+    Invariant.check(taken.get(index ^ mask), "an index is released once");
     sessions[index ^ mask] = null;
     taken.clear(index ^ mask);
   }

@@ -6,6 +6,7 @@ import static harrow.protocol.session.Packets.TRANSPORT_BODY;
 import harrow.crypto.Aead;
 import harrow.crypto.Noise;
 import harrow.crypto.Secret;
+import harrow.protocol.api.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ final class TransportKeys {
 
   private int phase;
   private long phaseBeganUs;
+  private long lastSealed = -1;
 
   /** Only the holders of the two run keys know their secret (S13). Erases both arguments. */
   TransportKeys(long nowUs, Noise.Keys keys, Secret betweenRuns) {
@@ -36,6 +38,8 @@ final class TransportKeys {
 
   /** Writes the packet's first byte, and its body. The rest of the header must be there. */
   void seal(long counter, byte[] plain, int length, byte[] packet) {
+    Invariant.check(counter > lastSealed, "no nonce is used twice");
+    lastSealed = counter;
     packet[0] = (byte) (Packets.TRANSPORT + phase);
     sending
         .cipher()

@@ -71,7 +71,8 @@ class KeyAgeTest {
     long counter = ByteBuffer.wrap(packet).getInt(HEADER_BYTES - Integer.BYTES);
     int sealed = packet.length - HEADER_BYTES;
     return Fields.<Links>named(victim.engine(), "links").all().stream()
-        .flatMap(link -> Fields.<Collection<?>>named(Fields.named(link, "line"), "open").stream())
+        .flatMap(
+            link -> Fields.<Collection<?>>named(Fields.named(link, "sessions"), "open").stream())
         .flatMap(session -> receivingCiphers(Fields.named(session, "keys")))
         .anyMatch(cipher ->
             cipher.open(

@@ -10,7 +10,7 @@ import java.util.LinkedHashMap;
  * Rations the replies to handshakes on an uplink that has shown its limit (S10). Anyone can draw
  * them, and the way in may be far wider than the way out.
  */
-final class Replies {
+final class ReplyLimiter {
   /** Overflow forgets the machine heard from longest ago. */
   private static final int MAX_MACHINES = 64;
 
@@ -42,7 +42,7 @@ final class Replies {
   private final LinkedHashMap<Long, Asker> byMachine = new LinkedHashMap<>();
   private long shedUs = Agenda.LONG_AGO;
 
-  Replies(Budget budget) {
+  ReplyLimiter(Budget budget) {
     this.budget = budget;
     cookies = new Share(budget);
     advances = new Share(budget, MACHINES_PARTS);

@@ -7,8 +7,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A long control frame as a run of short ones, between which others may come (L17). */
-final class Slices {
-  /** With its mark, a slice fills one chunk. */
+final class Fragments {
+  /** With its mark, a fragment fills one chunk. */
   static final int BYTES = Chunk.MAX_BYTES - 1;
 
   /** No kind of frame begins with these. Bytes that do are escaped. */
@@ -35,13 +35,13 @@ final class Slices {
   }
 
   static byte[] cut(byte[] frame, int from, int to) {
-    byte[] slice = new byte[1 + to - from];
-    slice[0] = to < frame.length ? MORE : LAST;
-    System.arraycopy(frame, from, slice, 1, to - from);
-    return slice;
+    byte[] fragment = new byte[1 + to - from];
+    fragment[0] = to < frame.length ? MORE : LAST;
+    System.arraycopy(frame, from, fragment, 1, to - from);
+    return fragment;
   }
 
-  /** Returns the frame, unless it is a slice: then the whole that it completes, if any. */
+  /** Returns the frame, unless it is a fragment: then the whole that it completes, if any. */
   byte @Nullable [] take(byte[] frame) {
     if (!isMarked(frame) || frame[0] == ESCAPE) {
       return unescape(frame);

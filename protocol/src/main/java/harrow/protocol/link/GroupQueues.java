@@ -3,6 +3,7 @@ package harrow.protocol.link;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.api.Invariant;
 import harrow.protocol.station.Promised;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Where a group's long control frames wait, so that other groups can pass them (L17). All that the
  * group says after one waits behind it, so the group itself sees the order of L1.
  */
-final class Siding {
-  /** A second of the thinnest uplink. A longer frame always waits here, and leaves in slices. */
+final class GroupQueues {
+  /** A second of the thinnest uplink. A longer frame always waits here, and leaves in fragments. */
   static final int LONG_BYTES = Promised.LEAST_UPLINK_RATE;
 
   /** Shorter frames are not counted. A backlog of tails comes in longer ones. */
@@ -28,68 +29,68 @@ final class Siding {
   /** The key is a note's (L5). */
   record Waiting(byte[] frame, Urgency urgency, @Nullable Long key) {}
 
-  private static final class Track {
+  private static final class Backlog {
     final ArrayDeque<Waiting> queue = new ArrayDeque<>(0);
     long bytes;
     long paidUpUs = LONG_AGO;
   }
 
-  private final Map<String, Track> tracks = new HashMap<>();
-  private final ArrayDeque<Track> turns = new ArrayDeque<>(0);
+  private final Map<String, Backlog> backlogs = new HashMap<>();
+  private final ArrayDeque<Backlog> turns = new ArrayDeque<>(0);
 
   /** The peer puts one frame together at a time: the first of this track, so far as it has left. */
-  private @Nullable Track slicing;
+  private @Nullable Backlog fragmenting;
 
-  private int sliced;
+  private int fragmentedBytes;
   private long bytes;
   private long leftBytes;
 
   /** Counts a control frame of that length, and returns whether it is too much to go at once. */
   boolean exceedsShare(long nowUs, String group, int length) {
-    tracks.values().removeIf(track -> track.queue.isEmpty() && track.paidUpUs < nowUs);
-    Track track = tracks.computeIfAbsent(group, _ -> new Track());
-    long paidUpUs = Math.max(track.paidUpUs, nowUs) + length * SECOND / BYTES_PER_SECOND;
+    backlogs.values().removeIf(backlog -> backlog.queue.isEmpty() && backlog.paidUpUs < nowUs);
+    Backlog backlog = backlogs.computeIfAbsent(group, _ -> new Backlog());
+    long paidUpUs = Math.max(backlog.paidUpUs, nowUs) + length * SECOND / BYTES_PER_SECOND;
     if (length > LONG_BYTES || paidUpUs - nowUs > BURST_BYTES * SECOND / BYTES_PER_SECOND) {
       return true;
     }
-    track.paidUpUs = paidUpUs;
+    backlog.paidUpUs = paidUpUs;
     return false;
   }
 
   void add(String group, Waiting waiting) {
-    Track track = tracks.computeIfAbsent(group, _ -> new Track());
-    if (track.queue.isEmpty()) {
-      turns.add(track);
+    Backlog backlog = backlogs.computeIfAbsent(group, _ -> new Backlog());
+    if (backlog.queue.isEmpty()) {
+      turns.add(backlog);
     }
-    track.queue.add(waiting);
-    count(track, weightOf(waiting));
+    backlog.queue.add(waiting);
+    count(backlog, weightOf(waiting));
   }
 
-  /** The next frame or slice, from each group in turn. There must be one. */
+  /** The next frame or fragment, from each group in turn. There must be one. */
   Waiting next() {
-    Track track = turns.remove();
-    while (slicing != null && track != slicing && isLong(track.queue.element())) {
-      turns.add(track);
-      track = turns.remove();
+    Backlog backlog = turns.remove();
+    while (fragmenting != null && backlog != fragmenting && isLong(backlog.queue.element())) {
+      turns.add(backlog);
+      backlog = turns.remove();
     }
-    Waiting first = track.queue.element();
-    Waiting next = isLong(first) ? slice(track, first) : first;
-    if (track != slicing) {
-      count(track, -weightOf(track.queue.remove()));
+    Waiting first = backlog.queue.element();
+    Waiting next = isLong(first) ? fragment(backlog, first) : first;
+    if (backlog != fragmenting) {
+      count(backlog, -weightOf(backlog.queue.remove()));
     }
-    if (!track.queue.isEmpty()) {
-      turns.add(track);
+    if (!backlog.queue.isEmpty()) {
+      turns.add(backlog);
     }
     leftBytes += next.frame.length;
     return next;
   }
 
-  private Waiting slice(Track track, Waiting whole) {
-    int from = sliced;
-    int to = Math.min(from + Slices.BYTES, whole.frame.length);
-    slicing = to < whole.frame.length ? track : null;
-    sliced = slicing == null ? 0 : to;
-    return new Waiting(Slices.cut(whole.frame, from, to), whole.urgency, null);
+  private Waiting fragment(Backlog backlog, Waiting whole) {
+    int from = fragmentedBytes;
+    int to = Math.min(from + Fragments.BYTES, whole.frame.length);
+    fragmenting = to < whole.frame.length ? backlog : null;
+    fragmentedBytes = fragmenting == null ? 0 : to;
+    return new Waiting(Fragments.cut(whole.frame, from, to), whole.urgency, null);
   }
 
   private static boolean isLong(Waiting waiting) {
@@ -100,10 +101,13 @@ final class Siding {
     return waiting.frame.length + Outbound.QUEUED_OVERHEAD_BYTES;
   }
 
-  private void count(Track track, int change) {
+  private void count(Backlog backlog, int change) {
     leftBytes = bytes == 0 ? 0 : leftBytes;
-    track.bytes += change;
+    backlog.bytes += change;
     bytes += change;
+    Invariant.check(
+        backlog.queue.isEmpty() == (backlog.bytes == 0),
+        "a group is held back only by frames of its own");
   }
 
   /**
@@ -119,6 +123,6 @@ final class Siding {
   }
 
   long bytesOf(@Nullable String group) {
-    return bytes > 0 && tracks.get(group) instanceof Track track ? track.bytes : 0;
+    return bytes > 0 && backlogs.get(group) instanceof Backlog backlog ? backlog.bytes : 0;
   }
 }

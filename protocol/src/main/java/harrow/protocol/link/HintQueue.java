@@ -13,7 +13,7 @@ import java.util.List;
  * The hints that wait to be passed on to far links (V15). They take turns by the way that they
  * came, at each of its hops, so that one peer's flood does not crowd out another's hint.
  */
-final class Hearsay {
+final class HintQueue {
   /** Some 3,000 claims. Overflow drops the newest of the fullest way. */
   private static final int MAX_BYTES = 2 << 20;
 
@@ -36,7 +36,7 @@ final class Hearsay {
   private final LinkedHashMap<Link, FairQueue<Hint>> queues = new LinkedHashMap<>();
   private int bytes;
 
-  Hearsay(Agenda agenda, Share share) {
+  HintQueue(Agenda agenda, Share share) {
     this.agenda = agenda;
     this.share = share;
   }

@@ -3,7 +3,7 @@ package harrow.protocol.link;
 import java.util.Collection;
 
 /** Bounds the memory that peers can make a node keep, over all its links together (L16). */
-final class Hoard {
+final class MemoryLimit {
   /** An eighth of the heap, and under a quarter with what small pieces cost beyond their count. */
   private static final long MAX_BYTES = 16 << 20;
 
@@ -13,7 +13,7 @@ final class Hoard {
   /** No view depends on a bystander's link, so it goes first unless it holds far less. */
   private static final int BYSTANDER_BIAS = 16;
 
-  private Hoard() {}
+  private MemoryLimit() {}
 
   /** Resets the heaviest links until the rest fit, and returns how many. */
   static int trim(Collection<Link> links, Links.Listener above) {

@@ -11,7 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 
 /** Addresses that were dialled or refused and have proved no name. Only status reads them. */
-final class Strangers {
+final class UnprovedAddresses {
   /** Overflow drops the oldest. */
   private static final int MAX_STRANGERS = 64;
 

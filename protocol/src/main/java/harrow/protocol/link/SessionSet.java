@@ -10,7 +10,7 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** The sessions of one link. There are several when both ends dial at once, or dial again. */
-final class Line {
+final class SessionSet {
   private static final int MAX_SESSIONS = 3;
 
   /** A peer that has ignored a session for this long may have restarted or moved. */
@@ -33,7 +33,7 @@ final class Line {
   private long ignoredSinceUs = NEVER;
   private int dialsUnheard;
 
-  Line(Sessions sessions, Peer peer) {
+  SessionSet(Sessions sessions, Peer peer) {
     this.sessions = sessions;
     this.peer = peer;
   }

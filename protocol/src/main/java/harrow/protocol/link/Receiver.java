@@ -1,0 +1,193 @@
+package harrow.protocol.link;
+
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Invariant;
+import harrow.protocol.liveness.Outage;
+import harrow.protocol.session.Session;
+import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Contact;
+import harrow.protocol.wire.Reader;
+
+/** Acts on what comes from a link's peer: handshakes, and then packets (L1, L2). */
+final class Receiver {
+  private final Links links;
+  private final Link link;
+  private final Agenda agenda;
+  private final Peer peer;
+  private final SessionSet sessions;
+  private final Reachability reachability;
+  private final NameContest contest;
+  private final Prober prober;
+  private final Path path;
+  private final Watch watch;
+  private final Sender sender;
+
+  /** The distance that the listener last heard of. */
+  private boolean wasFar = true;
+
+  private long highestEpoch;
+
+  Receiver(Links links, Link link) {
+    this.links = links;
+    this.link = link;
+    agenda = links.station.agenda;
+    peer = link.peer;
+    sessions = link.sessions;
+    reachability = link.reachability;
+    contest = link.contest;
+    prober = link.prober;
+    path = link.path;
+    watch = link.watch;
+    sender = link.sender;
+  }
+
+  /**
+   * Whether a handshake under the peer's name must be refused (L1). If so the peer is probed until
+   * it answers or is given up, and after a verdict the next such handshake succeeds.
+   */
+  boolean refuses(Session session, boolean proved) {
+    if (reachability.isDown()
+        || peer.yieldsTo(session, sessions.isRetired(session.run()), links.groups)) {
+      return false;
+    }
+    contest.onRefused(agenda.nowUs(), session.address(), proved);
+    links.activate(link);
+    agenda.soon();
+    return true;
+  }
+
+  /** To answer its dial would be a sign of life, so a dial of ours must show whose the name is. */
+  void onNamesake(Address address) {
+    if (contest.onNamesake(agenda.nowUs(), address)) {
+      links.sessions.dialBack(agenda.nowUs(), address);
+    }
+  }
+
+  void established(Session session, Contact proved, long roundTripUs) {
+    long nowUs = agenda.nowUs();
+    if (peer.isReplacedBy(session.credential(), session.run())) {
+      // A dead process's handshake can finish late. The live one, returning, must see a new epoch.
+      boolean returns = sessions.isRetired(session.run());
+      sessions.retire(peer.boot());
+      path.startOver();
+      wasFar = true;
+      reachability.forgetOutage();
+      watch.startOver();
+      highestEpoch = Math.max(highestEpoch, link.stream().epoch);
+      link.reset(returns ? highestEpoch + 1 : 0);
+    }
+    boolean moved = !proved.address().equals(link.contact().address());
+    peer.proved(proved, session.credential(), session.run());
+    links.station.credentials.add(session.credential());
+    link.weighGrants();
+    String label = links.station.label();
+    if (!label.isEmpty() && !proved.site().isEmpty()) {
+      path.label(label.equals(proved.site()));
+    }
+    sessions.heard(nowUs, session);
+    if (roundTripUs > 0) {
+      path.onHandshake(nowUs, roundTripUs, agenda.resumedUs(), agenda.pressure() > 0);
+    }
+    // Whoever began it, a new session is news. The responder hears of it by our first packet.
+    reachability.expectAnswer();
+    prober.cancel();
+    if (session.initiator()) {
+      sender.acknowledgeAtOnce();
+    }
+    links.activate(link);
+    agenda.output();
+    if (moved && link.isInUse()) {
+      links.listener.onMoved(link);
+    }
+    answered(nowUs - (roundTripUs > 0 ? roundTripUs : link.longRttUs()));
+  }
+
+  void receive(Session session, byte[] packet, int offset, int length) {
+    long nowUs = agenda.nowUs();
+    Invariant.check(session.run() == peer.boot(), "only the run that holds a link is heard on it");
+    Reader in = new Reader(packet, offset, length);
+    Header header = Header.read(in);
+    sessions.heard(nowUs, session);
+    if (!link.isBystander()) {
+      watch.health().onPacket(session.skipped());
+    }
+    if (header.epoch() > link.stream().epoch) {
+      link.reset(header.epoch());
+    }
+    boolean afterOutage = link.isSuspect();
+    if (path.onHeader(nowUs, header, session.skipped() < 0, agenda.resumedUs(), agenda.waitUs())) {
+      answered(path.echoedUs());
+      if (path.seemsNear()) {
+        prober.probeAgain();
+      }
+    }
+    watch.detector.onHeard(nowUs);
+    if (link.isFar()) {
+      links.uplink.onHeard(nowUs);
+    }
+    if (header.probe() || header.epoch() < link.stream().epoch) {
+      sender.acknowledgeAtOnce();
+    }
+    if (header.padded()) {
+      sender.confirmSize(length + Session.OVERHEAD_BYTES);
+    }
+    if (header.epoch() == link.stream().epoch) {
+      path.onReceipts(nowUs, header, link.stream(), afterOutage);
+      if (!header.padded() && in.remaining() > 0) {
+        take(in);
+      }
+    }
+    links.activate(link);
+    agenda.wakeAt(sender.acknowledgeAtUs());
+    if (link.stream().isReady(path.window.bytes())) {
+      agenda.soon();
+    }
+  }
+
+  private void take(Reader chunks) {
+    Stream taking = link.stream();
+    while (chunks.remaining() > 0) {
+      taking.take(Chunk.read(chunks));
+    }
+    sender.acknowledgeSoon(taking.hasGap());
+    watch.onFrames();
+    for (byte[] frame = taking.nextFrame();
+        frame != null && taking == link.stream();
+        frame = taking.nextFrame()) {
+      long queuedBytes = taking.controlOut.queuedBytes();
+      links.listener.onFrame(link, new Reader(frame));
+      taking.countReplies(queuedBytes);
+    }
+  }
+
+  private void answered(long sentUs) {
+    long nowUs = agenda.nowUs();
+    reachability.onAnswer(nowUs, sentUs);
+    sessions.onAnswered();
+    if (contest.onAnswer(sentUs)) {
+      links.station.noteTwin(link.name());
+    }
+    boolean down = reachability.isDown();
+    long beganUs = down ? reachability.downSinceUs() : watch.detector.outageBeganUs();
+    long outageUs = watch.detector.onAnswered(nowUs, sentUs);
+    if (link.isWatched()) {
+      watch.health().onOutage(nowUs, outageUs);
+    }
+    if (link.speaksForSite() && (down || (link.isWatched() && outageUs > 0))) {
+      links.nearHealth.onFreeze(nowUs, new Outage(nowUs - beganUs, nowUs));
+    }
+    if (link.poller.wasSuspect()) {
+      agenda.soon();
+    }
+    if (wasFar != link.isFar()) {
+      wasFar = link.isFar();
+      if (!link.isBystander()) {
+        links.listener.onDistance(link);
+      }
+    }
+    if (reachability.settle()) {
+      links.stir();
+      links.listener.onAnswer(link);
+    }
+  }
+}

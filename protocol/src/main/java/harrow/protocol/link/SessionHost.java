@@ -1,0 +1,133 @@
+package harrow.protocol.link;
+
+import harrow.crypto.Credential;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Status;
+import harrow.protocol.session.Session;
+import harrow.protocol.session.Sessions;
+import harrow.protocol.station.Contact;
+import harrow.protocol.station.Station;
+import harrow.protocol.wire.MalformedException;
+import harrow.protocol.wire.Reader;
+
+/** Joins the sessions to the links above them, and to the routes beneath. */
+final class SessionHost implements Sessions.Host {
+  /** So many can add a few megabytes at most to what the links hold. */
+  private static final int PACKETS_BETWEEN_TRIMS = 64;
+
+  private final Links links;
+  private final PeerTable peers;
+  private final Routes routes;
+  private final Station station;
+  private int untrimmed;
+
+  SessionHost(Links links, PeerTable peers, Routes routes) {
+    this.links = links;
+    this.peers = peers;
+    this.routes = routes;
+    station = links.station;
+  }
+
+  @Override
+  public void transmit(Address to, byte[] datagram, int length) {
+    routes.transmit(to, datagram, length);
+  }
+
+  @Override
+  public void reply(Address to, byte[] datagram, Sessions.Reply kind) {
+    routes.reply(to, datagram, kind);
+  }
+
+  @Override
+  public void established(long nowUs, Session session, long roundTripUs) {
+    String name = session.credential().name();
+    Reader greeting = new Reader(session.greeting());
+    Contact contact;
+    try {
+      contact = new Contact(name, greeting.text(), session.address());
+      MalformedException.require(
+          !name.equals(station.identity.name()) && !links.isRevoked(session.credential()),
+          "not a peer");
+      MalformedException.require(!isRefused(session, true), "its name is in use");
+    } catch (MalformedException e) {
+      station.counters.count(Counter.HANDSHAKES_REFUSED);
+      links.sessions.close(session);
+      return;
+    }
+    Link link = peers.to(contact);
+
+    session.attachment(link);
+    links.unprovedAddresses.remove(session.address());
+    peers.bind(session.address(), link);
+    if (peers.bindAlias(session.dialled(), link)) {
+      links.unprovedAddresses.remove(session.dialled());
+    }
+    link.receiver.established(session, contact, roundTripUs);
+  }
+
+  @Override
+  public void received(long nowUs, Session session, byte[] plain, int offset, int length) {
+    if (session.attachment() instanceof Link link) {
+      try {
+        link.receiver.receive(session, plain, offset, length);
+      } catch (MalformedException e) {
+        station.counters.count(Counter.FRAMES_REJECTED);
+        link.abandon();
+      }
+      if (++untrimmed == PACKETS_BETWEEN_TRIMS) {
+        untrimmed = 0;
+        station.counters.add(
+            Counter.FRAMES_REJECTED, MemoryLimit.trim(peers.all(), links.listener));
+      }
+    }
+  }
+
+  @Override
+  public void doubted(Address address) {
+    if (peers.at(address) instanceof Link link) {
+      link.prober.onDoubt();
+    }
+  }
+
+  @Override
+  public void delayed(Address dialled) {
+    links.listener.onDelay(dialled);
+  }
+
+  @Override
+  public void refused(Address address, Status.Reach why) {
+    links.unprovedAddresses.refused(station.nowUs(), address, why);
+  }
+
+  @Override
+  public void unheard(Address address) {
+    if (peers.at(address) instanceof Link link) {
+      link.reachability.onUnheard(station.nowUs());
+    } else {
+      links.unprovedAddresses.refused(station.nowUs(), address, Status.Reach.ONE_WAY);
+    }
+  }
+
+  @Override
+  public boolean ignores(Session offered) {
+    return isRefused(offered, false);
+  }
+
+  @Override
+  public void namesake(Session offered) {
+    if (peers.find(offered.credential().name()) instanceof Link held) {
+      held.receiver.onNamesake(offered.address());
+    }
+  }
+
+  private boolean isRefused(Session offered, boolean proved) {
+    return peers.find(offered.credential().name()) instanceof Link held
+        && held.receiver.refuses(offered, proved);
+  }
+
+  @Override
+  public boolean revoked(Credential credential) {
+    return links.isRevoked(credential);
+  }
+}
