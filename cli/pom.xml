@@ -125,6 +125,15 @@
                         <include>linux64/libsodium.so</include>
                       </includes>
                     </filter>
+                    <filter>
+                      <artifact>org.xerial:sqlite-jdbc</artifact>
+                      <!-- Its libraries for other machines are most of its jar. -->
+                      <excludes>
+                        <exclude>%regex[org/sqlite/native/(?!Linux/(x86_64|aarch64)/).*]</exclude>
+                        <exclude>META-INF/versions/**</exclude>
+                        <exclude>META-INF/native-image/**</exclude>
+                      </excludes>
+                    </filter>
                   </filters>
                   <transformers>
                     <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>

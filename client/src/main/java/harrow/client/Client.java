@@ -53,12 +53,14 @@ public final class Client implements AutoCloseable {
   private final Thread reader =
       Thread.ofPlatform().daemon().name("harrow-client").unstarted(this::serve);
   private volatile Session session;
+  private final Store store = new Store(this::session, this::call);
 
   private Client(Path socket, Consumer<Event> listener, LongSupplier clock) throws IOException {
     this.clock = clock;
     this.socket = socket;
     this.listener = listener;
-    this.session = new Session(Connection.open(socket, clock), this::tell, wanted, positions);
+    this.session =
+        new Session(Connection.open(socket, clock), this::tell, wanted, positions, store);
   }
 
   /** Connects to the node that {@link NodeSocket#find} finds. */
@@ -145,6 +147,11 @@ public final class Client implements AutoCloseable {
     return window(send).tryAcquire() ? start(send) : refused(WINDOW + " sends are already waiting");
   }
 
+  /** Returns the way to the values, claims and wills of this client's groups. */
+  public Store store() {
+    return store;
+  }
+
   /** Asks the node for its groups, peers and counters. */
   public CompletableFuture<Status> status() {
     return session.status();
@@ -227,7 +234,7 @@ public final class Client implements AutoCloseable {
 
   /** Under the lock, so that a group which is being left is not joined again. */
   private synchronized void resume(Connection connection) {
-    session = new Session(connection, this::tell, wanted, positions);
+    session = new Session(connection, this::tell, wanted, positions, store);
     if (isClosed()) {
       session.close();
     }
@@ -236,13 +243,21 @@ public final class Client implements AutoCloseable {
     }
   }
 
+  private Session session() {
+    return session;
+  }
+
   private void tell(Event event) {
+    positions.note(event);
+    call(() -> listener.accept(event));
+  }
+
+  private void call(Runnable callback) {
     if (isClosed()) {
       return;
     }
-    positions.note(event);
     try {
-      listener.accept(event);
+      callback.run();
     } catch (Throwable e) {
       // A listener's bug is reported, but must not strand the futures that this thread completes.
       reader.getUncaughtExceptionHandler().uncaughtException(reader, e);

@@ -1,6 +1,7 @@
 package harrow.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -45,12 +46,19 @@ final class Session {
   private final Map<String, Membership> memberships = new LinkedHashMap<>();
   private final Map<String, Open> sends = new LinkedHashMap<>();
   private final Queue<CompletableFuture<Status>> statuses = new ArrayDeque<>();
+  private final Store store;
+  private final StoreCalls calls = new StoreCalls();
   private long lastRef;
   private boolean ended;
 
   /** Keeps {@code wanted}, which outlives it, as the groups to be in when the node is back. */
   Session(
-      Connection connection, Consumer<Event> listener, Set<String> wanted, Positions positions) {
+      Connection connection,
+      Consumer<Event> listener,
+      Set<String> wanted,
+      Positions positions,
+      Store store) {
+    this.store = store;
     this.positions = positions;
     this.wanted = wanted;
     this.connection = connection;
@@ -70,6 +78,7 @@ final class Session {
       membership = new Membership();
       memberships.put(group, membership);
       connection.write(positions.join(group));
+      watch(group);
     }
     return membership.leaving ? failure("still leaving " + group) : membership.joined.copy();
   }
@@ -78,6 +87,7 @@ final class Session {
     boolean wasWanted = wanted.remove(group);
     Membership membership = memberships.get(group);
     if (membership == null) {
+      store.unwatch(group);
       return wasWanted
           ? CompletableFuture.completedFuture(new Event.Left(group, "requested", false))
           : failure("not in " + group);
@@ -98,6 +108,27 @@ final class Session {
     sends.put(ref, new Open(outcome, memberships.get(send.group())));
     connection.write(Wire.send(ref, send, connection.originMs()));
     return outcome;
+  }
+
+  /** Makes a request of the store. Only a put's outcome is ever completed. */
+  synchronized CompletableFuture<Stored> store(String group, ObjectNode request) {
+    if (ended || calls.isFull()) {
+      return failure(ended ? GONE : "too many requests are waiting for the store");
+    }
+    String ref = Long.toString(++lastRef);
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    if (Wire.text(request, "op").equals("put")) {
+      sends.put(ref, new Open(outcome, memberships.get(group)));
+    }
+    CompletableFuture<Stored> stored = calls.open(ref, outcome);
+    connection.write(request.put("ref", ref));
+    return stored;
+  }
+
+  synchronized void watch(String group) {
+    if (store.watches(group) && memberships.containsKey(group)) {
+      connection.write(Wire.request("watch").put("group", group));
+    }
   }
 
   synchronized CompletableFuture<Status> status() {
@@ -144,7 +175,8 @@ final class Session {
 
   private void dispatch(JsonNode json) {
     switch (Wire.text(json, "event")) {
-      case "message" -> listener.accept(Wire.message(json, connection.originMs()));
+      case "message" -> onMessage(json);
+      case "stored" -> calls.succeed(Wire.text(json, "ref"), StoreWire.stamp(json));
       case "rekeying" -> listener.accept(new Event.Rekeying(Wire.text(json, "group")));
       case "view" -> onView(Wire.view(json));
       case "gap" -> listener.accept(Wire.gap(json));
@@ -152,7 +184,17 @@ final class Session {
       case "outcome" -> onOutcome(json);
       case "status" -> complete(takeStatus(), Wire.status(json));
       case "error" -> onError(json);
-      default -> {}
+      default -> StoreWire.event(json).ifPresent(e -> store.tell(Wire.text(json, "group"), e));
+    }
+  }
+
+  private void onMessage(JsonNode json) {
+    Event.Message message = Wire.message(json, connection.originMs());
+    if (json.has("key") && store.watches(message.group())) {
+      positions.note(message);
+      store.tell(message.group(), new StoreEvent.Live(message, StoreWire.value(json)));
+    } else {
+      listener.accept(message);
     }
   }
 
@@ -173,6 +215,7 @@ final class Session {
   }
 
   private void onOutcome(JsonNode json) {
+    calls.fail(Wire.text(json, "ref"), Wire.text(json, "reason"));
     Open send = takeSend(json);
     if (send != null) {
       send.outcome().complete(Wire.outcome(json, membersOf(Wire.text(json, "view"), send)));
@@ -182,6 +225,7 @@ final class Session {
   private void onError(JsonNode json) {
     String reason = Wire.text(json, "reason");
     if (json.has("ref")) {
+      calls.fail(Wire.text(json, "ref"), reason);
       Open send = takeSend(json);
       complete(send == null ? null : send.outcome(), new Outcome.Refused(reason));
       return;
@@ -216,6 +260,7 @@ final class Session {
       memberships.clear();
     }
     listener.accept(new Event.Disconnected());
+    calls.failAll(GONE);
     open.forEach(send -> send.complete(new Outcome.Unknown()));
     asked.forEach(status -> status.completeExceptionally(new HarrowException(GONE)));
     lost.forEach((group, membership) -> {
@@ -255,7 +300,11 @@ final class Session {
     if (!left.nodeWentAway()) {
       wanted.remove(left.group());
     }
-    return memberships.remove(left.group());
+    Membership membership = memberships.remove(left.group());
+    if (membership != null && membership.leaving) {
+      store.unwatch(left.group());
+    }
+    return membership;
   }
 
   private synchronized @Nullable Membership forgetIfJoining(String group) {

@@ -32,7 +32,11 @@ final class Wire {
             .put("priority", send.priority().name().toLowerCase(Locale.ROOT));
     send.view().ifPresent(view -> json.put("view", view));
     send.dateMs().ifPresent(dateMs -> json.put("date_ms", dateMs - originMs));
-    return switch (send.payload()) {
+    return withPayload(json, send.payload());
+  }
+
+  static ObjectNode withPayload(ObjectNode json, Payload payload) {
+    return switch (payload) {
       case Payload.Text(String text) -> json.put("text", text);
       case Payload.Data(byte[] bytes) -> json.put("data", bytes);
     };
@@ -60,11 +64,15 @@ final class Wire {
         text(json, "view"),
         json.path("seq").asLong(),
         Member.parse(text(json, "from")),
-        json.has("text")
-            ? new Payload.Text(text(json, "text"))
-            : new Payload.Data(Base64.getDecoder().decode(text(json, "data"))),
+        payload(json),
         date(json, "date_ms", originMs),
         date(json, "sure_date_ms", originMs));
+  }
+
+  static Payload payload(JsonNode json) {
+    return json.has("text")
+        ? new Payload.Text(text(json, "text"))
+        : new Payload.Data(Base64.getDecoder().decode(text(json, "data")));
   }
 
   private static OptionalLong date(JsonNode json, String field, long originMs) {

@@ -65,6 +65,11 @@ public final class Credential {
         : Statement.CREDENTIAL.parse(encoded, fields -> new Credential(encoded.clone(), fields));
   }
 
+  /** The name in a credential that has been checked already. */
+  public static String nameIn(byte[] encoded) {
+    return parse(encoded).orElseThrow().name;
+  }
+
   public String name() {
     return name;
   }

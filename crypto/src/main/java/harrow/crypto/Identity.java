@@ -34,6 +34,11 @@ public final class Identity {
     return key.dhSecret().copy();
   }
 
+  /** The secret from which the keys of this device's store are derived. It opens nothing else. */
+  public Secret storageSecret() {
+    return key.seed().derive("device storage key");
+  }
+
   DeviceKey key() {
     return key;
   }

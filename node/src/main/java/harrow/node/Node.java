@@ -12,6 +12,8 @@ import harrow.node.settings.Settings;
 import harrow.node.socket.ClientSocket;
 import harrow.node.socket.Self;
 import harrow.node.state.StateDirectory;
+import harrow.node.store.MachineTime;
+import harrow.node.store.StoreThread;
 import harrow.node.udp.Interfaces;
 import harrow.node.udp.UdpPort;
 import harrow.protocol.Engine;
@@ -47,6 +49,13 @@ public final class Node {
             StateDirectory.open(settings.state(), log::warn)
                 .withSpareIn(settings.spares().toArray(Path[]::new));
         Selector selector = Selector.open();
+        StoreThread store =
+            new StoreThread(
+                settings.state(),
+                settings.identity(),
+                Node::storeTime,
+                selector::wakeup,
+                log::warn);
         UdpPort udp = UdpPort.bind(settings.listen(), selector);
         Interfaces interfaces = new Interfaces(settings.listen());
         PeerNames names = new PeerNames(settings.peerNames(), log::warn)) {
@@ -72,6 +81,7 @@ public final class Node {
                       names.unresolved(),
                       clock.nowUs()),
               saved -> state.whenSaved(ok -> running.join().submit(_ -> saved.accept(ok))));
+      switchboard.useStore(store, settings.identity().authority(), Entropy.system());
       for (String group : settings.groups()) {
         switchboard.stayIn(clock.nowUs(), group);
       }
@@ -90,6 +100,7 @@ public final class Node {
           warmUp();
           try {
             loop.run();
+            store.finish();
             if (!clients.hasStopped()) {
               log.info("stopping once clients have read the rest: clients=" + clients.clients());
               makeWay(udp, state, metrics);
@@ -142,6 +153,12 @@ public final class Node {
                   + " revocations in the state directory that are damaged, or another authority's");
     }
     return engine;
+  }
+
+  /** A {@link Clock} serves one thread, so the store has its own. */
+  private static MachineTime storeTime() {
+    Clock clock = new Clock();
+    return MachineTime.of(clock::nowUs, clock.startedMs() * 1000);
   }
 
   /** One list of peers may serve every machine. */

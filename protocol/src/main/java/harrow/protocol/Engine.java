@@ -6,6 +6,7 @@ import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.crypto.Names;
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
@@ -24,6 +25,7 @@ import harrow.protocol.membership.Group;
 import harrow.protocol.membership.Observer;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
+import harrow.protocol.store.BulkLinks;
 import java.util.List;
 
 /** A node's protocol. It puts the parts together, takes requests, and polls the parts in order. */
@@ -61,6 +63,7 @@ public final class Engine implements Protocol {
   private final Groups groups;
   private final Directory directory;
   private final Probes probes;
+  private final BulkLinks bulk;
   private final boolean knowsPeers;
 
   /** Whether the last poll found a link or a view changing, so that the next should not wait. */
@@ -97,6 +100,7 @@ public final class Engine implements Protocol {
 
     // The services, in the order in which they are called.
     dispatcher.add(new Discovery(station, links, directory));
+    bulk = dispatcher.add(new BulkLinks(station, links, groups::find));
   }
 
   @Override
@@ -208,6 +212,7 @@ public final class Engine implements Protocol {
       dispatcher.pollServices();
       hurried = links.isStirred();
       hurried |= groups.poll(directory);
+      bulk.fillLinks();
       probes.poll();
       if (persistence.isDue()) {
         remember();
@@ -240,6 +245,11 @@ public final class Engine implements Protocol {
   @Override
   public int pressure() {
     return station.agenda.pressure();
+  }
+
+  @Override
+  public Bulk bulk() {
+    return bulk;
   }
 
   @Override

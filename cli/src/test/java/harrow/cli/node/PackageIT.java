@@ -34,6 +34,9 @@ class PackageIT {
       sender.awaitMembers(2);
       sender.send("hello");
       assertThat(receiver.await("message").get("text").asText()).isEqualTo("hello");
+      sender.say("{'op':'put','group':'ops','ref':'1','key':'river','text':'high'}");
+      receiver.say("{'op':'watch','group':'ops'}");
+      assertThat(receiver.await("value").get("text").asText()).isEqualTo("high");
       assertThat(ana.log() + bo.log()).doesNotContain("warning", "error");
       assertThat(files.get(0)).matches(".*/harrow_[0-9.]+_\\w+\\.deb");
       assertThat(machine.run("", machine.launcher, "--version").output()).contains("wire version ");

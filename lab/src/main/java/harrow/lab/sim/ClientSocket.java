@@ -111,6 +111,7 @@ final class ClientSocket implements Connection, Outlet {
         case Notice.Rekeying(String group) -> application.rekeying(nowUs, group);
         case Notice.Left(String group, String reason, boolean confirmed) ->
             application.left(nowUs, group, reason, confirmed);
+        case Notice.FromStore _ -> {}
         case Notice.Report report ->
             application.status(report.status().counters(), report.status().peers().size());
         case Notice.Rejected rejected -> application.error(nowUs, rejected.reason());

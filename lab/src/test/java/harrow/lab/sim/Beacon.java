@@ -1,6 +1,7 @@
 package harrow.lab.sim;
 
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Protocol;
@@ -50,6 +51,11 @@ final class Beacon implements Protocol {
     effects.emit(
         new Event.View(
             group, me, me, List.of(me), List.of(me), List.of(me), List.of(), me, null, "alone"));
+  }
+
+  @Override
+  public Bulk bulk() {
+    throw new UnsupportedOperationException("a beacon has no store");
   }
 
   @Override

@@ -41,6 +41,8 @@ public sealed interface Notice {
   /** The answer to {@link Request.Status}. */
   record Report(Status status) implements Notice {}
 
+  record FromStore(String group, StoreNotice notice) implements Notice {}
+
   record Revoked() implements Notice {}
 
   /** A request was not carried out. The connection stays usable. */

@@ -50,6 +50,8 @@ public sealed interface Request {
     }
   }
 
+  record ForStore(StoreRequest request) implements Request {}
+
   record Status() implements Request {}
 
   record Revoke(byte[] statement) implements Request {}

@@ -51,6 +51,13 @@ final class Sends {
     close(new Event.Outcome(group, send.token(), new Result.Refused(reason)));
   }
 
+  /** For a request that has been answered otherwise. */
+  void forget(Send send) {
+    if (open.remove(send.token()) instanceof Open answered) {
+      count(answered, -1);
+    }
+  }
+
   void close(Event.Outcome outcome) {
     Open send = open.remove(outcome.token());
     if (send == null) {

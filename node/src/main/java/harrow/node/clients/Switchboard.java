@@ -1,5 +1,7 @@
 package harrow.node.clients;
 
+import harrow.crypto.Authority;
+import harrow.crypto.Entropy;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Protocol;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connects a node's clients to its protocol. One thread drives it: any number of requests, and of
@@ -32,10 +35,15 @@ public final class Switchboard {
     void whenSaved(Consumer<Boolean> saved);
   }
 
-  private static final String STOPPING = "the node is stopping";
+  static final String STOPPING = "the node is stopping";
 
   /** Of the 5 s in which a node must be gone, the rest is for its clients and its own end. */
   private static final long STOP_US = 4_500_000;
+
+  /**
+   * Wills may take this much of that time before the leaves begin: two round trips by satellite.
+   */
+  private static final long WILLS_US = 1_500_000;
 
   private final Map<String, Seat> seats = new LinkedHashMap<>();
   private final List<Session> sessions = new ArrayList<>();
@@ -43,7 +51,10 @@ public final class Switchboard {
   private final Protocol protocol;
   private final Disk disk;
   private long lastSessionId;
+  private @Nullable StoreDesk store;
   private boolean stopping;
+  private boolean leaving;
+  private long stoppedAtUs;
 
   /** Seats are looked at only when something has changed for them, not on every cycle. */
   private long tendAtUs = Long.MAX_VALUE;
@@ -61,6 +72,14 @@ public final class Switchboard {
   public Switchboard(Function<Listeners, Protocol> start, Disk disk) {
     this.disk = disk;
     protocol = start.apply(new Listeners(this::hear, this::hasRoom));
+  }
+
+  /**
+   * Gives the node a store. Call it before anything else; without one, its requests are rejected.
+   */
+  public void useStore(Store records, Authority authority, Entropy entropy) {
+    store = new StoreDesk(this, sends, protocol.bulk(), records, authority, entropy);
+    store.start();
   }
 
   public Protocol protocol() {
@@ -97,6 +116,10 @@ public final class Switchboard {
         join(nowUs, session, join.group());
       }
       case Request.Leave leave -> leave(nowUs, session, leave.group());
+      case Request.ForStore(StoreRequest asked) when store != null ->
+          store.handle(nowUs, session, asked);
+      case Request.ForStore _ ->
+          session.tell(new Notice.Rejected("this node has no store", null, null));
       case Request.Status _ -> session.tell(new Notice.Report(protocol.status(nowUs)));
       case Request.Revoke revoke -> revoke(nowUs, session, revoke.statement());
       case Request.Probe probe -> probe(nowUs, session, probe);
@@ -106,27 +129,49 @@ public final class Switchboard {
   /** Does all that is due, here and in the protocol, and returns when to be called next. */
   public long advance(long nowUs) {
     long nextUs = judgePaces(nowUs);
+    if (store != null) {
+      store.advance(nowUs);
+    }
+    if (stopping && !leaving) {
+      nextUs = Math.min(nextUs, leaveOnceSettled(nowUs));
+    }
     if (tendAtUs <= nowUs) {
       tendSeats(nowUs);
     }
     nextUs = Math.min(nextUs, protocol.advance(nowUs));
-    return Math.min(nextUs, Math.max(nowUs, tendAtUs));
+    long ownUs = store == null ? tendAtUs : Math.min(tendAtUs, store.dueUs());
+    return Math.min(nextUs, Math.max(nowUs, ownUs));
   }
 
   /** Leaves every group politely, and joins no more. Advance until {@link #hasStopped}. */
   public void stop(long nowUs) {
     stopping = true;
+    stoppedAtUs = nowUs;
+    if (store != null) {
+      store.stop(nowUs);
+    }
+    leaveOnceSettled(nowUs);
+  }
+
+  /** Returns when the wills' time is up, if the node is still waiting for them. */
+  private long leaveOnceSettled(long nowUs) {
+    if (store != null && !store.isSettled() && nowUs < stoppedAtUs + WILLS_US) {
+      return stoppedAtUs + WILLS_US;
+    }
+    leaving = true;
     for (Seat seat : seats.values()) {
       seat.vacate(nowUs, "shutdown");
     }
-    protocol.endLeavesBy(nowUs + STOP_US);
+    protocol.endLeavesBy(stoppedAtUs + STOP_US);
+    return Long.MAX_VALUE;
   }
 
   public boolean hasStopped() {
-    return stopping && seats.values().stream().allMatch(Seat::isIdle);
+    return leaving && seats.values().stream().allMatch(Seat::isIdle);
   }
 
   private void join(long nowUs, Session session, String group) {
+    reviewStore(nowUs);
     Seat seat = seat(group);
     if (stopping || seat.holds(session)) {
       String reason = stopping ? STOPPING : "this client has already joined " + group;
@@ -148,6 +193,14 @@ public final class Switchboard {
   }
 
   private void send(long nowUs, Session session, Request.Send request) {
+    if (admit(session, request) instanceof Send send
+        && (store == null || !store.delays(nowUs, session, request.group(), send))) {
+      dispatch(nowUs, session, request.group(), send);
+    }
+  }
+
+  /** Opens the account of a request that is owed an outcome. Returns null if it has refused it. */
+  @Nullable Send admit(Session session, Request.Send request) {
     String group = request.group();
     boolean room = sends.hasRoomFor(session, request.priority());
     Send send = sends.open(session, request);
@@ -160,8 +213,27 @@ public final class Switchboard {
           group, send, "the payload is " + size + " bytes; the limit is " + Payload.MAX_BYTES);
     } else if (!room) {
       sends.refuse(group, send, "too many sends are open; wait for their outcomes");
+    } else {
+      return send;
+    }
+    return null;
+  }
+
+  void dispatch(long nowUs, Session session, String group, Send send) {
+    if (!(seats.get(group) instanceof Seat seat) || !seat.holds(session)) {
+      sends.refuse(group, send, "left the group first");
     } else if (seat.send(nowUs, send)) {
       tendSoon();
+    }
+  }
+
+  boolean holds(Session session, String group) {
+    return seats.get(group) instanceof Seat seat && seat.holds(session);
+  }
+
+  private void reviewStore(long nowUs) {
+    if (store != null) {
+      store.review(nowUs);
     }
   }
 
@@ -197,7 +269,7 @@ public final class Switchboard {
     if (seat == null) {
       throw new IllegalStateException("an event for a group not joined: " + event.group());
     }
-    if (seat.hear(event)) {
+    if (seat.hear(store == null ? event : store.hear(event))) {
       tendSoon();
     }
   }
@@ -231,6 +303,7 @@ public final class Switchboard {
   }
 
   private void tendSeats(long nowUs) {
+    reviewStore(nowUs);
     tendAtUs = Long.MAX_VALUE;
     for (Seat seat : seats.values()) {
       long nextUs = seat.tend(nowUs);

@@ -40,7 +40,9 @@ final class MessageWriter {
     json.writeRaw(FROM);
     json.writeString(message.from());
     byte[] bytes = message.payload().bytes();
-    if (message.payload().text()) {
+    if (message.payload().stored()) {
+      StoreWriter.live(json, message.payload());
+    } else if (message.payload().text()) {
       json.writeRaw(TEXT);
       // Decoded, not copied: a member that calls other bytes text must not break our clients' JSON.
       json.writeString(new String(bytes, UTF_8));

@@ -41,6 +41,10 @@ public final class NoticeWriter {
       case Notice.Rekeying rekeying -> begin("rekeying", rekeying.group());
       case Notice.Left left -> left(left);
       case Notice.Report report -> status(report.status());
+      case Notice.FromStore store -> {
+        begin(StoreWriter.eventOf(store.notice()), store.group());
+        StoreWriter.fields(json, store.notice());
+      }
       case Notice.Revoked _ -> begin("revoked");
       case Notice.Rejected rejected -> error(rejected);
     }
@@ -70,7 +74,9 @@ public final class NoticeWriter {
       }
       case Result.Unknown unknown -> {
         json.writeStringField("result", "unknown");
-        json.writeStringField("view", unknown.view());
+        if (!unknown.view().isEmpty()) {
+          json.writeStringField("view", unknown.view());
+        }
       }
       case Result.Refused refused -> {
         json.writeStringField("result", "refused");

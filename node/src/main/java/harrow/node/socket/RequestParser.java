@@ -12,6 +12,7 @@ import harrow.crypto.Names;
 import harrow.node.clients.Notice;
 import harrow.node.clients.Position;
 import harrow.node.clients.Request;
+import harrow.node.clients.StoreRequest;
 import harrow.node.udp.Addresses;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
@@ -53,7 +54,15 @@ public final class RequestParser {
           "priority",
           "view",
           "date_ms",
+          "key",
+          "clear",
+          "expiry_s",
+          "claim",
+          "stamp",
+          "name",
+          "fire",
           "address");
+  private static final Set<String> OWED_OUTCOMES = Set.of("send", "put", "claim", "release");
   private static final int MAX_REF_CHARS = 1024;
   private static final int MAX_VIEW_CHARS = 64;
 
@@ -115,12 +124,16 @@ public final class RequestParser {
       case "send" -> send();
       case "join" -> new Request.Join(group(), after());
       case "leave" -> new Request.Leave(group());
+      case "put" -> new Request.ForStore(new StoreParser(this).put());
+      case "watch" -> new Request.ForStore(new StoreRequest.Watch(group()));
+      case "claim" -> new Request.ForStore(new StoreParser(this).claim());
+      case "release" -> new Request.ForStore(new StoreParser(this).release());
       case "status" -> new Request.Status();
       case "revoke" -> new Request.Revoke(data());
       case "probe" -> new Request.Probe(Addresses.parse(string("address")));
       default ->
           throw new IllegalArgumentException(
-              "'op' must be join, leave, send, status, revoke or probe");
+              "'op' must be join, leave, send, put, watch, claim, release, status, revoke or probe");
     };
   }
 
@@ -136,9 +149,14 @@ public final class RequestParser {
     throw new IllegalArgumentException("'after_seq' must be a whole number, 0 or more");
   }
 
-  private Request send() {
+  String ref() {
     String ref = string("ref");
     require(ref.length() <= MAX_REF_CHARS, "'ref' is at most " + MAX_REF_CHARS + " characters");
+    return ref;
+  }
+
+  private Request send() {
+    String ref = ref();
     return new Request.Send(
         group(),
         ref,
@@ -158,7 +176,7 @@ public final class RequestParser {
     };
   }
 
-  private Priority priority() {
+  Priority priority() {
     return switch (String.valueOf(fields.getOrDefault("priority", "normal"))) {
       case "urgent" -> Priority.URGENT;
       case "normal" -> Priority.NORMAL;
@@ -170,7 +188,7 @@ public final class RequestParser {
   /**
    * An empty id is refused: taken for "any view", a script's unset variable would leak a message.
    */
-  private String view() {
+  String view() {
     if (!fields.containsKey("view")) {
       return "";
     }
@@ -179,16 +197,27 @@ public final class RequestParser {
     return view;
   }
 
-  private Payload payload() {
+  Payload payload() {
     boolean isText = fields.containsKey("text");
     require(isText != fields.containsKey("data"), "a send has either 'text' or 'data'");
     if (!isText) {
       return new Payload(data(), false);
     }
-    String text = string("text");
+    return new Payload(utf8("text", "; send it as 'data'"), true);
+  }
+
+  byte[] utf8(String name, String advice) {
+    String text = string(name);
     byte[] bytes = text.getBytes(UTF_8);
-    require(new String(bytes, UTF_8).equals(text), "'text' is not Unicode; send it as 'data'");
-    return new Payload(bytes, true);
+    if (!new String(bytes, UTF_8).equals(text)) {
+      throw new IllegalArgumentException("'" + name + "' is not Unicode" + advice);
+    }
+    return bytes;
+  }
+
+  /** A string, a whole number, the token of any other value, or null if the field is absent. */
+  @Nullable Object field(String name) {
+    return fields.get(name);
   }
 
   private byte[] data() {
@@ -200,7 +229,7 @@ public final class RequestParser {
     }
   }
 
-  private String group() {
+  String group() {
     return Names.checkGroup(string("group"));
   }
 
@@ -212,7 +241,7 @@ public final class RequestParser {
   }
 
   /** Larger numbers mean the same as the largest: 24 days, or more members than there are. */
-  private int count(String name, int absent) {
+  int count(String name, int absent) {
     if (fields.getOrDefault(name, absent) instanceof Number n && n.doubleValue() >= 0) {
       return (int) n.doubleValue();
     }
@@ -224,7 +253,7 @@ public final class RequestParser {
     String group = optional("group");
     String ref = optional("ref");
     return new BadRequest(
-        "send".equals(optional("op")) && group != null && ref != null
+        OWED_OUTCOMES.contains(String.valueOf(optional("op"))) && group != null && ref != null
             ? new Notice.Outcome(group, ref, new Result.Refused(reason))
             : new Notice.Rejected(reason, group, ref));
   }
@@ -233,7 +262,7 @@ public final class RequestParser {
     return fields.get(name) instanceof String text ? text : null;
   }
 
-  private static void require(boolean condition, String reason) {
+  static void require(boolean condition, String reason) {
     if (!condition) {
       throw new IllegalArgumentException(reason);
     }

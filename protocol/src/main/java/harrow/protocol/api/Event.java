@@ -44,6 +44,10 @@ public sealed interface Event {
     public Message(String group, String view, long seq, String from, Payload payload) {
       this(group, view, seq, from, payload, OptionalLong.empty(), OptionalLong.empty());
     }
+
+    public Message withPayload(Payload other) {
+      return new Message(group, view, seq, from, other, dateMs, sureDateMs);
+    }
   }
 
   /** The one outcome of the send with this token. */

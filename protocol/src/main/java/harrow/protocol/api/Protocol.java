@@ -81,5 +81,8 @@ public interface Protocol {
     return 0;
   }
 
+  /** The way for the store's exchange. */
+  Bulk bulk();
+
   Status status(long nowUs);
 }

@@ -38,6 +38,10 @@ public record Send(
     this(token, client, payload, holdMs, minMembers, Priority.NORMAL, "");
   }
 
+  public Send carrying(Payload other, OptionalLong itsDateMs) {
+    return new Send(token, client, other, holdMs, minMembers, priority, view, itsDateMs);
+  }
+
   public Send withHoldMs(long otherMs) {
     return new Send(token, client, payload, otherMs, minMembers, priority, view, dateMs);
   }

@@ -28,7 +28,7 @@ public final class Codec {
 
     // 0x80 to 0x8f are kept for the register.
 
-    // 0x90 to 0x9f are kept for the store.
+    family(0x90, 0x9f, StoreFrame.kinds());
 
     // 0xa0 to 0xbf are kept for routes and peers.
   }

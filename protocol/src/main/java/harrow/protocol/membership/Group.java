@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.crypto.Credential;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
@@ -306,6 +307,22 @@ public final class Group {
   public boolean lists(String node) {
     View view = views.open();
     return view != null && view.roster().indexOf(node) >= 0;
+  }
+
+  /** Whether the peer has proved to be a member of the open view. */
+  public boolean isInView(Link link) {
+    if (!(views.open() instanceof View view) || !(link.credential() instanceof Credential proved)) {
+      return false;
+    }
+    int index = view.roster().indexOf(link.name());
+    return index >= 0
+        && link.mayJoin(name)
+        && view.roster().get(index).isProvedBy(proved, link.run());
+  }
+
+  /** The links to its parent and its children. */
+  public List<Link> neighbours() {
+    return seat.neighbours();
   }
 
   public String name() {

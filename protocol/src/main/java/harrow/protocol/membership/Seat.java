@@ -24,6 +24,7 @@ import harrow.protocol.station.Station;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -343,6 +344,12 @@ final class Seat implements Rekey.Host {
     Set<Link> told = new LinkedHashSet<>(tree.neighbours());
     told.addAll(farewells.unanswered());
     return List.copyOf(told);
+  }
+
+  List<Link> neighbours() {
+    return Stream.concat(
+            Stream.ofNullable(tree.parentLink()), tree.children().stream().map(child -> child.link))
+        .toList();
   }
 
   boolean isRoot() {

@@ -24,6 +24,7 @@ import harrow.protocol.frame.RollCallFrame.Decline;
 import harrow.protocol.frame.RollCallFrame.Fetch;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Tail;
+import harrow.protocol.frame.StoreFrame;
 import harrow.protocol.frame.StreamFrame.Ack;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Shared;
@@ -105,6 +106,7 @@ final class Forgeries {
             new Gone(GROUP, siege.view.roster().get(1).incarnation(), view),
             new Released(GROUP, view, all),
             new Absent(GROUP),
+            new StoreFrame(GROUP, new byte[] {2, 1, 0, 1}),
             new Detach(GROUP),
             new Check(GROUP),
             new Sighted(GROUP, itself, 0),

@@ -1,0 +1,20 @@
+package harrow.client;
+
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * One value of a key.
+ *
+ * @param author the device whose node stamped and signed it
+ * @param cleared the key has no value from this stamp on, because it was cleared or has expired
+ * @param expiresIn the time that it had left when the node told of it
+ */
+public record Value(
+    String group,
+    String key,
+    Stamp stamp,
+    String author,
+    boolean cleared,
+    Payload payload,
+    Optional<Duration> expiresIn) {}

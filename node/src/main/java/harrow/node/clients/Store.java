@@ -1,0 +1,42 @@
+package harrow.node.clients;
+
+import harrow.protocol.store.Replicas;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The node's store as the driving thread sees it. No call waits for the disk. */
+public interface Store {
+  /**
+   * How a job ended.
+   *
+   * @param value what it returned, if it got so far, even if that could not be committed
+   * @param reason why it was not committed, or null if it was
+   * @param refused whether the reason is a {@link Refusal}'s, and not a failure of the disk
+   */
+  record Answer<T>(@Nullable T value, @Nullable String reason, boolean refused) {
+    /** Takes the value if it was committed, and otherwise the reason. */
+    void match(Consumer<T> committed, Consumer<String> failed) {
+      if (reason != null) {
+        failed.accept(reason);
+      } else {
+        committed.accept(Objects.requireNonNull(value));
+      }
+    }
+  }
+
+  /** Whether an earlier run may have stored anything. */
+  boolean mayHoldRecords();
+
+  /**
+   * Writes are done in the order given, and are answered in that order once they are on the disk.
+   */
+  <T> void write(Function<Replicas, T> work, Consumer<Answer<T>> done);
+
+  /** A read sees only what is on the disk, and is answered after every write that it sees. */
+  <T> void read(Function<Replicas, T> work, Consumer<Answer<T>> done);
+
+  /** Gives the answers that have come, and whatever else the store has said. */
+  void poll(Replicas.Outputs outputs);
+}

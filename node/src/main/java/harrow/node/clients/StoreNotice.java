@@ -1,0 +1,30 @@
+package harrow.node.clients;
+
+import harrow.protocol.store.Replica;
+import harrow.protocol.store.Stamp;
+
+/** What the store tells one client about a group. */
+public sealed interface StoreNotice {
+  /** The request with that ref is on the disk. */
+  record Stored(String ref, Stamp stamp) implements StoreNotice {}
+
+  record Value(Replica.Value value) implements StoreNotice {}
+
+  /** The stages of a watch. */
+  enum Mark implements StoreNotice {
+    SNAPSHOT_BEGIN,
+    SNAPSHOT_END,
+    CAUGHT_UP
+  }
+
+  record WatchFailed(String reason) implements StoreNotice {}
+
+  /** About how many bytes of memory it keeps in use. */
+  default long weight() {
+    return switch (this) {
+      case Stored stored -> (long) Character.BYTES * stored.ref.length();
+      case Value value -> value.value.record().weight();
+      case Mark _, WatchFailed _ -> 0;
+    };
+  }
+}

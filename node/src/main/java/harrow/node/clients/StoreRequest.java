@@ -1,0 +1,33 @@
+package harrow.node.clients;
+
+import harrow.protocol.store.Draft;
+import harrow.protocol.store.Stamp;
+import harrow.protocol.store.Will;
+import org.jspecify.annotations.Nullable;
+
+/** What a client asks of the store. */
+public sealed interface StoreRequest {
+  String group();
+
+  /**
+   * Gives a key a value.
+   *
+   * @param send how its live message is to go
+   * @param claim the name on whose behalf it is put, or empty
+   * @param again the stamp of an earlier put whose live message is to be repeated, or null
+   */
+  record Put(Request.Send send, Draft draft, String claim, @Nullable Stamp again)
+      implements StoreRequest {
+    @Override
+    public String group() {
+      return send.group();
+    }
+  }
+
+  record Watch(String group) implements StoreRequest {}
+
+  record Claim(String group, String ref, String name, @Nullable Will will)
+      implements StoreRequest {}
+
+  record Release(String group, String ref, String name, boolean fire) implements StoreRequest {}
+}

@@ -1,0 +1,324 @@
+package harrow.node.clients;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Priority;
+import harrow.protocol.api.Result;
+import harrow.protocol.store.Claims;
+import harrow.protocol.store.Replica;
+import harrow.protocol.store.Stamp;
+import harrow.protocol.store.Will;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's claims, from their making until their wills are discarded or confirmed (X9). It is a
+ * client of the node itself, so that the node stays in the group while it has a will to send.
+ */
+final class Wills implements Outlet {
+  private static final long RETRY_US = SECOND;
+
+  /** A will is held no longer than this before the node looks again for a later claim. */
+  private static final long HOLD_MS = 5_000;
+
+  /** A restarted node waits as long as a heal may take for others, who may know of later claims. */
+  private static final long AWAIT_COMPANY_US = 10 * SECOND;
+
+  private static final long LOOK_US = 200 * MS;
+
+  /**
+   * After a will that was put alone, the node stays until others have had this long to fetch it.
+   */
+  private static final long LINGER_US = 60 * SECOND;
+
+  /** The memory that a claim takes besides its will. */
+  private static final int CLAIM_BYTES = 256;
+
+  private record Claim(long id, Session owner, int bytes, boolean hasWill) {}
+
+  /** A claim that has ended, and is still on the disk. */
+  private static final class Ending {
+    final long id;
+    final int bytes;
+    boolean fire;
+    boolean keyed;
+    long retryUs = NEVER;
+
+    Ending(long id, int bytes, boolean fire) {
+      this.id = id;
+      this.bytes = bytes;
+      this.fire = fire;
+    }
+  }
+
+  private final StoreDesk desk;
+  private final String group;
+  private final Map<String, Claim> byName = new LinkedHashMap<>();
+  private final Set<Session> owners = new LinkedHashSet<>();
+  private final Map<Long, Ending> endings = new HashMap<>();
+  private final Queue<Ending> retries = new ArrayDeque<>();
+  private final Queue<Notice.Outcome> outcomes = new ArrayDeque<>();
+  private List<Long> inherited = List.of();
+  private long aloneUntilUs;
+  private long lookUs = NEVER;
+  private long renewUs = NEVER;
+  private long lingerUntilUs;
+  private int wills;
+  private @Nullable Session session;
+  private boolean hasCompany;
+  private boolean barred;
+
+  Wills(StoreDesk desk, String group) {
+    this.desk = desk;
+    this.group = group;
+  }
+
+  /** The id of the claim of that name, if it is that client's, or else 0. */
+  long idOf(Session owner, String name) {
+    return byName.get(name) instanceof Claim claim && claim.owner.equals(owner) ? claim.id : 0;
+  }
+
+  void claim(Session owner, StoreRequest.Claim request, Consumer<Store.Answer<Stamp>> done) {
+    Will will = request.will();
+    int bytes =
+        CLAIM_BYTES
+            + request.name().length()
+            + (will == null
+                ? 0
+                : will.draft().key().length() + will.draft().payload().bytes().length);
+    if (!desk.reserveForClaim(bytes)) {
+      done.accept(new Store.Answer<>(null, "this node holds too many claims and wills", true));
+      return;
+    }
+    if (remove(request.name()) instanceof Claim earlier) {
+      end(earlier, false);
+    }
+    Claim claim = new Claim(desk.drawId(), owner, bytes, will != null);
+    byName.put(request.name(), claim);
+    owners.add(owner);
+    wills += claim.hasWill ? 1 : 0;
+    renewUs = Math.min(renewUs, desk.nowUs() + Claims.RENEWAL_US);
+    write(
+        claims -> claims.claim(claim.id, request.name(), will),
+        answer -> {
+          if (answer.reason() != null && claim.equals(byName.get(request.name()))) {
+            remove(request.name());
+            end(claim, false);
+          }
+          done.accept(answer);
+        });
+  }
+
+  void release(Session owner, StoreRequest.Release request, Consumer<Store.Answer<Stamp>> done) {
+    if (idOf(owner, request.name()) == 0 || !(remove(request.name()) instanceof Claim claim)) {
+      done.accept(new Store.Answer<>(null, "this client holds no claim of that name", true));
+      return;
+    }
+    boolean fire = request.fire();
+    write(
+        claims -> {
+          Stamp stamp = claims.stampOf(claim.id);
+          if (!fire) {
+            claims.discard(claim.id);
+          }
+          return stamp;
+        },
+        done);
+    end(claim, fire);
+  }
+
+  /** Fires the wills of the clients that are gone. */
+  void endClaimsOf(Predicate<Session> gone) {
+    if (owners.removeIf(gone)) {
+      List<String> names =
+          byName.entrySet().stream()
+              .filter(each -> !owners.contains(each.getValue().owner))
+              .map(Map.Entry::getKey)
+              .toList();
+      names.forEach(name -> end(Objects.requireNonNull(remove(name)), true));
+    }
+  }
+
+  /** Takes over the claims that an earlier run left on the disk. */
+  void inherit(List<Long> ids) {
+    inherited = ids;
+    aloneUntilUs = desk.nowUs() + AWAIT_COMPANY_US;
+    lookUs = desk.nowUs();
+  }
+
+  private @Nullable Claim remove(String name) {
+    Claim claim = byName.remove(name);
+    wills -= claim != null && claim.hasWill ? 1 : 0;
+    return claim;
+  }
+
+  private void end(Claim claim, boolean fire) {
+    attempt(new Ending(claim.id, claim.bytes, fire && claim.hasWill));
+  }
+
+  private void attempt(Ending ending) {
+    endings.put(ending.id, ending);
+    if (ending.fire && !barred) {
+      write(claims -> claims.fire(ending.id), answer -> onFired(ending, answer));
+      return;
+    }
+    write(
+        claims -> {
+          claims.discard(ending.id);
+          return true;
+        },
+        answer -> {
+          if (answer.reason() != null && !answer.refused()) {
+            retry(ending);
+          } else {
+            endings.remove(ending.id);
+            desk.releaseFromClaim(ending.bytes);
+          }
+        });
+  }
+
+  /**
+   * A will that a full disk could not take is sent all the same, and the other members store it.
+   */
+  private void onFired(Ending ending, Store.Answer<Optional<Claims.Firing>> answer) {
+    if (answer.value() != null && answer.value().isPresent()) {
+      send(ending, answer.value().get());
+    } else if (answer.value() != null || answer.refused()) {
+      ending.fire = false;
+      attempt(ending);
+    } else {
+      retry(ending);
+    }
+  }
+
+  private void send(Ending ending, Claims.Firing firing) {
+    ending.keyed = firing.payload().stored();
+    // A value has its stamp, so at a stop it may overtake a backlog without changing any result.
+    Priority priority = desk.isStopping() && ending.keyed ? Priority.URGENT : firing.priority();
+    OptionalLong dateMs =
+        firing.dated() ? OptionalLong.of(desk.nowUs() / MS) : OptionalLong.empty();
+    String ref = Long.toString(ending.id);
+    desk.ask(
+        join(), new Request.Send(group, ref, firing.payload(), HOLD_MS, 0, priority, "", dateMs));
+  }
+
+  private void retry(Ending ending) {
+    ending.retryUs = desk.nowUs() + RETRY_US;
+    retries.add(ending);
+  }
+
+  /** Does what is due, and returns when more will be. */
+  long advance(long nowUs) {
+    while (outcomes.poll() instanceof Notice.Outcome outcome) {
+      onOutcome(
+          Objects.requireNonNull(endings.get(Long.parseLong(outcome.ref()))), outcome.result());
+    }
+    while (retries.peek() instanceof Ending first && first.retryUs <= nowUs) {
+      attempt(retries.remove());
+    }
+    if (nowUs >= lookUs) {
+      fireInheritedOnceInStep(nowUs < aloneUntilUs);
+    }
+    if (nowUs >= renewUs) {
+      renewUs = byName.isEmpty() ? NEVER : nowUs + Claims.RENEWAL_US;
+      byName
+          .values()
+          .forEach(claim -> desk.tell(group, replica -> replica.claims().renew(claim.id)));
+    }
+    if (lingerUntilUs == NEVER && hasCompany) {
+      lingerUntilUs = nowUs + LINGER_US;
+    }
+    if (wills > 0 || !inherited.isEmpty()) {
+      join();
+    } else if (session != null && endings.isEmpty() && nowUs >= lingerUntilUs) {
+      desk.disconnect(session);
+      session = null;
+      hasCompany = false;
+      barred = false;
+    }
+    long nextUs =
+        Math.min(Math.min(lookUs, renewUs), lingerUntilUs > nowUs ? lingerUntilUs : NEVER);
+    return retries.peek() instanceof Ending first ? Math.min(nextUs, first.retryUs) : nextUs;
+  }
+
+  private void onOutcome(Ending ending, Result result) {
+    if (result instanceof Result.Stable || result instanceof Result.Partial) {
+      lingerUntilUs = ending.keyed && !hasCompany ? NEVER : lingerUntilUs;
+      ending.fire = false;
+      attempt(ending);
+    } else {
+      desk.tell(group, Replica::announce);
+      retry(ending);
+    }
+  }
+
+  private void fireInheritedOnceInStep(boolean needsCompany) {
+    lookUs = NEVER;
+    desk.store.read(
+        replicas -> replicas.of(group).isInStep(needsCompany),
+        answer -> {
+          if (Objects.equals(answer.value(), true) || barred) {
+            inherited.forEach(id -> attempt(new Ending(id, 0, true)));
+            inherited = List.of();
+          } else {
+            lookUs = desk.nowUs() + LOOK_US;
+          }
+          desk.wake();
+        });
+  }
+
+  private Session join() {
+    if (session == null) {
+      session = desk.connect(this);
+      desk.ask(session, new Request.Join(group));
+    }
+    return session;
+  }
+
+  private <T> void write(Function<Claims, T> work, Consumer<Store.Answer<T>> done) {
+    desk.write(group, replica -> work.apply(replica.claims()), done);
+  }
+
+  /** Whether every claim that has ended is off the disk. */
+  boolean isSettled() {
+    return endings.isEmpty();
+  }
+
+  boolean isIdle() {
+    return byName.isEmpty() && endings.isEmpty() && inherited.isEmpty() && session == null;
+  }
+
+  @Override
+  public void tell(Notice notice) {
+    switch (notice) {
+      case Notice.Outcome outcome -> outcomes.add(outcome);
+      case Notice.View view -> hasCompany = view.view().members().size() > 1;
+      // The node has lost its grant, so the wills can never be sent.
+      case Notice.Rejected _ -> barred = !desk.isStopping();
+      default -> {
+        return;
+      }
+    }
+    desk.wake();
+  }
+
+  @Override
+  public long backlogBytes() {
+    return 0;
+  }
+}

@@ -1,0 +1,90 @@
+package harrow.node.socket;
+
+import static harrow.node.socket.RequestParser.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonToken;
+import harrow.node.clients.Request;
+import harrow.node.clients.StoreRequest;
+import harrow.protocol.api.Payload;
+import harrow.protocol.store.Draft;
+import harrow.protocol.store.Stamp;
+import harrow.protocol.store.Will;
+
+/**
+ * Makes the store's requests from the fields of a line, or throws {@link IllegalArgumentException}.
+ */
+record StoreParser(RequestParser line) {
+  StoreRequest put() {
+    String ref = line.ref();
+    String claim = line.field("claim") == null ? "" : label("claim", Draft.MAX_NAME_BYTES);
+    Draft draft = draft(label("key", Draft.MAX_KEY_BYTES), claim);
+    int holdMs = line.count("hold_ms", (int) Request.Send.DEFAULT_HOLD_MS);
+    Request.Send send =
+        new Request.Send(
+            line.group(),
+            ref,
+            draft.payload(),
+            holdMs,
+            line.count("min_members", 0),
+            line.priority(),
+            line.view());
+    Object stamp = line.field("stamp");
+    return new StoreRequest.Put(
+        send, draft, claim, stamp == null ? null : Stamp.parse(stamp.toString()));
+  }
+
+  StoreRequest claim() {
+    String ref = line.ref();
+    String name = label("name", Draft.MAX_NAME_BYTES);
+    String key =
+        line.field("key") == null && !flag("clear") ? "" : label("key", Draft.MAX_KEY_BYTES);
+    Will will = hasPayload() || !key.isEmpty() ? new Will(draft(key, name), line.priority()) : null;
+    return new StoreRequest.Claim(line.group(), ref, name, will);
+  }
+
+  StoreRequest release() {
+    return new StoreRequest.Release(
+        line.group(), line.ref(), label("name", Draft.MAX_NAME_BYTES), flag("fire"));
+  }
+
+  private Draft draft(String key, String claim) {
+    boolean clear = flag("clear");
+    require(clear || hasPayload(), "a value has either 'text' or 'data'");
+    Payload payload = hasPayload() ? line.payload() : new Payload(new byte[0], true);
+    int bytes = key.getBytes(UTF_8).length + claim.getBytes(UTF_8).length + payload.bytes().length;
+    require(
+        bytes <= Draft.MAX_BYTES,
+        "the value is " + bytes + " bytes with its key and claim; the limit is " + Draft.MAX_BYTES);
+    return new Draft(key, payload, clear, lifetimeS());
+  }
+
+  private boolean hasPayload() {
+    return line.field("text") != null || line.field("data") != null;
+  }
+
+  private long lifetimeS() {
+    return switch (line.field("expiry_s")) {
+      case null -> Draft.FOR_EVER;
+      case Number seconds when seconds.doubleValue() >= 0 ->
+          Math.min((long) seconds.doubleValue(), Draft.MAX_LIFETIME_S);
+      default -> throw new IllegalArgumentException("'expiry_s' must be a whole number, 0 or more");
+    };
+  }
+
+  private String label(String name, int maxBytes) {
+    byte[] bytes = line.utf8(name, "");
+    require(
+        bytes.length > 0 && bytes.length <= maxBytes,
+        "'" + name + "' has 1 to " + maxBytes + " bytes");
+    return new String(bytes, UTF_8);
+  }
+
+  private boolean flag(String name) {
+    return switch (line.field(name)) {
+      case null -> false;
+      case JsonToken token when token.isBoolean() -> token == JsonToken.VALUE_TRUE;
+      default -> throw new IllegalArgumentException("'" + name + "' must be true or false");
+    };
+  }
+}

@@ -1,0 +1,86 @@
+package harrow.node.socket;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import harrow.crypto.Credential;
+import harrow.node.clients.StoreNotice;
+import harrow.protocol.api.Payload;
+import harrow.protocol.store.Draft;
+import harrow.protocol.store.LiveRecord;
+import harrow.protocol.store.Replica;
+import harrow.protocol.store.SignedRecord;
+import harrow.protocol.store.Stamp;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.Locale;
+
+/** Writes the store's events, and the fields that a live value adds to its message. */
+final class StoreWriter {
+  private StoreWriter() {}
+
+  static String eventOf(StoreNotice notice) {
+    return switch (notice) {
+      case StoreNotice.Stored _ -> "stored";
+      case StoreNotice.Value(Replica.Value value) -> value.dropped() ? "dropped" : "value";
+      case StoreNotice.Mark mark -> mark.name().toLowerCase(Locale.ROOT);
+      case StoreNotice.WatchFailed _ -> "watch_failed";
+    };
+  }
+
+  static void fields(JsonGenerator json, StoreNotice notice) throws IOException {
+    switch (notice) {
+      case StoreNotice.Stored(String ref, Stamp stamp) -> {
+        json.writeStringField("ref", ref);
+        json.writeStringField("stamp", stamp.text());
+      }
+      case StoreNotice.Value(Replica.Value value) -> value(json, value, json::writeFieldName);
+      case StoreNotice.Mark _ -> {}
+      case StoreNotice.WatchFailed(String reason) -> json.writeStringField("reason", reason);
+    }
+  }
+
+  /**
+   * Continues a message that {@link MessageWriter} has begun as raw text. The record has been
+   * checked.
+   */
+  static void live(JsonGenerator json, Payload payload) throws IOException {
+    LiveRecord live = LiveRecord.of(payload);
+    String author = Credential.nameIn(live.credential());
+    value(
+        json,
+        new Replica.Value(live.record(), author, live.ageMs(), false),
+        name -> json.writeRaw(",\"" + name + "\":"));
+  }
+
+  private interface Names {
+    void write(String name) throws IOException;
+  }
+
+  private static void value(JsonGenerator json, Replica.Value value, Names names)
+      throws IOException {
+    SignedRecord record = value.record();
+    Draft draft = record.draft();
+    names.write("key");
+    json.writeString(draft.key());
+    names.write("stamp");
+    json.writeString(record.stamp().text());
+    if (value.dropped()) {
+      return;
+    }
+    names.write("author");
+    json.writeString(value.author());
+    names.write("cleared");
+    json.writeBoolean(draft.clear() || record.erased());
+    if (draft.expires() && !record.erased()) {
+      names.write("expires_ms");
+      json.writeNumber(Math.max(0, draft.lifetimeS() * 1000 - value.ageMs()));
+    }
+    byte[] bytes = record.erased() ? new byte[0] : draft.payload().bytes();
+    names.write(draft.payload().text() ? "text" : "data");
+    json.writeString(
+        draft.payload().text()
+            ? new String(bytes, UTF_8)
+            : Base64.getEncoder().encodeToString(bytes));
+  }
+}

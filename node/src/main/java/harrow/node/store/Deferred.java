@@ -1,0 +1,29 @@
+package harrow.node.store;
+
+import harrow.protocol.store.Replicas;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Queues what the store says, for the thread that drives the node. */
+record Deferred(Consumer<Consumer<Replicas.Outputs>> queue) implements Replicas.Outputs {
+  @Override
+  public void send(String group, long neighbour, int topic, List<byte[]> pieces) {
+    queue.accept(outputs -> outputs.send(group, neighbour, topic, pieces));
+  }
+
+  @Override
+  public void detour(String group, Set<String> members) {
+    queue.accept(outputs -> outputs.detour(group, members));
+  }
+
+  @Override
+  public void changed(String group) {
+    queue.accept(outputs -> outputs.changed(group));
+  }
+
+  @Override
+  public void hasClocks(String group, long membership) {
+    queue.accept(outputs -> outputs.hasClocks(group, membership));
+  }
+}

@@ -1,0 +1,36 @@
+package harrow.node.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.LongSupplier;
+
+/**
+ * The clocks that the store reads.
+ *
+ * @param elapsedUs time since some moment of this run, suspensions included
+ * @param boot tells this start of the machine from any other, or is empty if nothing does
+ * @param startedUs the machine's uptime at that moment
+ */
+public record MachineTime(
+    LongSupplier elapsedUs, LongSupplier wallUs, String boot, long startedUs) {
+  /** Linux gives its uptime no more finely. */
+  static final long UPTIME_STEP_US = 10_000;
+
+  /** The real ones. An uptime of 0 stands for one that could not be read. */
+  public static MachineTime of(LongSupplier elapsedUs, long startedUs) {
+    return new MachineTime(
+        elapsedUs,
+        () -> System.currentTimeMillis() * 1000,
+        startedUs == 0 ? "" : readBoot(),
+        startedUs);
+  }
+
+  private static String readBoot() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
+    } catch (IOException _) {
+      return "";
+    }
+  }
+}

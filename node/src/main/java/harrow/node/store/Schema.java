@@ -1,0 +1,72 @@
+package harrow.node.store;
+
+import harrow.protocol.store.RecordKind;
+import java.util.List;
+
+/** The tables of the database. Groups and authors are named by {@link Sealer#idOf}. */
+final class Schema {
+  /** SQLite's {@code user_version}. A file with a higher one is left alone. */
+  static final int VERSION = 1;
+
+  /** A kind's positions fall into 4,096 blocks, so a million records leave some 250 in each. */
+  static final int BLOCK_BITS = RecordKind.POSITION_BITS - 12;
+
+  /** The position of a row that only tells watchers of a dropped record. */
+  static final int DROPPED = -1;
+
+  static final List<String> STATEMENTS =
+      List.of(
+          "CREATE TABLE time (id INTEGER PRIMARY KEY, now_us INTEGER, boot TEXT, uptime_us INTEGER)",
+          "CREATE TABLE groups (id INTEGER PRIMARY KEY, clock_lead_us INTEGER, sealed BLOB)",
+          "CREATE TABLE authors (id INTEGER PRIMARY KEY, sealed BLOB)",
+          """
+          CREATE TABLE records (
+            arrival INTEGER PRIMARY KEY AUTOINCREMENT, grp INTEGER, kind INTEGER, author INTEGER,
+            position INTEGER, rest INTEGER, time_us INTEGER, fingerprint INTEGER, bytes INTEGER,
+            born_us INTEGER, due_us INTEGER, sealed BLOB)
+          """,
+          "CREATE INDEX by_slot ON records (grp, position, rest, time_us, fingerprint)",
+          "CREATE INDEX by_arrival ON records (grp, kind)",
+          "CREATE INDEX by_due ON records (grp, due_us) WHERE due_us IS NOT NULL",
+          """
+          CREATE TABLE notes (grp INTEGER, kind INTEGER, id INTEGER, sealed BLOB,
+            PRIMARY KEY (grp, kind, id))
+          """,
+          // The last three tables are sums over the records, which the triggers keep.
+          """
+          CREATE TABLE totals (grp INTEGER, kind INTEGER, fingerprint INTEGER, bytes INTEGER,
+            PRIMARY KEY (grp, kind)) WITHOUT ROWID
+          """,
+          """
+          CREATE TABLE blocks (grp INTEGER, block INTEGER, fingerprint INTEGER,
+            PRIMARY KEY (grp, block)) WITHOUT ROWID
+          """,
+          """
+          CREATE TABLE shares (grp INTEGER, author INTEGER, kind INTEGER, bytes INTEGER,
+            PRIMARY KEY (grp, author, kind)) WITHOUT ROWID
+          """,
+          trigger("INSERT", "new", "+"),
+          trigger("DELETE", "old", "-"),
+          "PRAGMA user_version = " + VERSION);
+
+  private Schema() {}
+
+  private static String trigger(String event, String row, String sign) {
+    return """
+    CREATE TRIGGER after_{event} AFTER {event} ON records BEGIN
+      INSERT INTO totals VALUES ({row}.grp, {row}.kind, {row}.fingerprint, {row}.bytes)
+        ON CONFLICT DO UPDATE SET fingerprint = {xor}, bytes = bytes {sign} excluded.bytes;
+      INSERT INTO blocks VALUES ({row}.grp, {row}.position >> {bits}, {row}.fingerprint)
+        ON CONFLICT DO UPDATE SET fingerprint = {xor};
+      INSERT INTO shares VALUES ({row}.grp, {row}.author, {row}.kind, {row}.bytes)
+        ON CONFLICT DO UPDATE SET bytes = bytes {sign} excluded.bytes;
+    END
+    """
+        .replace(
+            "{xor}", "(fingerprint | excluded.fingerprint) & ~(fingerprint & excluded.fingerprint)")
+        .replace("{bits}", Integer.toString(BLOCK_BITS))
+        .replace("{event}", event)
+        .replace("{row}", row)
+        .replace("{sign}", sign);
+  }
+}

@@ -1,0 +1,329 @@
+package harrow.node.store;
+
+import static harrow.protocol.station.Agenda.NEVER;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import harrow.crypto.Credential;
+import harrow.protocol.store.GroupStorage;
+import harrow.protocol.store.Held;
+import harrow.protocol.store.Item;
+import harrow.protocol.store.Range;
+import harrow.protocol.store.RecordKind;
+import harrow.protocol.store.SignedRecord;
+import harrow.protocol.store.Slot;
+import harrow.protocol.wire.Reader;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One group's rows. Times in them are on the file's clock, and are converted here. */
+final class SqliteGroup implements GroupStorage {
+  private static final String HELD =
+      "SELECT arrival, position, rest, author, born_us, sealed FROM records ";
+  private static final String IN_RANGE = "WHERE grp = ? AND position >= ? AND position < ? ";
+  private static final String ITEMS =
+      "SELECT position, time_us, fingerprint, arrival FROM records "
+          + IN_RANGE
+          + "ORDER BY position";
+  private static final String IN_SLOT = "WHERE grp = ? AND position = ? AND rest = ?";
+  private static final String NOTE = "FROM notes WHERE grp = ? AND kind = ? AND id = ?";
+
+  /** More damaged rows than this are removed when they are next read. */
+  private static final int MAX_DAMAGED = 4096;
+
+  private final Database database;
+  private final Sealer sealer;
+  private final StoredAuthors authors;
+  private final String name;
+  private final long group;
+  private final Runnable beforeWriting;
+  private final Consumer<String> warn;
+  private final Set<Long> damaged = new HashSet<>();
+
+  SqliteGroup(
+      Database database,
+      Sealer sealer,
+      StoredAuthors authors,
+      String name,
+      Runnable beforeWriting,
+      Consumer<String> warn) {
+    this.database = database;
+    this.sealer = sealer;
+    this.authors = authors;
+    this.name = name;
+    this.beforeWriting = beforeWriting;
+    this.warn = warn;
+    group = sealer.idOf("group", name.getBytes(UTF_8));
+  }
+
+  @Override
+  public @Nullable Held get(Slot slot) {
+    List<Held> found =
+        database.list(HELD + IN_SLOT, this::held, group, slot.position(), slot.rest());
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  @Override
+  public void put(Slot slot, Held held) {
+    beforeWriting.run();
+    remove(slot);
+    SignedRecord record = held.record();
+    byte[] bytes = record.encode();
+    long author = authors.add(held.author());
+    long bornUs = held.bornUs() + database.epochUs();
+    database.update(
+        "INSERT INTO records VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+        group,
+        record.content().kind().code(),
+        author,
+        slot.position(),
+        slot.rest(),
+        record.stamp().timeUs(),
+        record.fingerprint(),
+        bytes.length,
+        bornUs,
+        held.dueUs() == NEVER ? null : held.dueUs() + database.epochUs(),
+        sealer.seal(bytes, group, slot.rest(), author, bornUs));
+  }
+
+  @Override
+  public void remove(Slot slot) {
+    database.update("DELETE FROM records " + IN_SLOT, group, slot.position(), slot.rest());
+  }
+
+  /** Returns null for a row that does not open, and notes it for removal. */
+  private @Nullable Held held(ResultSet row) throws SQLException {
+    long authorId = row.getLong(4);
+    long bornUs = row.getLong(5);
+    if (sealer.open(row.getBytes(6), group, row.getLong(3), authorId, bornUs)
+            instanceof byte[] bytes
+        && authors.find(authorId) instanceof Credential author) {
+      return new Held(SignedRecord.read(new Reader(bytes)), author, bornUs - database.epochUs());
+    }
+    if (damaged.size() < MAX_DAMAGED) {
+      damaged.add(row.getLong(1));
+    }
+    return null;
+  }
+
+  @Override
+  public boolean removeDamaged() {
+    if (damaged.isEmpty()) {
+      return false;
+    }
+    warn.accept(
+        "the store "
+            + database.file()
+            + " had damaged records of "
+            + name
+            + ", which are fetched again from the other members");
+    damaged.forEach(arrival -> database.update("DELETE FROM records WHERE arrival = ?", arrival));
+    damaged.clear();
+    return true;
+  }
+
+  @Override
+  public long fingerprint(Range range) {
+    for (RecordKind kind : RecordKind.values()) {
+      if (range.equals(kind.range())) {
+        return xor("SELECT fingerprint FROM totals WHERE grp = ? AND kind = ?", group, kind.code());
+      }
+    }
+    long firstBlock = Math.ceilDiv(range.from(), 1L << Schema.BLOCK_BITS);
+    long endBlock = range.to() >> Schema.BLOCK_BITS;
+    if (firstBlock >= endBlock) {
+      return xorOfRecords(range.from(), range.to());
+    }
+    return xorOfRecords(range.from(), firstBlock << Schema.BLOCK_BITS)
+        ^ xor(
+            "SELECT fingerprint FROM blocks WHERE grp = ? AND block >= ? AND block < ?",
+            group,
+            firstBlock,
+            endBlock)
+        ^ xorOfRecords(endBlock << Schema.BLOCK_BITS, range.to());
+  }
+
+  private long xorOfRecords(long from, long to) {
+    return from == to ? 0 : xor("SELECT fingerprint FROM records " + IN_RANGE, group, from, to);
+  }
+
+  private long xor(String sql, Object... arguments) {
+    return database.list(sql, row -> row.getLong(1), arguments).stream()
+        .reduce(0L, (a, b) -> a ^ b);
+  }
+
+  @Override
+  public List<Item> items(Range range, int limit) {
+    List<Item> items = new ArrayList<>();
+    database.query(
+        ITEMS,
+        row -> items.add(item(row)) && items.size() < limit,
+        group,
+        range.from(),
+        range.to());
+    return items;
+  }
+
+  private static Item item(ResultSet row) throws SQLException {
+    return new Item(row.getLong(1), row.getLong(2), row.getLong(3));
+  }
+
+  @Override
+  public void scan(Range range, Predicate<Item> wanted, BiPredicate<Item, Held> take) {
+    database.query(
+        ITEMS,
+        row -> {
+          Item item = item(row);
+          return !wanted.test(item)
+              || database.list(HELD + "WHERE arrival = ?", this::held, row.getLong(4)).stream()
+                  .allMatch(held -> take.test(item, held));
+        },
+        group,
+        range.from(),
+        range.to());
+  }
+
+  @Override
+  public void arrivals(RecordKind kind, long after, Predicate<Arrival> take) {
+    database.query(
+        HELD + "WHERE grp = ? AND kind = ? AND arrival > ? ORDER BY arrival",
+        row ->
+            !(held(row) instanceof Held held)
+                || take.test(new Arrival(row.getLong(1), held, row.getLong(2) == Schema.DROPPED)),
+        group,
+        kind.code(),
+        after);
+  }
+
+  @Override
+  public long bytes() {
+    return database.number("SELECT sum(bytes) FROM totals WHERE grp = ?", group).orElse(0L);
+  }
+
+  @Override
+  public long bytes(Credential author, RecordKind kind) {
+    return database
+        .number(
+            "SELECT bytes FROM shares WHERE grp = ? AND author = ? AND kind = ?",
+            group,
+            authors.idOf(author),
+            kind.code())
+        .orElse(0L);
+  }
+
+  @Override
+  public List<Credential> authors() {
+    return database.list(
+        "SELECT DISTINCT author FROM shares WHERE grp = ? AND bytes > 0",
+        row -> authors.find(row.getLong(1)),
+        group);
+  }
+
+  @Override
+  public void drop(Credential author) {
+    beforeWriting.run();
+    String theirs = "FROM records WHERE grp = ? AND author = ? AND position >= 0";
+    database.update(
+        "INSERT INTO records SELECT NULL, grp, kind, author, ?, rest, 0, 0, 0, born_us, NULL, sealed "
+            + theirs,
+        Schema.DROPPED,
+        group,
+        authors.idOf(author));
+    database.update("DELETE " + theirs, group, authors.idOf(author));
+  }
+
+  @Override
+  public long nextDueUs() {
+    return database
+        .number(
+            "SELECT due_us FROM records WHERE grp = ? AND due_us IS NOT NULL ORDER BY due_us LIMIT 1",
+            group)
+        .map(dueUs -> dueUs - database.epochUs())
+        .orElse(NEVER);
+  }
+
+  @Override
+  public List<Held> dueBy(long nowUs, int maxBytes) {
+    List<Held> due = new ArrayList<>();
+    int[] bytes = {0};
+    database.query(
+        HELD + "WHERE grp = ? AND due_us <= ? ORDER BY due_us",
+        row -> {
+          if (held(row) instanceof Held held) {
+            due.add(held);
+            bytes[0] += held.record().weight();
+          }
+          return bytes[0] < maxBytes;
+        },
+        group,
+        nowUs + database.epochUs());
+    return due;
+  }
+
+  @Override
+  public long clockLeadUs() {
+    return database
+        .number("SELECT clock_lead_us FROM groups WHERE id = ?", group)
+        .map(leadUs -> leadUs + database.epochUs())
+        .orElse(0L);
+  }
+
+  @Override
+  public void saveClockLead(long leadUs) {
+    database.update(
+        "REPLACE INTO groups VALUES (?, ?, ?)",
+        group,
+        leadUs - database.epochUs(),
+        sealer.seal(name.getBytes(UTF_8), group));
+  }
+
+  @Override
+  public List<Long> notes(int kind) {
+    return database.list(
+        "SELECT id FROM notes WHERE grp = ? AND kind = ? ORDER BY rowid",
+        row -> row.getLong(1),
+        group,
+        kind);
+  }
+
+  @Override
+  public byte @Nullable [] note(int kind, long id) {
+    List<byte[]> found =
+        database.list("SELECT sealed " + NOTE, row -> row.getBytes(1), group, kind, id);
+    byte[] note = found.isEmpty() ? null : sealer.open(found.getFirst(), group, kind, id);
+    if (note == null && !found.isEmpty()) {
+      warn.accept(
+          "the store "
+              + database.file()
+              + " had a damaged claim in "
+              + name
+              + ", whose will is lost");
+    }
+    return note;
+  }
+
+  @Override
+  public void putNote(int kind, long id, byte[] bytes) {
+    database.update(
+        "REPLACE INTO notes VALUES (?, ?, ?, ?)",
+        group,
+        kind,
+        id,
+        sealer.seal(bytes, group, kind, id));
+  }
+
+  @Override
+  public void removeNote(int kind, long id) {
+    // A claim that a failing disk refused has no note, and must not need that disk in order to end.
+    if (database.number("SELECT 1 " + NOTE, group, kind, id).isPresent()) {
+      database.update("DELETE " + NOTE, group, kind, id);
+    }
+  }
+}

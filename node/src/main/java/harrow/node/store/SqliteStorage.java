@@ -1,0 +1,108 @@
+package harrow.node.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
+import harrow.protocol.store.GroupStorage;
+import harrow.protocol.store.Storage;
+import harrow.protocol.store.StorageFailure;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A node's records in one encrypted SQLite file. One thread uses it. */
+public final class SqliteStorage implements Storage, AutoCloseable {
+  private final Database database;
+  private final Sealer sealer;
+  private final StoredAuthors authors;
+  private final MachineTime time;
+  private final Consumer<String> warn;
+  private boolean hasPurged;
+
+  /**
+   * The file is named after the device's key. So a node that is started with other credentials
+   * begins an empty store, and leaves this one as it is.
+   */
+  public SqliteStorage(
+      Path directory, Identity identity, Entropy entropy, MachineTime time, Consumer<String> warn) {
+    this.time = time;
+    this.warn = warn;
+    sealer = new Sealer(identity, entropy);
+    String name = HexFormat.of().toHexDigits(sealer.idOf("file", new byte[0])) + ".db";
+    database = new Database(directory.toAbsolutePath().resolve(name), time);
+    authors = new StoredAuthors(database, sealer, identity.authority());
+  }
+
+  @Override
+  public long nowUs() {
+    return time.elapsedUs().getAsLong();
+  }
+
+  @Override
+  public long wallUs() {
+    return time.wallUs().getAsLong();
+  }
+
+  @Override
+  public List<String> groups() {
+    return database.list(
+        "SELECT id, sealed FROM groups",
+        row ->
+            sealer.open(row.getBytes(2), row.getLong(1)) instanceof byte[] name
+                ? new String(name, UTF_8)
+                : null);
+  }
+
+  @Override
+  public GroupStorage of(String group) {
+    return new SqliteGroup(database, sealer, authors, group, this::purgeOnce, warn);
+  }
+
+  /**
+   * The rows that told an earlier run's watchers of dropped records go with this run's first write.
+   */
+  private void purgeOnce() {
+    if (!hasPurged) {
+      hasPurged = true;
+      database.update(
+          "DELETE FROM records WHERE grp IN (SELECT id FROM groups) AND position = ?",
+          Schema.DROPPED);
+    }
+  }
+
+  @Override
+  public void commit() {
+    database.commit();
+  }
+
+  @Override
+  public void rollBack() {
+    database.close();
+    authors.forget();
+  }
+
+  /**
+   * Saves the time if anything is to expire, so that a restart of the machine prolongs it little.
+   */
+  void keepTime() {
+    try {
+      if (database
+          .number("SELECT 1 FROM records INDEXED BY by_due WHERE due_us IS NOT NULL LIMIT 1")
+          .isPresent()) {
+        database.saveTime();
+        commit();
+      }
+    } catch (StorageFailure _) {
+      // Records then expire later, which is allowed.
+      rollBack();
+    }
+  }
+
+  @Override
+  public void close() {
+    keepTime();
+    database.close();
+  }
+}

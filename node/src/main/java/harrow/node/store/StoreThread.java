@@ -1,0 +1,211 @@
+package harrow.node.store;
+
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
+import harrow.node.clients.Store;
+import harrow.protocol.store.Limits;
+import harrow.protocol.store.Refusal;
+import harrow.protocol.store.Replicas;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the store on a thread of its own, which starts with the first job. All jobs that are waiting
+ * share one transaction, and so one sync of the disk.
+ */
+public final class StoreThread implements Store, AutoCloseable {
+  /** A longer transaction would save few syncs, and keep its first job waiting. */
+  private static final int MAX_BATCH = 1024;
+
+  private static final long KEEP_TIME_US = 600 * SECOND;
+
+  /** What a stopping node can spare of its 5 s. */
+  private static final Duration CLOSING = Duration.ofMillis(300);
+
+  /** A failing disk is tried again and again, and each line about it is logged only this often. */
+  private static final long WARN_AGAIN_US = 600 * SECOND;
+
+  private static final class Job<T> {
+    final boolean writes;
+    final Function<Replicas, T> work;
+    final Consumer<Answer<T>> done;
+    @Nullable T value;
+    @Nullable String refusal;
+
+    Job(boolean writes, Function<Replicas, T> work, Consumer<Answer<T>> done) {
+      this.writes = writes;
+      this.work = work;
+      this.done = done;
+    }
+
+    void run(Replicas replicas) {
+      try {
+        value = work.apply(replicas);
+      } catch (Refusal e) {
+        refusal = e.getMessage();
+      }
+    }
+  }
+
+  private final Path directory;
+  private final Identity identity;
+  private final Supplier<MachineTime> time;
+  private final Runnable wake;
+  private final Consumer<String> warn;
+
+  /** The caller bounds the jobs that it has open, and each gives one answer. */
+  private final BlockingQueue<Job<?>> jobs = new LinkedBlockingQueue<>();
+
+  private final Queue<Consumer<Replicas.Outputs>> answers = new ConcurrentLinkedQueue<>();
+  private final Map<String, Long> warnedUs = new HashMap<>();
+  private @Nullable Thread thread;
+  private volatile boolean closed;
+
+  /** The store's thread runs {@code wake} when {@link #poll} has something to do. */
+  public StoreThread(
+      Path state,
+      Identity identity,
+      Supplier<MachineTime> time,
+      Runnable wake,
+      Consumer<String> warn) {
+    directory = state.resolve("store");
+    this.identity = identity;
+    this.time = time;
+    this.wake = wake;
+    this.warn = warn;
+  }
+
+  @Override
+  public boolean mayHoldRecords() {
+    return Files.exists(directory);
+  }
+
+  @Override
+  public <T> void write(Function<Replicas, T> work, Consumer<Answer<T>> done) {
+    submit(new Job<>(true, work, done));
+  }
+
+  @Override
+  public <T> void read(Function<Replicas, T> work, Consumer<Answer<T>> done) {
+    submit(new Job<>(false, work, done));
+  }
+
+  private void submit(Job<?> job) {
+    if (closed) {
+      return;
+    }
+    jobs.add(job);
+    if (thread == null) {
+      thread = Thread.ofPlatform().name("store").daemon().start(this::serve);
+    }
+  }
+
+  @Override
+  public void poll(Replicas.Outputs outputs) {
+    for (var answer = answers.poll(); answer != null; answer = answers.poll()) {
+      answer.accept(outputs);
+    }
+  }
+
+  @Override
+  public void close() {
+    finish();
+  }
+
+  /**
+   * Does the jobs that are waiting, unless the disk hangs, and no more. What was answered is safe
+   * anyway.
+   */
+  public void finish() {
+    boolean wasClosed = closed;
+    closed = true;
+    if (thread != null && !wasClosed) {
+      jobs.add(new Job<>(false, _ -> true, _ -> {}));
+      try {
+        thread.join(CLOSING);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  private void serve() {
+    MachineTime clocks = time.get();
+    Consumer<String> warnings = line -> warnSparingly(clocks.elapsedUs().getAsLong(), line);
+    SqliteStorage storage =
+        new SqliteStorage(directory, identity, Entropy.system(), clocks, warnings);
+    try {
+      Replicas replicas =
+          new Replicas(identity, storage, Limits.DEFAULT, new Deferred(answers::add), warnings);
+      long keepTimeUs = storage.nowUs() + KEEP_TIME_US;
+      long dueUs = NEVER;
+      while (!closed || !jobs.isEmpty()) {
+        long waitUs = Math.max(0, Math.clamp(dueUs, 0, keepTimeUs) - storage.nowUs());
+        if (jobs.poll(waitUs, TimeUnit.MICROSECONDS) instanceof Job<?> first) {
+          List<Job<?>> batch = new ArrayList<>(List.of(first));
+          jobs.drainTo(batch, MAX_BATCH);
+          run(replicas, batch.stream().filter(job -> job.writes).toList());
+          batch.stream().filter(job -> !job.writes).forEach(job -> run(replicas, List.of(job)));
+          wakeIfNeeded();
+        }
+        dueUs = replicas.advance();
+        wakeIfNeeded();
+        if (storage.nowUs() >= keepTimeUs) {
+          storage.keepTime();
+          keepTimeUs = storage.nowUs() + KEEP_TIME_US;
+        }
+      }
+      storage.close();
+    } catch (InterruptedException | RuntimeException | Error e) {
+      answers.add(_ -> {
+        throw new IllegalStateException("the store's thread has failed", e);
+      });
+      wakeIfNeeded();
+    }
+  }
+
+  private void run(Replicas replicas, List<Job<?>> batch) {
+    Optional<String> failure = replicas.transact(() -> batch.forEach(job -> job.run(replicas)));
+    batch.forEach(job -> answer(job, failure));
+  }
+
+  private <T> void answer(Job<T> job, Optional<String> failure) {
+    Answer<T> answer =
+        new Answer<>(
+            job.value,
+            job.refusal != null ? job.refusal : failure.orElse(null),
+            job.refusal != null);
+    answers.add(_ -> job.done.accept(answer));
+  }
+
+  private void wakeIfNeeded() {
+    if (!answers.isEmpty() && !closed) {
+      wake.run();
+    }
+  }
+
+  private void warnSparingly(long nowUs, String line) {
+    warnedUs.values().removeIf(atUs -> nowUs - atUs > WARN_AGAIN_US);
+    if (warnedUs.putIfAbsent(line, nowUs) == null) {
+      warn.accept(line);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package harrow.protocol.api;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Carries the store's exchange between neighbours, in whatever room the groups' messages leave.
+ * Pieces may come in any order, and some may be lost.
+ */
+public interface Bulk {
+  /** A piece fits one packet, so an urgent message never waits behind more. */
+  int MAX_PIECE_BYTES = 1200;
+
+  /** What is heard of the groups that have been opened. No method may call the protocol. */
+  interface Listener {
+    /** These are now all of the group's neighbours. */
+    void onNeighbours(String group, List<Neighbour> neighbours);
+
+    void onPiece(String group, long neighbour, byte[] piece);
+  }
+
+  /** Until there is a listener, all pieces are ignored. */
+  void listen(Listener listener);
+
+  /**
+   * Reports a group's neighbours until the node leaves it. A piece from a neighbour does so too.
+   */
+  void open(String group);
+
+  /** Names the members that are to be neighbours besides those in an open group's tree. */
+  void detour(String group, Set<String> members);
+
+  /** Queues pieces in place of any of that topic that have not left. Lower topics go first. */
+  void send(String group, long neighbour, int topic, List<byte[]> pieces);
+
+  /** The highest revoked generation of each name. It is the same object until that changes. */
+  Map<String, Integer> revoked();
+}

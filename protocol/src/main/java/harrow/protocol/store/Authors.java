@@ -1,0 +1,47 @@
+package harrow.protocol.store;
+
+import harrow.crypto.Authority;
+import harrow.crypto.Credential;
+import harrow.protocol.wire.MalformedException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Judges the credentials that come with records (X1). One thread uses it. */
+public final class Authors {
+  /** Twice the largest group. Overflow forgets them all, which costs a signature check each. */
+  private static final int MAX_CHECKED = 4096;
+
+  private final Authority authority;
+  private final Map<ByteBuffer, Credential> checked = new HashMap<>();
+  private Map<String, Integer> revoked = Map.of();
+
+  public Authors(Authority authority) {
+    this.authority = authority;
+  }
+
+  /** Takes the highest revoked generation of each name. */
+  public void revoke(Map<String, Integer> generations) {
+    revoked = generations;
+  }
+
+  boolean isRevoked(Credential author) {
+    return revoked.get(author.name()) instanceof Integer upTo && author.generation() <= upTo;
+  }
+
+  /** Throws {@link MalformedException} unless the authority signed it. */
+  public Credential check(byte[] encoded) {
+    if (checked.size() >= MAX_CHECKED) {
+      checked.clear();
+    }
+    return checked.computeIfAbsent(
+        ByteBuffer.wrap(encoded),
+        _ ->
+            authority.check(encoded).orElseThrow(() -> new MalformedException("not a credential")));
+  }
+
+  /** Whether that device signed the record for this group, was granted it, and is not revoked. */
+  public boolean vouchFor(Credential author, String group, SignedRecord record) {
+    return author.grants(group) && !isRevoked(author) && record.isSignedBy(author, group);
+  }
+}

@@ -1,0 +1,260 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.wire.MalformedException.require;
+
+import harrow.protocol.api.Bulk;
+import harrow.protocol.api.Neighbour;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.StoreFrame;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.membership.Group;
+import harrow.protocol.roster.Member;
+import harrow.protocol.service.Service;
+import harrow.protocol.station.Station;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The engine's part in the exchange: it knows who the neighbours are, and sends them pieces when a
+ * link has room to spare (X5). A group that nobody has opened costs it nothing.
+ */
+public final class BulkLinks implements Service, Bulk {
+  /** The tree can change within a view, so it is looked at this often while the node is awake. */
+  private static final long REVIEW_US = 100 * MS;
+
+  /** The uplink's budget refills without any packet arriving, so a waiting piece needs a timer. */
+  private static final long RETRY_US = 10 * MS;
+
+  /** Pieces beyond either bound are dropped, and the exchange asks for them again. */
+  private static final int MAX_LINK_PIECES = 1 << 10;
+
+  private static final int MAX_NODE_PIECES = 8 << 10;
+
+  /** One neighbour in one group. */
+  private static final class Lane {
+    final Neighbour neighbour;
+    final NavigableMap<Integer, ArrayDeque<byte[]>> byTopic = new TreeMap<>();
+
+    /** Whether it came by a detour of its own, and so stays without being in the tree. */
+    boolean guest;
+
+    Lane(Neighbour neighbour) {
+      this.neighbour = neighbour;
+    }
+
+    int queued() {
+      return byTopic.values().stream().mapToInt(ArrayDeque::size).sum();
+    }
+  }
+
+  private static final class Opened {
+    final Group group;
+    final Map<Link, Lane> lanes = new LinkedHashMap<>();
+    Set<String> detours = Set.of();
+    @Nullable List<Neighbour> reported;
+    long reviewUs;
+    boolean hasQueued;
+
+    Opened(Group group) {
+      this.group = group;
+    }
+  }
+
+  private final Station station;
+  private final Links links;
+  private final Function<String, @Nullable Group> groups;
+  private final Map<String, Opened> opened = new LinkedHashMap<>();
+  private @Nullable Listener listener;
+  private long lastId;
+  private int turn;
+
+  public BulkLinks(Station station, Links links, Function<String, @Nullable Group> groups) {
+    this.station = station;
+    this.links = links;
+    this.groups = groups;
+  }
+
+  @Override
+  public void listen(Listener listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  public void open(String name) {
+    if (!opened.containsKey(name) && groups.apply(name) instanceof Group group) {
+      opened.put(name, new Opened(group));
+      station.agenda.soon();
+    }
+  }
+
+  @Override
+  public void detour(String group, Set<String> members) {
+    if (opened.get(group) instanceof Opened open) {
+      open.detours = members;
+      open.reviewUs = 0;
+      station.agenda.soon();
+    }
+  }
+
+  @Override
+  public void send(String group, long neighbour, int topic, List<byte[]> pieces) {
+    if (!(opened.get(group) instanceof Opened open)) {
+      return;
+    }
+    open.lanes.forEach((link, lane) -> {
+      if (lane.neighbour.id() == neighbour) {
+        lane.byTopic.remove(topic);
+        int taken = pieces.size() == 1 ? 1 : Math.clamp(roomFor(link), 1, pieces.size());
+        lane.byTopic.put(topic, new ArrayDeque<>(pieces.subList(0, taken)));
+        open.hasQueued = true;
+        station.agenda.soon();
+      }
+    });
+  }
+
+  private int roomFor(Link link) {
+    int atLink = MAX_LINK_PIECES;
+    int atNode = MAX_NODE_PIECES;
+    for (Opened open : opened.values()) {
+      if (open.hasQueued) {
+        atLink -= open.lanes.get(link) instanceof Lane lane ? lane.queued() : 0;
+        atNode -= open.lanes.values().stream().mapToInt(Lane::queued).sum();
+      }
+    }
+    return Math.min(atLink, atNode);
+  }
+
+  @Override
+  public Map<String, Integer> revoked() {
+    return station.revocations.generations();
+  }
+
+  @Override
+  public void onFrame(Link from, Frame frame) {
+    if (!(frame instanceof StoreFrame(String name, byte[] piece))) {
+      return;
+    }
+    require(from.mayJoin(name), "not granted");
+    if (listener == null || !(groups.apply(name) instanceof Group group)) {
+      return;
+    }
+    Opened open = opened.get(name);
+    if ((open == null || !open.lanes.containsKey(from)) && group.isInView(from)) {
+      open = opened.computeIfAbsent(name, _ -> new Opened(group));
+      laneTo(open, from).guest = !group.neighbours().contains(from) && Piece.isDetour(piece);
+      review(open);
+    }
+    if (open != null && open.lanes.get(from) instanceof Lane lane) {
+      listener.onPiece(name, lane.neighbour.id(), piece);
+    }
+  }
+
+  @Override
+  public void onReset(Link link) {
+    for (Opened open : opened.values()) {
+      if (open.lanes.remove(link) != null) {
+        open.reviewUs = 0;
+      }
+    }
+  }
+
+  @Override
+  public void onRevocation() {
+    opened.values().forEach(open -> open.lanes.keySet().removeIf(Link::isRevoked));
+  }
+
+  @Override
+  public void onGroupsChanged() {
+    opened.values().removeIf(open -> !open.group.equals(groups.apply(open.group.name())));
+  }
+
+  /** Sends what there is room for. It runs after the groups have taken what they need. */
+  public void fillLinks() {
+    if (opened.isEmpty()) {
+      return;
+    }
+    List<BooleanSupplier> senders = new ArrayList<>(0);
+    for (Opened open : opened.values()) {
+      if (open.group.isChanging()) {
+        // Whoever has departed must get nothing more, and only the next view says who has.
+        open.reviewUs = 0;
+        continue;
+      }
+      if (open.hasQueued || station.nowUs() >= open.reviewUs) {
+        review(open);
+      }
+      if (open.hasQueued) {
+        open.hasQueued = false;
+        open.lanes.forEach((link, lane) -> senders.add(() -> sendOne(open, link, lane)));
+      }
+    }
+    Collections.rotate(senders, senders.isEmpty() ? 0 : turn);
+    while (!senders.isEmpty()) {
+      senders.removeIf(sender -> !sender.getAsBoolean());
+    }
+  }
+
+  private boolean sendOne(Opened open, Link link, Lane lane) {
+    if (lane.byTopic.isEmpty()) {
+      return false;
+    }
+    if (link.room() <= 0 || link.isClaimed() || link.isDown()) {
+      open.hasQueued = true;
+      var _ = station.agenda.due(station.nowUs() + RETRY_US);
+      return false;
+    }
+    ArrayDeque<byte[]> first = lane.byTopic.firstEntry().getValue();
+    new StoreFrame(open.group.name(), first.remove()).sendTo(link);
+    if (first.isEmpty()) {
+      lane.byTopic.pollFirstEntry();
+    }
+    turn = station.pick(Integer.MAX_VALUE);
+    return true;
+  }
+
+  private void review(Opened open) {
+    open.reviewUs = station.nowUs() + REVIEW_US;
+    List<Link> wanted = new ArrayList<>(open.group.neighbours());
+    if (!open.detours.isEmpty()) {
+      for (Member member : open.group.members()) {
+        if (open.detours.contains(member.name())) {
+          Link link = links.to(member.contact());
+          link.watch(link.longRttUs());
+          wanted.add(link);
+        }
+      }
+    }
+    wanted.removeIf(link -> !open.group.isInView(link));
+    open.lanes
+        .entrySet()
+        .removeIf(each ->
+            each.getValue().guest
+                ? !open.group.isInView(each.getKey())
+                : !wanted.contains(each.getKey()));
+    wanted.forEach(link -> laneTo(open, link));
+    List<Neighbour> neighbours = open.lanes.values().stream().map(lane -> lane.neighbour).toList();
+    // An orphan in a view of several has yet to find its place, and must not seem to be alone.
+    boolean orphaned = neighbours.isEmpty() && open.group.members().size() > 1;
+    if (listener != null && !orphaned && !neighbours.equals(open.reported)) {
+      open.reported = neighbours;
+      listener.onNeighbours(open.group.name(), neighbours);
+    }
+  }
+
+  private Lane laneTo(Opened open, Link link) {
+    return open.lanes.computeIfAbsent(
+        link, _ -> new Lane(new Neighbour(++lastId, link.name(), link.isFar())));
+  }
+}

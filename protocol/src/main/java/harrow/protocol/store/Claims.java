@@ -1,0 +1,164 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The claims that this node's clients hold in one group, with their wills (X9). */
+public final class Claims {
+  /** Names that nobody claims any more must not fill the store. */
+  private static final long LIFETIME_S = 24 * 3600;
+
+  /** A claim that is still held is renewed this often. */
+  public static final long RENEWAL_US = LIFETIME_S * SECOND / 3;
+
+  private static final int NOTE_KIND = 0;
+
+  /**
+   * A will's message.
+   *
+   * @param dated whether its receivers must know its age, because it expires
+   */
+  public record Firing(Payload payload, Priority priority, boolean dated) {}
+
+  /**
+   * What this node keeps of a claim.
+   *
+   * @param firedUs the time in its will's stamp, or 0 until that has been put
+   */
+  private record Note(String name, Stamp stamp, @Nullable Will will, long firedUs) {
+    byte[] encode() {
+      Writer out =
+          new Writer(256).text(name).id(stamp.timeUs()).id(stamp.digest()).flag(will != null);
+      if (will != null) {
+        will.draft().write(out);
+        out.text(will.priority().name());
+      }
+      return out.id(firedUs).toBytes();
+    }
+
+    static Note read(Reader in) {
+      return new Note(
+          Draft.readString(in, Draft.MAX_NAME_BYTES),
+          new Stamp(in.id(), in.id()),
+          in.flag() ? new Will(Draft.read(in), Priority.valueOf(in.text())) : null,
+          in.id());
+    }
+
+    Content content(RecordKind kind, long timeUs, Draft draft) {
+      return new Content(kind, timeUs, draft, name, stamp.timeUs());
+    }
+  }
+
+  private final Records records;
+  private final Runnable announce;
+
+  Claims(Records records, Runnable announce) {
+    this.records = records;
+    this.announce = announce;
+  }
+
+  /** The ids of the claims that have not been discarded, those of earlier runs included. */
+  public List<Long> ids() {
+    return records.shelf.notes(NOTE_KIND);
+  }
+
+  /** Claims a name under an id that the caller has drawn at random. */
+  public Stamp claim(long id, String name, @Nullable Will will) {
+    Held replaced = records.get(RecordKind.CLAIM, name);
+    long timeUs = records.timeAfter(replaced);
+    Content content = new Content(RecordKind.CLAIM, timeUs, draftOf(name), name, timeUs);
+    Stamp stamp = records.write(content, replaced).record().stamp();
+    records.shelf.putNote(NOTE_KIND, id, new Note(name, stamp, will, 0).encode());
+    announce.run();
+    return stamp;
+  }
+
+  /** Gives a claim a new lifetime, without making it any later than another. */
+  public void renew(long id) {
+    if (note(id) instanceof Note note && !isSuperseded(note)) {
+      long timeUs = justAfter(note, records.get(RecordKind.CLAIM, note.name));
+      records.merge(records.sign(note.content(RecordKind.CLAIM, timeUs, draftOf(note.name))));
+      announce.run();
+    }
+  }
+
+  private static Draft draftOf(String name) {
+    return new Draft(name, new Payload(new byte[0], false), false, LIFETIME_S);
+  }
+
+  /** A value's content, which names the claim if there is one of that id. */
+  Content contentFor(long id, long timeUs, Draft draft) {
+    return note(id) instanceof Note note
+        ? note.content(RecordKind.VALUE, timeUs, draft)
+        : new Content(RecordKind.VALUE, timeUs, draft, "", 0);
+  }
+
+  /** Throws a {@link Refusal} if there is no such claim. */
+  public Stamp stampOf(long id) {
+    if (note(id) instanceof Note note) {
+      return note.stamp;
+    }
+    throw new Refusal("the claim of that name was refused");
+  }
+
+  /**
+   * Stores a claim's will if it has a key, and returns its message unless there is none to send. It
+   * may be called again until the claim is discarded, and the will keeps its stamp.
+   */
+  public Optional<Firing> fire(long id) {
+    if (!(note(id) instanceof Note note)
+        || !(note.will instanceof Will will)
+        || isSuperseded(note)) {
+      return Optional.empty();
+    }
+    Draft draft = will.draft();
+    if (draft.key().isEmpty()) {
+      return Optional.of(new Firing(draft.payload(), will.priority(), draft.expires()));
+    }
+    Held held = records.get(RecordKind.VALUE, draft.key());
+    if (showsLaterClaim(held, note)) {
+      return Optional.empty();
+    }
+    long timeUs = note.firedUs != 0 ? note.firedUs : justAfter(note, held);
+    Held fired = records.sign(note.content(RecordKind.VALUE, timeUs, draft));
+    if (note.firedUs == 0) {
+      records.merge(fired);
+      records.shelf.putNote(NOTE_KIND, id, new Note(note.name, note.stamp, will, timeUs).encode());
+    } else if (held != null) {
+      if (held.record().beats(fired.record())) {
+        return Optional.empty();
+      }
+      fired = held.record().stamp().equals(fired.record().stamp()) ? held : fired;
+    }
+    return Optional.of(
+        new Firing(fired.toLive(records.nowUs()).toPayload(), will.priority(), draft.expires()));
+  }
+
+  public void discard(long id) {
+    records.shelf.removeNote(NOTE_KIND, id);
+  }
+
+  private long justAfter(Note note, @Nullable Held replaced) {
+    return Math.max(note.stamp.timeUs() + 1, records.justAfter(replaced));
+  }
+
+  private boolean isSuperseded(Note note) {
+    return showsLaterClaim(records.get(RecordKind.CLAIM, note.name), note);
+  }
+
+  private static boolean showsLaterClaim(@Nullable Held held, Note note) {
+    return held != null && held.record().content().showsClaimAfter(note.name, note.stamp.timeUs());
+  }
+
+  private @Nullable Note note(long id) {
+    byte[] bytes = id == 0 ? null : records.shelf.note(NOTE_KIND, id);
+    return bytes == null ? null : Note.read(new Reader(bytes));
+  }
+}

@@ -1,0 +1,226 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Neighbour;
+import harrow.protocol.store.Offer.Gathered;
+import harrow.protocol.store.Piece.Topic;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one group's records in step with all of this node's neighbours in it (X6, X7). */
+final class Exchange {
+  /** An echo never ends if a member withholds its part, so after this only direct offers count. */
+  private static final long ECHO_US = 60 * SECOND;
+
+  private final Replicas.Context context;
+  private final Records records;
+
+  /** Near ones come first, so that what the site already holds does not cross its uplink. */
+  private final List<Partner> partners = new ArrayList<>();
+
+  private Set<String> detours = Set.of();
+  private long echoEndsUs = NEVER;
+  private Gathered gathered = Gathered.NOTHING;
+  private @Nullable List<Long> fingerprints;
+
+  Exchange(Replicas.Context context, Records records) {
+    this.context = context;
+    this.records = records;
+  }
+
+  /** How much this membership has had from all the others. It never goes back. */
+  Gathered gathered() {
+    return gathered;
+  }
+
+  void onNeighbours(List<Neighbour> neighbours) {
+    echoEndsUs = Math.min(echoEndsUs, records.nowUs() + ECHO_US);
+    if (partners.removeIf(partner -> !neighbours.contains(partner.neighbour))) {
+      // A reply that was cut short may have brought something.
+      announce();
+    }
+    for (Neighbour neighbour : neighbours) {
+      if (partners.stream().noneMatch(partner -> partner.neighbour.equals(neighbour))) {
+        partners.add(new Partner(context, records, neighbour));
+      }
+    }
+    partners.sort(Comparator.comparing(partner -> partner.neighbour.far()));
+  }
+
+  void onLeft() {
+    partners.clear();
+    detours = Set.of();
+    echoEndsUs = NEVER;
+    gathered = Gathered.NOTHING;
+  }
+
+  void onPiece(long neighbour, byte[] bytes) {
+    for (Partner partner : partners) {
+      if (partner.neighbour.id() == neighbour) {
+        partner.onPiece(Piece.read(bytes));
+      }
+    }
+  }
+
+  void announce() {
+    partners.forEach(Partner::announce);
+  }
+
+  void fetchAgain() {
+    partners.forEach(Partner::fetchAgain);
+  }
+
+  /** How many replies this node awaits from that device. */
+  long asksTo(String device) {
+    return partners.stream()
+        .filter(each -> each.pull.isAsking() && each.neighbour.name().equals(device))
+        .count();
+  }
+
+  /**
+   * Does what is due, and returns when more will be.
+   *
+   * @param failing whether the disk has failed, and has taken nothing since
+   * @param fetching whether to ask for records
+   */
+  long advance(boolean failing, boolean fetching) {
+    fingerprints = null;
+    Supplier<List<Long>> ours = () -> fingerprints(failing);
+    long nextUs = NEVER;
+    for (Partner partner : partners) {
+      nextUs = Math.min(nextUs, partner.answer());
+      if (partner.pull.takeGain()) {
+        others(partner).forEach(Partner::announce);
+      }
+      if (fetching) {
+        partner.compare(() -> fingerprints(false));
+        nextUs = Math.min(nextUs, fetch(partner));
+      }
+    }
+    takeDetours(failing);
+    gathered = gatheredFrom(partners.stream());
+    for (Partner partner : partners) {
+      Topic topic = detours.contains(partner.neighbour.name()) ? Topic.DETOUR : Topic.OFFER;
+      nextUs =
+          Math.min(
+              nextUs,
+              failing
+                  ? partner.offer(topic, Gathered.RECORDS, true, detoursFor(partner), ours)
+                  : partner.offer(topic, gatheredFrom(others(partner)), false, List.of(), ours));
+    }
+    boolean echoing = gathered != Gathered.RECORDS && records.nowUs() < echoEndsUs;
+    return Math.min(nextUs, echoing ? echoEndsUs : NEVER);
+  }
+
+  private long fetch(Partner partner) {
+    if (partner.pull.mayAsk()) {
+      if (!context.mayAsk().test(partner.neighbour.name())) {
+        return records.nowUs() + 100 * MS;
+      }
+      long serial = context.serials().getAsLong();
+      // A second copy over the site's own network costs less than waiting for a far one.
+      List<Partner> rivals =
+          others(partner)
+              .filter(other -> partner.neighbour.far() || !other.neighbour.far())
+              .toList();
+      byte[] ask =
+          partner.pull.ask(
+              serial, range -> rivals.stream().anyMatch(other -> other.pull.isFetching(range)));
+      if (ask != null) {
+        partner.send(Topic.ASK, serial, ask);
+      }
+    }
+    return partner.pull.dueUs();
+  }
+
+  /** A node that is known to be failing must be able to say so, even if it can read nothing. */
+  private List<Long> fingerprints(boolean failing) {
+    try {
+      if (fingerprints == null) {
+        fingerprints = records.fingerprints();
+      }
+      return fingerprints;
+    } catch (StorageFailure e) {
+      if (failing) {
+        return List.of();
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * Whether all has been gathered from the present neighbours, and not merely from earlier ones.
+   */
+  boolean isInStep() {
+    return leastOf(partners.stream()) == Gathered.RECORDS
+        && partners.stream().allMatch(partner -> partner.pull.isDone());
+  }
+
+  boolean hasCompany() {
+    return !partners.isEmpty();
+  }
+
+  private Gathered gatheredFrom(Stream<Partner> sources) {
+    Gathered least = leastOf(sources);
+    return least.compareTo(gathered) > 0 ? least : gathered;
+  }
+
+  private Gathered leastOf(Stream<Partner> sources) {
+    if (records.nowUs() >= echoEndsUs) {
+      return sources.allMatch(partner -> partner.pull.isDone())
+          ? Gathered.RECORDS
+          : Gathered.CLOCKS;
+    }
+    boolean knowsAll =
+        echoEndsUs != NEVER
+            && partners.stream()
+                .map(partner -> partner.neighbour.name())
+                .toList()
+                .containsAll(detours);
+    return knowsAll
+        ? sources.map(Partner::gathered).min(Comparator.naturalOrder()).orElse(Gathered.RECORDS)
+        : Gathered.NOTHING;
+  }
+
+  /**
+   * X7: a failing node names one sound neighbour as the hub of the others, and passes other hubs
+   * on.
+   */
+  private List<String> detoursFor(Partner receiver) {
+    Stream<String> hub =
+        partners.stream()
+            .filter(each -> !each.isFailing())
+            .limit(1)
+            .map(each -> each.neighbour.name());
+    return Stream.concat(hub, others(receiver).flatMap(other -> other.detours().stream()))
+        .filter(name -> !name.equals(receiver.neighbour.name()))
+        .distinct()
+        .limit(Offer.MAX_DETOURS)
+        .toList();
+  }
+
+  private void takeDetours(boolean failing) {
+    Set<String> named = new TreeSet<>();
+    if (!failing) {
+      partners.forEach(partner -> named.addAll(partner.detours()));
+      named.remove(context.identity().name());
+    }
+    if (!named.equals(detours)) {
+      detours = named;
+      context.outputs().detour(records.group, named);
+    }
+  }
+
+  private Stream<Partner> others(Partner partner) {
+    return partners.stream().filter(other -> !other.equals(partner));
+  }
+}

@@ -1,0 +1,72 @@
+package harrow.protocol.store;
+
+import harrow.crypto.Credential;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One group's records, at most one to a slot. Any call may throw {@link StorageFailure}. */
+public interface GroupStorage {
+  /**
+   * A record in the order of arrival at this node.
+   *
+   * @param dropped whether this says that the record is gone, because its author was revoked
+   */
+  record Arrival(long number, Held held, boolean dropped) {}
+
+  @Nullable Held get(Slot slot);
+
+  /** Replaces whatever the slot holds. */
+  void put(Slot slot, Held held);
+
+  void remove(Slot slot);
+
+  /** The exclusive or of the fingerprints of all records in the range, so 0 if there are none. */
+  long fingerprint(Range range);
+
+  /** The first records of the range, by position. */
+  List<Item> items(Range range, int limit);
+
+  /** Offers the wanted records of the range by position, until {@code take} returns false. */
+  void scan(Range range, Predicate<Item> wanted, BiPredicate<Item, Held> take);
+
+  /**
+   * Offers the records of a kind that arrived after that number, until {@code take} returns false.
+   */
+  void arrivals(RecordKind kind, long after, Predicate<Arrival> take);
+
+  /** The size of all records, as {@link SignedRecord#encode} gives it. */
+  long bytes();
+
+  long bytes(Credential author, RecordKind kind);
+
+  /** The authors that have records here. */
+  List<Credential> authors();
+
+  /** Removes an author's records. Until the node restarts, each is an arrival that says so. */
+  void drop(Credential author);
+
+  /** The earliest {@link Held#dueUs}. */
+  long nextDueUs();
+
+  /** The records that are due, the earliest first, up to about that weight. */
+  List<Held> dueBy(long nowUs, int maxBytes);
+
+  /** How far the group's hybrid logical clock was last ahead of {@link Storage#nowUs}, or 0. */
+  long clockLeadUs();
+
+  void saveClockLead(long leadUs);
+
+  /** The ids of the notes of one kind. A note is private to this node, and is never exchanged. */
+  List<Long> notes(int kind);
+
+  byte @Nullable [] note(int kind, long id);
+
+  void putNote(int kind, long id, byte[] bytes);
+
+  void removeNote(int kind, long id);
+
+  /** Whether damaged records have been found and removed since this was last asked. */
+  boolean removeDamaged();
+}

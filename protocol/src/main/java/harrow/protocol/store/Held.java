@@ -1,0 +1,28 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.crypto.Credential;
+
+/**
+ * A record whose signature has been checked.
+ *
+ * @param bornUs when its age was 0, on the {@linkplain Storage#nowUs storage's clock}
+ */
+public record Held(SignedRecord record, Credential author, long bornUs) {
+  /** When it must be erased or deleted, if that has yet to happen. */
+  public long dueUs() {
+    Draft draft = record.draft();
+    return draft.expires() && !record.erased() ? bornUs + draft.lifetimeS() * SECOND : NEVER;
+  }
+
+  long ageMs(long nowUs) {
+    return Math.clamp((nowUs - bornUs) / MS, 0, LiveRecord.MAX_AGE_MS);
+  }
+
+  LiveRecord toLive(long nowUs) {
+    return new LiveRecord(ageMs(nowUs), author.encode(), record);
+  }
+}

@@ -1,0 +1,33 @@
+package harrow.protocol.store;
+
+import harrow.crypto.Credential;
+import harrow.protocol.api.Payload;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+
+/** A record as the payload of a message, with all that a member needs to check it (X4). */
+public record LiveRecord(long ageMs, byte[] credential, SignedRecord record) {
+  static final long MAX_AGE_MS = Draft.MAX_LIFETIME_S * 1000;
+
+  /** Throws {@link MalformedException}. It checks neither the credential nor the signature. */
+  public static LiveRecord of(Payload payload) {
+    Reader in = new Reader(payload.bytes());
+    return new LiveRecord(
+        readAgeMs(in), in.raw(in.upTo(Credential.MAX_BYTES)), SignedRecord.read(in));
+  }
+
+  static long readAgeMs(Reader in) {
+    return Math.min(in.number(), MAX_AGE_MS);
+  }
+
+  public LiveRecord olderBy(long ms) {
+    return new LiveRecord(
+        Math.min(ageMs + Math.clamp(ms, 0, MAX_AGE_MS), MAX_AGE_MS), credential, record);
+  }
+
+  public Payload toPayload() {
+    byte[] bytes = record.encode();
+    Writer out = new Writer(16 + credential.length + bytes.length);
+    return new Payload(out.number(ageMs).blob(credential).raw(bytes).toBytes(), false, true);
+  }
+}

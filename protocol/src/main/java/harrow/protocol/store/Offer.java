@@ -1,0 +1,50 @@
+package harrow.protocol.store;
+
+import harrow.protocol.station.Contact;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.List;
+
+/**
+ * Tells a neighbour what this node holds, so that it can fetch what it lacks (X6).
+ *
+ * @param session changes when the sender has forgotten all that the receiver told it
+ * @param gathered how much the sender has from the members beyond it
+ * @param fingerprints one for each kind of record, or none if the sender's disk cannot be read
+ * @param failing whether the sender cannot store, and so passes nothing on
+ * @param detours whom to exchange with in its place
+ */
+record Offer(
+    long session,
+    Gathered gathered,
+    long clockUs,
+    List<Long> fingerprints,
+    boolean failing,
+    List<String> detours) {
+  static final int MAX_DETOURS = 8;
+  private static final int MAX_KINDS = 16;
+
+  /** The stages of an echo over the group's tree. Each includes those before it. */
+  enum Gathered {
+    NOTHING,
+    CLOCKS,
+    RECORDS
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  byte[] encode() {
+    Writer out = new Writer(64).number(session).number(gathered.ordinal()).id(clockUs);
+    out.list(fingerprints, (each, to) -> to.id(each));
+    return out.flag(failing).list(detours, (each, to) -> to.text(each)).toBytes();
+  }
+
+  static Offer read(Reader in) {
+    return new Offer(
+        in.number(),
+        in.oneOf(Gathered.values()),
+        in.id(),
+        in.list(MAX_KINDS, Reader::id),
+        in.flag(),
+        in.list(MAX_DETOURS, Contact::readName));
+  }
+}

@@ -1,0 +1,234 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.wire.MalformedException.require;
+
+import harrow.protocol.api.Neighbour;
+import harrow.protocol.store.Offer.Gathered;
+import harrow.protocol.store.Piece.Topic;
+import harrow.protocol.wire.Reader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exchange with one neighbour: the offers in both directions, its asks, and our {@link Pull}.
+ */
+final class Partner {
+  /** Changes are gathered for this long, so that a stream of them costs few comparisons. */
+  private static final long NEAR_GAP_US = 50 * MS;
+
+  private static final long FAR_GAP_US = SECOND;
+
+  /**
+   * An offer is lost if it comes before its receiver has installed the view, so the first repeat is
+   * soon.
+   */
+  private static final long FIRST_REPEAT_US = 250 * MS;
+
+  private static final long LAST_REPEAT_US = 60 * SECOND;
+
+  /**
+   * After answering an ask, this node rests so many times as long, so that no member can occupy it.
+   */
+  private static final int REST_FACTOR = 3;
+
+  final Neighbour neighbour;
+  final Pull pull;
+
+  private final Replicas.Context context;
+  private final Records records;
+  private final long session;
+
+  private @Nullable Offer sent;
+  private long sentSerial;
+  private long nextOfferUs;
+  private long repeatUs = NEVER;
+  private long repeatGapUs;
+  private boolean mayLackRecords;
+
+  private @Nullable Offer heard;
+  private long heardSerial;
+  private boolean owesComparison;
+
+  /** What the offer said that the running pull began with. */
+  private Gathered pulling = Gathered.NOTHING;
+
+  private Gathered gathered = Gathered.NOTHING;
+
+  private long askSerial;
+  private Reassembly ask = new Reassembly();
+  private final List<Query> queries = new ArrayList<>();
+  private long restUntilUs;
+
+  Partner(Replicas.Context context, Records records, Neighbour neighbour) {
+    this.context = context;
+    this.records = records;
+    this.neighbour = neighbour;
+    pull = new Pull(records);
+    session = context.serials().getAsLong();
+  }
+
+  /** How much this node has from that neighbour and all beyond it. It never goes back. */
+  Gathered gathered() {
+    return gathered;
+  }
+
+  boolean isFailing() {
+    return heard != null && heard.failing();
+  }
+
+  List<String> detours() {
+    return heard == null ? List.of() : heard.detours();
+  }
+
+  /** This node may have gained records that the neighbour did not get live. */
+  void announce() {
+    mayLackRecords = true;
+  }
+
+  /** This node has lost or missed records, and the last offer may be too old to show that. */
+  void fetchAgain() {
+    pull.abandon();
+    if (heard != null && !heard.fingerprints().isEmpty()) {
+      Arrays.stream(RecordKind.values()).map(RecordKind::range).forEach(pull::add);
+    }
+  }
+
+  void onPiece(Piece piece) {
+    switch (piece.topic()) {
+      case RECEIPT -> repeatUs = piece.serial() == sentSerial ? NEVER : repeatUs;
+      case OFFER, DETOUR -> onOffer(piece.serial(), Offer.read(new Reader(piece.bytes())));
+      case ASK -> onAsk(piece);
+      case REPLY -> pull.onReply(piece);
+    }
+  }
+
+  private void onOffer(long serial, Offer offer) {
+    if (serial < heardSerial) {
+      return;
+    }
+    send(Topic.RECEIPT, serial, new byte[0]);
+    if (serial == heardSerial) {
+      return;
+    }
+    boolean forgotUs = heard != null && heard.session() != offer.session();
+    if (forgotUs || offer.fingerprints().isEmpty()) {
+      sent = forgotUs ? null : sent;
+      pulling = Gathered.NOTHING;
+      pull.abandon();
+    }
+    heard = offer;
+    heardSerial = serial;
+    owesComparison = true;
+    records.clock.follow(offer.clockUs());
+    if (gathered == Gathered.NOTHING && offer.gathered() != Gathered.NOTHING) {
+      gathered = Gathered.CLOCKS;
+    }
+  }
+
+  private void onAsk(Piece piece) {
+    if (piece.serial() > askSerial) {
+      askSerial = piece.serial();
+      ask = new Reassembly();
+      queries.clear();
+    }
+    if (piece.serial() == askSerial) {
+      require(piece.index() <= Query.MAX_ASK_BYTES / Piece.BODY_BYTES, "ask too long");
+      for (byte[] part : ask.add(piece)) {
+        Query query = Query.read(new Reader(part));
+        // So one ask reads no record twice.
+        require(
+            queries.isEmpty() || queries.getLast().range().to() <= query.range().from(),
+            "ranges overlap");
+        require(queries.size() < Query.MAX_IN_ASK, "too many queries");
+        queries.add(query);
+      }
+    }
+  }
+
+  /** Answers the neighbour's ask if that is due, and returns when it will be. */
+  long answer() {
+    if (!ask.isComplete() || queries.isEmpty()) {
+      return NEVER;
+    }
+    long beganUs = records.nowUs();
+    if (beganUs < restUntilUs) {
+      return restUntilUs;
+    }
+    List<Query> taken = List.copyOf(queries);
+    queries.clear();
+    send(Topic.REPLY, askSerial, Reply.to(taken, records));
+    restUntilUs = records.nowUs() + REST_FACTOR * (records.nowUs() - beganUs);
+    return NEVER;
+  }
+
+  /** Once the last pull is over, begins one for the kinds in which the latest offer differs. */
+  void compare(Supplier<List<Long>> ours) {
+    noteEndOfPull();
+    if (owesComparison && heard != null && pull.isDone()) {
+      List<Long> theirs = heard.fingerprints();
+      for (RecordKind kind : RecordKind.values()) {
+        long offered = kind.code() < theirs.size() ? theirs.get(kind.code()) : 0;
+        if (offered != 0 && offered != ours.get().get(kind.code())) {
+          pull.add(kind.range());
+        }
+      }
+      owesComparison = false;
+      pulling = heard.gathered();
+      noteEndOfPull();
+    }
+  }
+
+  private void noteEndOfPull() {
+    if (pull.isDone() && pulling == Gathered.RECORDS) {
+      gathered = Gathered.RECORDS;
+    }
+  }
+
+  /**
+   * Makes an offer if there is news or the last had no receipt, and returns when to look again.
+   *
+   * @param topic whether the neighbour is one by a detour
+   */
+  long offer(
+      Topic topic,
+      Gathered beyond,
+      boolean failing,
+      List<String> detours,
+      Supplier<List<Long>> ours) {
+    long nowUs = records.nowUs();
+    boolean news =
+        sent == null
+            || beyond.compareTo(sent.gathered()) > 0
+            || failing != sent.failing()
+            || !detours.equals(sent.detours());
+    if (sent != null && mayLackRecords && nowUs >= nextOfferUs) {
+      news |= !ours.get().equals(sent.fingerprints());
+      mayLackRecords = false;
+    }
+    if (news) {
+      sent = new Offer(session, beyond, records.clock.nowUs(), ours.get(), failing, detours);
+      sentSerial = context.serials().getAsLong();
+      nextOfferUs = nowUs + (neighbour.far() ? FAR_GAP_US : NEAR_GAP_US);
+      repeatGapUs = neighbour.far() ? FAR_GAP_US : FIRST_REPEAT_US;
+    }
+    if (sent != null && (news || nowUs >= repeatUs)) {
+      send(topic, sentSerial, sent.encode());
+      repeatUs = nowUs + repeatGapUs;
+      repeatGapUs = Math.min(2 * repeatGapUs, LAST_REPEAT_US);
+    }
+    return Math.min(repeatUs, mayLackRecords ? nextOfferUs : NEVER);
+  }
+
+  void send(Topic topic, long serial, byte[] message) {
+    List<byte[]> pieces = Piece.cut(topic, serial, message);
+    context
+        .afterCommit()
+        .accept(() -> context.outputs().send(records.group, neighbour.id(), topic.code(), pieces));
+  }
+}

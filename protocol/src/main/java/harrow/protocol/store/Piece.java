@@ -1,0 +1,61 @@
+package harrow.protocol.store;
+
+import harrow.protocol.api.Bulk;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A part of one of the exchange's messages.
+ *
+ * @param serial the message's number, or that of the message which it answers
+ */
+record Piece(Topic topic, long serial, int index, boolean last, byte[] bytes) {
+  /** The messages, in the order in which they go when several wait. */
+  enum Topic {
+    RECEIPT,
+    OFFER,
+    /** An offer to a member that is not a neighbour in the tree, and should become one (X7). */
+    DETOUR,
+    ASK,
+    REPLY;
+
+    @SuppressWarnings("EnumOrdinal")
+    int code() {
+      return ordinal();
+    }
+  }
+
+  static final int BODY_BYTES = Bulk.MAX_PIECE_BYTES - 16;
+
+  /** Enough for the longest reply. */
+  private static final int MAX_PIECES = 256;
+
+  static List<byte[]> cut(Topic topic, long serial, byte[] message) {
+    List<byte[]> pieces = new ArrayList<>();
+    int from = 0;
+    do {
+      int length = Math.min(BODY_BYTES, message.length - from);
+      Writer out =
+          new Writer(16 + length).number(topic.code()).number(serial).number(pieces.size());
+      pieces.add(out.flag(from + length == message.length).raw(message, from, length).toBytes());
+      from += length;
+    } while (from < message.length);
+    return pieces;
+  }
+
+  static Piece read(byte[] bytes) {
+    Reader in = new Reader(bytes);
+    return new Piece(
+        in.oneOf(Topic.values()),
+        in.number(),
+        in.upTo(MAX_PIECES),
+        in.flag(),
+        in.raw(in.remaining()));
+  }
+
+  static boolean isDetour(byte[] bytes) {
+    return bytes.length > 0 && bytes[0] == Topic.DETOUR.code();
+  }
+}

@@ -1,0 +1,48 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.wire.MalformedException.require;
+
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.List;
+
+/** What an ask says about one range (X6). */
+sealed interface Query {
+  /** A range with more records than this is split, since its items would cost more than that. */
+  int MAX_ITEMS = 16;
+
+  int MAX_IN_ASK = 128;
+
+  /**
+   * A query has a range, a few bytes more, and at most one item over the limit, of 24 bytes each.
+   */
+  int MAX_ASK_BYTES = MAX_IN_ASK * 24 * (MAX_ITEMS + 2);
+
+  Range range();
+
+  /** Asks which parts of the range differ from these fingerprints. */
+  record Compare(Range range, List<Long> fingerprints) implements Query {}
+
+  /** Asks for every record of the range that none of these covers. */
+  record Fetch(Range range, List<Item> held) implements Query {}
+
+  default byte[] encode() {
+    Writer out = new Writer(160);
+    range().write(out);
+    return switch (this) {
+      case Compare compare ->
+          out.flag(true).list(compare.fingerprints, (each, to) -> to.id(each)).toBytes();
+      case Fetch fetch -> out.flag(false).list(fetch.held, Item::write).toBytes();
+    };
+  }
+
+  static Query read(Reader in) {
+    Range range = Range.read(in);
+    if (!in.flag()) {
+      return new Fetch(range, in.list(MAX_ITEMS + 1, Item::read));
+    }
+    List<Long> fingerprints = in.list(Range.MAX_PARTS, Reader::id);
+    require(fingerprints.size() == range.split().size(), "not one fingerprint for each part");
+    return new Compare(range, fingerprints);
+  }
+}

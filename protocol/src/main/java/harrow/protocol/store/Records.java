@@ -1,0 +1,209 @@
+package harrow.protocol.store;
+
+import harrow.crypto.Credential;
+import harrow.crypto.Identity;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One group's records, and the rules for what may enter and what must go (X2, X3, X8). */
+final class Records {
+  /** Sides of a split fill their stores separately, and must still come to hold the same. */
+  private static final int SLACK = 2;
+
+  /** A key that has a value can always be cleared, if the clearing's payload is no longer. */
+  private static final int SMALL_CLEARING_BYTES = 256;
+
+  /** Expiry gives way to other work after this much. */
+  private static final int SWEEP_BYTES = 512 << 10;
+
+  final String group;
+  final GroupStorage shelf;
+  final Authors authors;
+  final HybridClock clock;
+
+  private final Replicas.Context context;
+  private boolean clockIsLoaded;
+  private long savedLeadUs = Long.MIN_VALUE;
+  private boolean changed;
+  private boolean warned;
+
+  Records(Replicas.Context context, String group) {
+    this.context = context;
+    this.group = group;
+    authors = context.authors();
+    shelf = context.storage().of(group);
+    clock = new HybridClock(context.storage());
+  }
+
+  long nowUs() {
+    return context.storage().nowUs();
+  }
+
+  /** The clock works without the disk, so that a node with a damaged one can still say so. */
+  void loadClock() {
+    if (!clockIsLoaded) {
+      clock.follow(shelf.clockLeadUs() + nowUs());
+      clockIsLoaded = true;
+    }
+  }
+
+  Slot slotOf(RecordKind kind, String key) {
+    return Slot.of(context.identity().authority(), group, kind, key);
+  }
+
+  Slot slotOf(SignedRecord record) {
+    return slotOf(record.content().kind(), record.draft().key());
+  }
+
+  @Nullable Held get(RecordKind kind, String key) {
+    return get(slotOf(kind, key));
+  }
+
+  private @Nullable Held get(Slot slot) {
+    Held held = shelf.get(slot);
+    return held == null || authors.isRevoked(held.author()) ? null : held;
+  }
+
+  /** The time for a new record in place of that one. */
+  long timeAfter(@Nullable Held replaced) {
+    loadClock();
+    return Math.max(clock.tick(), justAfter(replaced));
+  }
+
+  /** The earliest time that beats that record. */
+  long justAfter(@Nullable Held replaced) {
+    if (replaced == null) {
+      return 0;
+    }
+    long timeUs = replaced.record().stamp().timeUs();
+    if (!clock.canSucceed(timeUs)) {
+      throw new Refusal(
+          replaced.author().name()
+              + " has stamped this key over 10,000 years ahead; revoke that device");
+    }
+    return timeUs + 1;
+  }
+
+  Held sign(Content content) {
+    Identity me = context.identity();
+    if (authors.isRevoked(me.credential())) {
+      throw new Refusal("this device has been revoked");
+    }
+    return new Held(SignedRecord.sign(me, group, content), me.credential(), nowUs());
+  }
+
+  /** Signs and stores a client's record, or refuses for want of room. */
+  Held write(Content content, @Nullable Held replaced) {
+    Held held = sign(content);
+    if (lackOfRoom(held, replaced, 1) instanceof String reason) {
+      throw new Refusal(reason);
+    }
+    store(slotOf(held.record()), held);
+    return held;
+  }
+
+  /** Stores a record if it beats what its slot holds, and returns whether it did. */
+  boolean merge(Held offered) {
+    boolean expired = offered.dueUs() <= nowUs() || offered.record().erased();
+    if (authors.isRevoked(offered.author()) || (expired && isDeletedAtExpiry(offered))) {
+      return false;
+    }
+    Held held = expired ? erased(offered) : offered;
+    clock.follow(held.record().stamp().timeUs());
+    Slot slot = slotOf(held.record());
+    Held replaced = get(slot);
+    if (replaced != null && !held.record().beats(replaced.record())) {
+      return false;
+    }
+    if (lackOfRoom(held, replaced, SLACK) instanceof String reason) {
+      if (!warned) {
+        context.warn().accept("records of " + held.author().name() + " are not kept: " + reason);
+      }
+      warned = true;
+      return false;
+    }
+    store(slot, held);
+    return true;
+  }
+
+  private void store(Slot slot, Held held) {
+    loadClock();
+    changed = true;
+    shelf.put(slot, held);
+    if (clock.leadUs() != savedLeadUs) {
+      shelf.saveClockLead(clock.leadUs());
+      savedLeadUs = clock.leadUs();
+    }
+  }
+
+  private @Nullable String lackOfRoom(Held held, @Nullable Held replaced, int slack) {
+    int bytes = held.record().encode().length;
+    int freed = replaced == null ? 0 : replaced.record().encode().length;
+    Draft draft = held.record().draft();
+    boolean clears = draft.clear() && draft.payload().bytes().length <= SMALL_CLEARING_BYTES;
+    if (replaced != null && (bytes <= freed || clears || held.record().erased())) {
+      return null;
+    }
+    Limits limits = context.limits();
+    if (shelf.bytes() + bytes - freed > slack * limits.groupBytes()) {
+      return "the store of "
+          + group
+          + " is full at "
+          + (limits.groupBytes() >> 20)
+          + " MiB; clear some values";
+    }
+    int ownFreed = replaced != null && replaced.author().equals(held.author()) ? freed : 0;
+    long used = shelf.bytes(held.author(), held.record().content().kind());
+    return used + bytes - ownFreed > slack * limits.authorBytes()
+        ? held.author().name()
+            + " has used its "
+            + (limits.authorBytes() >> 20)
+            + " MiB of the store of "
+            + group
+            + "; clear some of its values"
+        : null;
+  }
+
+  /** Erases or deletes some of what has expired, and returns when more will have. */
+  long expire() {
+    for (Held held : shelf.dueBy(nowUs(), SWEEP_BYTES)) {
+      changed = true;
+      if (isDeletedAtExpiry(held)) {
+        shelf.remove(slotOf(held.record()));
+      } else {
+        shelf.put(slotOf(held.record()), erased(held));
+      }
+    }
+    return shelf.nextDueUs();
+  }
+
+  private static boolean isDeletedAtExpiry(Held held) {
+    return held.record().content().kind() != RecordKind.VALUE;
+  }
+
+  private static Held erased(Held held) {
+    return new Held(held.record().erase(), held.author(), held.bornUs());
+  }
+
+  /** Removes the records of revoked authors, and returns whether there were any. */
+  boolean dropRevoked() {
+    List<Credential> revoked = shelf.authors().stream().filter(authors::isRevoked).toList();
+    revoked.forEach(shelf::drop);
+    changed |= !revoked.isEmpty();
+    return !revoked.isEmpty();
+  }
+
+  /** One for each kind, by its code. */
+  List<Long> fingerprints() {
+    return Arrays.stream(RecordKind.values()).map(kind -> shelf.fingerprint(kind.range())).toList();
+  }
+
+  /** Ends a transaction, and returns whether any record was changed in it. */
+  boolean settle(boolean committed) {
+    savedLeadUs = committed ? savedLeadUs : Long.MIN_VALUE;
+    boolean wasChanged = changed;
+    changed = false;
+    return wasChanged;
+  }
+}

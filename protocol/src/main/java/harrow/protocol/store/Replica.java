@@ -1,0 +1,246 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.crypto.Credential;
+import harrow.protocol.api.Neighbour;
+import harrow.protocol.store.Offer.Gathered;
+import harrow.protocol.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** This node's copy of one group's records. Any call may throw {@link StorageFailure}. */
+public final class Replica {
+  /** A disk that has failed is tried again after this, and then after twice as long each time. */
+  private static final long FIRST_REST_US = 2 * SECOND;
+
+  private static final long LONGEST_REST_US = 300 * SECOND;
+
+  /** Values that expire at different times are erased together, at most this late. */
+  private static final long SWEEP_GAP_US = SECOND;
+
+  /**
+   * A value as a watcher is told of it.
+   *
+   * @param dropped whether it is void, because its author was revoked
+   */
+  public record Value(SignedRecord record, String author, long ageMs, boolean dropped) {}
+
+  /**
+   * Values in the order of their arrival.
+   *
+   * @param cursor where the next page begins
+   * @param last whether no more have arrived so far
+   * @param caughtUp whether all that the neighbours held had arrived before this page was read
+   * @param failure why the disk is taking no records at present, or null
+   */
+  public record Page(
+      List<Value> values, long cursor, boolean last, boolean caughtUp, @Nullable String failure) {}
+
+  private final Replicas.Context context;
+  private final Records records;
+  private final Exchange exchange;
+  private final Claims claims;
+  private long membership;
+  private Gathered reported = Gathered.NOTHING;
+  private boolean mayHoldRevoked = true;
+
+  /** It stands from a failed transaction until all that the neighbours hold has been saved. */
+  private @Nullable String failure;
+
+  private boolean recovered;
+  private long restUs;
+  private long restUntilUs;
+  private long sweepUs;
+
+  Replica(Replicas.Context context, String group) {
+    this.context = context;
+    records = new Records(context, group);
+    exchange = new Exchange(context, records);
+    claims = new Claims(records, exchange::announce);
+  }
+
+  public Claims claims() {
+    return claims;
+  }
+
+  /**
+   * Stamps, signs and stores a value, or throws a {@link Refusal}.
+   *
+   * @param claim the id of the claim on whose behalf it is put, or 0
+   */
+  public LiveRecord put(Draft draft, long claim) {
+    dropRevoked();
+    Held replaced = records.get(RecordKind.VALUE, draft.key());
+    Content content = claims.contentFor(claim, records.timeAfter(replaced), draft);
+    return records.write(content, replaced).toLive(records.nowUs());
+  }
+
+  /** Gives an earlier put's record once more, or throws a {@link Refusal}. It stores nothing. */
+  public LiveRecord repeat(Draft draft, long claim, Stamp stamp) {
+    if (records.get(RecordKind.VALUE, draft.key()) instanceof Held held
+        && held.record().stamp().equals(stamp)) {
+      return held.toLive(records.nowUs());
+    }
+    // Signatures are deterministic, so the digest comes out the same only for the very same put.
+    Held again = records.sign(claims.contentFor(claim, stamp.timeUs(), draft));
+    if (!again.record().stamp().equals(stamp)) {
+      throw new Refusal("that is not the stamp of this put");
+    }
+    return again.toLive(records.nowUs());
+  }
+
+  /** Whether this node has all that its present neighbours offered, and has any if it must. */
+  public boolean isInStep(boolean needsCompany) {
+    return (failure != null || exchange.isInStep()) && (!needsCompany || exchange.hasCompany());
+  }
+
+  boolean awaitsExpiry() {
+    return records.shelf.nextDueUs() != NEVER;
+  }
+
+  /** The node has delivered a record with that time, whether or not it could be stored. */
+  public void onSeen(long timeUs) {
+    records.clock.follow(timeUs);
+  }
+
+  /** Takes a record that came as a message, and whose signature the caller has checked. */
+  public void onLive(LiveRecord live) {
+    dropRevoked();
+    Credential author = records.authors.check(live.credential());
+    records.merge(new Held(live.record(), author, records.nowUs() - live.ageMs() * MS));
+  }
+
+  /** Some live records were not passed to {@link #onLive}. */
+  public void onMissed() {
+    exchange.fetchAgain();
+  }
+
+  /** Neighbours may have missed live records: the view has changed, or a message did not go out. */
+  public void announce() {
+    exchange.announce();
+  }
+
+  /** The node's last membership is over. Progress is reported under this number from now on. */
+  public void beginMembership(long number) {
+    membership = number;
+    reported = Gathered.NOTHING;
+    exchange.onLeft();
+  }
+
+  public void onNeighbours(List<Neighbour> neighbours) {
+    exchange.onNeighbours(neighbours);
+  }
+
+  /** Takes any bytes at all, and returns whether they made sense. */
+  public boolean onPiece(long neighbour, byte[] piece) {
+    try {
+      exchange.onPiece(neighbour, piece);
+      return true;
+    } catch (MalformedException _) {
+      return false;
+    }
+  }
+
+  /** Reads the values that arrived after the cursor, up to about that many bytes. */
+  public Page read(long cursor, long maxBytes) {
+    var page =
+        new Predicate<GroupStorage.Arrival>() {
+          final List<Value> values = new ArrayList<>();
+          long end = cursor;
+          long bytes;
+
+          @Override
+          public boolean test(GroupStorage.Arrival arrival) {
+            Held held = arrival.held();
+            long nowUs = records.nowUs();
+            SignedRecord record = held.dueUs() <= nowUs ? held.record().erase() : held.record();
+            boolean dropped = arrival.dropped() || records.authors.isRevoked(held.author());
+            values.add(new Value(record, held.author().name(), held.ageMs(nowUs), dropped));
+            end = arrival.number();
+            bytes += record.weight();
+            return bytes < maxBytes;
+          }
+        };
+    records.shelf.arrivals(RecordKind.VALUE, cursor, page);
+    return new Page(
+        page.values, page.end, page.bytes < maxBytes, reported == Gathered.RECORDS, failure);
+  }
+
+  long asksTo(String device) {
+    return exchange.asksTo(device);
+  }
+
+  void onRevocation() {
+    mayHoldRevoked = true;
+  }
+
+  private void dropRevoked() {
+    if (mayHoldRevoked && records.dropRevoked()) {
+      // A neighbour may still hold a value that one of them had replaced here.
+      exchange.fetchAgain();
+    }
+    mayHoldRevoked = false;
+  }
+
+  /** Does what is due, and returns when more will be. */
+  long advance() {
+    long nowUs = records.nowUs();
+    if (nowUs < restUntilUs) {
+      return Math.min(restUntilUs, exchange.advance(true, false));
+    }
+    records.loadClock();
+    dropRevoked();
+    long expiryUs = records.shelf.nextDueUs();
+    if (nowUs >= Math.max(expiryUs, sweepUs)) {
+      expiryUs = records.expire();
+      sweepUs = expiryUs <= nowUs ? nowUs : nowUs + SWEEP_GAP_US;
+    }
+    long nextUs = exchange.advance(failure != null, true);
+    if (failure != null && exchange.isInStep()) {
+      recovered = true;
+      nextUs = nowUs;
+    }
+    if (records.shelf.removeDamaged()) {
+      exchange.fetchAgain();
+      nextUs = nowUs;
+    }
+    return Math.min(nextUs, Math.max(expiryUs, sweepUs));
+  }
+
+  /** All that was done since the last commit is on the disk. */
+  void onCommit() {
+    if (records.settle(true) || recovered || reported != exchange.gathered()) {
+      context.outputs().changed(records.group);
+    }
+    if (reported == Gathered.NOTHING && exchange.gathered() != Gathered.NOTHING) {
+      context.outputs().hasClocks(records.group, membership);
+    }
+    reported = exchange.gathered();
+    if (recovered) {
+      recovered = false;
+      failure = null;
+      restUs = 0;
+    }
+  }
+
+  /** All that was done since the last commit is lost. */
+  void onRollback(String reason) {
+    if (failure == null) {
+      context.outputs().changed(records.group);
+    }
+    failure = reason;
+    recovered = false;
+    records.settle(false);
+    mayHoldRevoked = true;
+    exchange.fetchAgain();
+    if (records.nowUs() >= restUntilUs) {
+      restUs = Math.clamp(2 * restUs, FIRST_REST_US, LONGEST_REST_US);
+      restUntilUs = records.nowUs() + restUs;
+    }
+  }
+}

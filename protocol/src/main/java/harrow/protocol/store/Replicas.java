@@ -1,0 +1,163 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+
+import harrow.crypto.Identity;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+
+/**
+ * A node's whole store, without threads, clocks or files of its own. One thread drives it: any work
+ * within {@link #transact}, and then {@link #advance}.
+ */
+public final class Replicas {
+  /**
+   * Each open ask may hold a reply's pieces in memory, so a device has only so many over all
+   * groups.
+   */
+  private static final int MAX_ASKS_OF_DEVICE = 16;
+
+  /** A group that cannot even tell its neighbours of a failure tries again after this. */
+  private static final long RETRY_US = 100 * MS;
+
+  /**
+   * What the store does to the world. Nothing is said until what it rests on has been committed.
+   */
+  public interface Outputs {
+    /** See {@link harrow.protocol.api.Bulk#send}. */
+    void send(String group, long neighbour, int topic, List<byte[]> pieces);
+
+    /** These members are to be neighbours besides those in the tree. */
+    void detour(String group, Set<String> members);
+
+    /** Watchers have something to read. */
+    void changed(String group);
+
+    /** The group's clock has followed those of all the members that this membership can reach. */
+    void hasClocks(String group, long membership);
+  }
+
+  /**
+   * What all groups share.
+   *
+   * @param serials gives rising numbers for messages and sessions
+   * @param mayAsk whether another ask may be opened with a device
+   */
+  record Context(
+      Identity identity,
+      Storage storage,
+      Limits limits,
+      Authors authors,
+      Outputs outputs,
+      Consumer<String> warn,
+      Consumer<Runnable> afterCommit,
+      LongSupplier serials,
+      Predicate<String> mayAsk) {}
+
+  private final Context context;
+  private final Map<String, Replica> byGroup = new LinkedHashMap<>();
+  private final Map<String, Long> dueUs = new LinkedHashMap<>();
+  private final Set<Replica> touched = new LinkedHashSet<>();
+  private final List<Runnable> unsaid = new ArrayList<>();
+  private long lastSerial;
+
+  /** Lines for the operator go to {@code warn}, and are repeated for as long as they are true. */
+  public Replicas(
+      Identity identity, Storage storage, Limits limits, Outputs outputs, Consumer<String> warn) {
+    context =
+        new Context(
+            identity,
+            storage,
+            limits,
+            new Authors(identity.authority()),
+            outputs,
+            warn,
+            unsaid::add,
+            () -> ++lastSerial,
+            this::mayAsk);
+  }
+
+  private boolean mayAsk(String device) {
+    return byGroup.values().stream().mapToLong(replica -> replica.asksTo(device)).sum()
+        < MAX_ASKS_OF_DEVICE;
+  }
+
+  /** The groups for which anything was ever stored, each with the ids of its {@link Claims}. */
+  public Map<String, List<Long>> claimsByGroup() {
+    Map<String, List<Long>> claims = new LinkedHashMap<>();
+    context.storage.groups().forEach(group -> claims.put(group, of(group).claims().ids()));
+    return claims;
+  }
+
+  /** It is for use within the present transaction. */
+  public Replica of(String group) {
+    Replica replica = byGroup.computeIfAbsent(group, _ -> new Replica(context, group));
+    touched.add(replica);
+    dueUs.put(group, Long.MIN_VALUE);
+    return replica;
+  }
+
+  /** The node has left the group. Returns whether it still tends records there that will expire. */
+  public boolean leave(String group) {
+    Replica replica = of(group);
+    replica.beginMembership(0);
+    boolean tended = replica.awaitsExpiry();
+    if (!tended) {
+      byGroup.remove(group);
+      dueUs.remove(group);
+    }
+    return tended;
+  }
+
+  /** Takes the highest revoked generation of each name. */
+  public void revoke(Map<String, Integer> generations) {
+    context.authors.revoke(generations);
+    byGroup.keySet().forEach(group -> of(group).onRevocation());
+  }
+
+  /** Does the work and commits it. If the disk fails, none of it is kept, and this says why. */
+  public Optional<String> transact(Runnable work) {
+    try {
+      work.run();
+      context.storage.commit();
+      unsaid.forEach(Runnable::run);
+      touched.forEach(Replica::onCommit);
+      return Optional.empty();
+    } catch (StorageFailure failure) {
+      context.storage.rollBack();
+      String reason = String.valueOf(failure.getMessage());
+      touched.forEach(replica -> replica.onRollback(reason));
+      context.warn.accept(reason);
+      return Optional.of(reason);
+    } finally {
+      unsaid.clear();
+      touched.clear();
+    }
+  }
+
+  /** Does what is due, and returns when to be called next, on the storage's clock. */
+  public long advance() {
+    long nowUs = context.storage.nowUs();
+    List<String> due =
+        dueUs.entrySet().stream()
+            .filter(each -> each.getValue() <= nowUs)
+            .map(Map.Entry::getKey)
+            .toList();
+    for (String group : due) {
+      // Each has a transaction of its own, so that damage to one group's records stops no other.
+      if (transact(() -> dueUs.put(group, of(group).advance())).isPresent()) {
+        dueUs.put(group, nowUs + RETRY_US);
+      }
+    }
+    return dueUs.values().stream().mapToLong(Long::longValue).min().orElse(NEVER);
+  }
+}
