@@ -26,6 +26,11 @@ public final class Authority {
     return Revocation.parse(encoded).filter(_ -> Statement.signedBy(publicKey, encoded));
   }
 
+  /** Empty unless the bytes are a bundle that this authority signed. It keeps the array. */
+  Optional<Bundle> checkBundle(byte[] encoded) {
+    return Bundle.parse(encoded).filter(_ -> Statement.signedBy(publicKey, encoded));
+  }
+
   /** Tells this authority from any other, in 32 hexadecimal digits. */
   public String fingerprint() {
     return HexFormat.of().formatHex(Hash.of("authority id", publicKey), 0, 16);

@@ -1,10 +1,12 @@
 package harrow.crypto;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The offline authority. It vouches for names and grants, and never sees a group key. */
 public final class CertificateAuthority {
@@ -26,6 +28,7 @@ public final class CertificateAuthority {
   private final SigningKey key;
   private final Authority authority;
   private final SortedMap<String, Entry> ledger;
+  private final List<Credential> issued = new ArrayList<>();
 
   CertificateAuthority(Secret seed, Map<String, Entry> ledger) {
     this.seed = seed;
@@ -54,7 +57,33 @@ public final class CertificateAuthority {
     int generation = ledger.get(request.name()) instanceof Entry last ? last.generation() + 1 : 0;
     Credential credential = Credential.sign(key, request, generation, grants);
     ledger.put(request.name(), new Entry(generation, false));
+    issued.add(credential);
     return credential;
+  }
+
+  /** Takes back what {@link #issued} returned in an earlier run. */
+  public void recall(Bundle earlier) {
+    issued.addAll(0, earlier.credentials());
+  }
+
+  /** Every credential that it remembers and has not revoked. */
+  public Bundle issued() {
+    return Bundle.sign(key, valid().toList());
+  }
+
+  /** The latest of those that could share a group with a device that has these grants. */
+  public Bundle peersFor(List<String> grants) {
+    List<Credential> peers = valid().filter(each -> Names.overlap(each.grants(), grants)).toList();
+    return Bundle.sign(
+        key, peers.subList(Math.max(0, peers.size() - Bundle.MAX_PEERS), peers.size()));
+  }
+
+  private Stream<Credential> valid() {
+    return issued.stream()
+        .filter(each ->
+            ledger.get(each.name()) instanceof Entry last
+                && !last.revoked()
+                && last.generation() / BLOCK == each.generation() / BLOCK);
   }
 
   /** Voids every credential issued to the name so far, and none issued later. */

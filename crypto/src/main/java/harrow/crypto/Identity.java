@@ -5,8 +5,14 @@ public final class Identity {
   private final DeviceKey key;
   private final Credential credential;
   private final Authority authority;
+  private final Bundle peers;
 
   Identity(DeviceKey key, Credential credential, Authority authority) {
+    this(key, credential, authority, Bundle.EMPTY);
+  }
+
+  private Identity(DeviceKey key, Credential credential, Authority authority, Bundle peers) {
+    this.peers = peers;
     this.key = key;
     this.credential = credential;
     this.authority = authority;
@@ -22,6 +28,16 @@ public final class Identity {
 
   public Authority authority() {
     return authority;
+  }
+
+  /** The credentials of other devices that it was enrolled with. */
+  public Bundle peers() {
+    return peers;
+  }
+
+  /** The bundle must be of this device's authority. */
+  public Identity withPeers(Bundle others) {
+    return new Identity(key, credential, authority, others);
   }
 
   /** A 64-byte signature that {@link Credential#verify} accepts under the same label only. */

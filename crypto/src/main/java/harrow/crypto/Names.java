@@ -1,5 +1,7 @@
 package harrow.crypto;
 
+import java.util.List;
+
 /**
  * What nodes and groups may be called, and how a grant matches a group.
  *
@@ -58,6 +60,30 @@ public final class Names {
     // Read as a name, the other's star would pass for the one character of a question mark.
     return glob.equals(other)
         || (matches(glob, other) && !(glob.contains("?") && other.contains("*")));
+  }
+
+  /** Whether some name could match a glob of each list. It may err towards yes. */
+  static boolean overlap(List<String> globs, List<String> others) {
+    return globs.stream().anyMatch(glob -> others.stream().anyMatch(other -> overlap(glob, other)));
+  }
+
+  private static boolean overlap(String a, String b) {
+    // Each cell says whether what is left of the two globs from there on can match the same text.
+    boolean[][] meet = new boolean[a.length() + 1][b.length() + 1];
+    for (int i = a.length(); i >= 0; i--) {
+      for (int j = b.length(); j >= 0; j--) {
+        char x = i < a.length() ? a.charAt(i) : 0;
+        char y = j < b.length() ? b.charAt(j) : 0;
+        if (x == '*' || y == '*') {
+          meet[i][j] = (x != 0 && meet[i + 1][j]) || (y != 0 && meet[i][j + 1]);
+        } else if (x == 0 || y == 0) {
+          meet[i][j] = x == y;
+        } else {
+          meet[i][j] = (x == y || x == '?' || y == '?') && meet[i + 1][j + 1];
+        }
+      }
+    }
+    return meet[0][0];
   }
 
   private static String check(String what, String text, String wildcards) {

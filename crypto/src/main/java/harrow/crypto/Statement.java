@@ -12,7 +12,8 @@ import java.util.function.Function;
 enum Statement {
   CREDENTIAL('C'),
   REVOCATION('R'),
-  KEY_REQUEST('K');
+  KEY_REQUEST('K'),
+  BUNDLE('B');
 
   static final int OVERHEAD_BYTES = 1 + Suite.SIGNATURE_BYTES;
 

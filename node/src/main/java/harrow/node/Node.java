@@ -2,6 +2,8 @@ package harrow.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import harrow.crypto.BundleFiles;
+import harrow.crypto.CredentialException;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.crypto.Revocation;
@@ -126,13 +128,13 @@ public final class Node {
     Memory loaded = world.state().load();
     List<Address> others =
         loaded.peers().stream().filter(peer -> isAnother(peer, settings)).toList();
-    Memory memory = new Memory(others, loaded.revocations(), loaded.names());
+    Memory memory = loaded.withPeers(others);
     if (!memory.peers().containsAll(world.seeds())) {
       world.remember(memory);
     }
     Engine.Settings own =
         new Engine.Settings(
-            settings.identity(),
+            preloaded(settings, world.log()),
             settings.listen(),
             settings.site(),
             world.seeds(),
@@ -159,6 +161,19 @@ public final class Node {
   private static MachineTime storeTime() {
     Clock clock = new Clock();
     return MachineTime.of(clock::nowUs, clock.startedMs() * 1000);
+  }
+
+  /** The node can do without the credentials of its peers, so a bad file does not stop it. */
+  private static Identity preloaded(Settings settings, Log log) {
+    Identity identity = settings.identity();
+    try {
+      return identity.withPeers(
+          BundleFiles.load(
+              settings.credentials().resolve(BundleFiles.PEERS), identity.authority()));
+    } catch (CredentialException e) {
+      log.warn(e.getMessage() + "; credentials will be fetched from peers instead");
+      return identity;
+    }
   }
 
   /** One list of peers may serve every machine. */

@@ -80,6 +80,6 @@ record World(
   public void remember(Memory memory) {
     List<Address> peers =
         Stream.concat(memory.peers().stream(), seeds.stream()).distinct().toList();
-    state.save(new Memory(peers, memory.revocations(), memory.names()));
+    state.save(memory.withPeers(peers));
   }
 }

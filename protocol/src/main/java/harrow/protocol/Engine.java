@@ -23,6 +23,8 @@ import harrow.protocol.link.Links;
 import harrow.protocol.link.Probes;
 import harrow.protocol.membership.Group;
 import harrow.protocol.membership.Observer;
+import harrow.protocol.register.CredentialExchange;
+import harrow.protocol.register.Registrar;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import harrow.protocol.store.BulkLinks;
@@ -64,6 +66,7 @@ public final class Engine implements Protocol {
   private final Directory directory;
   private final Probes probes;
   private final BulkLinks bulk;
+  private final Registrar registrar;
   private final boolean knowsPeers;
 
   /** Whether the last poll found a link or a view changing, so that the next should not wait. */
@@ -101,6 +104,9 @@ public final class Engine implements Protocol {
     // The services, in the order in which they are called.
     dispatcher.add(new Discovery(station, links, directory));
     bulk = dispatcher.add(new BulkLinks(station, links, groups::find));
+    CredentialExchange credentials = dispatcher.add(new CredentialExchange(station));
+    registrar =
+        dispatcher.add(new Registrar(station, credentials, memory.tables(), persistence::keep));
   }
 
   @Override
@@ -119,7 +125,7 @@ public final class Engine implements Protocol {
     moveTo(nowUs);
     boolean signed = settings.signedGroups.stream().anyMatch(glob -> Names.matches(glob, name));
     boolean hasPeers = knowsPeers || !links.all().isEmpty();
-    groups.join(name, () -> new Group(station, links, name, signed, hasPeers, observer));
+    groups.join(name, () -> new Group(station, links, registrar, name, signed, hasPeers, observer));
   }
 
   @Override

@@ -63,6 +63,12 @@ final class Persistence {
     return seeds.contains(address) ? null : memory.names().get(address);
   }
 
+  /** These are saved at once, since a node may be killed just after it has met a member. */
+  void keep(Map<String, List<byte[]>> tables) {
+    memory = memory.withTables(tables);
+    station.effects.remember(memory);
+  }
+
   boolean isDue() {
     return station.nowUs() - rememberedUs >= REMEMBER_GAP_US;
   }
@@ -91,7 +97,7 @@ final class Persistence {
     names.keySet().removeIf(address -> !kept.contains(address) && !seeds.contains(address));
     List<byte[]> statements = new ArrayList<>(station.revocations.statements());
     statements.addAll(foreign);
-    Memory latest = new Memory(kept, statements, names);
+    Memory latest = new Memory(kept, statements, names, memory.tables());
     if (!memory.peers().containsAll(kept)
         || !memory.names().equals(names)
         || !station.revocations.isSaved()) {

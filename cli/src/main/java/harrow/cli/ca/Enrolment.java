@@ -1,5 +1,6 @@
 package harrow.cli.ca;
 
+import harrow.crypto.BundleFiles;
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.CredentialFiles;
 import java.io.IOException;
@@ -22,6 +23,19 @@ final class Enrolment {
 
   @Option(names = "--out", paramLabel = "DIR", description = "Write DIR/NAME/. Default: here.")
   private Path out = Path.of("");
+
+  // Off by default. It keeps a stolen device from showing the names and grants of devices that it
+  // never met, but a group's first sends are then confirmed later on thin links. Turn it on where
+  // those names are secret. See journal/register.md.
+  @Option(names = "--no-preload", description = "Leave out the credentials of the other devices.")
+  private boolean noPreload;
+
+  /** Puts beside each of those new credentials all that could share a group with it. */
+  void preload(CertificateAuthority ca, List<String> names) throws IOException {
+    if (!noPreload) {
+      BundleFiles.savePeers(names.stream().map(this::directoryOf).toList(), ca.peersFor(grants()));
+    }
+  }
 
   List<String> grants() {
     return grants.stream().distinct().toList();

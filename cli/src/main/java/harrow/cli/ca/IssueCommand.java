@@ -54,11 +54,13 @@ final class IssueCommand implements Callable<Integer> {
         issued.add(open.ca().issue(name, enrolment.grants(), entropy));
       }
       open.saveLedger();
+      open.saveIssued(spec.commandLine().getErr());
       for (Identity identity : issued) {
         Path out = enrolment.directoryOf(identity.name());
         CredentialFiles.saveIdentity(out, identity);
         spec.commandLine().getOut().println("issued " + identity.name() + " in " + out);
       }
+      enrolment.preload(open.ca(), issued.stream().map(Identity::name).toList());
     }
     return 0;
   }

@@ -3,9 +3,12 @@ package harrow.cli.ca;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import harrow.crypto.BundleFiles;
 import harrow.crypto.CertificateAuthority;
+import harrow.crypto.CredentialException;
 import harrow.crypto.CredentialFiles;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,6 +43,20 @@ final class OpenAuthority implements AutoCloseable {
   /** Comes before anything is handed out, so that whatever was issued can be revoked. */
   void saveLedger() throws IOException {
     CredentialFiles.saveCa(directory, ca);
+  }
+
+  /** Adds what has been issued since it was opened to the credentials that it keeps. */
+  void saveIssued(PrintWriter err) throws IOException {
+    Path file = directory.resolve(BundleFiles.ISSUED);
+    try {
+      ca.recall(BundleFiles.load(file, ca.authority()));
+    } catch (CredentialException e) {
+      err.println(
+          "warning: "
+              + e.getMessage()
+              + "; it is begun afresh, and new devices will fetch the earlier credentials from their peers");
+    }
+    BundleFiles.save(file, ca.issued());
   }
 
   @Override

@@ -6,6 +6,7 @@ import harrow.crypto.KeyRequest;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,7 +18,7 @@ import picocli.CommandLine.Spec;
     name = "sign",
     header = "Enrol a key that was made on its device.",
     description = {
-      "Writes DIR/NAME/credential and DIR/NAME/authority, which are not secret. First",
+      "Writes credential, authority and peers in DIR/NAME/. None is secret. First",
       "check with `harrow ca show REQUEST` that its fingerprint is the device's."
     },
     footerHeading = "%nExample:%n",
@@ -46,7 +47,9 @@ final class SignCommand implements Callable<Integer> {
       Enrolment.warnIfEnrolled(open.ca(), request.name(), spec.commandLine().getErr());
       Credential credential = open.ca().sign(request, enrolment.grants());
       open.saveLedger();
+      open.saveIssued(spec.commandLine().getErr());
       CredentialFiles.saveCredential(out, credential, open.ca().authority());
+      enrolment.preload(open.ca(), List.of(request.name()));
     }
     PrintWriter say = spec.commandLine().getOut();
     say.println(

@@ -1,8 +1,12 @@
 package harrow.lab.real;
 
+import harrow.crypto.BundleFiles;
+import harrow.crypto.CredentialFiles;
+import harrow.crypto.Identity;
 import harrow.lab.direct.Application;
 import harrow.lab.linux.Proc;
 import harrow.lab.linux.Threads;
+import harrow.lab.plan.Enrolment;
 import harrow.lab.plan.Plan;
 import harrow.lab.scenario.Action;
 import harrow.lab.scenario.Disk;
@@ -42,12 +46,11 @@ final class Fleet implements AutoCloseable {
     for (int i = 0; i < Math.ceilDiv(setting.local().size(), NODES_PER_READER); i++) {
       readers.add(new Reader(i, setting.tickUs()));
     }
-    Enrolment enrolment = new Enrolment(setting.plan());
+    enrol();
     Optional<Path> faketime = movesClocks() ? WallClock.findLibrary() : Optional.empty();
     for (int index : setting.local()) {
       Plan.Node node = setting.plan().nodes().get(index);
       NodeFiles files = files(index);
-      enrolment.issue(node, files);
       ProcessBuilder command = setting.command().of(node, setting.endpoints(), files);
       if (faketime.isPresent()) {
         WallClock clock = new WallClock(faketime.get(), files.clock());
@@ -119,6 +122,18 @@ final class Fleet implements AutoCloseable {
 
   private NodeFiles files(int node) {
     return new NodeFiles(setting.scratch().resolve(Integer.toString(node)));
+  }
+
+  private void enrol() throws IOException {
+    List<Identity> identities = Enrolment.of(setting.plan());
+    List<Path> directories = new ArrayList<>();
+    for (int index : setting.local()) {
+      directories.add(files(index).credentials());
+      CredentialFiles.saveIdentity(directories.getLast(), identities.get(index));
+    }
+    if (setting.plan().scenario().preload()) {
+      BundleFiles.savePeers(directories, identities.getFirst().peers());
+    }
   }
 
   private boolean movesClocks() {

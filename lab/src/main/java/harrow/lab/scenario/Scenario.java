@@ -11,6 +11,7 @@ public record Scenario(
     long seed,
     long durationUs,
     boolean siteLabels,
+    boolean preload,
     List<Sites> sites,
     List<Link> links,
     List<Groups> groups,
@@ -49,7 +50,17 @@ public record Scenario(
 
   public Scenario withSeed(long other) {
     return new Scenario(
-        name, other, durationUs, siteLabels, sites, links, groups, traffic, events, hazards);
+        name,
+        other,
+        durationUs,
+        siteLabels,
+        preload,
+        sites,
+        links,
+        groups,
+        traffic,
+        events,
+        hazards);
   }
 
   /** Every link entry that is ever in force, those of {@code degrade} events included. */

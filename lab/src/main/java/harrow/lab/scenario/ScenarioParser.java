@@ -43,6 +43,7 @@ public final class ScenarioParser {
         file.whole("seed"),
         durationUs,
         file.flag("site_labels", true),
+        file.flag("preload", true),
         file.tables("site", site -> new Scenario.Sites(names(site), site.count("nodes"))),
         file.tables("link", ScenarioParser::link),
         file.tables("group", ScenarioParser::groups),

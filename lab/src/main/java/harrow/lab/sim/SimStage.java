@@ -1,11 +1,11 @@
 package harrow.lab.sim;
 
-import harrow.crypto.CertificateAuthority;
-import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
 import harrow.lab.direct.Arrival;
 import harrow.lab.direct.Director;
 import harrow.lab.direct.Stage;
 import harrow.lab.network.Network;
+import harrow.lab.plan.Enrolment;
 import harrow.lab.plan.Plan;
 import harrow.lab.report.Measurements;
 import harrow.lab.scenario.Disk;
@@ -32,18 +32,11 @@ final class SimStage implements Stage {
     wires = new Wires(plan, nodes);
     director = new Director(plan, this, _ -> true);
     SimNode.World world = new SimNode.World(plan, rig, wires, director, () -> failed = true);
-    Entropy entropy = Entropy.seeded(plan.dice().stream("authority", 0).nextLong());
-    CertificateAuthority authority = CertificateAuthority.create(entropy);
+    List<Identity> identities = Enrolment.of(plan);
     for (Plan.Node node : plan.nodes()) {
       Shard shard = shards.get(sharding.shardOfNode()[node.index()]);
       Core core = shard.core(plan.machineOf(node.index()));
-      nodes.add(
-          new SimNode(
-              world,
-              node.index(),
-              authority.issue(node.name(), List.of("*"), entropy),
-              shard,
-              core));
+      nodes.add(new SimNode(world, node.index(), identities.get(node.index()), shard, core));
     }
   }
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Settings that have been checked and completed.
  *
+ * @param credentials the directory that the identity was read from
  * @param site empty if there is none
  * @param peers those that were given by address
  * @param peerNames the rest, which the node looks up while it runs
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Settings(
     Identity identity,
+    Path credentials,
     Address listen,
     String site,
     List<Address> peers,
@@ -60,6 +62,7 @@ public record Settings(
     }
     return new Settings(
         identity,
+        options.credentials(),
         local(requireNonNullElse(options.listen(), "0.0.0.0")),
         site(requireNonNullElse(options.site(), "")),
         options.peers().stream()

@@ -48,6 +48,7 @@ public final class StateDirectory implements Closeable {
   private final Path directory;
   private final Path file;
   private final Consumer<String> warn;
+  private final RecordLog register;
   private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor();
 
   /** A queue of one: only the newest memory is worth writing. */
@@ -60,6 +61,10 @@ public final class StateDirectory implements Closeable {
   private Optional<Version> known = Optional.empty();
 
   private @Nullable Memory latest;
+
+  /** The last that was given to {@link #save}. */
+  private volatile @Nullable Memory given;
+
   private volatile @Nullable Spare spare;
   private @Nullable FileChannel lock;
   private @Nullable Future<?> retries;
@@ -69,13 +74,14 @@ public final class StateDirectory implements Closeable {
     this.directory = directory;
     this.file = directory.resolve("memory");
     this.warn = warn;
+    register = new RecordLog(directory.resolve("register"), warn);
   }
 
   /** Fails only for what a person must mend: a wrong path, or another node in the directory. */
   public static StateDirectory open(Path directory, Consumer<String> warn) throws IOException {
     StateDirectory state = new StateDirectory(directory, warn);
     try {
-      state.makeDirectory();
+      makeDirectory(directory);
     } catch (AccessDeniedException | FileAlreadyExistsException e) {
       String why = e instanceof AccessDeniedException ? "permission denied" : "a file is there";
       throw new IOException("cannot make the state directory " + directory + ": " + why, e);
@@ -130,11 +136,14 @@ public final class StateDirectory implements Closeable {
     latest = merged;
     if (sources.size() > 1 || revocations.size() > inState) {
       // So that what was set aside may be deleted, once it has been read.
-      save(merged);
+      saveFile(merged);
     } else if (spare != null) {
       spare.save(merged.revocations());
     }
-    return merged;
+    Map<String, List<byte[]>> tables = register.load();
+    // This opens the log, so that the first new record need not wait for that.
+    register.save(tables);
+    return merged.withTables(tables);
   }
 
   private Memory read(Path source) throws IOException {
@@ -164,6 +173,16 @@ public final class StateDirectory implements Closeable {
 
   /** Returns at once. */
   public void save(Memory memory) {
+    register.save(memory.tables());
+    boolean onlyTablesDiffer =
+        given != null && !given.equals(memory) && given.withTables(memory.tables()).equals(memory);
+    given = memory;
+    if (!onlyTablesDiffer) {
+      saveFile(memory);
+    }
+  }
+
+  private void saveFile(Memory memory) {
     if (unsaved.getAndSet(memory) == null) {
       writer.execute(this::flushFile);
     }
@@ -184,9 +203,15 @@ public final class StateDirectory implements Closeable {
     });
   }
 
+  /** Returns at once, and later says on another thread whether the register is on the disk. */
+  public void whenRegisterSaved(Consumer<Boolean> saved) {
+    writer.execute(() -> saved.accept(register.flush()));
+  }
+
   /** Waits for the disk, and returns whether all that was given to {@link #save} is on it. */
   public boolean flush() {
     boolean saved = flushFile();
+    saved &= register.flush();
     if (spare != null) {
       spare.flush();
     }
@@ -229,7 +254,10 @@ public final class StateDirectory implements Closeable {
   }
 
   private synchronized void unlockIfSaved() {
-    released = flushFile();
+    released = flushFile() && register.flush();
+    if (released) {
+      register.release();
+    }
     if (released && spare != null) {
       spare.release();
     }
@@ -246,6 +274,7 @@ public final class StateDirectory implements Closeable {
   public void close() throws IOException {
     flush();
     writer.close();
+    register.close();
     if (spare != null) {
       spare.close();
     }
@@ -264,7 +293,7 @@ public final class StateDirectory implements Closeable {
     }
   }
 
-  private void makeDirectory() throws IOException {
+  static void makeDirectory(Path directory) throws IOException {
     Files.createDirectories(
         directory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
@@ -272,7 +301,7 @@ public final class StateDirectory implements Closeable {
 
   private void replace(byte[] bytes) throws IOException {
     // The disk may have had no room for it at the start.
-    makeDirectory();
+    makeDirectory(directory);
     Path draft = directory.resolve("memory.new");
     Files.deleteIfExists(draft);
     try (FileChannel out = FileChannel.open(draft, CREATE_NEW, WRITE)) {

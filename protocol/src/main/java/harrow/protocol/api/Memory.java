@@ -8,11 +8,29 @@ import java.util.Map;
  *
  * @param revocations signed statements, checked again whenever they are loaded
  * @param names who was last at some of those addresses, for the status alone
+ * @param tables the records of each group's register, and the credentials that have been learned.
+ *     The disk may hand back records that have since been replaced, ahead of what replaced them.
  */
-public record Memory(List<Address> peers, List<byte[]> revocations, Map<Address, String> names) {
+public record Memory(
+    List<Address> peers,
+    List<byte[]> revocations,
+    Map<Address, String> names,
+    Map<String, List<byte[]>> tables) {
   public static final Memory EMPTY = new Memory(List.of(), List.of());
 
   public Memory(List<Address> peers, List<byte[]> revocations) {
     this(peers, revocations, Map.of());
+  }
+
+  public Memory(List<Address> peers, List<byte[]> revocations, Map<Address, String> names) {
+    this(peers, revocations, names, Map.of());
+  }
+
+  public Memory withPeers(List<Address> others) {
+    return new Memory(others, revocations, names, tables);
+  }
+
+  public Memory withTables(Map<String, List<byte[]>> others) {
+    return new Memory(peers, revocations, names, others);
   }
 }

@@ -5,7 +5,8 @@ import harrow.protocol.link.Urgency;
 import harrow.protocol.wire.Writer;
 
 /** What one node says to another over a link. {@link Codec} lists every kind. */
-public sealed interface Frame permits Frame.ForGroup, StreamFrame, NodeFrame, StoreFrame {
+public sealed interface Frame
+    permits Frame.ForGroup, DeviceFrame, StreamFrame, NodeFrame, StoreFrame {
   /** A frame that names a group, and is heard only from a peer that was granted it. */
   sealed interface ForGroup extends Frame permits TreeFrame, RollCallFrame, LeaveFrame {
     String group();

@@ -22,6 +22,7 @@ import harrow.protocol.link.Links;
 import harrow.protocol.ordering.Admission;
 import harrow.protocol.ordering.Outbox;
 import harrow.protocol.ordering.View;
+import harrow.protocol.register.Registrar;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
@@ -53,6 +54,7 @@ public final class Group {
   private final Observer observer;
   private long steerUs = LONG_AGO;
   private long steeredUs;
+  private long credentialsSeen;
   private long passUs = NEVER;
   private long leaveUs = NEVER;
   private long leftByUs = NEVER;
@@ -65,6 +67,7 @@ public final class Group {
   public Group(
       Station station,
       Links links,
+      Registrar registrar,
       String name,
       boolean wantsSignatures,
       boolean knowsPeers,
@@ -76,7 +79,7 @@ public final class Group {
     Admission admission = new Admission(station.agenda);
     views = new Views(new View.Context(station, links, name, admission));
     outbox = new Outbox(station, name);
-    seat = new Seat(station, links, name, views, wantsSignatures, knowsPeers);
+    seat = new Seat(station, links, registrar, name, views, wantsSignatures, knowsPeers);
   }
 
   /** What a node that is not a member says to one that takes it for one. */
@@ -204,6 +207,10 @@ public final class Group {
   public boolean poll() {
     Agenda agenda = station.agenda;
     if (departure == null && seat.ration()) {
+      steerUs = LONG_AGO;
+    }
+    if (credentialsSeen != station.credentials.arrivals()) {
+      credentialsSeen = station.credentials.arrivals();
       steerUs = LONG_AGO;
     }
     // Most polls find only messages to pass on, and most groups not even those.

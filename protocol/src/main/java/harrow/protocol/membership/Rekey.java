@@ -69,6 +69,9 @@ final class Rekey {
     /** At the root: these have answered. Some may share a name, and those named have vouched. */
     void onAnswered(List<Member> members, List<String> vouched);
 
+    /** The attempt has led to a view, which is installed once its flush is done. */
+    void onDecided(Roster roster, RollCall attempt);
+
     void onInstalled(Views.Succession succession);
   }
 
@@ -409,6 +412,7 @@ final class Rekey {
       parent.view = view.id();
       parent.held = 0;
     }
+    host.onDecided(view.roster(), current);
     comingWeight = current.newWeight();
     flushReviewed = false;
     flush = new Flush(station.agenda, group, current, terms.origins(), views.current());

@@ -411,6 +411,13 @@ final class RollCall {
         .map(Map.Entry::getKey);
   }
 
+  /** For each name below this member, the child by which it has answered. */
+  Map<String, Link> branchesByName() {
+    Map<String, Link> byName = new HashMap<>();
+    listedBy.forEach((child, members) -> members.forEach(each -> byName.put(each.name(), child)));
+    return byName;
+  }
+
   Set<Link> called() {
     return called;
   }

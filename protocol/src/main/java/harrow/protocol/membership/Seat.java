@@ -14,6 +14,8 @@ import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Offers;
 import harrow.protocol.overlay.Overlay;
 import harrow.protocol.overlay.Tree;
+import harrow.protocol.register.Registrar;
+import harrow.protocol.register.ViewCredentials;
 import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Rank;
@@ -52,6 +54,7 @@ final class Seat implements Rekey.Host {
   private final Losses losses;
   private final Attendance attendance;
   private final PastMembers past;
+  private final ViewCredentials credentials;
   private final TreeReceiver receiver;
 
   private @Nullable Member me;
@@ -60,6 +63,7 @@ final class Seat implements Rekey.Host {
   Seat(
       Station station,
       Links links,
+      Registrar registrar,
       String group,
       Views views,
       boolean wantsSignatures,
@@ -84,6 +88,7 @@ final class Seat implements Rekey.Host {
     twins = new Twins(station, group, tree, offers);
     losses = new Losses(group, overlay, views, rekey, traffic, reporter, alarms);
     attendance = new Attendance(overlay, views, rekey, coordinator, alarms);
+    credentials = new ViewCredentials(station, links, tree, registrar.exchange);
     past = new PastMembers(station, overlay, views, farewells, twins);
     receiver = new TreeReceiver(group, overlay, views, rekey, traffic, proofs, twins, losses, past);
   }
@@ -214,6 +219,11 @@ final class Seat implements Rekey.Host {
   }
 
   @Override
+  public void onDecided(Roster roster, RollCall attempt) {
+    credentials.onDecided(roster, attempt::branchesByName);
+  }
+
+  @Override
   public void onInstalled(Views.Succession succession) {
     View view = succession.next();
     Shape shape = new Shape(view.roster(), view.me());
@@ -277,6 +287,7 @@ final class Seat implements Rekey.Host {
       coordinator.standDown();
     }
     unlisted.poll();
+    credentials.poll();
   }
 
   /** V19: a parent that is not in the view may never call, nor let anybody else. */

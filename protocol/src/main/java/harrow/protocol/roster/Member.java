@@ -2,6 +2,7 @@ package harrow.protocol.roster;
 
 import harrow.crypto.Credential;
 import harrow.protocol.station.Contact;
+import harrow.protocol.station.CredentialName;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.Arrays;
@@ -92,6 +93,10 @@ public final class Member implements Comparable<Member> {
   /** The {@link Credential#shortId} of its credential. */
   public long credentialId() {
     return credentialId;
+  }
+
+  public CredentialName credential() {
+    return new CredentialName(name(), generation, credentialId);
   }
 
   public boolean wantsSignatures() {

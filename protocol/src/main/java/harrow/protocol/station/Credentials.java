@@ -1,32 +1,91 @@
 package harrow.protocol.station;
 
 import harrow.crypto.Credential;
+import harrow.crypto.Identity;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
 import java.util.LinkedHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The credentials that this node holds, its own among them. All of its groups share them. */
+/**
+ * The credentials that this node holds: its own, those that it was enrolled with, and those that it
+ * has since been sent. All of its groups share them (G1).
+ */
 public final class Credentials {
-  /** Four groups of the greatest size. Overflow drops the one that was used longest ago. */
-  private static final int MAX_HELD = 16_384;
+  /** Two groups of the greatest size. Overflow drops the one that was used longest ago. */
+  private static final int MAX_LEARNED = 8192;
 
-  private record Key(String name, int generation, long id) {}
+  /** One that comes from the disk is checked when it is first used, which keeps the start quick. */
+  private static final class Learned {
+    final byte[] record;
+    @Nullable Credential checked;
 
-  private final LinkedHashMap<Key, Credential> held = new LinkedHashMap<>(16, 0.75f, true);
+    Learned(byte[] record, @Nullable Credential checked) {
+      this.record = record;
+      this.checked = checked;
+    }
+  }
+
+  private final Identity identity;
+  private final LinkedHashMap<CredentialName, Learned> learned =
+      new LinkedHashMap<>(16, 0.75f, true);
   private long arrivals;
+
+  Credentials(Identity identity) {
+    this.identity = identity;
+  }
 
   /** Returns that credential, checked against the authority, or null if it is not held. */
   public @Nullable Credential find(String name, int generation, long credentialId) {
-    return held.get(new Key(name, generation, credentialId));
+    return find(new CredentialName(name, generation, credentialId));
+  }
+
+  public @Nullable Credential find(CredentialName wanted) {
+    if (learned.get(wanted) instanceof Learned held) {
+      if (held.checked == null) {
+        Reader in = new Reader(held.record);
+        CredentialName.read(in);
+        held.checked = identity.authority().check(in.peekRest()).filter(wanted::names).orElse(null);
+      }
+      if (held.checked != null) {
+        return held.checked;
+      }
+      learned.remove(wanted);
+    }
+    for (Credential preloaded : identity.peers().issuedTo(wanted.device())) {
+      if (wanted.names(preloaded)) {
+        return preloaded;
+      }
+    }
+    return wanted.names(identity.credential()) ? identity.credential() : null;
   }
 
   public void add(Credential credential) {
-    Key key = new Key(credential.name(), credential.generation(), credential.shortId());
-    if (held.putIfAbsent(key, credential) == null) {
+    CredentialName name = CredentialName.of(credential);
+    if (find(name) == null) {
+      Writer out = new Writer(256);
+      name.write(out);
+      put(name, new Learned(out.raw(credential.encode()).toBytes(), credential));
       arrivals++;
-      if (held.size() > MAX_HELD) {
-        held.pollFirstEntry();
-      }
     }
+  }
+
+  /** Takes one of an earlier run's {@link #records}. */
+  public void restore(byte[] record) {
+    put(CredentialName.read(new Reader(record)), new Learned(record, null));
+  }
+
+  private void put(CredentialName name, Learned credential) {
+    learned.put(name, credential);
+    if (learned.size() > MAX_LEARNED) {
+      learned.pollFirstEntry();
+    }
+  }
+
+  /** What the disk should keep. */
+  public List<byte[]> records() {
+    return learned.values().stream().map(each -> each.record).toList();
   }
 
   /** Changes whenever {@link #find} may have an answer that it lacked before. */

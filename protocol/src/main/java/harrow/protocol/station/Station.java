@@ -19,7 +19,7 @@ public final class Station {
   public final Agenda agenda;
   public final Counters counters = new Counters();
   public final Revocations revocations;
-  public final Credentials credentials = new Credentials();
+  public final Credentials credentials;
 
   /** For the messages of views, and apart from that, for those fetched to end one. */
   public final Ration backlogs = new Ration(24 << 20);
@@ -57,7 +57,7 @@ public final class Station {
     runKey = new RunKey(identity, entropy);
     agenda = new Agenda(nowUs);
     revocations = new Revocations(identity.authority());
-    credentials.add(identity.credential());
+    credentials = new Credentials(identity);
   }
 
   public boolean isBriefed() {

@@ -1,0 +1,112 @@
+package harrow.node.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RecordLogTest {
+  private final List<String> warnings = new CopyOnWriteArrayList<>();
+  private final List<byte[]> records = new ArrayList<>();
+  @TempDir Path directory;
+
+  @Test
+  void eachRecordIsWrittenOnceAndIsThereWithoutAClose() {
+    try (RecordLog log = open()) {
+      add(log, "ana", "ben", "cy");
+      assertThat(loaded()).containsExactly("ana", "ben", "cy");
+    }
+    assertThat(warnings).isEmpty();
+  }
+
+  @Test
+  void aLogThatIsCutAnywhereKeepsItsWholeLines() throws Exception {
+    try (RecordLog log = open()) {
+      add(log, "ana", "ben", "cy");
+    }
+    String whole = Files.readString(file());
+    for (int length = whole.indexOf('\n'); length < whole.length(); length++) {
+      Files.writeString(file(), whole.substring(0, length));
+      int lines = (int) whole.substring(0, length + 1).chars().filter(c -> c == '\n').count() - 1;
+      assertThat(loaded()).isEqualTo(List.of("ana", "ben", "cy").subList(0, lines));
+    }
+  }
+
+  @Test
+  void damageCostsOneLineAndNothingThatIsAddedLater() throws Exception {
+    try (RecordLog log = open()) {
+      add(log, "ana", "ben", "cy");
+    }
+    Files.writeString(file(), Files.readString(file()).replace("YmVu", "YmVt") + "ops torn");
+    try (RecordLog log = open()) {
+      records.clear();
+      records.addAll(log.load().get("ops"));
+      add(log, "di");
+    }
+
+    assertThat(loaded()).containsExactly("ana", "cy", "di");
+    assertThat(warnings).singleElement().asString().contains("2 damaged lines");
+  }
+
+  @Test
+  void recordsThatAreReplacedDoNotPileUp() throws Exception {
+    try (RecordLog log = open()) {
+      for (int i = 0; i < 40; i++) {
+        records.clear();
+        add(log, i + "x".repeat(10_000));
+      }
+    }
+    assertThat(Files.size(file())).isLessThan(100_000);
+    assertThat(loaded().getLast()).startsWith("39x");
+  }
+
+  @Test
+  void aLaterVersionIsSetAsideWhole() throws Exception {
+    Files.writeString(file(), "harrow-register 2\nwho knows\n");
+
+    assertThat(loaded()).isEmpty();
+    assertThat(directory.resolve("register.unread.1")).hasContent("harrow-register 2\nwho knows\n");
+    assertThat(warnings).singleElement().asString().contains("harrow-register 1");
+  }
+
+  @Test
+  void aDeletedFileIsWrittenAgain() throws Exception {
+    try (RecordLog log = open()) {
+      add(log, "ana");
+      Files.delete(file());
+      add(log, "ben");
+    }
+    assertThat(loaded()).containsExactly("ana", "ben");
+  }
+
+  private void add(RecordLog log, String... texts) {
+    for (String text : texts) {
+      records.add(text.getBytes(UTF_8));
+      log.save(Map.of("ops", List.copyOf(records)));
+      assertThat(log.flush()).isTrue();
+    }
+  }
+
+  private List<String> loaded() {
+    try (RecordLog log = open()) {
+      return log.load().getOrDefault("ops", List.of()).stream()
+          .map(each -> new String(each, UTF_8))
+          .toList();
+    }
+  }
+
+  private RecordLog open() {
+    return new RecordLog(file(), warnings::add);
+  }
+
+  private Path file() {
+    return directory.resolve("register");
+  }
+}
