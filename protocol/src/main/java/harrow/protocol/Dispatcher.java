@@ -85,7 +85,8 @@ final class Dispatcher implements Links.Listener {
   private void dispatch(Link link, Reader bytes) {
     station.agenda.soon();
     try {
-      switch (Codec.decode(bytes)) {
+      switch (decode(bytes)) {
+        case null -> {}
         case StreamFrame frame -> groups.onStreamFrame(link, frame);
         case Frame.ForGroup frame -> {
           MalformedException.require(link.mayJoin(frame.group()), "not granted");
@@ -96,6 +97,15 @@ final class Dispatcher implements Links.Listener {
     } catch (MalformedException e) {
       station.counters.count(Counter.FRAMES_REJECTED);
     }
+  }
+
+  /** As much of a frame as this build knows. A later one may add kinds, and append fields. */
+  private @Nullable Frame decode(Reader bytes) {
+    Frame frame = Codec.knows(bytes) ? Codec.decode(bytes) : null;
+    if (bytes.remaining() > 0) {
+      station.counters.count(Counter.UNKNOWN_SKIPPED);
+    }
+    return frame;
   }
 
   private void onNodeFrame(Link link, Frame frame) {

@@ -15,6 +15,8 @@ public enum Counter {
   RETRANSMISSIONS("Link segments sent again."),
   LINKS_DOWN("Verdicts that a link in use is down."),
   FRAMES_REJECTED("Authenticated frames dropped as malformed, unauthorised or false."),
+  UNKNOWN_SKIPPED(
+      "Authenticated frames, fields and chunks skipped because this build does not know them."),
   VIEWS("Views installed."),
   VIEWS_STALLED(
       "Views that this node ended because their messages stood still for no known reason."),

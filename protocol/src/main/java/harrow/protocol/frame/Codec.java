@@ -58,7 +58,14 @@ public final class Codec {
     return Invariant.present(TYPES.get(frame.getClass()), "every kind is listed by its family");
   }
 
-  /** Throws {@link MalformedException}. */
+  /** Whether this build knows the kind of the frame, which stays unread. */
+  public static boolean knows(Reader frame) {
+    return BY_TYPE[frame.peek()] != null;
+  }
+
+  /**
+   * Leaves unread any fields that a later build has appended. Throws {@link MalformedException}.
+   */
   public static Frame decode(Reader in) {
     if (BY_TYPE[in.u8()] instanceof Kind kind) {
       return kind.reader().apply(in);

@@ -4,6 +4,7 @@ import harrow.protocol.session.Session;
 import harrow.protocol.station.Promised;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A frame, or a piece of one, as it travels in a packet. Any chunk fits the smallest packet, so one
@@ -50,12 +51,19 @@ record Chunk(
     out.raw(array, offset, length);
   }
 
-  static Chunk read(Reader in) {
+  /**
+   * Returns null for an extension, by which a later build adds to what a packet says. It has the
+   * form of a message chunk that waits for none, with its kind in place of the number.
+   */
+  static @Nullable Chunk read(Reader in) {
     int flags = in.upTo(Integer.MAX_VALUE);
     long number = in.number();
     long after = (flags & AFTER) != 0 ? in.number() : 0;
     byte[] bytes = in.raw(flags >> LENGTH_SHIFT);
     boolean express = (flags & AFTER) != 0 && after == 0;
+    if (express && (flags & CONTROL) == 0) {
+      return null;
+    }
     return new Chunk(
         (flags & CONTROL) == 0 ? Lane.MESSAGES : express ? Lane.EXPRESS : Lane.CONTROL,
         number,

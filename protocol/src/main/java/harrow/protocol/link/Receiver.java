@@ -1,6 +1,7 @@
 package harrow.protocol.link;
 
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Counter;
 import harrow.protocol.api.Invariant;
 import harrow.protocol.liveness.Outage;
 import harrow.protocol.session.Session;
@@ -146,8 +147,17 @@ final class Receiver {
 
   private void take(Reader chunks) {
     Stream taking = link.stream();
+    boolean took = false;
     while (chunks.remaining() > 0) {
-      taking.take(Chunk.read(chunks));
+      if (Chunk.read(chunks) instanceof Chunk chunk) {
+        taking.take(chunk);
+        took = true;
+      } else {
+        links.station.counters.count(Counter.UNKNOWN_SKIPPED);
+      }
+    }
+    if (!took) {
+      return;
     }
     sender.acknowledgeSoon(taking.hasGap());
     watch.onFrames();

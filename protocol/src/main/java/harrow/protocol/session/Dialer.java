@@ -149,7 +149,7 @@ final class Dialer {
         onResponse(nowUs, from, dial, packet, length);
       } else {
         // Anyone on the path can forge this, so the dial goes on (S3).
-        endpoint.refuse(from, reasonIn(packet, length));
+        endpoint.refuse(from, reasonIn(packet));
       }
     }
   }
@@ -177,7 +177,7 @@ final class Dialer {
     if (packet[0] == Packets.COOKIE) {
       keepCookie(answered, packet);
     } else if (packet[0] == Packets.REFUSAL) {
-      endpoint.refuse(answered.to, reasonIn(packet, length));
+      endpoint.refuse(answered.to, reasonIn(packet));
     } else {
       endpoint.host.delayed(answered.to);
       dial(nowUs, from, null, true);
@@ -196,15 +196,15 @@ final class Dialer {
   private static boolean wellFormed(byte[] packet, int length) {
     return switch (packet[0]) {
       case Packets.COOKIE -> length == ANSWER_BODY + COOKIE_BYTES;
-      case Packets.REFUSAL -> length == REFUSAL_VERSION || length == REFUSAL_VERSION + 1;
+      case Packets.REFUSAL -> length == REFUSAL_VERSION + 1;
       case Packets.RESPONSE_PIECE -> Pieces.Kind.RESPONSE.isPiece(packet, length);
       default -> length >= RESPONSE_NOISE + Noise.RESPONSE_OVERHEAD_BYTES;
     };
   }
 
-  /** Version 1's refusal ends before the version (S15). */
-  private static Reach reasonIn(byte[] refusal, int length) {
-    if (length == REFUSAL_VERSION || refusal[REFUSAL_VERSION] != Packets.VERSION) {
+  private static Reach reasonIn(byte[] refusal) {
+    if (refusal[ANSWER_BODY] == Packets.REASON_OTHER_VERSION
+        || Byte.toUnsignedInt(refusal[REFUSAL_VERSION]) > Versions.SPOKEN.newest()) {
       return Reach.OTHER_VERSION;
     }
     return refusal[ANSWER_BODY] == Packets.REASON_REVOKED

@@ -6,84 +6,102 @@ import java.nio.ByteBuffer;
 import java.util.Optional;
 
 /**
- * The payload of both handshake messages. Padding may follow it.
+ * The payload of both handshake messages, which the handshake's hash covers.
  *
- * <p>In every version it begins with the index, and then the version as four bytes (S15). Version 1
- * had no such field. It reads the three leading zeros as an empty greeting and an empty credential,
- * and so answers with a refusal, by which it is known.
+ * <pre>
+ * index 2, oldest version 4, run key 32, greeting (length 1), credential (length 2), extensions, zeros
+ * extension  kind 1, which is not 0, body (length 1)
+ * </pre>
+ *
+ * No version may change the first two fields (S15). Extensions of unknown kinds are skipped.
  *
  * @param index what the other side is to put in the transport packets that it sends
  * @param runKey the public half, which only a transport packet proves
  * @param credential encoded without the handshake's static key, and not yet checked
  */
-record Hello(int index, byte[] runKey, byte[] greeting, byte[] credential) {
+record Hello(int index, Versions versions, byte[] runKey, byte[] greeting, byte[] credential) {
+  private static final byte PADDING = 0;
+
+  /** One byte. Without this extension the oldest version is the only one. */
+  private static final byte NEWEST_VERSION = 1;
+
+  private static final int MAX_VERSION = 0xff;
+
+  /** This build's. */
+  Hello(int index, byte[] runKey, byte[] greeting, byte[] credential) {
+    this(index, Versions.SPOKEN, runKey, greeting, credential);
+  }
+
   int size() {
     int fixed = Short.BYTES + Integer.BYTES + RunKey.BYTES;
-    return fixed + 1 + greeting.length + Short.BYTES + credential.length;
+    return fixed + 1 + greeting.length + Short.BYTES + credential.length + extensions().length;
   }
 
   byte[] encode(int paddingBytes) {
     return ByteBuffer.allocate(size() + paddingBytes)
         .putShort((short) index)
-        .putInt(Packets.VERSION)
+        .putInt(versions.oldest())
         .put(runKey)
         .put((byte) greeting.length)
         .put(greeting)
         .putShort((short) credential.length)
         .put(credential)
+        .put(extensions())
         .array();
   }
 
+  private byte[] extensions() {
+    return versions.newest() == versions.oldest()
+        ? new byte[0]
+        : new byte[] {NEWEST_VERSION, 1, (byte) versions.newest()};
+  }
+
+  /** Empty if it is malformed, or its sender speaks none of this build's versions. */
   static Optional<Hello> parse(byte[] payload) {
     ByteBuffer in = ByteBuffer.wrap(payload);
     try {
       int index = Short.toUnsignedInt(in.getShort());
-      int version = in.getInt();
+      int oldest = in.getInt();
       byte[] runKey = take(in, RunKey.BYTES);
       byte[] greeting = take(in, Byte.toUnsignedInt(in.get()));
       byte[] credential = take(in, Short.toUnsignedInt(in.getShort()));
-      return version != Packets.VERSION || greeting.length > Sessions.MAX_GREETING_BYTES
-          ? Optional.empty()
-          : Optional.of(new Hello(index, runKey, greeting, credential));
+      Versions versions = new Versions(oldest, newestIn(in, oldest));
+      return isVersion(oldest)
+              && versions.overlaps(Versions.SPOKEN)
+              && greeting.length <= Sessions.MAX_GREETING_BYTES
+          ? Optional.of(new Hello(index, versions, runKey, greeting, credential))
+          : Optional.empty();
     } catch (BufferUnderflowException e) {
       return Optional.empty();
     }
   }
 
-  /** Whether a payload has the form of another version's hello, and is not mere junk. */
-  static boolean isOfAnotherVersion(byte[] payload) {
-    return hasAnotherNumber(payload) || hasRunKeyFirst(payload);
-  }
-
-  /** The builds between versions 1 and 2 sent no number, and a run key in its place. */
-  private static boolean hasRunKeyFirst(byte[] payload) {
-    ByteBuffer in = ByteBuffer.wrap(payload);
-    try {
-      in.getShort();
-      boolean ours = ByteBuffer.wrap(take(in, RunKey.BYTES)).getInt() == Packets.VERSION;
-      int greetingBytes = take(in, Byte.toUnsignedInt(in.get())).length;
-      int credentialBytes = take(in, Short.toUnsignedInt(in.getShort())).length;
-      return !ours && greetingBytes <= Sessions.MAX_GREETING_BYTES && credentialBytes > 0;
-    } catch (BufferUnderflowException e) {
-      return false;
-    }
-  }
-
-  /** Version 1, which sent none, counts too. */
-  private static boolean hasAnotherNumber(byte[] payload) {
-    ByteBuffer in = ByteBuffer.wrap(payload);
-    try {
-      in.getShort();
-      int greetingBytes = take(in, Byte.toUnsignedInt(in.get())).length;
-      int credentialBytes = take(in, Short.toUnsignedInt(in.getShort())).length;
-      if (greetingBytes > 0 || credentialBytes > 0) {
-        return greetingBytes <= Sessions.MAX_GREETING_BYTES && credentialBytes > 0;
+  private static int newestIn(ByteBuffer extensions, int oldest) {
+    int newest = oldest;
+    while (extensions.hasRemaining()) {
+      byte kind = extensions.get();
+      if (kind == PADDING) {
+        break;
       }
-      byte version = in.get();
-      return version != 0 && version != Packets.VERSION;
-    } catch (BufferUnderflowException e) {
+      ByteBuffer body = ByteBuffer.wrap(take(extensions, Byte.toUnsignedInt(extensions.get())));
+      if (kind == NEWEST_VERSION) {
+        newest = Byte.toUnsignedInt(body.get());
+      }
+    }
+    return newest;
+  }
+
+  /** Whether a payload that did not parse is another version's hello, and not mere junk. */
+  static boolean isOfAnotherVersion(byte[] payload) {
+    if (payload.length < Short.BYTES + Integer.BYTES) {
       return false;
     }
+    int oldest = Packets.readInt(payload, Short.BYTES);
+    return isVersion(oldest) && !Versions.SPOKEN.overlaps(new Versions(oldest, oldest));
+  }
+
+  private static boolean isVersion(int number) {
+    return number > 0 && number <= MAX_VERSION;
   }
 
   private static byte[] take(ByteBuffer in, int count) {

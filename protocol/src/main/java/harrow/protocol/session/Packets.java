@@ -11,7 +11,7 @@ import harrow.protocol.api.Protocol;
  * initiation  type 1, stamp 4, cookie 16, first Noise message
  * response    type 1, echo 8, stamp 4, second Noise message
  * cookie      type 1, echo 8, cookie 16
- * refusal     type 1, echo 8, reason 1, version 1
+ * refusal     type 1, echo 8, reason 1, oldest version 1
  * no session  type 1
  * transport   type 1, receiver's index 2, counter 4, ciphertext, tag 16
  * </pre>
@@ -59,9 +59,12 @@ final class Packets {
 
   private Packets() {}
 
-  /** Mixed into every handshake, so that one of another protocol or version fails. */
+  /**
+   * Mixed into every handshake, so that one of another protocol fails. Later versions keep it as it
+   * is, since they are agreed on only within the handshake (S15).
+   */
   static byte[] prologue() {
-    return ("harrow link " + VERSION).getBytes(US_ASCII);
+    return "harrow link 7".getBytes(US_ASCII);
   }
 
   static boolean isTransport(byte type) {

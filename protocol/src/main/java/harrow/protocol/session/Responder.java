@@ -215,12 +215,12 @@ final class Responder {
   private Optional<Answer> answer(long nowUs, Address from, byte[] packet, int length) {
     Noise.Initiation initiation =
         Noise.Initiation.parse(Arrays.copyOfRange(packet, INITIATION_NOISE, length)).orElseThrow();
-    if (Hello.isOfAnotherVersion(initiation.payload())) {
+    Optional<Hello> hello = Hello.parse(initiation.payload());
+    if (hello.isEmpty() && Hello.isOfAnotherVersion(initiation.payload())) {
       endpoint.refuse(from, Reach.OTHER_VERSION);
       sendRefusal(from, packet, Packets.REASON_OTHER_VERSION);
       return Optional.empty();
     }
-    Optional<Hello> hello = Hello.parse(initiation.payload());
     if (hello.isEmpty()) {
       endpoint.counters.count(Counter.PACKETS_MALFORMED);
       return Optional.empty();

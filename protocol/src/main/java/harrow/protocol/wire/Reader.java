@@ -36,6 +36,12 @@ public final class Reader {
     return bytes[position++] & 0xff;
   }
 
+  /** The next byte, which stays unread. */
+  public int peek() {
+    require(position < end, "cut short");
+    return bytes[position] & 0xff;
+  }
+
   public boolean flag() {
     return u8() != 0;
   }

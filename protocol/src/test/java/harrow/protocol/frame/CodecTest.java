@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -62,5 +63,17 @@ class CodecTest {
   void anUnknownKindIsMalformed() {
     assertThatThrownBy(() -> Codec.decode(new Reader(new byte[] {(byte) 255, 0, 0, 0})))
         .isInstanceOf(MalformedException.class);
+  }
+
+  /** No kind may read to the end of its bytes, or a later build could never add to it. */
+  @ParameterizedTest
+  @MethodSource("kinds")
+  void appendedFieldsChangeNothing(Class<?> kind) {
+    byte[] bytes = Codec.encode(specimens.frame(kind));
+    for (int first = 0; first < 256; first++) {
+      Reader in = new Reader(new Writer(0).raw(bytes).u8(first).u8(1).toBytes());
+      assertThat(Codec.encode(Codec.decode(in))).isEqualTo(bytes);
+      assertThat(in.remaining()).isEqualTo(2);
+    }
   }
 }

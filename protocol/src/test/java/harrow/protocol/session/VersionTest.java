@@ -7,17 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.Entropy;
 import harrow.crypto.Noise;
-import harrow.crypto.RunKey;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Status.Reach;
-import harrow.testing.OpenBug;
+import harrow.protocol.wire.Writer;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Random;
-import java.util.stream.IntStream;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** S15: a node of another wire version is named as such, whichever end dials. */
+/** S15: nodes that share a wire version meet, and others are named as such, whichever end dials. */
 class VersionTest {
   private static final int PAYLOAD = INITIATION_NOISE + Noise.INITIATION_OVERHEAD_BYTES;
   private static final byte LATER = Packets.VERSION + 1;
@@ -39,73 +37,92 @@ class VersionTest {
   }
 
   @Test
-  void versionOneIsKnownByItsInitiation() {
-    byte[] greeting = "I am ann".getBytes(US_ASCII);
-    byte[] credential = ann.identity.credential().encode();
-    ByteBuffer hello = ByteBuffer.allocate(400).putShort((short) 7);
-    hello.put((byte) greeting.length).put(greeting);
-    hello.putShort((short) credential.length).put(credential);
+  void versionSixIsRefusedAndCanReadOurNumber() {
+    byte[] refusal = bob.hear(0, ann, initiation(6, annsHello(6, 6))).take();
 
-    bob.hear(0, ann, initiation(1, hello.array()));
+    assertThat(bob.refusals).containsExactly(Reach.OTHER_VERSION);
+    assertThat(refusal).endsWith(Packets.REASON_OTHER_VERSION, 7);
+    assertThat(Packets.readInt(ann.dial(0, bob), PAYLOAD + Short.BYTES)).isEqualTo(7);
+  }
+
+  @Test
+  void aRangeWithoutOursIsRefused() {
+    bob.hear(0, ann, initiation(7, annsHello(8, 9)));
 
     assertThat(bob.refusals).containsExactly(Reach.OTHER_VERSION);
   }
 
-  /** The builds between versions 1 and 2 had a run key where the number is now. */
   @Test
-  void soAreItsLastBuilds() {
-    byte[] credential = ann.identity.credential().encodeWithoutDhKey();
-    for (int seed = 1; seed <= 50; seed++) {
-      byte[] runKey = new byte[RunKey.BYTES];
-      new Random(seed).nextBytes(runKey);
-      ByteBuffer hello = ByteBuffer.allocate(400).putShort((short) 7).put(runKey);
-      hello.put((byte) 0).putShort((short) credential.length).put(credential);
+  void aLaterBuildThatStillSpeaksOursIsAnswered() {
+    Noise.Initiator later = annsNoise().initiate(laterHello(), Entropy.seeded(9));
 
-      bob.hear(0, ann, initiation(2, hello.array()));
-    }
+    byte[] response = bob.hear(0, ann, packetOf(later.message())).take();
 
-    assertThat(bob.refusals).hasSize(50).containsOnly(Reach.OTHER_VERSION);
-  }
-
-  /** They drop what they cannot read, so they are named only once they dial. */
-  @Test
-  @OpenBug(id = "B219", failsWith = "dials that they can read")
-  void andTheyCanReadOurInitiation() {
-    long readable =
-        IntStream.range(0, 20)
-            .mapToObj(i -> ByteBuffer.wrap(devices.enrol("n" + i).dial(0, bob)))
-            .filter(hello -> {
-              int greeting = Byte.toUnsignedInt(hello.get(PAYLOAD + Short.BYTES + RunKey.BYTES));
-              int lengthAt = PAYLOAD + Short.BYTES + RunKey.BYTES + 1 + greeting;
-              return greeting <= Sessions.MAX_GREETING_BYTES
-                  && lengthAt + Short.BYTES + hello.getChar(lengthAt) <= hello.limit();
-            })
-            .count();
-
-    assertThat(readable).as("dials that they can read").isEqualTo(20);
+    assertThat(complete(later, response).flatMap(Hello::parse).map(Hello::versions))
+        .contains(new Versions(7, 7));
   }
 
   @Test
-  void versionOneCanReadOurInitiationFarEnoughToRefuseIt() {
-    ByteBuffer hello = ByteBuffer.wrap(ann.dial(0, bob)).position(PAYLOAD + Short.BYTES);
+  void andItsAnswerIsTaken() {
+    byte[] dial = bob.dial(0, ann);
+    var initiation =
+        Noise.Initiation.parse(Arrays.copyOfRange(dial, INITIATION_NOISE, dial.length));
+    byte[] message =
+        annsNoise()
+            .respond(initiation.orElseThrow(), laterHello(), Entropy.seeded(9))
+            .orElseThrow()
+            .message();
 
-    assertThat(hello.get()).as("the greeting's length").isZero();
-    assertThat(hello.getShort()).as("the credential's length").isZero();
+    bob.hear(
+        1,
+        ann,
+        ByteBuffer.allocate(Packets.RESPONSE_NOISE + message.length)
+            .put(Packets.RESPONSE)
+            .put(dial, INITIATION_NOISE, Packets.ECHO_BYTES)
+            .put(Packets.RESPONSE_NOISE, message)
+            .array());
+
+    assertThat(bob.established).map(Session::run).containsExactly(ann.runKey.id());
+  }
+
+  @Test
+  void aRangeThatIsNarrowedOnTheWayFailsTheHandshake() {
+    Noise.Initiator later = annsNoise().initiate(laterHello(), Entropy.seeded(9));
+    byte[] packet = packetOf(later.message());
+    int newestAt = PAYLOAD + annsHello(7, 9).length - 1;
+    assertThat(packet[newestAt]).isEqualTo((byte) 9);
+    packet[newestAt] = 7;
+
+    byte[] response = bob.hear(0, ann, packet).take();
+
+    assertThat(response[0]).isEqualTo(Packets.RESPONSE);
+    assertThat(complete(later, response)).isEmpty();
+  }
+
+  @Test
+  void theRangeIsFoundBehindAnUnknownExtension() {
+    byte[] hello =
+        new Writer(0).raw(annsHello(7, 7)).raw(new byte[] {99, 2, 0, 1, 1, 1, 9}).toBytes();
+
+    assertThat(Hello.parse(hello).map(Hello::versions)).contains(new Versions(7, 9));
+    assertThat(Hello.parse(Arrays.copyOf(hello, hello.length - 1))).isEmpty();
   }
 
   @Test
   void aRefusalOfAnotherVersionIsNamedAndEndsNoDial() {
     byte[] initiation = ann.dial(0, bob);
-    byte[] ofVersionOne =
-        ByteBuffer.allocate(REFUSAL_VERSION)
+    byte[] ofVersionSix =
+        ByteBuffer.allocate(REFUSAL_VERSION + 1)
             .put(Packets.REFUSAL)
             .put(initiation, INITIATION_NOISE, Packets.ECHO_BYTES)
-            .put(Packets.REASON_OTHER_AUTHORITY)
+            .put(Packets.REASON_OTHER_VERSION)
+            .put((byte) 6)
             .array();
-    byte[] ofALaterVersion = Arrays.copyOf(ofVersionOne, REFUSAL_VERSION + 1);
+    byte[] ofALaterVersion = ofVersionSix.clone();
+    ofALaterVersion[Packets.ANSWER_BODY] = Packets.REASON_OTHER_AUTHORITY;
     ofALaterVersion[REFUSAL_VERSION] = LATER;
 
-    ann.hear(1, bob, ofVersionOne).hear(1, bob, ofALaterVersion);
+    ann.hear(1, bob, ofVersionSix).hear(1, bob, ofALaterVersion);
     ann.hear(2, bob, bob.hear(1, ann, initiation).take());
 
     assertThat(ann.refusals).containsExactly(Reach.OTHER_VERSION, Reach.OTHER_VERSION);
@@ -130,6 +147,33 @@ class VersionTest {
         new Noise(ann.identity, ("harrow link " + version).getBytes(US_ASCII))
             .initiate(Arrays.copyOf(hello, 400), Entropy.seeded(9))
             .message();
+    return packetOf(message);
+  }
+
+  private byte[] annsHello(int oldest, int newest) {
+    byte[] credential = ann.identity.credential().encodeWithoutDhKey();
+    return new Hello(
+            0, new Versions(oldest, newest), ann.runKey.publicKey(), new byte[0], credential)
+        .encode(0);
+  }
+
+  /** It speaks versions 7 to 9, and has an extension that this build does not know. */
+  private byte[] laterHello() {
+    return Arrays.copyOf(
+        new Writer(0).raw(annsHello(7, 9)).raw(new byte[] {99, 2, 1, 1}).toBytes(), 300);
+  }
+
+  private Noise annsNoise() {
+    return new Noise(ann.identity, "harrow link 7".getBytes(US_ASCII));
+  }
+
+  private static Optional<byte[]> complete(Noise.Initiator initiator, byte[] response) {
+    return initiator
+        .complete(Arrays.copyOfRange(response, Packets.RESPONSE_NOISE, response.length))
+        .map(Noise.Completion::payload);
+  }
+
+  private static byte[] packetOf(byte[] message) {
     return ByteBuffer.allocate(INITIATION_NOISE + message.length)
         .put(Packets.INITIATION)
         .put(INITIATION_NOISE, message)
