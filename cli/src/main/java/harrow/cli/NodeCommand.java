@@ -1,5 +1,6 @@
 package harrow.cli;
 
+import harrow.crypto.Suites;
 import harrow.node.Log;
 import harrow.node.Node;
 import harrow.node.settings.ConfigFile;
@@ -116,6 +117,9 @@ final class NodeCommand implements Callable<Integer> {
         new Options(credentials, listen, site, peers, state, socket, groups, signedGroups, metrics);
     Settings settings = Settings.check(config == null ? flags : flags.or(ConfigFile.read(config)));
     settings.checkPeerFamilies(log::warn);
+    if (Suites.isFallback()) {
+      log.warn("libsodium did not load, so much slower Java code stands in: install libsodium");
+    }
     if (check) {
       settings.checkPeerNames(log::warn);
       System.out.printf(

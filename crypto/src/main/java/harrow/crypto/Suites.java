@@ -12,12 +12,21 @@ public final class Suites {
     return Suite.ACTIVE.name();
   }
 
+  /** Whether Java's is in use although nobody asked for it. */
+  public static boolean isFallback() {
+    return Suite.ACTIVE instanceof JavaSuite && !isJavaAskedFor();
+  }
+
+  private static boolean isJavaAskedFor() {
+    return "java".equals(System.getProperty("harrow.crypto"));
+  }
+
   static Suite choose() {
     // Off by default, since Java is slower under a node's compiler: 39.5 microseconds against 0.8
     // to seal 1,400 bytes, and 87 against 36 for X25519. It gains no speed there, only that no
     // native cipher is loaded. Turn it on to compare the suites, or where libsodium loads but is
     // suspect. See journal/native-crypto.md.
-    if ("java".equals(System.getProperty("harrow.crypto"))) {
+    if (isJavaAskedFor()) {
       return new JavaSuite();
     }
     return SodiumSuite.load().orElseGet(JavaSuite::new);

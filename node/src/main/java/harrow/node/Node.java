@@ -58,9 +58,10 @@ public final class Node {
                 Node::storeTime,
                 selector::wakeup,
                 log::warn);
-        UdpPort udp = UdpPort.bind(settings.listen(), selector);
         Interfaces interfaces = new Interfaces(settings.listen());
-        PeerNames names = new PeerNames(settings.peerNames(), log::warn)) {
+        UdpPort udp =
+            UdpPort.bind(settings.listen(), settings.zones(), interfaces, selector, log::warn);
+        PeerNames names = new PeerNames(settings.peerNames(), settings.listen(), log::warn)) {
       List<Address> peers =
           Stream.concat(settings.peers().stream(), names.first().stream())
               .filter(peer -> isAnother(peer, settings))

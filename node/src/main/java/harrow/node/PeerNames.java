@@ -37,8 +37,8 @@ final class PeerNames implements AutoCloseable {
 
   private int unresolved;
 
-  PeerNames(List<String> names, Consumer<String> warn) {
-    this(names, warn, PeerNames::resolve, GAP);
+  PeerNames(List<String> names, Address listen, Consumer<String> warn) {
+    this(names, warn, name -> resolve(name, listen), GAP);
   }
 
   PeerNames(
@@ -104,12 +104,15 @@ final class PeerNames implements AutoCloseable {
     }
   }
 
-  private static List<Address> resolve(String name) {
+  private static List<Address> resolve(String name, Address listen) {
     // The JDK would keep an answer for 30 s, and a failure for 10 s.
     Security.setProperty("networkaddress.cache.ttl", "0");
     Security.setProperty("networkaddress.cache.negative.ttl", "0");
     try {
-      return Addresses.resolveAll(name);
+      List<Address> all = Addresses.resolveAll(name);
+      List<Address> usable = all.stream().filter(to -> Addresses.canSend(listen, to)).toList();
+      // If none can be used they are dialled all the same, and the port logs why that fails.
+      return usable.isEmpty() ? all : usable;
     } catch (UnknownHostException _) {
       return List.of();
     }

@@ -25,6 +25,8 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Enumeration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -87,6 +89,20 @@ public final class MetricsServer {
   private static final class Scrape extends HttpExchangeAdapter {
     Scrape(HttpExchange exchange) {
       super(exchange);
+    }
+
+    /** Offered Protocol Buffers, the library would choose them, though their writer is left out. */
+    @Override
+    public HttpRequest getRequest() {
+      return new HttpRequest() {
+        @Override
+        public Enumeration<String> getHeaders(String name) {
+          List<String> values = Collections.list(super.getHeaders(name));
+          values.replaceAll(
+              value -> value.replace("application/vnd.google.protobuf", "text/plain"));
+          return Collections.enumeration(values);
+        }
+      };
     }
 
     @Override

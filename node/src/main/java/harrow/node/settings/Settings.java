@@ -7,6 +7,7 @@ import harrow.crypto.CredentialFiles;
 import harrow.crypto.Identity;
 import harrow.crypto.Names;
 import harrow.node.udp.Addresses;
+import harrow.node.udp.Zones;
 import harrow.protocol.api.Address;
 import java.io.IOException;
 import java.net.UnknownHostException;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,7 @@ public record Settings(
     String site,
     List<Address> peers,
     List<String> peerNames,
+    Zones zones,
     Path state,
     List<Path> spares,
     Path socket,
@@ -70,6 +73,8 @@ public record Settings(
             .map(Addresses::parse)
             .toList(),
         options.peers().stream().filter(Addresses::isName).toList(),
+        Zones.in(
+            Stream.concat(Stream.ofNullable(options.listen()), options.peers().stream()).toList()),
         state(options.state() != null ? options.state() : DefaultPaths.state(identity.name())),
         DefaultPaths.spares(options.credentials()),
         socket(options.socket() != null ? options.socket() : DefaultPaths.socket()),
@@ -80,15 +85,18 @@ public record Settings(
 
   /** A port that is bound to IPv4 can send nothing to IPv6, which would pass for a cut. */
   public void checkPeerFamilies(Consumer<String> warn) {
-    for (Address peer : peers) {
-      if (listen.isV4() && !peer.isV4()) {
-        warn.accept(
-            "the peer "
-                + peer
-                + " cannot be reached from "
-                + listen
-                + "; listen on [::] for IPv6 too");
-      }
+    peers.forEach(peer -> checkFamily(peer.toString(), List.of(peer), warn));
+    zones
+        .absent()
+        .forEach(
+            zone -> warn.accept("the interface " + zone + " is absent or down, or has no IPv6"));
+  }
+
+  private void checkFamily(String peer, List<Address> addresses, Consumer<String> warn) {
+    if (addresses.stream().noneMatch(to -> Addresses.canSend(listen, to))) {
+      warn.accept(
+          "the peer %s cannot be reached from %s; listen on [::] for IPv%d too"
+              .formatted(peer, listen, listen.isV4() ? 6 : 4));
     }
   }
 
@@ -96,7 +104,7 @@ public record Settings(
   public void checkPeerNames(Consumer<String> warn) {
     for (String name : peerNames) {
       try {
-        Addresses.resolve(name);
+        checkFamily(name, Addresses.resolveAll(name), warn);
       } catch (UnknownHostException _) {
         warn.accept("the peer " + name + " does not resolve");
       }

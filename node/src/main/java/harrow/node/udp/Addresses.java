@@ -1,17 +1,22 @@
 package harrow.node.udp;
 
 import harrow.protocol.api.Address;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.UnknownHostException;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Between the protocol's addresses, the JDK's, and text. */
 public final class Addresses {
   public static final int DEFAULT_PORT = 7400;
+
+  private static final Pattern ZONE = Pattern.compile("%([^\\]]+)(?=])");
 
   private Addresses() {}
 
@@ -44,14 +49,12 @@ public final class Addresses {
     return resolveAll(text).getFirst();
   }
 
-  /** The same with a name's other addresses, of the first one's family. */
+  /** The same with a name's other addresses, of both families. */
   public static List<Address> resolveAll(String text) throws UnknownHostException {
     InetSocketAddress named = split(text);
-    List<Address> all =
-        Stream.of(InetAddress.getAllByName(named.getHostString()))
-            .map(ip -> Address.of(ip.getAddress(), named.getPort()))
-            .toList();
-    return all.stream().filter(each -> each.isV4() == all.getFirst().isV4()).toList();
+    return Stream.of(InetAddress.getAllByName(named.getHostString()))
+        .map(ip -> Address.of(ip.getAddress(), named.getPort()))
+        .toList();
   }
 
   public static InetSocketAddress toSocket(Address address) {
@@ -62,14 +65,29 @@ public final class Addresses {
     }
   }
 
+  /** Whether a socket that listens on one address can send to the other's family. */
+  public static boolean canSend(Address listen, Address to) {
+    return listen.isV4() == to.isV4() || (listen.isWildcard() && !listen.isV4());
+  }
+
+  static Optional<String> zoneIn(String text) {
+    return ZONE.matcher(text).results().map(zone -> zone.group(1)).findFirst();
+  }
+
+  static InetSocketAddress toSocket(Address address, int zone) throws UnknownHostException {
+    return new InetSocketAddress(
+        Inet6Address.getByAddress(null, address.ip(), zone), address.port());
+  }
+
   static Address of(InetSocketAddress address) {
     return Address.of(address.getAddress().getAddress(), address.getPort());
   }
 
   private static InetSocketAddress split(String text) {
+    String bare = ZONE.matcher(text).replaceFirst("");
     try {
-      URI uri = new URI("udp://" + text).parseServerAuthority();
-      if (!text.equals(uri.getRawAuthority()) || uri.getUserInfo() != null || uri.getPort() == 0) {
+      URI uri = new URI("udp://" + bare).parseServerAuthority();
+      if (!bare.equals(uri.getRawAuthority()) || uri.getUserInfo() != null || uri.getPort() == 0) {
         throw new URISyntaxException(text, "not a host and a port");
       }
       if (text.matches("[1-9][0-9]*")) {

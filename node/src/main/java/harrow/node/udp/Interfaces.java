@@ -17,7 +17,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * This machine's IPv4 networks. A thread of its own looks, since the kernel may keep it waiting.
+ * This machine's IPv4 networks and IPv6 links. A thread of its own looks, since the kernel may keep
+ * it waiting.
  */
 public final class Interfaces implements AutoCloseable {
   private static final Duration GAP = Duration.ofSeconds(2);
@@ -32,13 +33,16 @@ public final class Interfaces implements AutoCloseable {
   private static final InetAddress ELSEWHERE = InetAddress.ofLiteral("192.0.2.1");
 
   private final int port;
+  private final boolean hasV6;
   private final Thread thread =
       Thread.ofPlatform().name("interfaces").daemon().unstarted(this::run);
   private volatile List<LocalNetwork> networks = List.of();
+  private volatile List<NetworkInterface> links = List.of();
 
   /** A socket that is bound to one address hears no broadcast, and knows its address. */
   public Interfaces(Address listen) {
     port = listen.port();
+    hasV6 = !listen.isV4();
     if (listen.isWildcard()) {
       look();
       thread.start();
@@ -65,6 +69,11 @@ public final class Interfaces implements AutoCloseable {
     return networks;
   }
 
+  /** The interfaces on which a link-local address may be. */
+  List<NetworkInterface> links() {
+    return links;
+  }
+
   @Override
   public void close() {
     thread.interrupt();
@@ -82,6 +91,7 @@ public final class Interfaces implements AutoCloseable {
   }
 
   private void look() {
+    links = hasV6 ? Zones.present() : List.of();
     List<InterfaceAddress> found = new ArrayList<>();
     try {
       for (NetworkInterface each : Collections.list(NetworkInterface.getNetworkInterfaces())) {
@@ -93,7 +103,7 @@ public final class Interfaces implements AutoCloseable {
       // An interface went away meanwhile, or there is none. The next look will tell.
       return;
     }
-    Optional<InetAddress> outward = outward();
+    Optional<InetAddress> outward = sourceFor(new InetSocketAddress(ELSEWHERE, port));
     networks =
         found.stream()
             .filter(each -> each.getAddress() instanceof Inet4Address)
@@ -107,9 +117,10 @@ public final class Interfaces implements AutoCloseable {
             .toList();
   }
 
-  private Optional<InetAddress> outward() {
+  /** The address from which the kernel would send there. Nothing is sent. */
+  static Optional<InetAddress> sourceFor(InetSocketAddress peer) {
     try (DatagramSocket socket = new DatagramSocket()) {
-      socket.connect(new InetSocketAddress(ELSEWHERE, port));
+      socket.connect(peer);
       return Optional.of(socket.getLocalAddress());
     } catch (IOException _) {
       return Optional.empty();

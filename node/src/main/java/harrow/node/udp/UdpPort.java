@@ -4,6 +4,7 @@ import harrow.protocol.api.Address;
 import harrow.protocol.api.Protocol;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -11,9 +12,12 @@ import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.UnsupportedAddressTypeException;
+import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Carries all of a node's traffic. It never blocks: what cannot be sent is lost, as on a wire. */
 public final class UdpPort implements Closeable {
@@ -27,30 +31,54 @@ public final class UdpPort implements Closeable {
   private final SelectionKey key;
   private final Receiver receiver;
   private final ByteBuffer out = ByteBuffer.allocateDirect(Protocol.MAX_DATAGRAM_BYTES);
-  private long unsent;
+  private final @Nullable SourceSender sender;
+  private final ReturnPaths paths = new ReturnPaths(UdpPort::usualSource, UdpPort::nowUs);
+  private final Function<Address, List<Integer>> zonesOf;
+  private final SendFailures failures;
+  private final boolean everywhere;
   private int drained;
   private long emptiedUs;
 
-  private UdpPort(DatagramChannel channel, SelectionKey key) {
+  private UdpPort(
+      DatagramChannel channel,
+      SelectionKey key,
+      boolean everywhere,
+      Function<Address, List<Integer>> zonesOf,
+      Consumer<String> warn) {
     this.key = key;
     this.channel = channel;
-    receiver = receiverOn(channel);
+    this.everywhere = everywhere;
+    this.zonesOf = zonesOf;
+    failures = new SendFailures(warn, UdpPort::nowUs);
+    Optional<Integer> socket = Linux.descriptorOf(channel);
+    receiver = socket.isPresent() ? new BatchReceiver(socket.get()) : new ChannelReceiver(channel);
+    sender = socket.filter(_ -> everywhere).map(SourceSender::new).orElse(null);
+    if (everywhere && receiver instanceof BatchReceiver batches) {
+      batches.report(paths);
+    }
   }
 
-  public static UdpPort bind(Address listen, Selector selector) throws IOException {
+  public static UdpPort bind(
+      Address listen, Zones zones, Interfaces interfaces, Selector selector, Consumer<String> warn)
+      throws IOException {
     DatagramChannel channel =
         listen.isV4() ? DatagramChannel.open(StandardProtocolFamily.INET) : DatagramChannel.open();
     try {
       channel.setOption(StandardSocketOptions.SO_RCVBUF, BUFFER_BYTES);
       channel.setOption(StandardSocketOptions.SO_SNDBUF, BUFFER_BYTES);
       channel.setOption(StandardSocketOptions.SO_BROADCAST, true);
-      channel.bind(Addresses.toSocket(listen)).configureBlocking(false);
+      channel.bind(local(listen, zones)).configureBlocking(false);
     } catch (IOException | UnsupportedAddressTypeException e) {
       channel.close();
       String why = e instanceof IOException ? e.getMessage() : "IPv6 is not available";
       throw new IOException("cannot listen on " + listen + ": " + why, e);
     }
-    return new UdpPort(channel, channel.register(selector, SelectionKey.OP_READ));
+    return new UdpPort(
+        channel,
+        channel.register(selector, SelectionKey.OP_READ),
+        listen.isWildcard(),
+        peer -> zones.indexesFor(peer, interfaces.links()),
+        warn);
   }
 
   public SelectionKey key() {
@@ -75,19 +103,45 @@ public final class UdpPort implements Closeable {
   }
 
   public void send(Address to, byte[] bytes, int length) {
-    try {
-      if (channel.send(out.clear().put(bytes, 0, length).flip(), Addresses.toSocket(to)) == 0) {
-        unsent++;
+    ReturnPaths.Path path = paths.to(to);
+    if (path != null
+        && sender != null
+        && !path.isUsual()
+        // Once the channel is closed, its descriptor may be another's.
+        && channel.isOpen()
+        && sender.send(path.local, path.interfaceIndex, to, bytes, length)
+        && !path.noteSendAndDoubt()) {
+      return;
+    }
+    // The kernel's own choice also stands in for a return path that is gone, or in doubt.
+    out.clear().put(bytes, 0, length).flip();
+    if (everywhere && Zones.needsOne(to)) {
+      List<Integer> zones = zonesOf.apply(to);
+      zones.forEach(zone -> transmit(to, zone));
+      if (zones.isEmpty()) {
+        failures.note(to, "its interface is down, or has no IPv6");
       }
-    } catch (IOException | UnsupportedAddressTypeException _) {
-      // No route, a local firewall, or a peer in the other address family: all are just a cut.
-      unsent++;
+    } else {
+      transmit(to, 0);
+    }
+  }
+
+  private void transmit(Address to, int zone) {
+    try {
+      var target = zone == 0 ? Addresses.toSocket(to) : Addresses.toSocket(to, zone);
+      if (channel.send(out.rewind(), target) == 0) {
+        failures.note(to, "the socket's buffer is full");
+      }
+    } catch (IOException e) {
+      failures.note(to, String.valueOf(e.getMessage()));
+    } catch (UnsupportedAddressTypeException _) {
+      failures.note(to, "listen on [::] for IPv6 too");
     }
   }
 
   /** How many datagrams this machine's own kernel would not take. */
   public long unsent() {
-    return unsent;
+    return failures.count();
   }
 
   @Override
@@ -95,12 +149,22 @@ public final class UdpPort implements Closeable {
     channel.close();
   }
 
-  private static Receiver receiverOn(DatagramChannel channel) {
-    boolean known =
-        System.getProperty("os.name").equals("Linux")
-            && Set.of("amd64", "aarch64").contains(System.getProperty("os.arch"))
-            && UdpPort.class.getModule().isNativeAccessEnabled();
-    Optional<Receiver> batches = known ? BatchReceiver.on(channel) : Optional.empty();
-    return batches.orElseGet(() -> new ChannelReceiver(channel));
+  private static InetSocketAddress local(Address listen, Zones zones) throws IOException {
+    if (!Zones.needsOne(listen)) {
+      return Addresses.toSocket(listen);
+    }
+    List<Integer> indexes = zones.indexesFor(listen, Zones.present());
+    if (indexes.size() != 1) {
+      throw new IOException("name an interface that is up, as in [fe80::1%eth0]");
+    }
+    return Addresses.toSocket(listen, indexes.getFirst());
+  }
+
+  private static Optional<Address> usualSource(Address peer) {
+    return Interfaces.sourceFor(Addresses.toSocket(peer)).map(ip -> Address.of(ip.getAddress(), 0));
+  }
+
+  private static long nowUs() {
+    return System.nanoTime() / 1000;
   }
 }

@@ -49,10 +49,29 @@ class MetricsServerTest {
     }
   }
 
+  @Test
+  void aScraperThatPrefersProtocolBuffersGetsText() throws Exception {
+    MetricsServer.Reading reading =
+        new MetricsServer.Reading(new Alone(_ -> {}).engine().status(0), 7, 0);
+    int port = Ports.claim();
+    String accept =
+        "Accept: application/vnd.google.protobuf;proto=io.prometheus.client.MetricFamily;"
+            + "encoding=delimited,text/plain;version=0.0.4;q=0.5\r\n";
+    try (Closeable _ = MetricsServer.start(Address.v4(0x7f000001, port), () -> reading);
+        Socket scraper = scrape(port, accept)) {
+      assertThat(new String(scraper.getInputStream().readAllBytes(), UTF_8))
+          .contains("200 OK", "text/plain", "harrow_clients 7");
+    }
+  }
+
   private static Socket scrape(int port) throws IOException {
+    return scrape(port, "");
+  }
+
+  private static Socket scrape(int port, String headers) throws IOException {
     Socket socket = new Socket(LOOPBACK, port);
     socket.setSoTimeout(20_000);
-    String request = "GET /metrics HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n";
+    String request = "GET /metrics HTTP/1.1\r\nHost: x\r\nConnection: close\r\n" + headers + "\r\n";
     socket.getOutputStream().write(request.getBytes(UTF_8));
     return socket;
   }

@@ -39,7 +39,10 @@ class ReceiverTest {
             || NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) != null);
     try (DatagramChannel in = open(family, ip);
         DatagramChannel out = open(family, ip)) {
-      Receiver receiver = batches ? BatchReceiver.on(in).orElseThrow() : new ChannelReceiver(in);
+      Receiver receiver =
+          batches
+              ? new BatchReceiver(Linux.descriptorOf(in).orElseThrow())
+              : new ChannelReceiver(in);
       Address sender = Addresses.of((InetSocketAddress) out.getLocalAddress());
       List<Taken> expected = new ArrayList<>();
       for (int length = 0; length < 2000; length += 50) {
@@ -59,7 +62,7 @@ class ReceiverTest {
   @Test
   void aDatagramThatHasLainBearsItsAge() throws IOException, InterruptedException {
     try (DatagramChannel in = open(StandardProtocolFamily.INET, "127.0.0.1")) {
-      Receiver receiver = BatchReceiver.on(in).orElseThrow();
+      Receiver receiver = new BatchReceiver(Linux.descriptorOf(in).orElseThrow());
       long[] oldestUs = {0};
       // The kernel begins to note times a moment after it is asked to.
       while (oldestUs[0] < 10_000) {

@@ -1,0 +1,82 @@
+package harrow.cli.field;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.cli.field.Field.Laptop;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Machines that have several addresses, families or interfaces. */
+class AddressesIT {
+  @AutoClose private Field field;
+
+  @BeforeEach
+  void enrol(@TempDir Path dir) {
+    field = new Field(dir);
+    field.ana.run("harrow ca init ca && harrow ca issue ca --groups ops --out keys ana ben");
+  }
+
+  /** Ben takes packets only from where he dialled, as if he were behind a NAT. */
+  @ParameterizedTest
+  @CsvSource({
+    "0.0.0.0, 192.168.1.21, ip saddr 192.168.1.11",
+    "[::], 192.168.1.21, ip saddr 192.168.1.11",
+    "[::], [fd00::21], udp sport 7400 ip6 saddr fd00::11"
+  })
+  void aHubAnswersFromTheAddressThatWasDialled(String listen, String dialled, String other) {
+    field.ana.run("ip address add 192.168.1.21/24 dev eth0");
+    field.ana.run("ip address add fd00::11/64 dev eth0 nodad");
+    field.ana.run("ip address add fd00::21/64 dev eth0 nodad preferred_lft 0");
+    field.ben.run("ip address add fd00::12/64 dev eth0 nodad");
+    field.ben.run(
+        "nft 'table inet nat { chain in { type filter hook input priority 0; %s drop; }; }'"
+            .formatted(other));
+    start(field.ana, "--listen '" + listen + "'");
+    start(field.ben, "--listen '" + listen + "' --peer '" + dialled + "'");
+    assertTheyTalk();
+  }
+
+  @Test
+  void aNameIsDialledInBothFamilies() {
+    field.ana.run("ip -4 address flush dev eth0; ip address add fd00::11/64 dev eth0 nodad");
+    field.ben.run("ip address add fd00::12/64 dev eth0 nodad");
+    field.ben.run(
+        "printf '192.168.1.11 hub\\nfd00::11 hub\\n' > hosts; mount --bind hosts /etc/hosts");
+    start(field.ana, "--listen '[::]'");
+    start(field.ben, "--listen '[::]' --peer hub");
+    assertTheyTalk();
+  }
+
+  @Test
+  void aLinkLocalPeerIsDialledOnTheInterfaceThatWasNamed() {
+    String bareCable =
+        "ip -4 address flush dev eth0; ip address add fe80::%d/64 dev eth0 nodad;"
+            + " ip link add wifi up type veth peer name air; ip link set air up;"
+            + " ip route add fe80::/64 dev wifi metric 1";
+    field.ana.run(bareCable.formatted(1));
+    field.ben.run(bareCable.formatted(2));
+    start(field.ana, "--listen '[::]'");
+    start(field.ben, "--listen '[::]' --peer '[fe80::1%eth0]'");
+    assertTheyTalk();
+  }
+
+  @Test
+  void whatTheMachineItselfCannotSendIsLoggedOnce() {
+    Job node = start(field.ben, "--peer 10.9.9.9").shows("view group=ops");
+    assertThat(node.err()).containsOnlyOnce("this machine cannot send to 10.9.9.9:7400: ");
+  }
+
+  private static Job start(Laptop laptop, String flags) {
+    return laptop.start("harrow node --credentials keys/" + laptop.name + " --group ops " + flags);
+  }
+
+  private void assertTheyTalk() {
+    field.ben.sees(2);
+    assertThat(field.ben.run("harrow pub ops --json hi").out()).contains("\"reached\":2");
+  }
+}

@@ -1,0 +1,70 @@
+package harrow.node.udp;
+
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.DatagramChannel;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The socket interface of 64-bit, little-endian Linux: its constants, and offsets in its structs.
+ */
+final class Linux {
+  static final char AF_INET = 2;
+  static final char AF_INET6 = 10;
+  static final int MSG_DONTWAIT = 0x40;
+  static final int SOL_SOCKET = 1;
+  static final int SO_TIMESTAMP = 29;
+  static final int IPPROTO_IP = 0;
+  static final int IP_PKTINFO = 8;
+  static final int IPPROTO_IPV6 = 41;
+  static final int IPV6_RECVPKTINFO = 49;
+  static final int IPV6_PKTINFO = 50;
+
+  // struct msghdr
+  static final int NAME = 0;
+  static final int NAME_LENGTH = 8;
+  static final int VECTOR = 16;
+  static final int VECTOR_LENGTH = 24;
+  static final int CONTROL = 32;
+  static final int CONTROL_LENGTH = 40;
+
+  // struct sockaddr_in and sockaddr_in6
+  static final int PORT = 2;
+  static final int IPV4 = 4;
+  static final int IPV6 = 8;
+
+  // struct cmsghdr, which begins with its length
+  static final int CMSG_LEVEL = 8;
+  static final int CMSG_TYPE = 12;
+  static final int CMSG_DATA = 16;
+
+  // struct in_pktinfo, which begins with the interface
+  static final int PKTINFO_LOCAL = 4;
+  static final int PKTINFO_BYTES = 12;
+
+  // struct in6_pktinfo, which begins with the address
+  static final int PKTINFO6_INTERFACE = 16;
+  static final int PKTINFO6_BYTES = 20;
+
+  private Linux() {}
+
+  /** Empty on other systems, and unless this JVM exports sun.nio.ch, which alone knows it. */
+  static Optional<Integer> descriptorOf(DatagramChannel channel) {
+    if (!System.getProperty("os.name").equals("Linux")
+        || !Set.of("amd64", "aarch64").contains(System.getProperty("os.arch"))
+        || !Linux.class.getModule().isNativeAccessEnabled()) {
+      return Optional.empty();
+    }
+    try {
+      Object socket = Class.forName("sun.nio.ch.SelChImpl").getMethod("getFDVal").invoke(channel);
+      return Optional.of((Integer) socket);
+    } catch (ReflectiveOperationException _) {
+      return Optional.empty();
+    }
+  }
+
+  static MemorySegment function(String name) {
+    return Linker.nativeLinker().defaultLookup().findOrThrow(name);
+  }
+}
