@@ -10,6 +10,8 @@ import java.util.Map;
  *     a tilde
  * @param authority the fingerprint of the authority that enrolled it
  * @param grants patterns of the groups that it may join
+ * @param givenPeers the addresses of the peers that its settings name
+ * @param twins names under which two devices have lately been seen running
  * @param revoked names that it knows to be revoked
  * @param revokedUpTo for each of them, the last generation that is void
  * @param reissued those of them that it has seen with a later credential, which is valid, and that
@@ -25,6 +27,8 @@ public record Status(
     List<String> grants,
     List<Group> groups,
     List<Peer> peers,
+    List<String> givenPeers,
+    List<String> twins,
     List<String> revoked,
     Map<String, Integer> revokedUpTo,
     Map<String, Integer> reissued,
@@ -71,7 +75,8 @@ public record Status(
    * Another node. Its name, site and grants are empty until it has proved them.
    *
    * @param reach {@code up}, {@code idle}, {@code probing}, {@code no_answer}, {@code one_way},
-   *     {@code other_authority}, {@code other_version}, {@code revoked} or {@code refuses_us}
+   *     {@code other_authority}, {@code other_version}, {@code revoked}, {@code name_in_use} or
+   *     {@code refuses_us}
    * @param rttMs the round trip, or 0 if none has been measured
    * @param packetBytes the largest UDP payload that is known to reach it, or 0 if none is
    */

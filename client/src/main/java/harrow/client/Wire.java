@@ -123,6 +123,8 @@ final class Wire {
         texts(json, "grants"),
         list(json, "groups", Wire::group),
         list(json, "peers", Wire::peer),
+        texts(json, "given_peers"),
+        texts(json, "twins"),
         texts(json, "revoked"),
         generations(json, "revoked_up_to"),
         generations(json, "reissued"),

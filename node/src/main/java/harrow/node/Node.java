@@ -99,6 +99,11 @@ public final class Node {
               ("ready node=" + settings.identity().name())
                   + (" listen=" + settings.listen())
                   + (" socket=" + settings.socket()));
+          names.onLapse(former -> {
+            if (!settings.peers().contains(former)) {
+              loop.submit(_ -> switchboard.protocol().forget(former));
+            }
+          });
           names.follow(peer -> seek(loop, switchboard.protocol(), peer, settings));
           warmUp();
           try {

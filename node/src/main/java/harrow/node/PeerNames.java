@@ -6,7 +6,9 @@ import java.net.UnknownHostException;
 import java.security.Security;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -29,12 +31,16 @@ final class PeerNames implements AutoCloseable {
   /** Whoever answers where a name led may be another node, so it is still looked up each minute. */
   private static final int GAPS_WHILE_REACHED = 12;
 
+  /** Of one name. Overflow forgets the oldest. */
+  private static final int MAX_FORMER = 8;
+
   private final Function<String, List<Address>> resolver;
   private final Duration gap;
   private final List<Thread> threads = new ArrayList<>();
   private final List<Address> first = new ArrayList<>();
   private final CompletableFuture<Predicate<List<Address>>> node = new CompletableFuture<>();
 
+  private volatile Consumer<Address> forget = _ -> {};
   private int unresolved;
 
   PeerNames(List<String> names, Address listen, Consumer<String> warn) {
@@ -79,6 +85,11 @@ final class PeerNames implements AutoCloseable {
     node.complete(seek);
   }
 
+  /** That is given each address that a name has left, once its peer is reached at another. */
+  void onLapse(Consumer<Address> forget) {
+    this.forget = forget;
+  }
+
   @Override
   public void close() {
     threads.forEach(Thread::interrupt);
@@ -88,9 +99,11 @@ final class PeerNames implements AutoCloseable {
     List<Address> addresses = resolver.apply(name);
     answer.complete(addresses);
     Predicate<List<Address>> seek = node.join();
+    SequencedSet<Address> sought = new LinkedHashSet<>();
     try {
       for (long gaps = 1; ; gaps++) {
         boolean reached = !addresses.isEmpty() && seek.test(addresses);
+        lapse(sought, addresses, reached);
         Thread.sleep(gap);
         if (!reached && (addresses.isEmpty() || !seek.test(addresses))) {
           addresses = resolver.apply(name);
@@ -102,6 +115,15 @@ final class PeerNames implements AutoCloseable {
     } catch (InterruptedException _) {
       // The node has stopped.
     }
+  }
+
+  /** Former addresses are kept until the latest is reached, since an answer of DNS may be wrong. */
+  private void lapse(SequencedSet<Address> sought, List<Address> latest, boolean reached) {
+    latest.forEach(sought::remove);
+    while (sought.size() > (reached ? 0 : MAX_FORMER)) {
+      forget.accept(sought.removeFirst());
+    }
+    sought.addAll(latest);
   }
 
   private static List<Address> resolve(String name, Address listen) {

@@ -62,6 +62,23 @@ class PeerNamesTest {
     }
   }
 
+  @Test
+  void whereANameOnceLedLapsesOnceItsPeerIsReachedElsewhere() {
+    AtomicInteger lookups = new AtomicInteger();
+    CompletableFuture<String> lapsed = new CompletableFuture<>();
+    try (PeerNames names =
+        new PeerNames(
+            List.of("hub"),
+            warnings::add,
+            _ -> List.of(lookups.getAndIncrement() == 0 ? OLD : NEW),
+            GAP)) {
+      names.onLapse(former -> lapsed.complete(former + " after lookup " + lookups.get()));
+      names.follow(_ -> lookups.get() >= 4);
+
+      assertThat(lapsed.join()).isEqualTo(OLD + " after lookup 4");
+    }
+  }
+
   /** Counted in gaps, of which a heal may take two. Each asks once whether the peer is reached. */
   @Test
   @OpenBug(id = "B233", failsWith = "gaps until the corrected record was followed")

@@ -210,6 +210,11 @@ public final class Engine implements Protocol {
   }
 
   @Override
+  public void forget(Address former) {
+    directory.forget(former);
+  }
+
+  @Override
   public long advance(long nowUs) {
     moveTo(nowUs);
     if (station.agenda.beginPoll()) {
@@ -262,7 +267,7 @@ public final class Engine implements Protocol {
   public Status status(long nowUs) {
     moveTo(nowUs);
     return new StatusReport(station, links, groups, directory, probes, persistence)
-        .gather(dispatcher.revocations.informed());
+        .gather(settings.seeds, dispatcher.revocations.informed());
   }
 
   private void moveTo(long nowUs) {

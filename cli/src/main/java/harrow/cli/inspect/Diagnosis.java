@@ -8,8 +8,8 @@ import java.util.regex.Pattern;
 /**
  * Whether this node can talk with a peer, and if not, what to do.
  *
- * @param verdict ok, no_answer, one_way, other_authority, other_version, revoked, refuses_us or
- *     not_granted
+ * @param verdict ok, indirect, twin, name_in_use, no_answer, one_way, other_authority,
+ *     other_version, revoked, refuses_us or not_granted
  */
 record Diagnosis(
     String name,
@@ -18,8 +18,52 @@ record Diagnosis(
     double rttMs,
     int packetBytes,
     String explanation) {
-  /** Judges a peer that has just been probed, for these groups. */
-  static Diagnosis of(Status self, Status.Peer peer, List<String> groups) {
+  static final String TWIN_CURE = "switch one off, or enrol each under a name of its own";
+
+  /** Judges a device that has just been probed, for these groups. */
+  static Diagnosis of(Status self, Target target, Status.Peer found, List<String> groups) {
+    String name = found.name().isEmpty() ? target.name() : found.name();
+    Diagnosis link = ofLink(self, found, groups);
+    if (self.twins().contains(name)) {
+      return link.as(
+          name,
+          "twin",
+          "two devices with that name are running, and one is kept out; " + TWIN_CURE);
+    }
+    boolean silent = link.verdict.equals("no_answer") || link.verdict.equals("one_way");
+    if (silent && isInTouch(self, target.name(), groups)) {
+      return link.as(
+          name,
+          "indirect",
+          "there is no direct link, as behind a NAT, but other members carry its messages");
+    }
+    return target.addresses().isEmpty() && silent
+        ? link.as(
+            name,
+            link.verdict,
+            "it is missing, and no address is known; check that its node runs, then run netcheck there")
+        : link.as(name, link.verdict, link.explanation);
+  }
+
+  /** Whether it shares a view of each of those groups, or of any, and is missing from none. */
+  private static boolean isInTouch(Status self, String name, List<String> groups) {
+    List<String> shared =
+        self.groups().stream()
+            .filter(
+                group -> group.members().stream().anyMatch(member -> member.name().equals(name)))
+            .filter(group -> !group.waitingFor().contains(name))
+            .map(Status.Group::group)
+            .toList();
+    return !shared.isEmpty()
+        && shared.containsAll(groups)
+        && self.groups().stream().noneMatch(group -> group.missing().contains(name));
+  }
+
+  private Diagnosis as(String name, String verdict, String explanation) {
+    return new Diagnosis(name, address, verdict, rttMs, packetBytes, explanation);
+  }
+
+  private static Diagnosis ofLink(Status self, Status.Peer peer, List<String> groups) {
     return switch (peer.reach()) {
       case "up" -> granted(self, peer, groups);
       case "one_way" ->
@@ -45,6 +89,12 @@ record Diagnosis(
               peer,
               "refuses_us",
               "it says that THIS node's credential was revoked; enrol this one anew");
+      case "name_in_use" ->
+          about(
+              peer,
+              "name_in_use",
+              "it keeps THIS node out for a twin, another device with the same name, as from a cloned card; "
+                  + TWIN_CURE);
       default ->
           about(
               peer,
@@ -54,7 +104,7 @@ record Diagnosis(
   }
 
   boolean ok() {
-    return verdict.equals("ok");
+    return verdict.equals("ok") || verdict.equals("indirect");
   }
 
   private static Diagnosis granted(Status self, Status.Peer peer, List<String> groups) {

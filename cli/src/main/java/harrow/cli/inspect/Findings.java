@@ -2,48 +2,27 @@ package harrow.cli.inspect;
 
 import harrow.client.Status;
 import harrow.protocol.api.Protocol;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * The most telling thing that a node has said of each address during one check. What it says lasts
+ * The most telling thing that a node has said of each device during one check. What it says lasts
  * only a moment: it forgets an answer after 2 s, and hears a deaf peer only when that peer tries.
  */
 final class Findings {
   private static final Set<String> SETTLED =
-      Set.of("up", "other_authority", "other_version", "revoked", "refuses_us");
-
-  /** An empty name stands for whoever is there. */
-  private record Target(String name, String address) {
-    boolean is(Status.Peer peer) {
-      return name.isEmpty() || peer.name().isEmpty()
-          ? peer.address().equals(address)
-          : peer.name().equals(name);
-    }
-  }
+      Set.of("up", "other_authority", "other_version", "revoked", "refuses_us", "name_in_use");
 
   private final Map<Target, Status.Peer> found = new LinkedHashMap<>();
 
-  Findings(List<String> addresses) {
-    this(addresses, List.of());
-  }
-
-  /** Another device that has been given the address of one that is meant does not answer for it. */
-  Findings(List<String> addresses, List<Status.Peer> meant) {
-    for (String address : addresses) {
-      List<String> names =
-          meant.stream()
-              .filter(peer -> peer.address().equals(address) && !peer.name().isEmpty())
-              .map(Status.Peer::name)
-              .toList();
-      (names.isEmpty() ? List.of("") : names).forEach(name -> add(new Target(name, address)));
+  Findings(List<Target> targets) {
+    for (Target target : targets) {
+      String address = target.addresses().stream().findFirst().orElse("");
+      found.put(target, new Status.Peer(target.name(), "", address, "probing", 0, 0, List.of()));
     }
-  }
-
-  private void add(Target target) {
-    found.put(target, new Status.Peer(target.name, "", target.address, "probing", 0, 0, List.of()));
   }
 
   void note(List<Status.Peer> peers) {
@@ -61,6 +40,22 @@ final class Findings {
 
   List<Status.Peer> peers() {
     return List.copyOf(found.values());
+  }
+
+  /** Leaves out the silent and the revoked that nothing needs, unless nobody answers at all. */
+  List<Diagnosis> diagnoses(Status self, List<String> groups) {
+    List<Diagnosis> all = new ArrayList<>();
+    List<Diagnosis> telling = new ArrayList<>();
+    found.forEach((target, peer) -> {
+      Diagnosis diagnosis = Diagnosis.of(self, target, peer, groups);
+      all.add(diagnosis);
+      boolean gone =
+          diagnosis.verdict().equals("no_answer") || diagnosis.verdict().equals("revoked");
+      if (target.needed() || !gone) {
+        telling.add(diagnosis);
+      }
+    });
+    return (telling.stream().anyMatch(Diagnosis::ok) ? telling : all).stream().distinct().toList();
   }
 
   /** The node tries large packets while it probes, and that takes several round trips. */

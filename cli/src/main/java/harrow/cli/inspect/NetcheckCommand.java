@@ -7,16 +7,10 @@ import harrow.cli.front.Words;
 import harrow.client.Client;
 import harrow.client.Event;
 import harrow.client.Status;
-import harrow.node.udp.Addresses;
-import harrow.node.udp.Interfaces;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,7 +22,8 @@ import picocli.CommandLine.Parameters;
     name = "netcheck",
     header = "Say why this node cannot reach another.",
     description = {
-      "Tells apart: no answer, one way only, another authority, another version, revoked, and not granted.",
+      "Tells apart: no answer, one way only, another authority, another version, revoked, not granted, and a twin.",
+      "A member that is reached only through others, as behind a NAT, is indirect, and no fault.",
       "Shows the round trip, and the largest UDP payload that gets through: 548, 1232 or 1452 bytes.",
       "Exits 0 only if all is well."
     },
@@ -46,11 +41,10 @@ public final class NetcheckCommand implements Callable<Integer> {
   private static final int STALE_POLLS = 10;
   private static final int MOST_POLLS = 30;
   private static final int MOST_PEERS = 32;
-  private static final int DEFAULT_PORT = 7400;
 
   @Parameters(
       paramLabel = "PEER",
-      description = "A node's name, or its IP:PORT. Default: the peers that this node knows.")
+      description = "A node's name, or its IP:PORT. Default: its peers, and whoever is missing.")
   private List<String> targets = new ArrayList<>();
 
   @Option(names = "--group", paramLabel = "GROUP", description = "Check that both may join it.")
@@ -66,13 +60,7 @@ public final class NetcheckCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Client client = node.connect(this::hear)) {
-      Status status = NodeOption.await(client.status());
-      List<String> addresses = addresses(status);
-      List<Status.Peer> meant =
-          (targets.isEmpty() ? status.peers() : known(status))
-              .stream().filter(peer -> targets.isEmpty() || targets.contains(peer.name())).toList();
-      Findings findings = new Findings(addresses, meant);
-      List<Diagnosis> found = diagnose(client, addresses, findings);
+      List<Diagnosis> found = diagnose(client, chosen(NodeOption.await(client.status())));
       found.forEach(this::print);
       return found.stream().allMatch(Diagnosis::ok) ? 0 : 1;
     }
@@ -84,92 +72,29 @@ public final class NetcheckCommand implements Callable<Integer> {
     }
   }
 
-  private List<String> addresses(Status status) throws IOException {
-    List<String> addresses = new ArrayList<>();
+  private List<Target> chosen(Status status) throws IOException {
+    List<Target> chosen = new ArrayList<>();
     for (String target : targets) {
-      addresses.add(resolve(status, target));
+      chosen.add(Target.of(target, status));
     }
     if (targets.isEmpty()) {
-      status.peers().stream().limit(MOST_PEERS).forEach(peer -> addresses.add(peer.address()));
-      if (status.peers().size() > MOST_PEERS) {
-        System.err.println("Checking " + MOST_PEERS + " of " + status.peers().size() + " peers.");
+      List<Target> known = Target.known(status);
+      known.stream().limit(MOST_PEERS).forEach(chosen::add);
+      if (known.size() > MOST_PEERS) {
+        System.err.println("Checking " + MOST_PEERS + " of " + known.size() + " peers.");
       }
     }
-    if (addresses.isEmpty()) {
+    if (chosen.isEmpty()) {
       throw new IOException("this node knows no peers; try `harrow netcheck IP:PORT`");
     }
-    return addresses;
+    return chosen;
   }
 
-  /** The peers, and the fellow members to which the node has needed no link. */
-  private static List<Status.Peer> known(Status status) {
-    List<Status.Peer> known = new ArrayList<>(status.peers());
-    known.removeIf(peer -> hasLostItsAddress(peer, status));
-    Set<String> names = new HashSet<>(List.of(status.node()));
-    known.forEach(peer -> names.add(peer.name()));
-    for (Status.Group group : status.groups()) {
-      group
-          .addresses()
-          .forEach((name, address) -> {
-            if (names.add(name)) {
-              known.add(new Status.Peer(name, "", address, "idle", 0, 0, List.of()));
-            }
-          });
-    }
-    return known;
-  }
-
-  /** Whether another has been met where this one was, and a view says that it is elsewhere. */
-  private static boolean hasLostItsAddress(Status.Peer peer, Status status) {
-    return !peer.reach().equals("up")
-        && status.peers().stream()
-            .anyMatch(other ->
-                other.address().equals(peer.address())
-                    && !other.name().isEmpty()
-                    && !other.name().equals(peer.name()))
-        && status.groups().stream()
-            .anyMatch(group ->
-                !group
-                    .addresses()
-                    .getOrDefault(peer.name(), peer.address())
-                    .equals(peer.address()));
-  }
-
-  static String resolve(Status status, String target) throws IOException {
-    for (Status.Peer peer : known(status)) {
-      if (peer.name().equals(target) || peer.address().equals(target)) {
-        return peer.address();
-      }
-    }
-    String address = target.equals(status.node()) ? status.listen() : lookUp(target);
-    if (address.equals(status.listen())
-        || Interfaces.leadsTo(Addresses.parse(address), Addresses.parse(status.listen()))) {
-      throw new IOException(address + " is this node; name another");
-    }
-    return address;
-  }
-
-  private static String lookUp(String target) throws IOException {
-    if (target.matches("\\d+")) {
-      // The JDK would read 7400 as the address 0.0.28.232.
-      throw new IOException(target + " is a port alone; give IP:PORT");
-    }
-    boolean hasPort = target.matches("(\\[.*]|[^:]*):\\d{1,5}");
-    int colon = target.lastIndexOf(':');
-    int port = hasPort ? Integer.parseInt(target.substring(colon + 1)) : DEFAULT_PORT;
-    try {
-      String ip =
-          InetAddress.getByName(hasPort ? target.substring(0, colon) : target).getHostAddress();
-      return (ip.contains(":") ? "[" + ip + "]" : ip) + ":" + port;
-    } catch (UnknownHostException e) {
-      throw new IOException("this node has not heard of " + target + "; give its IP:PORT", e);
-    }
-  }
-
-  private List<Diagnosis> diagnose(Client client, List<String> addresses, Findings findings)
+  private List<Diagnosis> diagnose(Client client, List<Target> chosen)
       throws IOException, InterruptedException {
+    Findings findings = new Findings(chosen);
     for (int poll = 1; ; poll++) {
-      addresses.forEach(client::probe);
+      chosen.forEach(target -> target.addresses().forEach(client::probe));
       Thread.sleep(POLL);
       Status status = NodeOption.await(client.status());
       if (!refusal.isEmpty()) {
@@ -179,7 +104,7 @@ public final class NetcheckCommand implements Callable<Integer> {
         findings.note(status.peers());
       }
       if (findings.areSettled() || poll == MOST_POLLS) {
-        return findings.peers().stream().map(peer -> Diagnosis.of(status, peer, groups)).toList();
+        return findings.diagnoses(status, groups);
       }
     }
   }
@@ -189,7 +114,9 @@ public final class NetcheckCommand implements Callable<Integer> {
       System.out.println(Json.line(Json.of(found)));
       return;
     }
-    String who = found.name().isEmpty() ? "" : Words.plain(found.name()) + " at ";
+    String who =
+        Words.plain(found.name())
+            + (found.name().isEmpty() || found.address().isEmpty() ? "" : " at ");
     String verdict = (found.ok() ? Ink.GOOD : Ink.BAD).on(found.verdict().replace('_', ' '));
     System.out.println(
         who + found.address() + ": " + verdict + ": " + Words.plain(found.explanation()));

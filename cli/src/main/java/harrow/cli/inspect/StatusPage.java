@@ -28,6 +28,20 @@ record StatusPage(Status status, boolean all) {
       lines.add(
           Ink.BAD.on("this node's credential is revoked, so no one can hear it: enrol it anew"));
     }
+    if (status.peers().stream().anyMatch(peer -> peer.reach().equals("name_in_use"))) {
+      lines.add(
+          Ink.BAD.on(
+              "this node is kept out for a twin, another device with the same name: "
+                  + Diagnosis.TWIN_CURE));
+    }
+    for (String twin : status.twins()) {
+      lines.add(
+          Ink.BAD.on(
+              "twins: two devices are running as "
+                  + Words.plain(twin)
+                  + ": "
+                  + Diagnosis.TWIN_CURE));
+    }
     lines.add(uplink(status.uplink()));
     lines.add(
         Ink.FAINT.on(

@@ -71,6 +71,24 @@ class AddressesIT {
     assertThat(node.err()).containsOnlyOnce("this machine cannot send to 10.9.9.9:7400: ");
   }
 
+  @Test
+  void netcheckPassesAGroupThatTalksThroughItsHubAndFailsItOnceOneIsLost() {
+    field.ana.run("harrow ca issue ca --groups ops --out keys cho");
+    field.ben.drop("ip saddr " + field.cho.ip);
+    field.cho.drop("ip saddr " + field.ben.ip);
+    field.laptops().forEach(laptop -> start(laptop, "--peer " + field.ana.ip));
+    field.ben.sees(3);
+    Job named = field.ben.start("harrow netcheck cho");
+    assertThat(field.ben.run("harrow netcheck").out()).contains("ana at 192.168.1.11:7400: ok");
+    assertThat(named.succeeds().out()).contains("cho at 192.168.1.13:7400: indirect");
+
+    field.isolate(field.cho);
+    field.ben.sees(2);
+    Job after = field.ben.start("harrow netcheck");
+    assertThat(after.exit()).isOne();
+    assertThat(after.out()).containsPattern("cho.*: no answer");
+  }
+
   private static Job start(Laptop laptop, String flags) {
     return laptop.start("harrow node --credentials keys/" + laptop.name + " --group ops " + flags);
   }

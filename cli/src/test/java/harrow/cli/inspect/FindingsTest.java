@@ -7,7 +7,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FindingsTest {
-  private final Findings findings = new Findings(List.of("a:1", "b:1"));
+  private final Findings findings =
+      new Findings(
+          List.of(new Target("", List.of("a:1"), true), new Target("", List.of("b:1"), true)));
 
   @Test
   void anAnswerStandsWhileADeadAddressIsWaitedFor() {

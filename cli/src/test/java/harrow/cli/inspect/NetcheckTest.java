@@ -3,18 +3,17 @@ package harrow.cli.inspect;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import harrow.client.Member;
 import harrow.client.Status;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * What netcheck takes its arguments to mean at Ana's node, which has a link to Ben, and an old one
- * to Dee.
- */
+/** What netcheck makes of Ana's node, which has a link to Ben, and an old one to Dee. */
 class NetcheckTest {
   private static final Map<String, String> VIEW =
       Map.of(
@@ -27,6 +26,12 @@ class NetcheckTest {
           "dee",
           "192.0.2.4:7400");
 
+  private final List<String> missing = new ArrayList<>();
+  private final List<String> given = new ArrayList<>();
+  private final List<String> twins = new ArrayList<>();
+  private final List<Status.Peer> peers =
+      new ArrayList<>(
+          List.of(peer("ben", "192.0.2.9:7400", "up"), peer("dee", "192.0.2.9:7400", "idle")));
   private final Status status =
       new Status(
           "ana",
@@ -37,11 +42,20 @@ class NetcheckTest {
           List.of(),
           List.of(
               new Status.Group(
-                  "ops", "open", "v", "k", List.of(), List.of(), 0, "", List.of(), List.of(),
+                  "ops",
+                  "open",
+                  "v",
+                  "k",
+                  VIEW.keySet().stream().map(Member::parse).toList(),
+                  missing,
+                  0,
+                  "",
+                  List.of(),
+                  List.of(),
                   VIEW)),
-          List.of(
-              new Status.Peer("ben", "", "192.0.2.9:7400", "up", 1, 1452, List.of()),
-              new Status.Peer("dee", "", "192.0.2.9:7400", "idle", 1, 1452, List.of())),
+          peers,
+          given,
+          twins,
           List.of(),
           Map.of(),
           Map.of(),
@@ -49,27 +63,75 @@ class NetcheckTest {
           Map.of());
 
   @Test
-  void aNameIsWhereItsLinkLeadsOrElseWhereTheViewSays() throws IOException {
-    assertThat(NetcheckCommand.resolve(status, "ben")).isEqualTo("192.0.2.9:7400");
-    assertThat(NetcheckCommand.resolve(status, "cho")).isEqualTo("192.0.2.3:7400");
+  void aDeviceIsSoughtWhereItsLinkLeadsAndWhereTheViewSays() throws IOException {
+    assertThat(Target.of("ben", status).addresses())
+        .containsExactly("192.0.2.9:7400", "192.0.2.2:7400");
+    assertThat(Target.of("cho", status).addresses()).containsExactly("192.0.2.3:7400");
   }
 
   @Test
-  void theViewAlsoSaysWhereOneIsWhoseAddressAnotherHasNow() throws IOException {
-    assertThat(NetcheckCommand.resolve(status, "dee")).isEqualTo("192.0.2.4:7400");
+  void anotherDeviceAtItsOldAddressDoesNotAnswerForIt() throws IOException {
+    Target dee = Target.of("dee", status);
+    assertThat(dee.addresses()).contains("192.0.2.4:7400");
+    assertThat(dee.is(peers.getFirst())).isFalse();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"ana", "0.0.0.0:7400", "127.0.0.1"})
   void theNodeItselfIsRefused(String target) {
-    assertThatThrownBy(() -> NetcheckCommand.resolve(status, target))
-        .hasMessageContaining("is this node");
+    assertThatThrownBy(() -> Target.of(target, status)).hasMessageContaining("is this node");
   }
 
   @Test
   void soIsAPortAloneButNotAnotherPortOfThisMachine() throws IOException {
-    assertThatThrownBy(() -> NetcheckCommand.resolve(status, "7400"))
-        .hasMessageContaining("a port alone");
-    assertThat(NetcheckCommand.resolve(status, "127.0.0.1:7401")).isEqualTo("127.0.0.1:7401");
+    assertThatThrownBy(() -> Target.of("7400", status)).hasMessageContaining("a port alone");
+    assertThat(Target.of("127.0.0.1:7401", status).addresses()).containsExactly("127.0.0.1:7401");
+  }
+
+  @Test
+  void aMemberBehindANatAndAnAddressThatHasLapsedAreNoFault() {
+    peers.add(peer("", "192.0.2.77:7400", "no_answer"));
+    assertThat(verdicts()).containsExactly("ben ok", "dee indirect");
+    assertThat(diagnoses()).allMatch(Diagnosis::ok);
+  }
+
+  @Test
+  void aSilentPeerThatWasGivenIsOne() {
+    peers.add(peer("", "192.0.2.77:7400", "no_answer"));
+    given.add("192.0.2.77:7400");
+    assertThat(verdicts()).containsExactly(" no_answer", "ben ok", "dee indirect");
+  }
+
+  @Test
+  void soIsAMissingDeviceToWhichThereIsNoLink() {
+    missing.add("eve");
+    assertThat(verdicts()).containsExactly("eve no_answer", "ben ok", "dee indirect");
+  }
+
+  @Test
+  void andAnySilenceWhileNobodyAnswers() {
+    peers.clear();
+    peers.add(peer("", "192.0.2.77:7400", "no_answer"));
+    assertThat(verdicts()).containsExactly(" no_answer");
+  }
+
+  @Test
+  void aTwinIsNamedThoughOneOfTheTwoAnswers() {
+    twins.add("ben");
+    assertThat(verdicts()).containsExactly("ben twin", "dee indirect");
+  }
+
+  private List<Diagnosis> diagnoses() {
+    Findings findings = new Findings(Target.known(status));
+    findings.note(peers);
+    return findings.diagnoses(status, List.of());
+  }
+
+  private List<String> verdicts() {
+    return diagnoses().stream().map(found -> found.name() + " " + found.verdict()).toList();
+  }
+
+  private static Status.Peer peer(String name, String address, String reach) {
+    return new Status.Peer(name, "", address, reach, 1, 1452, List.of());
   }
 }

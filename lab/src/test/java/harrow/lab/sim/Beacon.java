@@ -65,6 +65,8 @@ final class Beacon implements Protocol {
         List.of(),
         List.of(),
         List.of(),
+        List.of(),
+        List.of(),
         Map.of(),
         Map.of(),
         List.of(),

@@ -164,6 +164,8 @@ public final class NoticeWriter {
       peer(peer);
     }
     json.writeEndArray();
+    strings("given_peers", status.givenPeers().stream().map(Object::toString).toList());
+    strings("twins", status.twins());
     strings("revoked", status.revoked());
     generations("revoked_up_to", status.revokedUpTo());
     generations("reissued", status.reissued());

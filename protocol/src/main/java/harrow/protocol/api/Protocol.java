@@ -59,6 +59,9 @@ public interface Protocol {
     return false;
   }
 
+  /** Stops seeking a peer at an address to which its name no longer leads. */
+  default void forget(Address former) {}
+
   /** Does all that is due, sends what should go out, and returns when to be called next. */
   long advance(long nowUs);
 

@@ -6,6 +6,8 @@ import java.util.Map;
 /**
  * A snapshot for people and monitors.
  *
+ * @param givenPeers the addresses of the peers that its settings name
+ * @param twins names under which two devices have lately been seen running
  * @param revokedUpTo for revoked names, the last generation that is void
  * @param reissued for revoked names, the latest generation seen here that no revocation covers
  * @param informed peers that have confirmed that they hold every revocation handed to this node
@@ -15,6 +17,8 @@ public record Status(
     Site site,
     List<Group> groups,
     List<Peer> peers,
+    List<Address> givenPeers,
+    List<String> twins,
     List<String> revoked,
     Map<String, Integer> revokedUpTo,
     Map<String, Integer> reissued,
@@ -82,6 +86,8 @@ public record Status(
     OTHER_VERSION,
     REVOKED,
     /** It says that this node is revoked. */
-    REFUSES_US
+    REFUSES_US,
+    /** It says that another running device has this node's name. */
+    NAME_IN_USE
   }
 }

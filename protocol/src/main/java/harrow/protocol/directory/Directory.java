@@ -247,6 +247,15 @@ public final class Directory {
     return neighbours.seek(peer);
   }
 
+  public void forget(Address former) {
+    neighbours.forget(former);
+  }
+
+  /** Where the seeds and the names that are sought lead now. */
+  public List<Address> given(List<Address> seeds) {
+    return neighbours.given(seeds);
+  }
+
   /** Whether nobody has been met there, and a node answers at another address of the same name. */
   public boolean isSpare(Address address) {
     return neighbours.isSpare(address);

@@ -41,7 +41,7 @@ final class Neighbours {
   private final Map<Address, List<Address>> siblings = new HashMap<>();
 
   private final LinkedHashSet<Link> callers = new LinkedHashSet<>();
-  private final int atStart;
+  private int atStart;
   private final ArrayDeque<Address> knockers = new ArrayDeque<>();
   private long dialUs;
   private long retryUs = FIRST_RETRY_US;
@@ -118,6 +118,23 @@ final class Neighbours {
       }
     }
     return peer.stream().anyMatch(this::answers);
+  }
+
+  /** One that answers stays a neighbour, since it may be the only way to the node that is there. */
+  void forget(Address former) {
+    int place = addresses.indexOf(former);
+    siblings.remove(former);
+    if (place >= 0 && !answers(former)) {
+      addresses.remove(place);
+      atStart -= place < atStart ? 1 : 0;
+      links.forgetUnproved(former);
+    }
+  }
+
+  List<Address> given(List<Address> seeds) {
+    return addresses.stream()
+        .filter(each -> seeds.contains(each) || siblings.containsKey(each))
+        .toList();
   }
 
   boolean isSpare(Address address) {

@@ -247,6 +247,11 @@ public final class Links {
     return unprovedAddresses.beside(peers, station.nowUs());
   }
 
+  /** Takes an address that has proved no name out of the status. */
+  public void forgetUnproved(Address address) {
+    unprovedAddresses.remove(address);
+  }
+
   /** L8: links seldom fail alone, so the idle ones like it are asked now, and not in their turn. */
   void corroborate(Link suspect) {
     if (station.nowUs() - corroboratedUs > Promised.FADE_US) {

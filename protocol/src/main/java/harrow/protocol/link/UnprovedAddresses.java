@@ -21,17 +21,20 @@ final class UnprovedAddresses {
   /** It also does when it has not been repeated for several of a dialler's longest pauses. */
   private static final long MEMORY_US = 120 * SECOND;
 
-  private record Heard(Reach reach, long untilUs) {}
+  /** An address that nothing has dialled or refused for this long is no longer listed. */
+  private static final long LAPSE_US = 5 * MEMORY_US;
+
+  private record Heard(Reach reach, long untilUs, long notedUs) {}
 
   private final LinkedHashMap<Address, Heard> byAddress = new LinkedHashMap<>();
 
   void dialled(long nowUs, Address address) {
-    Heard last = byAddress.getOrDefault(address, new Heard(Reach.NO_ANSWER, NEVER));
-    note(address, new Heard(last.reach, Math.min(last.untilUs, nowUs + ANSWER_US)));
+    Heard last = byAddress.getOrDefault(address, new Heard(Reach.NO_ANSWER, NEVER, nowUs));
+    note(address, new Heard(last.reach, Math.min(last.untilUs, nowUs + ANSWER_US), nowUs));
   }
 
   void refused(long nowUs, Address address, Reach why) {
-    note(address, new Heard(why, nowUs + MEMORY_US));
+    note(address, new Heard(why, nowUs + MEMORY_US, nowUs));
   }
 
   boolean has(Address address) {
@@ -69,6 +72,7 @@ final class UnprovedAddresses {
   }
 
   private List<Status.Peer> status(long nowUs) {
+    byAddress.values().removeIf(heard -> nowUs - heard.notedUs > LAPSE_US);
     return byAddress.entrySet().stream()
         .map(each -> {
           Reach reach = nowUs < each.getValue().untilUs ? each.getValue().reach : Reach.NO_ANSWER;

@@ -46,6 +46,7 @@ public final class Station {
   private boolean hasLeftAddress;
   private @Nullable Address loopback;
   private int joins;
+  public final TwinSightings twins = new TwinSightings();
   private long twinNotedUs = Agenda.LONG_AGO;
 
   public Station(Identity identity, Contact contact, Entropy entropy, Effects effects, long nowUs) {
@@ -117,6 +118,7 @@ public final class Station {
 
   /** Two devices of that name are running. The operator is told, once a minute at most. */
   public void noteTwin(String name) {
+    twins.note(nowUs(), name);
     if (nowUs() - twinNotedUs >= 60 * Agenda.SECOND) {
       twinNotedUs = nowUs();
       effects.twin(name);

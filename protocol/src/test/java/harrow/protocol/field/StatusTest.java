@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Status;
-import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -17,15 +16,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StatusTest {
   private final Field field = new Field(1);
 
-  /** A node is told where its peers' names lead, but not which name it was. */
   @Test
-  @OpenBug(id = "B234", failsWith = "the addresses in its status")
   void whereANameOnceLedIsForgotten() {
     Field world = new Field(1);
     Machine hq = world.add("hq", "west").start();
     Machine node = world.add("ana", "east").start();
-    node.engine().seek(world.nowUs(), world.newAddress("west"));
+    Address former = world.newAddress("west");
+    node.engine().seek(world.nowUs(), former);
     node.engine().seek(world.nowUs(), hq.address());
+    node.engine().forget(former);
     world.run(Field.MINUTE);
 
     assertThat(node.status().peers()).as("the addresses in its status").hasSize(1);
