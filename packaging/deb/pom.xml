@@ -34,6 +34,11 @@
             </data>
             <data>
               <type>file</type>
+              <src>${tree}/share/harrow-mqtt.service</src>
+              <dst>/lib/systemd/system/harrow-mqtt.service</dst>
+            </data>
+            <data>
+              <type>file</type>
               <src>${tree}/share/harrow.toml</src>
               <dst>/etc/harrow/harrow.toml</dst>
               <conffile>true</conffile>

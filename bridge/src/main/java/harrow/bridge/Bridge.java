@@ -3,10 +3,8 @@ package harrow.bridge;
 import com.sun.management.UnixOperatingSystemMXBean;
 import harrow.client.Client;
 import harrow.client.Event;
-import harrow.client.Outcome;
 import harrow.client.Payload;
-import harrow.client.Priority;
-import harrow.client.Send;
+import harrow.client.StoreEvent;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -15,25 +13,24 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
-import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.Optional;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The running bridge: a TCP port, one client of the node, and one event loop that owns all state.
@@ -42,28 +39,45 @@ import java.util.function.Consumer;
  * not cost the group two rekeys each time.
  */
 public final class Bridge implements AutoCloseable {
-  static final int MOST_PACKET_BYTES = Payload.MAX_BYTES + 1024;
+  /** Far more than a group carries, so that a refusal can name the topic, and for SUBSCRIBEs. */
+  static final int MOST_PACKET_BYTES = 1 << 20;
+
+  /** Enough for the largest will. A stranger can make the bridge hold no more. */
+  private static final int MOST_CONNECT_BYTES = 2 * Payload.MAX_BYTES;
+
+  private static final int MOST_ID_BYTES = 65_535;
   private static final int MOST_EVENTS_QUEUED = 256;
+  private static final int MOST_UNFLUSHED = 256;
 
   /** For the node's socket, the JVM, and connections that were accepted only to be closed. */
   private static final int SPARE_DESCRIPTORS = 64;
 
-  private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-  private final Semaphore eventRoom = new Semaphore(MOST_EVENTS_QUEUED);
+  private final EventLoopGroup loop;
+  private final Semaphore eventRoom = new Semaphore(0);
   private final Set<String> required = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<String> failure = new CompletableFuture<>();
   private final long mostConnections = descriptorLimit() - SPARE_DESCRIPTORS;
+  private final Set<Channel> channels = new HashSet<>();
   private final Broker broker;
   private final Client client;
   private final ChannelFuture bound;
-  private int connections;
+  private Access access;
 
-  private Bridge(Path socket, InetSocketAddress listen, Passwords passwords, Consumer<String> log)
+  /** What the operator has chosen. */
+  public record Settings(InetSocketAddress listen, Access access, LocalTopics local) {}
+
+  private Bridge(EventLoopGroup loop, Path socket, Settings settings, Consumer<String> log)
       throws IOException {
-    Groups groups = new NodeGroups();
-    broker = new Broker(log, groups, Uptime::nowMs, new Spare(Spare.MOST_BYTES));
-    client = Client.connect(socket, this::pass, Uptime::nowMs);
-    var _ = loop.scheduleWithFixedDelay(broker::tick, 0, Clocks.TICK_MS, TimeUnit.MILLISECONDS);
+    this.loop = loop;
+    access = settings.access();
+    client = Client.connect(socket, event -> pass(() -> on(event)), Uptime::nowMs);
+    NettyLog.sendTo(log);
+    Groups groups = new NodeGroups(client, loop, event -> pass(() -> on(event)));
+    broker = new Broker(log, groups, Uptime::nowMs, settings.local(), new Spare(Spare.MOST_BYTES));
+    eventRoom.release(MOST_EVENTS_QUEUED);
+    var _ =
+        loop.scheduleWithFixedDelay(
+            () -> failOnBug(broker::tick), 0, Broker.TICK_MS, TimeUnit.MILLISECONDS);
     bound =
         new ServerBootstrap()
             .group(loop)
@@ -74,10 +88,10 @@ public final class Bridge implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    admit(channel, groups, passwords);
+                    admit(channel);
                   }
                 })
-            .bind(listen)
+            .bind(settings.listen())
             .awaitUninterruptibly();
     bound.channel().closeFuture().addListener(_ -> failure.complete("its port has closed"));
     loop.terminationFuture().addListener(_ -> failure.complete("its event loop has ended"));
@@ -87,14 +101,20 @@ public final class Bridge implements AutoCloseable {
    * Connects to the node at this socket, and starts to accept MQTT clients. The log must never
    * wait.
    */
-  public static Bridge start(
-      Path socket, InetSocketAddress listen, Passwords passwords, Consumer<String> log)
+  public static Bridge start(Path socket, Settings settings, Consumer<String> log)
       throws IOException {
-    NettyLog.sendTo(log);
-    Bridge bridge = new Bridge(socket, listen, passwords, log);
+    EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    Bridge bridge;
+    try {
+      bridge = new Bridge(loop, socket, settings, log);
+    } catch (IOException noNode) {
+      end(loop);
+      throw noNode;
+    }
     Throwable failure = bridge.bound.cause();
     if (failure != null) {
       bridge.close();
+      InetSocketAddress listen = settings.listen();
       throw new IOException(
           "cannot listen on %s:%d (%s): choose another --listen"
               .formatted(listen.getHostString(), listen.getPort(), failure.getMessage()),
@@ -109,38 +129,64 @@ public final class Bridge implements AutoCloseable {
         : Long.MAX_VALUE;
   }
 
-  private void admit(Channel channel, Groups groups, Passwords passwords) {
-    if (connections >= mostConnections) {
+  private void admit(Channel channel) {
+    if (channels.size() >= mostConnections) {
       broker.log("refused " + channel.remoteAddress() + ": no more fit within `ulimit -n`");
       var _ = channel.close();
       return;
     }
-    connections++;
-    channel.closeFuture().addListener(_ -> connections--);
-    SocketChannel socket = (SocketChannel) ((AbstractNioChannel) channel).unsafe().ch();
-    channel.pipeline().addLast(new Arrivals(new TcpSocket(socket), broker::nowMs));
-    serve(channel.pipeline(), broker, groups, passwords);
+    channels.add(channel);
+    channel.closeFuture().addListener(_ -> channels.remove(channel));
+    access.tls().ifPresent(tls -> channel.pipeline().addLast(tls.handler(channel)));
+    channel.pipeline().addLast(new FlushConsolidationHandler(MOST_UNFLUSHED, true));
+    serve(channel.pipeline(), broker, () -> access.passwords());
   }
 
-  static void serve(ChannelPipeline pipeline, Broker broker, Groups groups) {
-    serve(pipeline, broker, groups, Passwords.NONE);
-  }
-
-  static void serve(ChannelPipeline pipeline, Broker broker, Groups groups, Passwords passwords) {
+  static void serve(ChannelPipeline pipeline, Broker broker, Supplier<Passwords> passwords) {
+    BridgeFlag flag = new BridgeFlag();
+    MqttDecoder decoder = new MqttDecoder(MOST_CONNECT_BYTES, MOST_ID_BYTES);
     pipeline.addLast(
-        new MqttDecoder(MOST_PACKET_BYTES),
-        MqttEncoder.INSTANCE,
-        new Doorway(broker, groups, passwords));
+        flag, decoder, MqttEncoder.INSTANCE, new Doorway(broker, passwords, flag, decoder));
   }
 
   public int port() {
     return ((InetSocketAddress) bound.channel().localAddress()).getPort();
   }
 
-  /** Joins a group before any client has asked for it. The bridge fails if it cannot stay. */
-  public CompletableFuture<Event.View> join(String group) {
-    required.add(group);
-    return client.join(group);
+  /**
+   * Replaces the passwords and the certificate, and drops the clients that would not get in now.
+   */
+  public void reload(Access next) {
+    loop.submit(
+            () -> {
+              access = next;
+              for (Channel channel : List.copyOf(channels)) {
+                if (channel.pipeline().get(Connection.class) instanceof Connection connection
+                    && !connection.greeting().isAdmittedBy(next.passwords())) {
+                  connection.drop("its password is no longer good");
+                }
+              }
+            })
+        .awaitUninterruptibly();
+  }
+
+  /**
+   * Joins groups before any client has asked for them. The bridge fails if it cannot stay.
+   *
+   * @throws IOException if the node refuses one
+   */
+  public void join(List<String> groups) throws IOException {
+    required.addAll(groups);
+    var joins =
+        groups.stream()
+            .map(group ->
+                CompletableFuture.completedFuture(group).thenComposeAsync(broker::join, loop))
+            .toList();
+    for (CompletableFuture<Verdict> joined : joins) {
+      if (!joined.join().succeeded()) {
+        throw new IOException(joined.join().reason());
+      }
+    }
   }
 
   /** Waits until the bridge can serve no more, and returns why. */
@@ -148,7 +194,7 @@ public final class Bridge implements AutoCloseable {
     return failure.join();
   }
 
-  /** Drops the clients, and gives their wills and queued publications a few seconds to go out. */
+  /** Drops the clients, and gives their queued publications a few seconds to go out. */
   public void finish() {
     if (loop.isShuttingDown()) {
       return;
@@ -169,56 +215,48 @@ public final class Bridge implements AutoCloseable {
             20,
             TimeUnit.MILLISECONDS);
     if (!drained.completeOnTimeout(false, Broker.LONGEST_STOP_MS, TimeUnit.MILLISECONDS).join()) {
-      broker.log("the bridge is stopping, and what has not gone out is lost");
+      broker.log(Broker.STOPPING + ", and the publications that have not gone out are lost");
     }
   }
 
   @Override
   public void close() {
     client.close();
+    end(loop);
+  }
+
+  private static void end(EventLoopGroup loop) {
     loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private void pass(Event event) {
+  /** Moves an event from the library's thread to the loop, and holds the library while behind. */
+  private void pass(Runnable handling) {
     eventRoom.acquireUninterruptibly();
     loop.execute(() -> {
       eventRoom.release();
-      try {
-        broker.tick();
-        broker.on(event);
-      } catch (RuntimeException | Error bug) {
-        // To go on would leave subscribers with a gap that they cannot see.
-        failure.complete("internal error: " + bug);
-      }
-      if (event instanceof Event.Left(String group, String reason, _)
-          && required.contains(group)
-          && !Groups.PASSING.contains(reason)) {
-        failure.complete("it is out of " + group + ": " + reason);
-      }
+      failOnBug(handling);
     });
   }
 
-  private final class NodeGroups implements Groups {
-    private final Map<Priority, Lanes> lanes = new EnumMap<>(Priority.class);
-
-    @Override
-    public CompletableFuture<Optional<String>> join(String group) {
-      return client
-          .join(group)
-          .handleAsync((_, failure) -> Optional.ofNullable(failure).map(Bridge::reason), loop);
-    }
-
-    @Override
-    public CompletableFuture<Outcome> send(Send send) {
-      return lanes.computeIfAbsent(send.priority(), _ -> new Lanes(this::start)).send(send);
-    }
-
-    private CompletableFuture<Outcome> start(Send send) {
-      return client.trySend(send).thenApplyAsync(outcome -> outcome, loop);
+  /** To go on after a bug would leave subscribers with a gap that they cannot see. */
+  private void failOnBug(Runnable work) {
+    try {
+      work.run();
+    } catch (RuntimeException | Error bug) {
+      failure.complete("internal error: " + bug);
     }
   }
 
-  private static String reason(Throwable failure) {
-    return String.valueOf((failure.getCause() == null ? failure : failure.getCause()).getMessage());
+  private void on(StoreEvent event) {
+    broker.on(event);
+  }
+
+  private void on(Event event) {
+    broker.on(event);
+    if (event instanceof Event.Left left
+        && required.contains(left.group())
+        && !Groups.PASSING.contains(left.reason())) {
+      failure.complete("it is out of " + left.group() + ": " + left.reason());
+    }
   }
 }

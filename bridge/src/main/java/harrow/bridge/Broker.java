@@ -1,348 +1,262 @@
 package harrow.bridge;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.client.Event;
-import harrow.client.Repeats;
-import io.netty.handler.codec.mqtt.MqttProperties;
+import harrow.client.StoreEvent;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Hands what the groups deliver to the MQTT clients. Only the event loop calls it. */
+/** Routes between the MQTT clients and the groups. Only the event loop calls it. */
 final class Broker {
-  /** Overflow drops the oldest. */
-  private static final int MOST_UNSENT_WILLS = 1024;
+  static final long TICK_MS = 250;
+  static final String STOPPING = "the bridge is stopping";
 
-  /** Of the last 5 s of a stop, what wills wait for has this much, and they have the rest. */
-  private static final long LAST_CALL_MS = 2000;
-
+  /** How long a stop waits for the last publications, once it is no longer behind any client. */
   private static final long FINISH_MS = 5000;
 
-  static final long LONGEST_STOP_MS = Session.LAST_READING_MS + FINISH_MS;
-
-  private static final long RETRY_MS = 1000;
+  static final long LONGEST_STOP_MS = Connection.LAST_READING_MS + FINISH_MS;
 
   private final Consumer<String> log;
-  private final Groups groups;
-  private final Clocks clocks;
-  private final Map<String, Session> sessions = new HashMap<>();
-  private final Map<String, Outbox> outboxes = new HashMap<>();
-  private final SequencedMap<String, Publication> unsentWills = new LinkedHashMap<>();
-  private final Set<String> used = new HashSet<>();
+  private final LongSupplier clock;
+  private final LocalTopics local;
   private final Spare spare;
-  private final Values values;
+  private final Lanes lanes;
+  private final Sessions sessions = new Sessions(this);
+  private final Wills wills;
+  private final Deliveries deliveries;
   private final Guesses guesses = new Guesses();
-  private final Turns turns = new Turns();
-  private final Echoes echoes = new Echoes();
-  private final Repeats repeats = new Repeats();
-  private long retryAtMs = Long.MIN_VALUE;
+  private final Map<String, Connection> connections = new HashMap<>();
+  private final Map<String, Outbox> outboxes = new HashMap<>();
+  private final Set<String> used = new LinkedHashSet<>();
   private long stoppedMs = Long.MAX_VALUE;
-  private long onlyWillsAtMs = Long.MAX_VALUE;
-
-  /** One that has no room to spare. */
-  Broker(Consumer<String> log, Groups groups, LongSupplier clock) {
-    this(log, groups, clock, new Spare(0));
-  }
+  private long giveUpAtMs = Long.MAX_VALUE;
 
   /** The clock counts milliseconds from any start, and neither stops nor runs backwards. */
-  Broker(Consumer<String> log, Groups groups, LongSupplier clock, Spare spare) {
-    this.spare = spare;
+  Broker(Consumer<String> log, Groups groups, LongSupplier clock, LocalTopics local, Spare spare) {
     this.log = log;
-    this.groups = new OrderedJoins(groups);
-    this.clocks = new Clocks(clock);
-    this.values = new Values(clocks, groups, this::offer, this::mayBeItsWill, this::log);
+    this.clock = clock;
+    this.local = local;
+    this.spare = spare;
+    this.lanes = new Lanes(groups, clock);
+    this.wills = new Wills(this, groups);
+    this.deliveries = new Deliveries(lanes, sessions, clock, this::log);
   }
 
-  void attach(String clientId, Session session) {
-    unsentWills.remove(clientId);
-    Session old = sessions.put(clientId, session);
-    if (old != null) {
-      session.follow(old);
-    }
+  /** Returns the connection that had this client's id. */
+  @Nullable Connection attach(String clientId, Connection connection) {
+    return connections.put(clientId, connection);
   }
 
-  void detach(String clientId, Session session) {
-    sessions.remove(clientId, session);
-    dropIdleOutbox(clientId);
-  }
-
-  /** A client's id is unique at one bridge only. */
-  String origin(String clientId) {
-    return clocks.self() + "/" + clientId;
+  void detach(String clientId, Connection connection) {
+    connections.remove(clientId, connection);
+    onIdle(clientId);
   }
 
   Outbox outbox(String clientId) {
-    return outboxes.computeIfAbsent(
-        clientId,
-        _ ->
-            new Outbox(
-                groups,
-                turns,
-                echoes,
-                spare,
-                values,
-                clocks::nowMs,
-                () -> stoppedMs != Long.MAX_VALUE,
-                () -> dropIdleOutbox(clientId)));
+    return outboxes.computeIfAbsent(clientId, _ -> new Outbox(spare, () -> onIdle(clientId)));
   }
 
-  /**
-   * Whether the publisher is still connected here, and the value may be its will from elsewhere.
-   */
-  private boolean mayBeItsWill(Stamp published, Retained.Value value) {
-    return published.author().equals(clocks.self())
-        && sessions.entrySet().stream()
-            .filter(each -> value.stopWill() || each.getValue().hasAsItsWill(value.publication()))
-            .map(each -> outboxes.get(each.getKey()))
-            .anyMatch(outbox -> outbox != null && outbox.isSending(published));
+  boolean hasUnanswered(String clientId) {
+    return outboxes.get(clientId) instanceof Outbox outbox && !outbox.isEmpty();
   }
 
-  private void dropIdleOutbox(String clientId) {
-    if (!sessions.containsKey(clientId)) {
-      outboxes.computeIfPresent(clientId, (_, outbox) -> outbox.isEmpty() ? null : outbox);
+  void abandon(String clientId) {
+    if (outboxes.get(clientId) instanceof Outbox outbox) {
+      outbox.abandon(STOPPING);
     }
   }
 
-  /** A kept will must not outlast its successor, so that is kept too if it cannot go out. */
-  void publish(
-      String clientId, Publication publication, Stamp stamp, Consumer<Outbox.Verdict> whenDone) {
-    Envelope.Stamped stamped = values.stamp(publication, stamp);
+  private void onIdle(String clientId) {
+    if (!connections.containsKey(clientId) && !hasUnanswered(clientId)) {
+      outboxes.remove(clientId);
+      wills.review(clientId);
+    }
+  }
+
+  CompletableFuture<Verdict> join(String group) {
+    return group.startsWith("$") ? notAGroup() : lanes.of(group).join();
+  }
+
+  private static CompletableFuture<Verdict> notAGroup() {
+    return CompletableFuture.completedFuture(
+        new Verdict(PubAck.NOT_AUTHORIZED, "topics under $ are the bridge's own"));
+  }
+
+  /** A client's answers come in the order of its publications, though their verdicts need not. */
+  CompletableFuture<Verdict> publish(
+      String clientId, Publication publication, Consumer<Verdict> answer) {
+    CompletableFuture<Verdict> verdict = route(clientId, publication);
     outbox(clientId)
         .add(
-            stamped,
-            false,
-            verdict -> {
-              if (verdict.code() == PubAck.UNSPECIFIED_ERROR
-                  && publication.retain()
-                  && values.isUnsent(publication.topic())) {
-                keepRetained(stamped);
+            publication,
+            verdict,
+            given -> {
+              if (!given.succeeded()) {
+                refused(clientId, "could not publish to", publication.topic(), given.reason());
               }
-              whenDone.accept(verdict);
+              answer.accept(given);
             });
+    return verdict;
   }
 
-  /** A will has no client left to send it again, so the bridge keeps one that could not go out. */
-  void publishWill(String clientId, Publication will, Stamp stamp) {
-    Envelope.Stamped stamped = values.stamp(will, stamp);
-    outbox(clientId)
-        .add(
-            stoppedMs == Long.MAX_VALUE ? stamped : stamped.asStopWill(),
-            true,
-            verdict -> {
-              if (verdict.code() != PubAck.SUCCESS) {
-                log(clientId + "'s will could not go to " + will.topic() + ": " + verdict.reason());
-              }
-              if (verdict.code() == PubAck.UNSPECIFIED_ERROR) {
-                keepWill(clientId, stamped);
-              }
-            });
-  }
-
-  private void keepWill(String clientId, Envelope.Stamped stamped) {
-    Publication will = stamped.publication();
-    if (will.retain()) {
-      keepRetained(stamped.asWillAt(nowMs()));
-    } else if (!sessions.containsKey(clientId) && outbox(clientId).isEmpty()) {
-      unsentWills.put(clientId, will);
-      if (unsentWills.size() > MOST_UNSENT_WILLS) {
-        unsentWills.pollFirstEntry();
-      }
+  private CompletableFuture<Verdict> route(String clientId, Publication publication) {
+    if (local.covers(publication.topic())) {
+      return CompletableFuture.completedFuture(publishHere(publication));
     }
-  }
-
-  private void keepRetained(Envelope.Stamped stamped) {
-    used.add(stamped.publication().group());
-    values.keepUnsent(stamped);
-  }
-
-  private void sendUnsentWills(Predicate<Publication> which) {
-    Map<String, Publication> due = new LinkedHashMap<>(unsentWills);
-    due.values().removeIf(which.negate());
-    unsentWills.keySet().removeAll(due.keySet());
-    due.forEach((clientId, will) -> publishWill(clientId, will, clocks.stamp()));
-  }
-
-  private boolean canGoOut(Publication will) {
-    return values.isIn(will.group());
-  }
-
-  /**
-   * Drops every client that it has caught up with, which publishes its will, and returns whether
-   * all has gone out.
-   */
-  boolean stop() {
-    stoppedMs = Math.min(stoppedMs, nowMs());
-    List.copyOf(sessions.values()).forEach(session -> session.stop(nowMs() - stoppedMs));
-    boolean late = nowMs() - stoppedMs >= Session.LAST_READING_MS;
-    if (late) {
-      outboxes.forEach(this::makeWayForWill);
+    String group = publication.group();
+    if (group.startsWith("$")) {
+      return notAGroup();
     }
-    if (late || !isBehind()) {
-      onlyWillsAtMs = Math.min(onlyWillsAtMs, nowMs() + LAST_CALL_MS);
-    }
-    if (nowMs() >= onlyWillsAtMs) {
-      shedAllThatWillsWaitFor();
-      List.copyOf(outboxes.values()).forEach(Outbox::hurryWill);
-    }
-    return values.stop()
-        && outboxes.isEmpty()
-        && unsentWills.values().stream().noneMatch(this::canGoOut);
+    Outgoing outgoing =
+        new Outgoing(clientId, publication, wills.claim(clientId, publication.topic()), nowMs());
+    lanes.of(group).add(outgoing);
+    return outgoing.verdict;
   }
 
-  /** Whether a stop has waited enough. A will has nobody to send it again, so it gets longest. */
-  boolean isOutOfTime() {
-    return nowMs() - stoppedMs >= LONGEST_STOP_MS
-        || (nowMs() - (FINISH_MS - LAST_CALL_MS) >= onlyWillsAtMs
-            && outboxes.values().stream().noneMatch(Outbox::owesAWill)
-            && !values.isUndoing()
-            && unsentWills.values().stream().noneMatch(this::canGoOut));
-  }
-
-  private void makeWayForWill(String clientId, Outbox outbox) {
-    if (!outbox.holdsAWill()) {
-      return;
+  private Verdict publishHere(Publication publication) {
+    Verdict verdict = local.keep(publication, nowMs());
+    if (verdict.succeeded()) {
+      sessions.offer(publication);
     }
-    boolean atQos0 = outbox.shed(0);
-    if (outbox.shed(1) || atQos0) {
-      logShed(clientId);
-    }
+    return verdict;
   }
 
-  /** A will waits for its own outbox, and that for any with which it takes turns on a topic. */
-  private void shedAllThatWillsWaitFor() {
-    Set<String> clients = new HashSet<>();
-    Set<String> topics = new HashSet<>();
-    for (int before = -1; before < clients.size(); ) {
-      before = clients.size();
-      outboxes.forEach((clientId, outbox) -> {
-        List<String> own = outbox.retainedTopics();
-        if ((outbox.holdsAWill() || own.stream().anyMatch(topics::contains))
-            && clients.add(clientId)) {
-          topics.addAll(own);
-          if (outbox.shedAll()) {
-            logShed(clientId);
-          }
-        }
-      });
-    }
-  }
-
-  private void logShed(String clientId) {
-    log("the bridge is stopping, and the last of " + clientId + "'s publications are lost");
-  }
-
-  /** Whether it still has a client, or much of one's to send. */
-  boolean isBehind() {
-    return !sessions.isEmpty() || outboxes.values().stream().anyMatch(Outbox::isLong);
+  /** Logs a refusal and publishes it, since MQTT often has no way to tell the client itself. */
+  void refused(String clientId, String what, String topic, String reason) {
+    log(clientId + " " + what + " " + topic + ": " + reason);
+    sessions.offer(Notices.refusal(clientId, topic, reason));
   }
 
   List<Publication> retained(String filter) {
-    return values.matching(filter);
+    return Stream.concat(local.retained(filter, nowMs()), deliveries.retained(filter)).toList();
+  }
+
+  void on(Event event) {
+    switch (event) {
+      case Event.Message message -> deliveries.onMessage(message);
+      case Event.View view -> {
+        used.add(view.group());
+        var _ = publishHere(Notices.view(view));
+        lanes.of(view.group()).onView(view);
+      }
+      case Event.Gap gap -> onGap(gap);
+      case Event.Left left -> onLeft(left);
+      case Event.Connected connected -> {
+        log("connected to the node " + connected.node());
+        // The library rejoins by itself, but not a group that was lost as slow just before.
+        groups().forEach(this::rejoin);
+      }
+      case Event.Disconnected _ -> log("the node has stopped; waiting for it to return");
+      case Event.Problem(String reason) -> log(reason);
+      case Event.Rekeying _ -> {}
+    }
+  }
+
+  void on(StoreEvent event) {
+    if (event instanceof StoreEvent.Failed(String group, String reason)) {
+      log("the node cannot read the retained messages of " + group + ": " + reason);
+      onGap(new Event.Gap(group, "", "store", List.of()));
+    }
+    deliveries.on(event);
+  }
+
+  private void onGap(Event.Gap gap) {
+    log("subscribers may have missed messages of " + gap.group() + ": " + gap.reason());
+    for (Session session : sessions.all()) {
+      if (session.subscriptions.needs(gap.group())) {
+        session.inbox.noteGap(gap.group(), gap.reason());
+      }
+    }
+    var _ = publishHere(Notices.gap(gap));
+  }
+
+  private void onLeft(Event.Left left) {
+    String group = left.group();
+    log("out of " + group + ": " + left.reason());
+    if (!Groups.PASSING.contains(left.reason())) {
+      used.remove(group);
+    }
+    deliveries.onLeft(group);
+    var _ = publishHere(Notices.noView(group));
+    for (String clientId : wills.onLeft(group)) {
+      Optional.ofNullable(connections.get(clientId)).ifPresent(Connection::onWillFired);
+    }
+    lanes.of(group).onLeft(left.reason());
+    sessions.all().forEach(session -> session.lost(group));
+    List.copyOf(connections.values()).forEach(connection -> connection.lost(group));
+    // The library rejoins only after the node's restart.
+    if (left.reason().equals(Event.Left.SLOW)) {
+      rejoin(group);
+    }
+  }
+
+  private void rejoin(String group) {
+    var _ =
+        join(group)
+            .thenAccept(joined -> {
+              if (!joined.succeeded()) {
+                log("not back in " + group + ": " + joined.reason());
+              }
+            });
+  }
+
+  /** Must be called every {@link #TICK_MS}. */
+  void tick() {
+    lanes.tick();
+    deliveries.tick();
+    sessions.tick();
+    wills.tick();
+  }
+
+  /** Drops every client that it has caught up with, and returns whether all has gone out. */
+  boolean stop() {
+    stoppedMs = Math.min(stoppedMs, nowMs());
+    List.copyOf(connections.values()).forEach(each -> each.stop(nowMs() - stoppedMs));
+    boolean behind = !connections.isEmpty() || outboxes.values().stream().anyMatch(Outbox::isLong);
+    giveUpAtMs = Math.min(giveUpAtMs, behind ? stoppedMs + LONGEST_STOP_MS : nowMs() + FINISH_MS);
+    return wills.stop() && connections.isEmpty() && outboxes.isEmpty();
+  }
+
+  /** Whether a stop has waited enough. The node fires the wills that are left. */
+  boolean isOutOfTime() {
+    return nowMs() >= giveUpAtMs;
+  }
+
+  /** The groups that the bridge is in, or will be in again when it can. */
+  List<String> groups() {
+    return List.copyOf(used);
+  }
+
+  LocalTopics local() {
+    return local;
+  }
+
+  Sessions sessions() {
+    return sessions;
+  }
+
+  Wills wills() {
+    return wills;
   }
 
   Guesses guesses() {
     return guesses;
   }
 
-  Turns turns() {
-    return turns;
-  }
-
-  Clocks clocks() {
-    return clocks;
-  }
-
   long nowMs() {
-    return clocks.nowMs();
+    return clock.getAsLong();
   }
 
   void log(String line) {
     log.accept(line.replaceAll("\\p{Cc}", "?"));
-  }
-
-  /** Must be called before each event, and at least every {@link Clocks#TICK_MS}. */
-  void tick() {
-    clocks.tick();
-    values.tick();
-    // No view need follow a send that is refused, and `unknown` comes after its view.
-    if (!unsentWills.isEmpty() && nowMs() >= retryAtMs) {
-      retryAtMs = nowMs() + RETRY_MS;
-      sendUnsentWills(this::canGoOut);
-    }
-  }
-
-  void on(Event event) {
-    switch (event) {
-      case Event.Message message -> repeats.admit(message).ifPresent(this::deliver);
-      case Event.View view -> {
-        used.add(view.group());
-        echoes.onView(view);
-        values.onView(view);
-        sendUnsentWills(_ -> true);
-        publishView(view.group(), describe(view).getBytes(UTF_8));
-      }
-      case Event.Left left -> {
-        values.onLeft(left.group());
-        // Dropping the subscribers is how MQTT can tell them of a gap.
-        log("out of " + left.group() + ": " + left.reason());
-        publishView(left.group(), new byte[0]);
-        List.copyOf(sessions.values()).forEach(session -> session.lost(left.group()));
-        // The library rejoins only after the node's restart.
-        if (left.reason().equals(Event.Left.SLOW)) {
-          rejoin(left.group());
-        }
-      }
-      case Event.Connected(String node) -> {
-        log("connected to the node " + node);
-        // The library rejoins by itself, but not a group that was lost as slow just before.
-        List.copyOf(used).forEach(this::rejoin);
-        sendUnsentWills(_ -> true);
-      }
-      case Event.Disconnected _ -> log("the node has stopped; waiting for it to return");
-      case Event.Problem(String reason) -> log(reason);
-      case Event.Rekeying _, Event.Gap _ -> {}
-    }
-  }
-
-  private void rejoin(String group) {
-    var _ =
-        groups
-            .join(group)
-            .thenAccept(
-                refusal -> refusal.ifPresent(why -> log("not back in " + group + ": " + why)));
-  }
-
-  private void deliver(Event.Message message) {
-    echoes.onMessage(message);
-    values.onMessage(message, Envelope.unwrap(message.group(), message.payload()));
-  }
-
-  private void publishView(String group, byte[] body) {
-    values.keepLocal(
-        new Publication(Topics.VIEWS + group, body, 1, true, MqttProperties.NO_PROPERTIES, ""));
-  }
-
-  private void offer(Publication publication) {
-    List.copyOf(sessions.values()).forEach(session -> session.offer(publication));
-  }
-
-  private static String describe(Event.View view) {
-    ObjectNode json = JsonNodeFactory.instance.objectNode();
-    json.put("group", view.group()).put("view", view.view()).put("key_id", view.keyId());
-    json.put("me", view.me().toString());
-    view.members().forEach(m -> json.withArrayProperty("members").add(m.toString()));
-    view.movedWith().forEach(m -> json.withArrayProperty("moved_with").add(m.toString()));
-    return json.toString();
   }
 }

@@ -2,14 +2,18 @@ package harrow.bridge;
 
 import harrow.client.Event;
 import harrow.client.Outcome;
+import harrow.client.Put;
 import harrow.client.Send;
+import harrow.client.Stamp;
+import harrow.client.Will;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** The bridge's way into Harrow. Its futures complete on the event loop, and never fail. */
 interface Groups {
-  /** The reasons for a failed join that say nothing against the group: a later one may succeed. */
+  /** The reasons for a refusal that say nothing against the request: a later one may succeed. */
   Set<String> PASSING =
       Set.of(
           "the node is not running",
@@ -18,8 +22,20 @@ interface Groups {
           Event.Left.SHUTDOWN,
           Event.Left.SLOW);
 
-  /** Joins unless already joined. The result is empty, or else why the node refused. */
+  /**
+   * Joins and watches the group's values, unless already joined. The result comes after the first
+   * view and is empty, or else says why the node refused.
+   */
   CompletableFuture<Optional<String>> join(String group);
 
   CompletableFuture<Outcome> send(Send send);
+
+  /** Tells the stamp once the value is on the node's disk, which is before any confirmation. */
+  CompletableFuture<Outcome> put(Put put, Consumer<Stamp> stored);
+
+  /** Leaves a will with the node. The result is empty, or else why the node refused. */
+  CompletableFuture<Optional<String>> claim(String group, String name, Will will);
+
+  /** Has the node fire or discard a will. The result is empty, or else why the node refused. */
+  CompletableFuture<Optional<String>> release(String group, String name, boolean fire);
 }

@@ -2,100 +2,242 @@ package harrow.bridge;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
+import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
-import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
+import io.netty.handler.codec.mqtt.MqttProperties.UserProperty;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** Publications on their way to one client, sent as fast as its socket and its window allow. */
+/**
+ * Publications on their way to one client, sent as fast as its socket and its window allow. It
+ * belongs to the {@link Session}, so what is unacknowledged goes again on the next connection.
+ */
 final class Inbox {
-  private static final long MOST_BYTES = 16 << 20;
+  static final long MOST_BYTES = 16 << 20;
+
+  /** The user property by which an MQTT 5 client learns that it may have missed something. */
+  private static final String GAP = "harrow-gap";
+
   private static final int ENTRY_BYTES = 256;
+
+  /** What a retained message takes here, since its body is held elsewhere anyway. */
+  private static final int REFERENCE_BYTES = 32;
+
   private static final int LAST_PACKET_ID = 65_535;
 
-  private record Entry(Publication publication, int qos, boolean retain, long sinceMs) {
-    long bytes() {
-      return (long) ENTRY_BYTES + publication.packetBytes(qos);
-    }
-  }
+  private record Entry(Dated dated, int qos, boolean retain, int bytes) {}
 
-  private final Channel channel;
+  /** A connection, with the limits of its CONNECT. */
+  private record Outlet(Channel channel, long window, long mostPacketBytes) {}
+
   private final LongSupplier clock;
-  private final int window;
-  private final int mostPacketBytes;
-  private final Queue<Entry> waiting = new ArrayDeque<>();
-  private final Set<Integer> unacknowledged = new HashSet<>();
+  private final Consumer<Publication> tooLarge;
+  private final Deque<Entry> waiting = new ArrayDeque<>();
+
+  /** By packet id, in the order in which they were sent. */
+  private final SequencedMap<Integer, Entry> unacknowledged = new LinkedHashMap<>();
+
+  /** Those of them that have had their PUBREC. */
+  private final Set<Integer> released = new HashSet<>();
+
+  /** Those of them that this connection has not been sent. */
+  private final SequencedSet<Integer> toResend = new LinkedHashSet<>();
+
+  /** By group, the gap that the client has not been told of. */
+  private final Map<String, String> gaps = new HashMap<>();
+
+  private @Nullable Outlet outlet;
   private long bytes;
   private int lastId;
 
-  /** Takes the properties of the client's CONNECT. */
-  Inbox(Channel channel, MqttProperties limits, LongSupplier clock) {
-    this.channel = channel;
+  /**
+   * @param tooLarge told of what is over the client's Maximum Packet Size (MQTT-3.1.2-25)
+   */
+  Inbox(LongSupplier clock, Consumer<Publication> tooLarge) {
     this.clock = clock;
-    this.window = limit(limits, MqttProperties.RECEIVE_MAXIMUM, LAST_PACKET_ID);
-    this.mostPacketBytes = limit(limits, MqttProperties.MAXIMUM_PACKET_SIZE, Integer.MAX_VALUE);
+    this.tooLarge = tooLarge;
   }
 
-  private static int limit(MqttProperties limits, int id, int otherwise) {
-    return limits.getProperty(id) instanceof IntegerProperty limit && limit.value() > 0
-        ? limit.value()
-        : otherwise;
+  /** Takes the properties of the client's CONNECT. */
+  void attach(Channel channel, MqttProperties limits) {
+    outlet =
+        new Outlet(
+            channel,
+            limit(limits, MqttProperties.RECEIVE_MAXIMUM, LAST_PACKET_ID),
+            limit(limits, MqttProperties.MAXIMUM_PACKET_SIZE, Integer.MAX_VALUE));
+    toResend.clear();
+    toResend.addAll(unacknowledged.keySet());
+    drain();
   }
 
-  /** Returns false if the client is too far behind, and must be dropped rather than miss one. */
+  private static long limit(MqttProperties limits, int id, int otherwise) {
+    long limit = Packets.number(limits, id).orElse(0);
+    return limit > 0 ? limit : otherwise;
+  }
+
+  void detach() {
+    outlet = null;
+  }
+
+  /** The client will have forgotten its packet ids, so what it has not received goes as new. */
+  void forgetPacketIds() {
+    List.copyOf(released).forEach(this::remove);
+    unacknowledged.reversed().values().forEach(waiting::addFirst);
+    unacknowledged.clear();
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  void noteGap(String group, String description) {
+    gaps.put(group, description);
+  }
+
+  /** Returns false, and leaves it out, if the client is too far behind. */
   boolean add(Publication publication, int qos, boolean retain) {
-    if (publication.packetBytes(qos) > mostPacketBytes) {
-      return true; // MQTT-3.1.2-25: discard it, as though it had been sent.
-    }
-    Entry entry =
-        new Entry(
-            publication, qos, retain, publication.expiryS().isPresent() ? clock.getAsLong() : 0);
-    waiting.add(entry);
-    bytes += entry.bytes();
-    drain();
-    return bytes <= MOST_BYTES;
+    return add(publication, qos, retain, ENTRY_BYTES + publication.packetBytes(qos));
   }
 
-  void acknowledged(int packetId) {
-    unacknowledged.remove(packetId);
+  private boolean add(Publication publication, int qos, boolean retain, int entryBytes) {
+    if (outlet == null && qos == 0) {
+      return true;
+    }
+    if (bytes + entryBytes > MOST_BYTES) {
+      return false;
+    }
+    waiting.add(new Entry(new Dated(publication, clock.getAsLong()), qos, retain, entryBytes));
+    bytes += entryBytes;
     drain();
+    return true;
+  }
+
+  /** As {@link #add}, for a retained message that a subscription begins with. */
+  boolean addRetained(Publication publication, int qos) {
+    return add(publication, qos, true, REFERENCE_BYTES);
+  }
+
+  /** A PUBACK, a PUBCOMP, or a PUBREC that refuses. */
+  void completed(int packetId) {
+    remove(packetId);
+    drain();
+  }
+
+  /** A PUBREC. */
+  void received(int packetId) {
+    if (unacknowledged.containsKey(packetId)) {
+      released.add(packetId);
+    }
+    if (outlet != null) {
+      release(outlet, packetId);
+    }
+  }
+
+  private void remove(int packetId) {
+    released.remove(packetId);
+    toResend.remove(packetId);
+    if (unacknowledged.remove(packetId) instanceof Entry entry) {
+      bytes -= entry.bytes();
+    }
   }
 
   void drain() {
-    while (!waiting.isEmpty() && channel.isWritable() && unacknowledged.size() < window) {
-      Entry entry = waiting.remove();
-      bytes -= entry.bytes();
-      Publication publication = entry.publication();
-      if (publication.expiryS().isPresent()) {
-        Optional<Publication> left = publication.after(clock.getAsLong() - entry.sinceMs());
-        if (left.isEmpty()) {
-          continue;
-        }
-        publication = left.get();
+    while (outlet instanceof Outlet to
+        && to.channel().isWritable()
+        && unacknowledged.size() - toResend.size() < to.window()) {
+      if (!toResend.isEmpty()) {
+        resend(to, toResend.removeFirst());
+      } else if (!waiting.isEmpty()) {
+        send(to, waiting.remove());
+      } else {
+        return;
       }
-      var _ =
-          channel.writeAndFlush(
-              MqttMessageBuilders.publish()
-                  .topicName(publication.topic())
-                  .payload(Unpooled.wrappedBuffer(publication.body()))
-                  .qos(MqttQoS.valueOf(entry.qos()))
-                  .retained(entry.retain())
-                  .properties(publication.properties())
-                  .messageId(entry.qos() == 0 ? 0 : takePacketId())
-                  .build());
     }
   }
 
-  private int takePacketId() {
+  private void send(Outlet to, Entry entry) {
+    bytes -= entry.bytes();
+    Optional<Publication> left = entry.dated().at(clock.getAsLong());
+    if (left.isEmpty()) {
+      return;
+    }
+    if (!fits(to, left.get(), entry)) {
+      tooLarge.accept(left.get());
+      return;
+    }
+    int packetId = entry.qos() == 0 ? 0 : takePacketId(entry);
+    write(to, withGap(to, left.get(), entry), entry, packetId, false);
+  }
+
+  private void resend(Outlet to, int packetId) {
+    Entry entry = Objects.requireNonNull(unacknowledged.get(packetId));
+    Publication publication = entry.dated().publication();
+    if (released.contains(packetId)) {
+      release(to, packetId);
+    } else if (fits(to, publication, entry)) {
+      write(to, publication, entry, packetId, true);
+    } else {
+      remove(packetId);
+      tooLarge.accept(publication);
+    }
+  }
+
+  private Publication withGap(Outlet to, Publication publication, Entry entry) {
+    if (gaps.isEmpty() || !(gaps.get(publication.group()) instanceof String gap)) {
+      return publication;
+    }
+    Publication marked = publication.with(new UserProperty(GAP, gap));
+    if (!fits(to, marked, entry)) {
+      return publication;
+    }
+    gaps.remove(publication.group());
+    return marked;
+  }
+
+  private static boolean fits(Outlet to, Publication publication, Entry entry) {
+    return publication.packetBytes(entry.qos()) <= to.mostPacketBytes();
+  }
+
+  private static void write(
+      Outlet to, Publication publication, Entry entry, int packetId, boolean again) {
+    MqttQoS qos = MqttQoS.valueOf(entry.qos());
+    var _ =
+        to.channel()
+            .writeAndFlush(
+                new MqttPublishMessage(
+                    new MqttFixedHeader(MqttMessageType.PUBLISH, again, qos, entry.retain(), 0),
+                    new MqttPublishVariableHeader(
+                        publication.topic(), packetId, publication.properties()),
+                    Unpooled.wrappedBuffer(publication.body())));
+  }
+
+  private static void release(Outlet to, int packetId) {
+    var _ = to.channel().writeAndFlush(Packets.reply(MqttMessageType.PUBREL, packetId, (byte) 0));
+  }
+
+  private int takePacketId(Entry entry) {
     do {
       lastId = lastId % LAST_PACKET_ID + 1;
-    } while (!unacknowledged.add(lastId));
+    } while (unacknowledged.putIfAbsent(lastId, entry) != null);
+    bytes += entry.bytes();
     return lastId;
   }
 }

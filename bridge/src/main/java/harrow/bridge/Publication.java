@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
 import io.netty.handler.codec.mqtt.MqttProperties.StringPair;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -14,12 +15,25 @@ import java.util.OptionalLong;
  * @param origin the publisher's bridge and client id if it asked not to hear itself, or else empty
  */
 record Publication(
-    String topic, byte[] body, int qos, boolean retain, MqttProperties properties, String origin)
-    implements Envelope.Content {
+    String topic, byte[] body, int qos, boolean retain, MqttProperties properties, String origin) {
   private static final long MOST_EXPIRY_S = 0xFFFF_FFFFL;
 
   String group() {
     return Topics.firstLevel(topic);
+  }
+
+  /** A retained publication that is empty clears its topic. */
+  boolean isEmpty() {
+    return body.length == 0;
+  }
+
+  /** Returns the message that tells subscribers that its topic has no value any more. */
+  Publication asClearing() {
+    return new Publication(topic, new byte[0], qos, true, MqttProperties.NO_PROPERTIES, "");
+  }
+
+  Publication retained(boolean flag) {
+    return new Publication(topic, body, qos, flag, properties, origin);
   }
 
   Publication withoutBody() {
@@ -32,10 +46,7 @@ record Publication(
 
   /** Its Message Expiry Interval. */
   OptionalLong expiryS() {
-    return properties.getProperty(MqttProperties.PUBLICATION_EXPIRY_INTERVAL)
-            instanceof IntegerProperty expiry
-        ? OptionalLong.of(Integer.toUnsignedLong(expiry.value()))
-        : OptionalLong.empty();
+    return Packets.number(properties, MqttProperties.PUBLICATION_EXPIRY_INTERVAL);
   }
 
   /** Returns it with the time that it has left, or nothing if it has expired (MQTT-3.3.2-5, -6). */
@@ -47,17 +58,23 @@ record Publication(
     return leftS > 0 ? Optional.of(expiringIn(leftS)) : Optional.empty();
   }
 
-  /** Returns it with an expiry that the wait has not shortened, though it counts from before it. */
-  Publication spared(long waitedMs) {
-    return expiryS().isEmpty()
-        ? this
-        : expiringIn(Math.min(MOST_EXPIRY_S, expiryS().getAsLong() + waitedMs / 1000));
+  /** How long a node should keep it. A node takes no less than a second. */
+  Optional<Duration> lifetime() {
+    return expiryS().stream()
+        .mapToObj(seconds -> Duration.ofSeconds(Math.max(1, seconds)))
+        .findAny();
   }
 
-  private Publication expiringIn(long seconds) {
+  Publication expiringIn(long seconds) {
+    int expiry = (int) Math.min(seconds, MOST_EXPIRY_S);
+    return with(new IntegerProperty(MqttProperties.PUBLICATION_EXPIRY_INTERVAL, expiry));
+  }
+
+  /** A user property is added to the others, and any other replaces the one of its kind. */
+  Publication with(MqttProperties.MqttProperty<?> property) {
     MqttProperties changed = new MqttProperties();
     properties.listAll().forEach(changed::add);
-    changed.add(new IntegerProperty(MqttProperties.PUBLICATION_EXPIRY_INTERVAL, (int) seconds));
+    changed.add(property);
     return new Publication(topic, body, qos, retain, changed, origin);
   }
 
@@ -81,7 +98,11 @@ record Publication(
   /** Returns the size of its MQTT 5 PUBLISH packet. */
   int packetBytes(int atQos) {
     int listed =
-        properties.listAll().stream().mapToInt(p -> propertyBytes(p.propertyId(), p.value())).sum();
+        properties.isEmpty()
+            ? 0
+            : properties.listAll().stream()
+                .mapToInt(p -> propertyBytes(p.propertyId(), p.value()))
+                .sum();
     int rest = valueBytes(topic) + 2 * atQos + lengthBytes(listed) + listed + body.length;
     return 1 + lengthBytes(rest) + rest;
   }

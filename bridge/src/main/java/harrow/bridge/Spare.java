@@ -2,8 +2,8 @@ package harrow.bridge;
 
 /**
  * Room that the outboxes share beyond their own, so that a burst is read as it comes. What is left
- * to wait in a client's own buffer has no date, and is lost if the client closes. As in {@link
- * Lanes}, each may take as much as is still free.
+ * to wait in a client's own buffer is lost if the client closes. As in {@link Window}, each may
+ * take as much as is still free.
  */
 final class Spare {
   /** So one client's backlog may be 8 MiB, or some 8,000 readings. */

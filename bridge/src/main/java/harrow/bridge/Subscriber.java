@@ -1,7 +1,5 @@
 package harrow.bridge;
 
-import io.netty.channel.Channel;
-import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
@@ -17,183 +15,164 @@ import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
 import io.netty.handler.codec.mqtt.MqttSubscriptionOption;
 import io.netty.handler.codec.mqtt.MqttTopicSubscription;
 import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 
-/** The receiving half of a session: SUBSCRIBE, UNSUBSCRIBE, and which publications it is sent. */
+/** Answers one connection's SUBSCRIBEs and UNSUBSCRIBEs. */
 final class Subscriber {
-  private final Channel channel;
-  private final String clientId;
-  private final String origin;
-  private final boolean v5;
+  private final Connection connection;
+  private final Session session;
   private final Broker broker;
-  private final Groups groups;
-  private final BiConsumer<Disconnect, String> end;
-  private final Subscriptions subscriptions = new Subscriptions();
-  private final Inbox inbox;
-  private final List<String> awaitedGroups = new ArrayList<>();
-  private final List<MqttTopicSubscription> awaited = new ArrayList<>();
+
+  /** The filters whose groups are being joined, in the order in which they will be answered. */
+  private final Queue<MqttTopicSubscription> awaited = new ArrayDeque<>();
+
   // A SUBSCRIBE may wait for a join, and a later UNSUBSCRIBE must not overtake it.
   private CompletableFuture<Void> lastRequest = CompletableFuture.completedFuture(null);
 
-  Subscriber(
-      Channel channel,
-      String clientId,
-      MqttConnectMessage connect,
-      Broker broker,
-      Groups groups,
-      BiConsumer<Disconnect, String> end) {
-    this.channel = channel;
-    this.clientId = clientId;
-    this.origin = broker.origin(clientId);
-    this.v5 = connect.variableHeader().version() == 5;
+  Subscriber(Connection connection, Session session, Broker broker) {
+    this.connection = connection;
+    this.session = session;
     this.broker = broker;
-    this.groups = groups;
-    this.end = end;
-    this.inbox = new Inbox(channel, connect.variableHeader().properties(), broker::nowMs);
   }
 
   void subscribe(MqttSubscribeMessage message) {
-    List<MqttTopicSubscription> wanted = message.payload().topicSubscriptions();
+    List<MqttTopicSubscription> wanted =
+        message.payload().topicSubscriptions().stream().map(this::asMeant).toList();
     var header = message.idAndPropertiesVariableHeader();
     if (wanted.isEmpty() || !wanted.stream().allMatch(s -> Topics.isFilter(s.topicFilter()))) {
-      end.accept(Disconnect.MALFORMED_PACKET, "a SUBSCRIBE needs valid topic filters");
+      connection.end(Disconnect.MALFORMED_PACKET, "a SUBSCRIBE needs valid topic filters");
     } else if (header.properties().getProperty(MqttProperties.SUBSCRIPTION_IDENTIFIER) != null) {
-      end.accept(Disconnect.SUBSCRIPTION_IDENTIFIERS_NOT_SUPPORTED, "it set a subscription id");
+      connection.end(Disconnect.SUBSCRIPTION_IDENTIFIERS_NOT_SUPPORTED, "it set a subscription id");
     } else {
-      List<String> needed =
-          wanted.stream().flatMap(s -> Topics.groupOf(s.topicFilter()).stream()).toList();
-      awaitedGroups.addAll(needed);
       awaited.addAll(wanted);
       var refusals = wanted.stream().map(s -> refusal(s.topicFilter())).toList();
       lastRequest =
           CompletableFuture.allOf(refusals.toArray(CompletableFuture[]::new))
               .runAfterBoth(
                   lastRequest,
-                  () -> {
-                    needed.forEach(awaitedGroups::remove);
-                    wanted.forEach(awaited::remove);
-                    grant(
-                        header.messageId(), wanted, refusals.stream().map(r -> r.join()).toList());
-                  });
+                  () -> answer(header.messageId(), refusals.stream().map(r -> r.join()).toList()));
     }
+  }
+
+  private MqttTopicSubscription asMeant(MqttTopicSubscription asked) {
+    var option = asked.option();
+    return connection.greeting().isBridge()
+        ? new MqttTopicSubscription(
+            asked.topicFilter(),
+            new MqttSubscriptionOption(option.qos(), true, true, option.retainHandling()))
+        : asked;
   }
 
   private CompletableFuture<Optional<SubAck>> refusal(String filter) {
-    Optional<SubAck> unsupported = Subscriptions.unsupported(filter);
-    Optional<String> group = Topics.groupOf(filter);
-    if (unsupported.isPresent()) {
-      broker.log(clientId + " cannot subscribe to " + filter + ": start it with a group's name");
+    String first = Topics.firstLevel(filter);
+    if (first.equals("$share")) {
+      return CompletableFuture.completedFuture(
+          refuse(filter, SubAck.SHARED_SUBSCRIPTIONS_NOT_SUPPORTED, "it cannot be shared"));
     }
-    if (unsupported.isPresent() || group.isEmpty()) {
-      return CompletableFuture.completedFuture(unsupported);
+    if (broker.local().covers(filter)) {
+      return CompletableFuture.completedFuture(Optional.empty());
     }
-    return groups
-        .join(group.get())
-        .thenApply(refused -> {
-          refused.ifPresent(why -> explain(filter, why));
-          return refused.map(_ -> SubAck.NOT_AUTHORIZED);
-        });
+    boolean anyGroup = Topics.hasWildcard(first);
+    // Such a filter is of use without the group, but must not begin while the node is away.
+    boolean optional = anyGroup || broker.local().sharesFirstLevel(filter);
+    return (anyGroup ? broker.groups().stream() : Topics.groupOf(filter).stream())
+        .map(group -> broker.join(group).thenApply(joined -> judge(filter, joined, optional)))
+        .reduce((one, other) -> one.thenCombine(other, (a, b) -> a.or(() -> b)))
+        .orElse(CompletableFuture.completedFuture(Optional.empty()));
   }
 
-  private void explain(String filter, String why) {
-    if (Groups.PASSING.contains(why)) {
+  private Optional<SubAck> judge(String filter, Verdict joined, boolean optional) {
+    if (joined.isPassing()) {
       // Clients come back after a lost connection, but take a refusal for final.
-      end.accept(Disconnect.SERVER_SHUTTING_DOWN, "it cannot have " + filter + " yet: " + why);
-    } else {
-      broker.log(clientId + " cannot subscribe to " + filter + ": " + why);
+      connection.drop("it cannot have " + filter + " yet: " + joined.reason());
+      return Optional.of(SubAck.UNSPECIFIED_ERROR);
     }
+    return joined.succeeded() || optional
+        ? Optional.empty()
+        : refuse(filter, SubAck.NOT_AUTHORIZED, joined.reason());
   }
 
-  private void grant(
-      int packetId, List<MqttTopicSubscription> wanted, List<Optional<SubAck>> refusals) {
-    if (!channel.isOpen()) {
+  private Optional<SubAck> refuse(String filter, SubAck code, String reason) {
+    broker.refused(session.clientId, "cannot subscribe to", filter, reason);
+    return Optional.of(code);
+  }
+
+  private void answer(int packetId, List<Optional<SubAck>> refusals) {
+    if (!connection.isServed()) {
       return;
     }
-    int[] codes = new int[wanted.size()];
+    int[] codes = new int[refusals.size()];
     List<MqttTopicSubscription> toCatchUp = new ArrayList<>();
     for (int i = 0; i < codes.length; i++) {
-      MqttTopicSubscription one = wanted.get(i);
-      boolean wantsRetained =
-          switch (one.option().retainHandling()) {
-            case SEND_AT_SUBSCRIBE -> true;
-            case SEND_AT_SUBSCRIBE_IF_NOT_YET_EXISTS -> !subscriptions.has(one.topicFilter());
-            case DONT_SEND_AT_SUBSCRIBE -> false;
-          };
-      SubAck code =
-          refusals.get(i).orElseGet(() -> subscriptions.add(one.topicFilter(), one.option()));
-      boolean granted = code == SubAck.GRANTED_QOS_0 || code == SubAck.GRANTED_QOS_1;
-      codes[i] = Byte.toUnsignedInt((granted || v5 ? code : SubAck.UNSPECIFIED_ERROR).byteValue());
-      if (granted && wantsRetained) {
+      MqttTopicSubscription one = awaited.remove();
+      boolean wantsRetained = wantsRetained(one);
+      Optional<SubAck> refusal = refusals.get(i).or(() -> add(one));
+      codes[i] = refusal.map(this::codeOf).orElse(one.option().qos().value());
+      if (refusal.isEmpty() && wantsRetained) {
         toCatchUp.add(one);
       }
     }
-    var _ =
-        channel.writeAndFlush(
-            new MqttSubAckMessage(
-                new MqttFixedHeader(MqttMessageType.SUBACK, false, MqttQoS.AT_MOST_ONCE, false, 0),
-                MqttMessageIdVariableHeader.from(packetId),
-                new MqttSubAckPayload(codes)));
+    connection.write(
+        new MqttSubAckMessage(
+            new MqttFixedHeader(MqttMessageType.SUBACK, false, MqttQoS.AT_MOST_ONCE, false, 0),
+            MqttMessageIdVariableHeader.from(packetId),
+            new MqttSubAckPayload(codes)));
     for (MqttTopicSubscription one : toCatchUp) {
-      broker
-          .retained(one.topicFilter())
-          .forEach(kept -> send(kept, one.option().qos().value(), true));
+      session.sendRetained(broker.retained(one.topicFilter()), one.option().qos().value());
     }
+  }
+
+  private boolean wantsRetained(MqttTopicSubscription one) {
+    return switch (one.option().retainHandling()) {
+      case SEND_AT_SUBSCRIBE -> true;
+      case SEND_AT_SUBSCRIBE_IF_NOT_YET_EXISTS -> !session.subscriptions.has(one.topicFilter());
+      case DONT_SEND_AT_SUBSCRIBE -> false;
+    };
+  }
+
+  private Optional<SubAck> add(MqttTopicSubscription one) {
+    return session.subscriptions.add(one.topicFilter(), one.option())
+        ? Optional.empty()
+        : refuse(one.topicFilter(), SubAck.QUOTA_EXCEEDED, Subscriptions.LIMIT);
+  }
+
+  private int codeOf(SubAck refusal) {
+    return Byte.toUnsignedInt(
+        (connection.greeting().isV5() ? refusal : SubAck.UNSPECIFIED_ERROR).byteValue());
   }
 
   void unsubscribe(MqttUnsubscribeMessage message) {
     lastRequest =
         lastRequest.thenRun(() -> {
+          if (!connection.isServed()) {
+            return;
+          }
           var ack = MqttMessageBuilders.unsubAck().packetId(message.variableHeader().messageId());
           for (String filter : message.payload().topics()) {
-            UnsubAck code =
-                subscriptions.remove(filter) ? UnsubAck.SUCCESS : UnsubAck.NO_SUBSCRIPTION_EXISTED;
-            ack.addReasonCode(code.byteValue());
+            boolean had = session.subscriptions.remove(filter);
+            if (connection.greeting().isV5()) {
+              ack.addReasonCode(
+                  (had ? UnsubAck.SUCCESS : UnsubAck.NO_SUBSCRIPTION_EXISTED).byteValue());
+            }
           }
-          var _ = channel.writeAndFlush(ack.build());
+          connection.write(ack.build());
         });
   }
 
-  /** Sends one copy, at the highest QoS of the subscriptions that want it (MQTT-3.3.4-2). */
-  void offer(Publication publication) {
-    boolean own = publication.origin().equals(origin);
-    List<MqttSubscriptionOption> wanting =
-        subscriptions.matching(publication.topic()).stream()
-            .filter(option -> !(own && option.isNoLocal()))
-            .toList();
-    boolean retain =
-        publication.retain()
-            && wanting.stream().anyMatch(MqttSubscriptionOption::isRetainAsPublished);
-    wanting.stream()
-        .mapToInt(option -> option.qos().value())
-        .max()
-        .ifPresent(qos -> send(publication, qos, retain));
-  }
-
-  private void send(Publication publication, int qos, boolean retain) {
-    if (!inbox.add(publication, Math.min(qos, publication.qos()), retain)) {
-      end.accept(Disconnect.QUOTA_EXCEEDED, "it fell too far behind");
-    }
-  }
-
   boolean shunsOwn(String topic) {
-    return subscriptions.matching(topic).stream().anyMatch(MqttSubscriptionOption::isNoLocal)
+    return session.subscriptions.matching(topic).stream()
+            .anyMatch(MqttSubscriptionOption::isNoLocal)
         || awaited.stream()
             .anyMatch(s -> s.option().isNoLocal() && Topics.matches(s.topicFilter(), topic));
   }
 
   boolean needs(String group) {
-    return subscriptions.needs(group) || awaitedGroups.contains(group);
-  }
-
-  void acknowledged(int packetId) {
-    inbox.acknowledged(packetId);
-  }
-
-  void drain() {
-    inbox.drain();
+    return session.subscriptions.needs(group)
+        || awaited.stream().anyMatch(s -> Topics.needs(s.topicFilter(), group));
   }
 }

@@ -1,57 +1,82 @@
 package harrow.bridge;
 
-import io.netty.handler.codec.mqtt.MqttReasonCodes.SubAck;
 import io.netty.handler.codec.mqtt.MqttSubscriptionOption;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One client's filters. */
 final class Subscriptions {
-  private static final int MOST = 1024;
+  /** A dashboard may take a filter for each value that it shows. Overflow refuses the newest. */
+  private static final int MOST = 100_000;
 
-  private final Map<String, MqttSubscriptionOption> byFilter = new HashMap<>();
+  private static final long MOST_BYTES = 16 << 20;
+  static final String LIMIT = "a client may hold 100,000 filters, of 16 MiB in all";
 
-  /** Returns why this bridge can never serve a filter. */
-  static Optional<SubAck> unsupported(String filter) {
-    String first = Topics.firstLevel(filter);
-    if (first.equals("$share")) {
-      return Optional.of(SubAck.SHARED_SUBSCRIPTIONS_NOT_SUPPORTED);
-    }
-    // A wildcard at the first level would have to join every group that there could be.
-    if (Topics.hasWildcard(first) || (first.startsWith("$") && !first.equals(Topics.RESERVED))) {
-      return Optional.of(SubAck.TOPIC_FILTER_INVALID);
-    }
-    return Optional.empty();
-  }
+  private final Map<String, MqttSubscriptionOption> exact = new LinkedHashMap<>();
+  private final Map<String, MqttSubscriptionOption> wildcards = new LinkedHashMap<>();
+  private long bytes;
 
   boolean has(String filter) {
-    return byFilter.containsKey(filter);
+    return tableOf(filter).containsKey(filter);
   }
 
-  SubAck add(String filter, MqttSubscriptionOption option) {
-    if (byFilter.size() >= MOST && !has(filter)) {
-      return SubAck.QUOTA_EXCEEDED;
+  /** Returns false if there is no room. */
+  boolean add(String filter, MqttSubscriptionOption option) {
+    if (!has(filter)) {
+      if (exact.size() + wildcards.size() >= MOST || bytes + filter.length() > MOST_BYTES) {
+        return false;
+      }
+      bytes += filter.length();
     }
-    byFilter.put(filter, option);
-    return option.qos().value() == 0 ? SubAck.GRANTED_QOS_0 : SubAck.GRANTED_QOS_1;
+    tableOf(filter).put(filter, option);
+    return true;
   }
 
   boolean remove(String filter) {
-    return byFilter.remove(filter) != null;
+    boolean had = tableOf(filter).remove(filter) != null;
+    bytes -= had ? filter.length() : 0;
+    return had;
+  }
+
+  long bytes() {
+    return bytes;
   }
 
   List<MqttSubscriptionOption> matching(String topic) {
-    return byFilter.entrySet().stream()
-        .filter(entry -> Topics.matches(entry.getKey(), topic))
-        .map(Map.Entry::getValue)
-        .toList();
+    List<MqttSubscriptionOption> options = new ArrayList<>();
+    if (exact.get(topic) instanceof MqttSubscriptionOption option) {
+      options.add(option);
+    }
+    wildcards.forEach((filter, option) -> {
+      if (Topics.matches(filter, topic)) {
+        options.add(option);
+      }
+    });
+    return options;
+  }
+
+  /** Returns the QoS of each filter that has not declined retained messages. */
+  Map<String, Integer> wantingRetained() {
+    return entries()
+        .filter(each ->
+            each.getValue().retainHandling()
+                != MqttSubscriptionOption.RetainedHandlingPolicy.DONT_SEND_AT_SUBSCRIBE)
+        .collect(Collectors.toMap(Map.Entry::getKey, each -> each.getValue().qos().value()));
   }
 
   boolean needs(String group) {
-    return byFilter.keySet().stream()
-        .flatMap(f -> Topics.groupOf(f).stream())
-        .anyMatch(group::equals);
+    return entries().anyMatch(each -> Topics.needs(each.getKey(), group));
+  }
+
+  private Stream<Map.Entry<String, MqttSubscriptionOption>> entries() {
+    return Stream.concat(exact.entrySet().stream(), wildcards.entrySet().stream());
+  }
+
+  private Map<String, MqttSubscriptionOption> tableOf(String filter) {
+    return Topics.hasWildcard(filter) ? wildcards : exact;
   }
 }

@@ -1,11 +1,16 @@
 package harrow.bridge;
 
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** MQTT's rules for topic names and filters (5.0 section 4.7), and ours for their first level. */
 final class Topics {
   static final String RESERVED = "$harrow";
   static final String VIEWS = RESERVED + "/views/";
+  static final String GAPS = RESERVED + "/gaps/";
+  static final String REFUSALS = RESERVED + "/refusals";
 
   private Topics() {}
 
@@ -45,28 +50,57 @@ final class Topics {
     return !filter.isEmpty() && filter.indexOf('\0') < 0;
   }
 
+  /** Given a second filter as the topic, says whether the first matches all that it does. */
   static boolean matches(String filter, String topic) {
-    String[] wanted = filter.split("/", -1);
-    String[] levels = topic.split("/", -1);
-    for (int i = 0; i < wanted.length; i++) {
-      if (wanted[i].equals("#")) {
+    if (topic.startsWith("$") != filter.startsWith("$")) {
+      return false; // MQTT-4.7.2-1
+    }
+    int at = 0;
+    for (int from = 0; from <= filter.length(); from = levelEnd(filter, from) + 1) {
+      if (filter.startsWith("#", from)) {
         return true;
       }
-      if (i == levels.length || !(wanted[i].equals("+") || wanted[i].equals(levels[i]))) {
+      if (at > topic.length() || topic.startsWith("#", at)) {
         return false;
       }
+      int length = levelEnd(topic, at) - at;
+      boolean same =
+          levelEnd(filter, from) - from == length && filter.regionMatches(from, topic, at, length);
+      if (!same && !filter.startsWith("+", from)) {
+        return false;
+      }
+      at += length + 1;
     }
-    return wanted.length == levels.length;
+    return at > topic.length();
   }
 
-  /** Returns the group that a filter needs joined; none, for a wildcard over the views. */
-  static Optional<String> groupOf(String filter) {
-    if (!firstLevel(filter).equals(RESERVED)) {
-      return Optional.of(firstLevel(filter));
+  private static int levelEnd(String topic, int from) {
+    int slash = topic.indexOf('/', from);
+    return slash < 0 ? topic.length() : slash;
+  }
+
+  /** Returns what the filter matches, looking only at the topics that begin as it does. */
+  static <T> Stream<T> select(NavigableMap<String, T> byTopic, String filter) {
+    if (!hasWildcard(filter)) {
+      return Stream.ofNullable(byTopic.get(filter));
     }
-    return filter.startsWith(VIEWS)
-        ? Optional.of(firstLevel(filter.substring(VIEWS.length())))
-            .filter(group -> !hasWildcard(group))
-        : Optional.empty();
+    String prefix = filter.split("/?[+#]", 2)[0];
+    return byTopic.subMap(prefix, prefix + Character.MAX_VALUE).entrySet().stream()
+        .filter(each -> matches(filter, each.getKey()))
+        .map(Map.Entry::getValue);
+  }
+
+  /** Returns the one group that a filter is about, unless a wildcard stands in its place. */
+  static Optional<String> groupOf(String filter) {
+    return Stream.of(VIEWS, GAPS, "")
+        .filter(filter::startsWith)
+        .findFirst()
+        .map(prefix -> firstLevel(filter.substring(prefix.length())))
+        .filter(group -> !hasWildcard(group) && !group.equals(RESERVED));
+  }
+
+  /** Whether the filter misses something while the bridge is out of the group. */
+  static boolean needs(String filter, String group) {
+    return hasWildcard(firstLevel(filter)) || groupOf(filter).filter(group::equals).isPresent();
   }
 }

@@ -9,17 +9,29 @@ import java.math.BigDecimal;
 
 /**
  * The time since the machine started, including the time for which it was suspended. Java's own
- * monotonic clock leaves that out, so a laptop that had slept would take its stale retained values
- * for young ones, and they would replace the newer values at every other bridge.
+ * monotonic clock leaves that out, so after a laptop had slept the bridge would date its
+ * publications long ago on the node's clock, and they would expire unheard.
  */
 final class Uptime {
   /** Kept open, since there may be no descriptor to spare later. */
   private static final RandomAccessFile SOURCE = open();
 
+  private static long lastWallMs = Long.MIN_VALUE;
+  private static long lastMs;
+
   private Uptime() {}
 
-  /** In steps of 10 ms. */
+  /** In steps of 10 ms. The file is read again only once the wall clock has moved. */
   static synchronized long nowMs() {
+    long wallMs = System.currentTimeMillis();
+    if (wallMs != lastWallMs) {
+      lastWallMs = wallMs;
+      lastMs = read();
+    }
+    return lastMs;
+  }
+
+  private static long read() {
     try {
       byte[] line = new byte[64];
       SOURCE.seek(0);

@@ -20,10 +20,8 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -33,15 +31,13 @@ import org.junit.jupiter.api.Timeout;
 
 /** A client on a real socket writes a burst and closes, while the bridge is not reading it. */
 @Timeout(60)
-class AbruptCloseTest implements Groups {
+class AbruptCloseTest extends Rig {
   private static final String WITH_A_WILL = "101300044d515454040e0000000161000167000177";
   private static final String SUBSCRIBE = "8206000100016700";
   private static final String READING = "300400016731";
   private static final String DISCONNECT = "e000";
 
   private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-  private final Broker broker = new Broker(_ -> {}, this, () -> 0);
-  private final List<Payload> sent = new ArrayList<>();
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
   private final CompletableFuture<Channel> accepted = new CompletableFuture<>();
 
@@ -59,8 +55,8 @@ class AbruptCloseTest implements Groups {
       write(client, WITH_A_WILL + SUBSCRIBE + READING.repeat(32 + 128));
       until(() -> !channel.config().isAutoRead());
       write(client, READING.repeat(100) + DISCONNECT);
-      var kernel = new TcpSocket((SocketChannel) ((AbstractNioChannel) channel).unsafe().ch());
-      until(() -> kernel.unreadBytes() == 602);
+      Socket socket = ((SocketChannel) ((AbstractNioChannel) channel).unsafe().ch()).socket();
+      until(() -> socket.getInputStream().available() == 602);
     }
     Event message = new Event.Message("g", "v", 1, Member.parse("a/1"), new Payload.Text("1"));
     until(() -> {
@@ -69,7 +65,9 @@ class AbruptCloseTest implements Groups {
     });
     until(() -> outcome.complete(new Outcome.Stable("v", 1, List.of())));
     until(() -> !channel.isOpen() && broker.stop());
-    assertThat(sent).hasSize(260).containsOnly(new Payload.Text("1"));
+    assertThat(wills).isEmpty();
+    assertThat(requests).doesNotContain("fire");
+    assertThat(sent).map(Sent::payload).hasSize(260).containsOnly(new Payload.Text("1"));
   }
 
   /** It closes with its CONNACK unread, so its own kernel discards what it has yet to send. */
@@ -102,7 +100,7 @@ class AbruptCloseTest implements Groups {
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {
-                Bridge.serve(channel.pipeline(), broker, AbruptCloseTest.this);
+                Bridge.serve(channel.pipeline(), broker, () -> Passwords.NONE);
                 accepted.complete(channel);
               }
             })
@@ -122,13 +120,8 @@ class AbruptCloseTest implements Groups {
   }
 
   @Override
-  public CompletableFuture<Optional<String>> join(String group) {
-    return CompletableFuture.completedFuture(Optional.empty());
-  }
-
-  @Override
   public CompletableFuture<Outcome> send(Send send) {
-    sent.add(send.payload());
+    super.send(send);
     return outcome;
   }
 }

@@ -17,6 +17,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -33,7 +34,12 @@ class CongestedGroupTest {
   void aGroupThatIsBehindHoldsUpNoOther(@TempDir Path directory) throws Exception {
     Path path = directory.resolve("s");
     var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    var starting = new FutureTask<>(() -> Bridge.start(path, listen, Passwords.NONE, _ -> {}));
+    var starting =
+        new FutureTask<>(() ->
+            Bridge.start(
+                path,
+                new Bridge.Settings(listen, Access.OPEN, new LocalTopics(List.of())),
+                _ -> {}));
     try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
       server.bind(UnixDomainSocketAddress.of(path));
       Thread.ofPlatform().start(starting);
@@ -42,7 +48,12 @@ class CongestedGroupTest {
       try (node;
           Bridge bridge = starting.get()) {
         BufferedReader requests = new BufferedReader(Channels.newReader(node, UTF_8));
-        var joined = bridge.join("f");
+        var joined =
+            new FutureTask<>(() -> {
+              bridge.join(List.of("f"));
+              return true;
+            });
+        Thread.ofPlatform().start(joined);
         assertThat(requests.readLine()).contains("join");
         say(node, VIEW.formatted("f"));
         joined.get();

@@ -6,19 +6,13 @@ import harrow.client.Event;
 import harrow.client.Member;
 import harrow.client.Outcome;
 import harrow.client.Payload;
-import harrow.client.Send;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -29,68 +23,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** MQTT bytes in, MQTT bytes out. The test plays the group {@code g} (67 in hex). */
-class WireTest {
-  private static final String CONNECT_3 = "100d 00044d515454 04 02 0000 000161";
-  private static final String CONNECT_5 = "100e 00044d515454 05 02 0000 00 000161";
-  private static final Outcome STABLE = new Outcome.Stable("v", 1, List.of());
-
-  private record Sent(Send send, CompletableFuture<Outcome> outcome) {}
-
-  private final List<Sent> sent = new ArrayList<>();
-  private final List<String> log = new ArrayList<>();
-  private final List<String> joined = new ArrayList<>();
-  private final Map<String, CompletableFuture<Optional<String>>> joins = new HashMap<>();
-  private final Groups groups =
-      new Groups() {
-        @Override
-        public CompletableFuture<Optional<String>> join(String group) {
-          joined.add(group);
-          if (joins.containsKey(group)) {
-            return joins.get(group).copy();
-          }
-          return CompletableFuture.completedFuture(
-              group.equals("g") ? Optional.empty() : Optional.of("not granted"));
-        }
-
-        @Override
-        public CompletableFuture<Outcome> send(Send send) {
-          sent.add(new Sent(send, new CompletableFuture<>()));
-          return sent.getLast().outcome();
-        }
-      };
-  private final Broker broker = new Broker(log::add, groups, () -> this.nowMs);
-  private long nowMs;
-  private EmbeddedChannel channel = dial();
-
-  private EmbeddedChannel dial() {
-    EmbeddedChannel dialled = new EmbeddedChannel();
-    Bridge.serve(dialled.pipeline(), broker, groups);
-    return dialled;
-  }
-
-  private String say(String hex) {
-    channel.writeInbound(Unpooled.wrappedBuffer(HexFormat.of().parseHex(hex.replace(" ", ""))));
-    return heard();
-  }
-
-  private String heard() {
-    StringBuilder hex = new StringBuilder();
-    for (ByteBuf packet; (packet = channel.readOutbound()) != null; packet.release()) {
-      hex.append(ByteBufUtil.hexDump(packet));
-    }
-    return hex.toString();
-  }
-
-  private void deliver(String text) {
-    broker.on(new Event.Message("g", "v", 1, Member.parse("b/1"), new Payload.Text(text)));
-  }
-
+class WireTest extends Rig {
   @Test
   void acknowledgesOnlyWhatIsConfirmedAndInOrder() {
     say(CONNECT_3);
     assertThat(say("3207 0003672f78 0001" + "3207 0003672f79 0002")).isEmpty();
     sent.get(1).outcome().complete(STABLE);
     sent.get(0).outcome().complete(new Outcome.Unknown());
+    pass(Broker.TICK_MS);
     assertThat(heard()).isEmpty();
 
     assertThat(sent.get(2).send()).isEqualTo(sent.get(0).send());
@@ -102,16 +42,6 @@ class WireTest {
   void aBridgeThatWasPutOutAsSlowJoinsAgain() {
     broker.on(new Event.Left("g", "slow", false));
     assertThat(joined).containsExactly("g");
-  }
-
-  @Test
-  void aResendCannotBeOvertakenOnItsTopic() {
-    say(CONNECT_3 + "3206 000167 0001 31" + "3206 000167 0002 32");
-    sent.get(0).outcome().complete(new Outcome.Unknown());
-    sent.get(1).outcome().complete(STABLE);
-    assertThat(sent)
-        .map(s -> ((Payload.Text) s.send().payload()).text())
-        .containsExactly("1", "1", "2");
   }
 
   @ParameterizedTest
@@ -140,6 +70,7 @@ class WireTest {
   @Test
   void aClientThatComesBackToAFullOutboxIsReadOnceThereIsRoom() {
     say(CONNECT_3 + "3206 000167 0001 31".repeat(200));
+    channel.close();
     channel = dial();
     say(CONNECT_3);
     assertThat(channel.config().isAutoRead()).isFalse();
@@ -170,10 +101,8 @@ class WireTest {
     old.runPendingTasks();
     sent.getLast().outcome().complete(STABLE);
 
-    assertThat(
-            String.join(
-                "", sent.stream().map(s -> ((Payload.Text) s.send().payload()).text()).toList()))
-        .isEqualTo("1".repeat(200) + (disconnects ? "234" : "2w34"));
+    assertThat(String.join("", requests))
+        .isEqualTo("1".repeat(200) + (disconnects ? "2discard34" : "2fire34"));
     assertThat(old.isOpen()).isFalse();
   }
 
@@ -255,20 +184,6 @@ class WireTest {
   }
 
   @Test
-  void aRetainedValueThatWaitedBehindItsClientsBacklogDoesNotBeatALaterOne() {
-    String anonymous = "100c 00044d515454 04 02 0000 0000";
-    say(anonymous + "3004 000167 30".repeat(40) + "3104 000167 31" + "e000");
-    channel = dial();
-    say(anonymous + "3104 000167 32");
-    for (int i = 0; i < sent.size(); i++) {
-      deliver(((Payload.Text) sent.get(i).send().payload()).text());
-      sent.get(i).outcome().complete(STABLE);
-    }
-    assertThat(sent).hasSize(42);
-    assertThat(broker.retained("g")).map(kept -> new String(kept.body())).containsExactly("2");
-  }
-
-  @Test
   void twoPublishersOfOneRetainedTopicMakeNothingRepeat() {
     say(CONNECT_3 + "8206 0001 000167 00");
     EmbeddedChannel subscriber = channel;
@@ -277,7 +192,7 @@ class WireTest {
       say("100c 00044d515454 04 02 0000 0000" + ("3104 000167" + body).repeat(50));
     }
     for (int i = 0; i < sent.size(); i++) {
-      deliver(((Payload.Text) sent.get(i).send().payload()).text());
+      echo(sent.get(i));
       sent.get(i).outcome().complete(STABLE);
     }
     channel = subscriber;
@@ -309,7 +224,6 @@ class WireTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "QoS 2, 3406 000167 0001 00, 9b",
     "a topic alias, 3007 000167 03230001, 94",
     "a subscription id, 8209 0001 020b01 000167 00, a1",
     "a second CONNECT, 100e 00044d515454 05 02 0000 00 000161, 82",
@@ -335,10 +249,10 @@ class WireTest {
   void eachFilterGetsItsOwnAnswer() {
     String filters = "000167 02" + "000168 00" + "000123 00";
     say(CONNECT_5);
-    assertThat(say("820f 0001 00" + filters)).isEqualTo("9006000100" + "01878f");
+    assertThat(say("820f 0001 00" + filters)).isEqualTo("9006000100" + "028700");
     channel = dial();
     say(CONNECT_3);
-    assertThat(say("820e 0001" + filters)).isEqualTo("90050001" + "018080");
+    assertThat(say("820e 0001" + filters)).isEqualTo("90050001" + "028000");
   }
 
   /** Clients come back after a lost connection, but take "not authorized" for final. */
@@ -376,104 +290,6 @@ class WireTest {
   }
 
   @Test
-  void aWillThatFallsDueWhileTheNodeIsAwayGoesOutWhenItIsBack() {
-    dieWhileTheNodeIsAway("0e");
-    broker.on(new Event.Connected("a"));
-    assertThat(sent).map(s -> s.send().payload()).containsExactly(new Payload.Text("w"));
-  }
-
-  @Test
-  void butNotIfItsClientIsBackFirst() {
-    dieWhileTheNodeIsAway("0e");
-    channel = dial();
-    say(CONNECT_3);
-    broker.on(new Event.Connected("a"));
-    assertThat(sent).isEmpty();
-  }
-
-  /** The outcome comes after the view, and no other view need follow for an hour. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void oneThatIsNotConfirmedGoesAgainWithoutWaitingForAView(boolean refused) {
-    diesInAView();
-    for (int sends = 1; sends < 4; sends++) {
-      assertThat(sent).hasSize(sends);
-      sent.getLast()
-          .outcome()
-          .complete(refused ? new Outcome.Refused("overloaded") : new Outcome.Unknown());
-      assertThat(broker.stop()).as("all has gone out").isFalse();
-      nowMs += 1000;
-      broker.tick();
-    }
-    sent.getLast().outcome().complete(STABLE);
-    assertThat(broker.stop()).isTrue();
-    assertThat(sent).map(s -> s.send().payload()).containsOnly(new Payload.Text("w"));
-  }
-
-  @Test
-  void butNotAfterWhatItsClientHasPublishedSince() {
-    diesInAView();
-    channel = dial();
-    say(CONNECT_3 + "3004 000167 31" + "e000");
-    sent.get(1).outcome().complete(STABLE);
-    sent.get(0).outcome().complete(new Outcome.Unknown());
-    broker.on(new Event.Connected("a"));
-    assertThat(sent).hasSize(2);
-  }
-
-  private void diesInAView() {
-    Member me = Member.parse("a/1");
-    List<Member> both = List.of(me, Member.parse("b/1"));
-    broker.on(new Event.View("g", "v", me, both, List.of(me), "key", 1));
-    say("1013 00044d515454 04 06 0000 000161 000167 000177");
-    channel.close();
-  }
-
-  @Test
-  void aRetainedOneIsComparedByItsAgeLikeAValueOfAnotherSide() {
-    dieWhileTheNodeIsAway("2e");
-    broker.on(new Event.Connected("a"));
-    assertThat(sent).isEmpty();
-    assertThat(broker.retained("g")).map(kept -> new String(kept.body())).containsExactly("w");
-  }
-
-  /** MQTT allows a Will Delay Interval in a CONNECT alone. */
-  @Test
-  void aKeptWillBearsOnlyWhatAPublicationMay() {
-    say("101e 00044d515454 05 26 0000 00 000161 09 1800000005 03000174 000167 000177");
-    joins.put("g", CompletableFuture.completedFuture(Optional.of("the node is not running")));
-    channel.close();
-    joins.clear();
-    channel = dial();
-    say(CONNECT_5);
-    assertThat(say("8207 0001 00 000167 00")).endsWith("3109" + "000167" + "0403000174" + "77");
-  }
-
-  @Test
-  void aKeptWillGivesWayToWhatItsClientPublishesBeforeTheNodeIsBack() {
-    dieWhileTheNodeIsAway("2e");
-    joins.put("g", CompletableFuture.completedFuture(Optional.of("the node is not running")));
-    channel = dial();
-    say(CONNECT_3 + "3104 000167 31" + "3104 000167 32" + "3106 0003672f78 33");
-    assertThat(broker.retained("g/#")).map(kept -> new String(kept.body())).containsExactly("2");
-  }
-
-  @Test
-  void theBridgeJoinsTheGroupOfAKeptWillThoughItHasNeverBeenInIt() {
-    dieWhileTheNodeIsAway("2e");
-    joined.clear();
-    broker.on(new Event.Connected("a"));
-    assertThat(joined).containsExactly("g");
-  }
-
-  private void dieWhileTheNodeIsAway(String flags) {
-    say("1013 00044d515454 04" + flags + "0000 000161 000167 000177");
-    joins.put("g", CompletableFuture.completedFuture(Optional.of("the node is not running")));
-    channel.close();
-    joins.clear();
-  }
-
-  @Test
   void noLocalHidesNothingFromTheSameIdAtAnotherBridge() {
     String noLocal = CONNECT_5 + "8207 0001 00 000167 04";
     say(noLocal + "3005 000167 00 31");
@@ -482,12 +298,10 @@ class WireTest {
     broker.on(message);
     assertThat(heard()).isEmpty();
 
-    Broker other = new Broker(log::add, groups, () -> 0);
-    channel = new EmbeddedChannel();
-    Bridge.serve(channel.pipeline(), other, groups);
-    say(noLocal);
-    other.on(message);
-    assertThat(heard()).isEqualTo("3005" + "000167" + "00" + "31");
+    Rig other = new Rig();
+    other.say(noLocal);
+    other.broker.on(message);
+    assertThat(other.heard()).isEqualTo("3005" + "000167" + "00" + "31");
   }
 
   @Test
@@ -528,13 +342,6 @@ class WireTest {
     assertThat(heard()).matches("400.000180(00)?");
     assertThat(sent.getFirst().send().payload().toString()).contains("\"expiry_s\":3");
     assertThat(sent.getFirst().send().hold()).hasSeconds(3);
-  }
-
-  @Test
-  void theDigestOfABridgeFromBeforeStampsIsNoPublication() {
-    say(CONNECT_3 + "8206 0001 000167 00");
-    deliver("{\"mqtt\":\"g\",\"retained_digest\":\"d\",\"bridge\":\"b\"}");
-    assertThat(heard()).isEmpty();
   }
 
   @ParameterizedTest
@@ -609,7 +416,7 @@ class WireTest {
 
   private String logIn(Passwords passwords, String user, String password) {
     channel = new EmbeddedChannel();
-    Bridge.serve(channel.pipeline(), broker, groups, passwords);
+    Bridge.serve(channel.pipeline(), broker, () -> passwords);
     return say("1012 00044d515454 04 c2 0000 0000 0001" + user + "0001" + password);
   }
 

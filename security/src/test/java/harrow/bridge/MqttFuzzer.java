@@ -4,7 +4,12 @@ import harrow.client.Event;
 import harrow.client.Member;
 import harrow.client.Outcome;
 import harrow.client.Payload;
+import harrow.client.Put;
 import harrow.client.Send;
+import harrow.client.Stamp;
+import harrow.client.StoreEvent;
+import harrow.client.Value;
+import harrow.client.Will;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -18,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * An MQTT client's bytes, and the same bytes as a member's message, through the bridge to another
@@ -31,8 +37,9 @@ public final class MqttFuzzer implements Groups {
           .parseHex("101000044d5154540502000000" + "00037e7e7e" + "82090001000003672f2300");
 
   private final List<String> log = new ArrayList<>();
-  private final Broker broker = new Broker(log::add, this, () -> 0);
-  private final Queue<Send> sent = new ArrayDeque<>();
+  private final Broker broker =
+      new Broker(log::add, this, () -> 0, new LocalTopics(List.of("l/#")), new Spare(0));
+  private final Queue<Runnable> deliveries = new ArrayDeque<>();
   private final List<Throwable> unwritable = new ArrayList<>();
   private long seq;
 
@@ -43,7 +50,8 @@ public final class MqttFuzzer implements Groups {
   private void play(byte[] input) {
     EmbeddedChannel bystander = dial(BYSTANDER);
     EmbeddedChannel client = dial(input);
-    deliver(Send.of("g", Payload.of(input)));
+    broker.on(message(Payload.of(input)));
+    deliver(Put.of("g", "g/x", Payload.of(input)));
     deliverAll();
     client.finishAndReleaseAll();
     deliverAll();
@@ -57,32 +65,63 @@ public final class MqttFuzzer implements Groups {
 
   private EmbeddedChannel dial(byte[] bytes) {
     EmbeddedChannel channel = new EmbeddedChannel();
-    Bridge.serve(channel.pipeline(), broker, this);
+    Bridge.serve(channel.pipeline(), broker, () -> Passwords.NONE);
     channel.pipeline().addLast(new WriteWatcher());
     channel.writeInbound(Unpooled.copiedBuffer(bytes));
     return channel;
   }
 
   private void deliverAll() {
-    while (!sent.isEmpty()) {
-      deliver(sent.remove());
+    while (!deliveries.isEmpty()) {
+      deliveries.remove().run();
     }
   }
 
-  private void deliver(Send send) {
-    broker.on(new Event.Message(send.group(), "v", ++seq, Member.parse("b/1"), send.payload()));
+  private Event.Message message(Payload payload) {
+    return new Event.Message("g", "v", ++seq, Member.parse("b/1"), payload);
+  }
+
+  private void deliver(Put put) {
+    Stamp stamp = new Stamp("%09d".formatted(seq));
+    Value value = new Value("g", put.key(), stamp, "b", put.clear(), put.payload(), put.expiry());
+    broker.on(new StoreEvent.Live(message(put.payload()), value));
   }
 
   @Override
   public CompletableFuture<Optional<String>> join(String group) {
-    return CompletableFuture.completedFuture(
-        group.equals("g") ? Optional.empty() : Optional.of("not granted"));
+    if (!group.equals("g")) {
+      return CompletableFuture.completedFuture(Optional.of("not granted"));
+    }
+    Member me = Member.parse("b/1");
+    broker.on(new Event.View("g", "v", me, List.of(me), List.of(me), "key", 1));
+    broker.on(new StoreEvent.CaughtUp("g"));
+    return CompletableFuture.completedFuture(Optional.empty());
   }
 
   @Override
   public CompletableFuture<Outcome> send(Send send) {
-    sent.add(send);
+    return confirm(() -> broker.on(message(send.payload())));
+  }
+
+  @Override
+  public CompletableFuture<Outcome> put(Put put, Consumer<Stamp> stored) {
+    return confirm(() -> deliver(put));
+  }
+
+  private CompletableFuture<Outcome> confirm(Runnable delivery) {
+    deliveries.add(delivery);
     return CompletableFuture.completedFuture(new Outcome.Stable("v", 1, List.of()));
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> claim(String group, String name, Will will) {
+    deliveries.add(() -> broker.on(message(will.payload())));
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> release(String group, String name, boolean fire) {
+    return CompletableFuture.completedFuture(Optional.empty());
   }
 
   /** Netty reports a packet that it cannot encode only to whoever asks. */

@@ -1,20 +1,27 @@
 package harrow.cli.talk;
 
+import harrow.bridge.Access;
 import harrow.bridge.Bridge;
+import harrow.bridge.LocalTopics;
 import harrow.bridge.Passwords;
+import harrow.bridge.Tls;
 import harrow.cli.front.NodeOption;
 import harrow.crypto.SavedText;
 import harrow.node.Spool;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import sun.misc.Signal;
 
 /** {@code harrow mqtt}. */
 @Command(
@@ -22,7 +29,8 @@ import picocli.CommandLine.Option;
     header = "Let MQTT 3.1.1 and 5 clients use the groups.",
     description = {
       "The first topic level is the group. A QoS 1 PUBACK means confirmed.",
-      "Each group's members are published at $harrow/views/GROUP."
+      "Each group's members are published at $harrow/views/GROUP.",
+      "It waits for its node. SIGHUP reloads the passwords and the certificate."
     },
     footerHeading = "%nExample:%n",
     footer = {
@@ -31,6 +39,8 @@ import picocli.CommandLine.Option;
       "  mosquitto_pub -t sensors/river/level -m 4.2 -q 1"
     })
 public final class MqttCommand implements Callable<Integer> {
+  private static final Duration REDIAL = Duration.ofMillis(250);
+
   @Option(
       names = "--listen",
       paramLabel = "IP:PORT",
@@ -57,29 +67,102 @@ public final class MqttCommand implements Callable<Integer> {
       description = "Join now, rather than when a client first uses it. May be repeated.")
   private List<String> groups = new ArrayList<>();
 
+  @Option(
+      names = "--local",
+      paramLabel = "FILTER",
+      description = "Keep these topics at this bridge, out of any group. May be repeated.")
+  private List<String> local = new ArrayList<>();
+
+  @Option(
+      names = "--tls-cert",
+      paramLabel = "FILE",
+      description = "Serve only TLS, with this PEM chain of certificates.")
+  private @Nullable Path tlsCert;
+
+  @Option(names = "--tls-key", paramLabel = "FILE", description = "The PEM key of --tls-cert.")
+  private @Nullable Path tlsKey;
+
   @Mixin private final NodeOption node = new NodeOption();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     InetSocketAddress address = address();
-    Passwords passwords = passwords(address);
+    var settings = new Bridge.Settings(address, access(address), new LocalTopics(local));
     Spool log = new Spool(System.err);
-    try (Bridge bridge = Bridge.start(node.socket(), address, passwords, log::println)) {
+    CompletableFuture<Bridge> started = new CompletableFuture<>();
+    Signal.handle(
+        new Signal("HUP"),
+        _ -> {
+          var _ = started.thenAccept(bridge -> reload(bridge, address, log));
+        });
+    try (Bridge bridge = awaitNode(settings, log)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> finish(bridge, log), "termination"));
-      for (var joined : groups.stream().map(bridge::join).toList()) {
-        NodeOption.await(joined);
-      }
+      started.complete(bridge);
+      bridge.join(groups);
       log.println("MQTT is served on " + address.getHostString() + ":" + bridge.port());
       if (!address.getAddress().isLoopbackAddress()) {
-        log.println(
-            anonymous
-                ? "Anyone who can reach that port can read and send, unencrypted."
-                : "Passwords and messages reach that port unencrypted.");
+        warnOfExposure(log);
       }
       log.println("harrow mqtt: cannot go on: " + bridge.awaitFailure());
       return 1;
     } finally {
       log.drain();
+    }
+  }
+
+  private Bridge awaitNode(Bridge.Settings settings, Spool log)
+      throws IOException, InterruptedException {
+    for (boolean said = false; ; said = true) {
+      try {
+        return Bridge.start(node.socket(), settings, log::println);
+      } catch (IOException e) {
+        // A socket that may not be opened, or a port that is taken, will not mend itself.
+        if (!String.valueOf(e.getMessage()).matches("(no node is running|no greeting) .*")) {
+          throw e;
+        }
+        if (!said) {
+          log.println("waiting, since " + e.getMessage());
+        }
+      }
+      Thread.sleep(REDIAL);
+    }
+  }
+
+  private void warnOfExposure(Spool log) {
+    if (anonymous) {
+      log.println("Anyone who can reach that port can read and send.");
+    }
+    if (tlsCert == null) {
+      log.println("Passwords and messages reach that port unencrypted: see --tls-cert.");
+    }
+  }
+
+  private synchronized void reload(Bridge bridge, InetSocketAddress address, Spool log) {
+    try {
+      bridge.reload(access(address));
+      log.println("reloaded");
+    } catch (IOException e) {
+      log.println("not reloaded, so nothing has changed: " + e.getMessage());
+    }
+  }
+
+  private Access access(InetSocketAddress address) throws IOException {
+    return new Access(passwords(address), tls());
+  }
+
+  private Optional<Tls> tls() throws IOException {
+    if (tlsCert == null && tlsKey == null) {
+      return Optional.empty();
+    }
+    if (tlsCert == null || tlsKey == null) {
+      throw new IllegalArgumentException("give both --tls-cert and --tls-key, or neither");
+    }
+    String chain = SavedText.read(tlsCert);
+    String key = SavedText.read(tlsKey);
+    try {
+      return Optional.of(Tls.of(chain, key));
+    } catch (IOException e) {
+      throw new IOException("cannot use " + tlsCert + " and " + tlsKey + ": " + e.getMessage(), e);
     }
   }
 

@@ -55,10 +55,10 @@ class MosquittoIT {
 
     near.shows("level after").kill();
     far.shows("level after").kill();
-    // QoS 1 allows a repeat.
-    assertThat(near.out().lines().filter(line -> line.startsWith("ops")).distinct())
+
+    assertThat(near.out().lines().filter(line -> line.startsWith("ops")))
         .containsExactly("ops/river/level before", "ops/river/level near", "ops/river/level after");
-    assertThat(far.out().lines().filter(line -> line.startsWith("ops")).distinct())
+    assertThat(far.out().lines().filter(line -> line.startsWith("ops")))
         .containsExactly("ops/river/level before", "ops/river/level far", "ops/river/level after");
   }
 
@@ -135,9 +135,9 @@ class MosquittoIT {
     guarded.kill();
   }
 
-  /** Longer than the bridge's queues, of 128 publications and of 256 events. */
+  /** Longer than the bridge's queues, of 160 publications and of 256 events. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
+  @ValueSource(ints = {0, 1, 2})
   void aBurstArrivesWholeAndInOrder(int qos) {
     Job sub = subscribe(field.ben, "-t ops/count");
     field.ana.run("seq 500 | mosquitto_pub -l -t ops/count -q " + qos);
@@ -165,17 +165,15 @@ class MosquittoIT {
     field.ana.run("harrow pub ops one; mosquitto_pub -q 1 -t ops -m two");
     mqtt.shows("ops one\nops two").kill();
     plain.shows("(?m)^two\n").kill();
-    // Bridges compare their retained values whenever one joins or the view changes.
-    String comparison = "\\{\"mqtt\":.*\"(retained_digest|again)\":.*\n";
-    assertThat(plain.out().replaceAll(comparison, "")).isEqualTo("one\ntwo\n");
+    assertThat(plain.out()).isEqualTo("one\ntwo\n");
   }
 
   @Test
   void refusalsAndJunkLeaveTheBridgeServing() {
     assertThat(field.cho.start("mosquitto_pub -q 1 -t medics/x -m 1").exit()).isNotZero();
     field.cho.start("mosquitto_pub -V 5 -q 1 -t medics/x -m 1").shows("Not authorized");
-    field.cho.start("mosquitto_sub -t '#'").shows("denied");
-    assertThat(field.cho.start("mosquitto_pub -q 2 -t ops/x -m 1").exit()).isNotZero();
+    field.cho.start("mosquitto_sub -t 'medics/#'").shows("denied");
+    assertThat(field.cho.start("mosquitto_pub -q 2 -t medics/x -m 1").exit()).isNotZero();
     field.cho.start("head -c 100000 /dev/urandom | socat - TCP:127.0.0.1:1883").exit();
     field.cho.run("mosquitto_pub -q 1 -t ops/x -m 1");
   }

@@ -1,0 +1,118 @@
+package harrow.bridge;
+
+import harrow.client.Event;
+import harrow.client.Repeats;
+import harrow.client.Stamp;
+import harrow.client.StoreEvent;
+import harrow.client.Value;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/** Turns what the groups deliver, and what their stores hold, into publications for subscribers. */
+final class Deliveries {
+  private static final long SWEEP_MS = 60_000;
+
+  private final Lanes lanes;
+  private final Sessions sessions;
+  private final LongSupplier clock;
+  private final Consumer<String> log;
+  private final Map<String, Mirror> mirrors = new TreeMap<>();
+  private final Repeats repeats = new Repeats();
+  private final Duplicates duplicates = new Duplicates();
+  private long sweepAtMs = Long.MIN_VALUE;
+
+  Deliveries(Lanes lanes, Sessions sessions, LongSupplier clock, Consumer<String> log) {
+    this.lanes = lanes;
+    this.sessions = sessions;
+    this.clock = clock;
+    this.log = log;
+  }
+
+  Stream<Publication> retained(String filter) {
+    return mirrors.values().stream().flatMap(mirror -> mirror.matching(filter).stream());
+  }
+
+  void onMessage(Event.Message message) {
+    var _ = lanes.of(message.group()).onMessage(message);
+    repeats.admit(message).ifPresent(this::deliver);
+  }
+
+  private void deliver(Event.Message message) {
+    Envelope.Opened opened = Envelope.unwrap(message.group(), message.payload());
+    if (!isFirstCopy(message, opened)) {
+      return;
+    }
+    Publication publication = opened.publication();
+    if (publication.retain()) {
+      log.accept(
+          "%s's message to %s is not retained: that takes a put, not a send"
+              .formatted(message.from().name(), publication.topic()));
+    }
+    // Nobody is told of one that expires, so no estimate may count towards its age.
+    long nowMs = clock.getAsLong();
+    publication
+        .retained(false)
+        .after(nowMs - message.sureDateMs().orElse(nowMs))
+        .ifPresent(sessions::offer);
+  }
+
+  private boolean isFirstCopy(Event.Message message, Envelope.Opened opened) {
+    return opened.id().map(id -> duplicates.isFirstCopy(message, id)).orElse(true);
+  }
+
+  void on(StoreEvent event) {
+    switch (event) {
+      case StoreEvent.Live(Event.Message message, Value value) -> onLive(message, value);
+      case StoreEvent.Changed(Value value) -> {
+        if (Mirror.isTopic(value)) {
+          mirror(value.group()).onStored(value);
+        }
+      }
+      case StoreEvent.Dropped(String group, String key, Stamp stamp) ->
+          mirror(group).onDropped(key, stamp);
+      case StoreEvent.CaughtUp(String group) -> catchUp(group);
+      case StoreEvent.Failed failed -> catchUp(failed.group());
+      case StoreEvent.SnapshotBegin _, StoreEvent.SnapshotEnd _ -> {}
+    }
+  }
+
+  private void onLive(Event.Message message, Value value) {
+    if (!Mirror.isTopic(value)) {
+      onMessage(message);
+      return;
+    }
+    boolean fromHere = lanes.of(message.group()).onMessage(message);
+    Envelope.Opened opened = Envelope.unwrap(value);
+    if (isFirstCopy(message, opened)) {
+      mirror(value.group()).onLive(value, opened.publication(), fromHere);
+    } else {
+      mirror(value.group()).onStored(value);
+    }
+  }
+
+  private void catchUp(String group) {
+    if (mirror(group).catchUp()) {
+      sessions.all().forEach(session -> session.offerRetained(mirror(group)::matching));
+    }
+  }
+
+  /** The node tells every value again when the group is next joined. */
+  void onLeft(String group) {
+    mirrors.remove(group);
+  }
+
+  void tick() {
+    mirrors.values().forEach(mirror -> mirror.announce(lanes::undeliveredValues));
+    if (clock.getAsLong() >= sweepAtMs) {
+      sweepAtMs = clock.getAsLong() + SWEEP_MS;
+      mirrors.values().forEach(Mirror::sweep);
+    }
+  }
+
+  private Mirror mirror(String group) {
+    return mirrors.computeIfAbsent(group, _ -> new Mirror(clock, sessions::offer));
+  }
+}

@@ -1,0 +1,217 @@
+package harrow.bridge;
+
+import harrow.client.Event;
+import harrow.client.Outcome;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The publications on their way into one group. Many are in flight at once, and they keep their
+ * order through a change of view by go-back-N.
+ *
+ * <p>Each is handed to the node for the current view alone. When the next view comes, those that
+ * the node has not delivered back never will be, so they are sent again ahead of all that waits.
+ * Another side may have delivered the first copy, and knows the second by its {@link Envelope.Id}.
+ */
+final class Lane {
+  /** Overflow refuses the newest. */
+  private static final long MOST_WAITING_BYTES = 32 << 20;
+
+  /** How a node's refusal begins if the view that a send was for has ended. */
+  private static final String VIEW_ENDED = "it was only for view";
+
+  private record Copy(Outgoing outgoing, Outgoing.Attempt attempt, int bytes) {}
+
+  private final String group;
+  private final String run;
+  private final Groups groups;
+  private final Window.Share window;
+  private final LongSupplier clock;
+  private final Runnable whenRoom;
+  private final FairQueue<Outgoing> waiting = new FairQueue<>();
+
+  /** These three are by number. A publication is numbered as it first leaves. */
+  private final NavigableMap<Long, Copy> undelivered = new TreeMap<>();
+
+  private final NavigableMap<Long, Copy> unconfirmed = new TreeMap<>();
+  private final NavigableMap<Long, Outgoing> toResend = new TreeMap<>();
+
+  private Event.@Nullable View view;
+  private CompletableFuture<Verdict> joining = CompletableFuture.completedFuture(Verdict.SUCCESS);
+  private long lastNumber;
+  private boolean paused;
+  private boolean advancing;
+
+  /**
+   * @param whenRoom called when the window has gained room, which any lane may use
+   */
+  Lane(String group, Groups groups, Window.Share window, LongSupplier clock, Runnable whenRoom) {
+    this.group = group;
+    this.run = Envelope.newRun();
+    this.groups = groups;
+    this.window = window;
+    this.clock = clock;
+    this.whenRoom = whenRoom;
+  }
+
+  CompletableFuture<Verdict> join() {
+    if (view != null) {
+      return CompletableFuture.completedFuture(Verdict.SUCCESS);
+    }
+    if (joining.isDone()) {
+      CompletableFuture<Verdict> answer = new CompletableFuture<>();
+      joining = answer;
+      var _ = groups.join(group).thenAccept(refusal -> joined(refusal, answer));
+    }
+    return joining;
+  }
+
+  private void joined(Optional<String> refusal, CompletableFuture<Verdict> answer) {
+    Verdict verdict = refusal.map(Verdict::notJoined).orElse(Verdict.SUCCESS);
+    if (!verdict.succeeded() && view == null) {
+      giveUp(verdict);
+    }
+    answer.complete(verdict);
+  }
+
+  void add(Outgoing outgoing) {
+    int bytes = outgoing.queuedBytes();
+    if (waiting.bytes() + bytes > MOST_WAITING_BYTES) {
+      outgoing.verdict.complete(Verdict.failure("too many publications are waiting for " + group));
+      return;
+    }
+    waiting.add(outgoing, bytes, outgoing.flows());
+    var _ = join();
+    advance();
+  }
+
+  /** Whether nothing would be lost with it. */
+  boolean isIdle() {
+    return view == null && joining.isDone() && waiting.isEmpty() && toResend.isEmpty();
+  }
+
+  /** The retained topics whose values the node has been given, but has yet to deliver. */
+  Stream<String> undeliveredValues() {
+    return Stream.concat(
+            undelivered.values().stream().map(Copy::outgoing), toResend.values().stream())
+        .map(outgoing -> outgoing.publication)
+        .filter(Publication::retain)
+        .map(Publication::topic);
+  }
+
+  void onView(Event.View next) {
+    view = next;
+    goBack(undelivered);
+    resume();
+  }
+
+  /** Returns whether the message comes from this node. */
+  boolean onMessage(Event.Message message) {
+    if (view == null || !message.from().equals(view.me())) {
+      return false;
+    }
+    // It is the first, unless another client of the node sent it or a refusal is on its way.
+    for (var entry : undelivered.entrySet()) {
+      if (entry.getValue().attempt().payload().equals(message.payload())) {
+        unconfirmed.put(entry.getKey(), entry.getValue());
+        undelivered.remove(entry.getKey());
+        break;
+      }
+    }
+    return true;
+  }
+
+  void onLeft(String reason) {
+    view = null;
+    goBack(undelivered);
+    goBack(unconfirmed);
+    toResend.values().forEach(Outgoing::forgetStamp);
+    giveUp(Verdict.notJoined(reason));
+  }
+
+  private void goBack(Map<Long, Copy> copies) {
+    copies.forEach((number, copy) -> toResend.put(number, copy.outgoing()));
+    copies.clear();
+  }
+
+  /**
+   * Fails what it holds. A QoS 2 publication that may have been delivered is kept for the node's
+   * return, since its client would send it again as a new one.
+   */
+  private void giveUp(Verdict verdict) {
+    Map<Long, Outgoing> failed = new TreeMap<>(toResend);
+    failed.values().removeIf(each -> each.publication.qos() == 2 && verdict.isPassing());
+    toResend.keySet().removeAll(failed.keySet());
+    failed.values().forEach(each -> each.verdict.complete(verdict));
+    while (!waiting.isEmpty()) {
+      waiting.remove().verdict.complete(verdict);
+    }
+  }
+
+  void resume() {
+    paused = false;
+    advance();
+  }
+
+  /** Only the outermost call works, or a long queue of refusals would overflow the stack. */
+  void advance() {
+    if (advancing) {
+      return;
+    }
+    advancing = true;
+    try {
+      while (view != null && !paused && window.hasRoom()) {
+        var again = toResend.firstEntry();
+        if (again == null && !waiting.isEmpty()) {
+          send(++lastNumber, waiting.remove(), view.view());
+        } else if (again != null && again.getValue().mayGoAgain()) {
+          toResend.remove(again.getKey());
+          send(again.getKey(), again.getValue(), view.view());
+        } else {
+          return;
+        }
+      }
+    } finally {
+      advancing = false;
+    }
+  }
+
+  private void send(long number, Outgoing outgoing, String viewId) {
+    if (outgoing.verdict.isDone()) {
+      return;
+    }
+    outgoing
+        .attempt(groups, new Envelope.Id(run, number), viewId, clock.getAsLong())
+        .ifPresent(attempt -> {
+          Copy copy =
+              new Copy(
+                  outgoing, attempt, Outgoing.OVERHEAD_BYTES + attempt.payload().bytes().length);
+          undelivered.put(number, copy);
+          window.take(copy.bytes());
+          var _ = attempt.outcome().thenAccept(outcome -> ended(number, copy, outcome));
+        });
+  }
+
+  private void ended(long number, Copy copy, Outcome outcome) {
+    window.release(copy.bytes());
+    boolean isLatest = undelivered.remove(number, copy) || unconfirmed.remove(number, copy);
+    if (outcome instanceof Outcome.Confirmed) {
+      copy.outgoing().verdict.complete(Verdict.SUCCESS);
+    } else if (isLatest
+        && outcome instanceof Outcome.Refused(String reason)
+        && !reason.startsWith(VIEW_ENDED)) {
+      copy.outgoing().verdict.complete(Verdict.failure(reason));
+    } else if (isLatest) {
+      // The view or the membership is most likely ending, and a copy sent now would fare no better.
+      toResend.put(number, copy.outgoing());
+      paused = true;
+    }
+    whenRoom.run();
+  }
+}

@@ -1,0 +1,210 @@
+package harrow.bridge;
+
+import harrow.client.Stamp;
+import harrow.client.Value;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's retained messages: a copy of those values in the node's store whose keys are its
+ * topics. The highest stamp wins, and subscribers are never left with a value that has lost.
+ */
+final class Mirror {
+  /**
+   * The store can tell of a value before the live messages that lead up to it. It is held back for
+   * this long, so that subscribers hear them in order and once. The winner does not depend on it.
+   */
+  static final long LIVE_WITHIN_MS = 2000;
+
+  /**
+   * Clearings are needed here only against live messages that come late, since the store tells of
+   * no loser. Overflow forgets the oldest.
+   */
+  private static final int MOST_CLEARINGS = 65_536;
+
+  /** Its publication has no body if the topic was cleared, or if the value came expired. */
+  private record Version(Stamp stamp, Dated dated) {
+    String topic() {
+      return dated.publication().topic();
+    }
+  }
+
+  private record Early(Version version, long dueMs) {}
+
+  private final LongSupplier clock;
+  private final Consumer<Publication> subscribers;
+
+  /** The store's own limits bound these two. */
+  private final NavigableMap<String, Version> values = new TreeMap<>();
+
+  private final Map<String, Early> early = new HashMap<>();
+  private final SequencedMap<String, Version> clearings = new LinkedHashMap<>();
+  private boolean caughtUp;
+
+  Mirror(LongSupplier clock, Consumer<Publication> subscribers) {
+    this.clock = clock;
+    this.subscribers = subscribers;
+  }
+
+  /** Whether the value is a retained message, and not some other program's. */
+  static boolean isTopic(Value value) {
+    return Topics.isName(value.key()) && Topics.firstLevel(value.key()).equals(value.group());
+  }
+
+  /** Returns the values oldest first, but none while the node's disk may be stale. */
+  List<Publication> matching(String filter) {
+    long nowMs = clock.getAsLong();
+    return Topics.select(values, filter)
+        .filter(_ -> caughtUp)
+        .sorted(Comparator.comparing(Version::stamp))
+        .flatMap(version -> version.dated().at(nowMs).stream())
+        .toList();
+  }
+
+  /** Returns whether that is news. */
+  boolean catchUp() {
+    boolean was = caughtUp;
+    caughtUp = true;
+    return !was;
+  }
+
+  void onStored(Value value) {
+    if (!beats(value.stamp(), current(value.key()))) {
+      return;
+    }
+    Version version = version(value, Envelope.unwrap(value).publication());
+    if (!caughtUp) {
+      keep(version);
+      return;
+    }
+    early.merge(
+        value.key(),
+        new Early(version, clock.getAsLong() + LIVE_WITHIN_MS),
+        (old, _) -> beats(value.stamp(), old.version()) ? new Early(version, old.dueMs()) : old);
+  }
+
+  /**
+   * @param fromHere whether it was published at this node, whose clients miss none of each other's
+   */
+  void onLive(Value value, Publication publication, boolean fromHere) {
+    Version version = version(value, publication);
+    Version winner = current(value.key());
+    boolean expired = value.expiresIn().filter(Duration::isZero).isPresent();
+    if (winner == null || beats(value.stamp(), winner)) {
+      keep(version);
+      early.computeIfPresent(
+          value.key(),
+          (_, ahead) ->
+              beats(ahead.version().stamp(), version)
+                  ? new Early(ahead.version(), clock.getAsLong() + LIVE_WITHIN_MS)
+                  : null);
+      if (!expired) {
+        subscribers.accept(now(version));
+      }
+    } else if (!expired && value.stamp().equals(winner.stamp())) {
+      if (!caughtUp) {
+        subscribers.accept(now(version));
+      }
+    } else if (!expired && (fromHere || publication.qos() > 0)) {
+      subscribers.accept(now(version));
+      subscribers.accept(now(winner).withoutOrigin());
+    }
+  }
+
+  /** The value's author has been revoked. */
+  void onDropped(String topic, Stamp stamp) {
+    early.computeIfPresent(topic, (_, each) -> each.version().stamp().equals(stamp) ? null : each);
+    if (current(topic) instanceof Version version && version.stamp().equals(stamp)) {
+      clearings.remove(topic);
+      if (values.remove(topic) != null) {
+        subscribers.accept(version.dated().publication().asClearing());
+      }
+    }
+  }
+
+  /**
+   * Tells subscribers of the values that have come by the store alone, as after a split.
+   *
+   * @param undelivered the topics on which this bridge's own live messages are still to come
+   */
+  void announce(Supplier<Set<String>> undelivered) {
+    if (early.isEmpty()) {
+      return;
+    }
+    long nowMs = clock.getAsLong();
+    Set<String> awaited = undelivered.get();
+    List<Version> due =
+        early.values().stream()
+            .filter(each -> each.dueMs() <= nowMs && !awaited.contains(each.version().topic()))
+            .map(Early::version)
+            .sorted(Comparator.comparing(Version::stamp))
+            .toList();
+    for (Version version : due) {
+      boolean isNews = values.containsKey(version.topic()) || !now(version).isEmpty();
+      early.remove(version.topic());
+      keep(version);
+      if (isNews) {
+        subscribers.accept(now(version));
+      }
+    }
+  }
+
+  /** Frees the memory of the values that have expired. */
+  void sweep() {
+    values.values().stream()
+        .filter(version -> now(version).isEmpty())
+        .toList()
+        .forEach(version -> keep(new Version(version.stamp(), new Dated(now(version), 0))));
+  }
+
+  private Publication now(Version version) {
+    return version
+        .dated()
+        .at(clock.getAsLong())
+        .orElseGet(version.dated().publication()::asClearing);
+  }
+
+  private static boolean beats(Stamp stamp, @Nullable Version other) {
+    return other == null || stamp.isAfter(other.stamp());
+  }
+
+  private @Nullable Version current(String topic) {
+    return values.containsKey(topic) ? values.get(topic) : clearings.get(topic);
+  }
+
+  private void keep(Version version) {
+    if (version.dated().publication().isEmpty()) {
+      values.remove(version.topic());
+      clearings.putLast(version.topic(), version);
+      if (clearings.size() > MOST_CLEARINGS) {
+        clearings.pollFirstEntry();
+      }
+    } else {
+      clearings.remove(version.topic());
+      values.put(version.topic(), version);
+    }
+  }
+
+  private Version version(Value value, Publication publication) {
+    long nowMs = clock.getAsLong();
+    if (value.expiresIn().isEmpty()) {
+      return new Version(value.stamp(), new Dated(publication, nowMs));
+    }
+    long leftMs = value.expiresIn().get().toMillis();
+    long leftS = Math.ceilDiv(leftMs, 1000);
+    Publication left = leftMs == 0 ? publication.asClearing() : publication.expiringIn(leftS);
+    return new Version(value.stamp(), new Dated(left, nowMs + leftMs - 1000 * leftS));
+  }
+}

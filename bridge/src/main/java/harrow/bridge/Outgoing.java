@@ -1,0 +1,144 @@
+package harrow.bridge;
+
+import harrow.client.Outcome;
+import harrow.client.Payload;
+import harrow.client.Put;
+import harrow.client.Send;
+import harrow.client.Stamp;
+import io.netty.buffer.ByteBufUtil;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One publication on its way into its group, through as many attempts as that takes. */
+final class Outgoing {
+  /** The node's limit on a value together with its key and claim. */
+  private static final int MOST_VALUE_BYTES = 64_400;
+
+  private static final int MOST_KEY_BYTES = 4096;
+
+  /** What each counts for beside its payload, in a queue or at the node. */
+  static final int OVERHEAD_BYTES = 512;
+
+  /** A flow of its own, so that a topic cannot be mistaken for a client's id. */
+  private record RetainedTopic(String topic) {}
+
+  record Attempt(Payload payload, CompletableFuture<Outcome> outcome) {}
+
+  final Publication publication;
+  final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+
+  private final String clientId;
+  private final Optional<String> claim;
+  private final long publishedMs;
+  private @Nullable Put first;
+  private @Nullable Stamp stamp;
+  private boolean awaitsStamp;
+
+  /**
+   * @param claim the name under which its client has a will for this topic
+   */
+  Outgoing(String clientId, Publication publication, Optional<String> claim, long publishedMs) {
+    this.clientId = clientId;
+    this.publication = publication;
+    this.claim = claim;
+    this.publishedMs = publishedMs;
+  }
+
+  /** Returns how many bytes a node stores for this topic, beside its key and claim. */
+  static int storeRoomBytes(String topic, Optional<String> claim) {
+    return MOST_VALUE_BYTES - ByteBufUtil.utf8Bytes(topic) - claim.orElse("").length();
+  }
+
+  /** Says whether a node can carry this publication, which has been wrapped as that payload. */
+  static Verdict checkSize(Publication publication, Payload payload, int roomBytes) {
+    int keyBytes = publication.retain() ? ByteBufUtil.utf8Bytes(publication.topic()) : 0;
+    return keyBytes > MOST_KEY_BYTES
+        ? Verdict.ofSize("its retained topic", keyBytes, MOST_KEY_BYTES)
+        : Verdict.ofSize("with its envelope it", payload.bytes().length, roomBytes);
+  }
+
+  /** A retained value also follows earlier ones of its topic, whichever client sent them. */
+  List<?> flows() {
+    return publication.retain()
+        ? List.of(clientId, new RetainedTopic(publication.topic()))
+        : List.of(clientId);
+  }
+
+  int queuedBytes() {
+    return OVERHEAD_BYTES + publication.packetBytes(1);
+  }
+
+  /** A value goes again under its first stamp, so that it cannot beat one that has replaced it. */
+  boolean mayGoAgain() {
+    return !awaitsStamp;
+  }
+
+  /** Only the membership that was given a stamp can use it again. */
+  void forgetStamp() {
+    stamp = null;
+    awaitsStamp = false;
+  }
+
+  /** Hands it to the node for that view alone, or else gives its verdict and returns nothing. */
+  Optional<Attempt> attempt(Groups groups, Envelope.Id id, String view, long nowMs) {
+    Optional<Publication> left = publication.after(nowMs - publishedMs);
+    if (left.isEmpty() && !publication.retain()) {
+      verdict.complete(Verdict.failure("it expired before it could be confirmed"));
+      return Optional.empty();
+    }
+    if (first != null && stamp != null) {
+      return Optional.of(
+          new Attempt(first.payload(), groups.put(first.again(stamp).onlyInView(view), _ -> {})));
+    }
+    int roomBytes =
+        publication.retain() ? storeRoomBytes(publication.topic(), claim) : Payload.MAX_BYTES;
+    // A retained one that has expired still replaces the value before it.
+    Publication going = left.orElseGet(publication::asClearing);
+    Payload payload = Envelope.wrap(going, id, roomBytes);
+    Verdict size = checkSize(going, payload, roomBytes);
+    if (!size.succeeded()) {
+      verdict.complete(size);
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Attempt(
+            payload,
+            going.retain()
+                ? put(groups, payload, going, view)
+                : groups.send(send(payload, going).onlyInView(view))));
+  }
+
+  private Send send(Payload payload, Publication left) {
+    Send send = Send.of(publication.group(), payload);
+    if (left.expiryS().isEmpty()) {
+      return send;
+    }
+    // It may yet wait in many places, so receivers count down from when that much was left.
+    long leftS = left.expiryS().getAsLong();
+    long dateMs = publishedMs + 1000 * (publication.expiryS().orElseThrow() - leftS);
+    long holdS = Math.clamp(leftS, 1, send.hold().toSeconds());
+    return send.holdingFor(Duration.ofSeconds(holdS)).dated(dateMs);
+  }
+
+  private CompletableFuture<Outcome> put(
+      Groups groups, Payload payload, Publication going, String view) {
+    Put plain = Put.of(going.group(), going.topic(), payload);
+    Put put =
+        going.isEmpty()
+            ? plain.clearing()
+            : going.lifetime().map(plain::expiringAfter).orElse(plain);
+    first = claim.map(put::claimedBy).orElse(put);
+    awaitsStamp = true;
+    return groups
+        .put(first.onlyInView(view), this::stored)
+        .whenComplete((_, _) -> awaitsStamp = false);
+  }
+
+  private void stored(Stamp given) {
+    stamp = given;
+    awaitsStamp = false;
+  }
+}

@@ -1,0 +1,91 @@
+package harrow.bridge;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttReasonCodes;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Takes one connection's publications, and answers each once it is confirmed or has failed. */
+final class Publisher {
+  private final Connection connection;
+  private final Session session;
+  private final Subscriber subscriber;
+  private final Broker broker;
+
+  Publisher(Connection connection, Session session, Subscriber subscriber, Broker broker) {
+    this.connection = connection;
+    this.session = session;
+    this.subscriber = subscriber;
+    this.broker = broker;
+  }
+
+  void publish(MqttPublishMessage message) {
+    var header = message.variableHeader();
+    String topic = header.topicName();
+    if (header.properties().getProperty(MqttProperties.TOPIC_ALIAS) != null) {
+      connection.end(Disconnect.TOPIC_ALIAS_INVALID, "topic aliases are not supported");
+    } else if (!Topics.isName(topic)) {
+      connection.end(Disconnect.TOPIC_NAME_INVALID, "not a topic name: " + topic);
+    } else if (!Publication.areSound(header.properties())) {
+      connection.end(
+          Disconnect.MALFORMED_PACKET, "a property holds what MQTT disallows, such as a newline");
+    } else {
+      accept(
+          new Publication(
+              topic,
+              ByteBufUtil.getBytes(message.payload()),
+              message.fixedHeader().qosLevel().value(),
+              message.fixedHeader().isRetain(),
+              Envelope.passedOn(header.properties()),
+              subscriber.shunsOwn(topic) || connection.greeting().isBridge() ? session.origin : ""),
+          header.packetId());
+    }
+  }
+
+  private void accept(Publication publication, int packetId) {
+    Consumer<Verdict> answer = verdict -> answer(publication.qos(), packetId, verdict);
+    if (publication.qos() < 2) {
+      var _ = broker.publish(session.clientId, publication, answer);
+    } else if (session.unreleased.get(packetId) instanceof CompletableFuture<Verdict> first) {
+      // A second copy gets the answer of the first (MQTT-4.3.3-10).
+      broker.outbox(session.clientId).add(publication, first, answer);
+    } else {
+      CompletableFuture<Verdict> verdict = broker.publish(session.clientId, publication, answer);
+      session.unreleased.put(packetId, verdict);
+      var _ =
+          verdict.thenAccept(given -> {
+            if (!given.succeeded()) {
+              session.unreleased.remove(packetId, verdict);
+            }
+          });
+    }
+  }
+
+  private void answer(int qos, int packetId, Verdict verdict) {
+    if (qos == 0 || !connection.isServed()) {
+      return;
+    }
+    if (connection.greeting().isV5() || verdict.succeeded()) {
+      MqttMessageType type = qos == 1 ? MqttMessageType.PUBACK : MqttMessageType.PUBREC;
+      connection.write(Packets.reply(type, packetId, verdict.code().byteValue()));
+    } else {
+      connection.drop(
+          "MQTT 3.1.1 has no other way to refuse a publication"
+              + (verdict.code() == PubAck.NOT_AUTHORIZED ? "; --local keeps a topic here" : ""));
+    }
+  }
+
+  /** A PUBREL. */
+  void release(int packetId) {
+    var code =
+        session.unreleased.remove(packetId) == null
+            ? MqttReasonCodes.PubComp.PACKET_IDENTIFIER_NOT_FOUND
+            : MqttReasonCodes.PubComp.SUCCESS;
+    connection.write(Packets.reply(MqttMessageType.PUBCOMP, packetId, code.byteValue()));
+  }
+}

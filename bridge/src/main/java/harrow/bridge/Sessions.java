@@ -1,0 +1,99 @@
+package harrow.bridge;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** The sessions of the clients that are connected, and those that are kept for clients away. */
+final class Sessions {
+  /** Beyond either of these, the session that has been away longest is discarded. */
+  private static final int MOST_AWAY = 10_000;
+
+  private static final long MOST_AWAY_BYTES = 128 << 20;
+
+  private record Away(Session session, long untilMs) {}
+
+  private final Broker broker;
+  private final String run = Envelope.newRun();
+  private final Map<String, Session> byClient = new LinkedHashMap<>();
+  private final SequencedMap<String, Away> away = new LinkedHashMap<>();
+
+  /** A copy to iterate over, since a delivery can end a session. */
+  private @Nullable List<Session> all;
+
+  Sessions(Broker broker) {
+    this.broker = broker;
+  }
+
+  Session open(String clientId, boolean clean) {
+    if (away.remove(clientId) instanceof Away(Session kept, long untilMs)) {
+      if (!clean && broker.nowMs() < untilMs) {
+        return kept;
+      }
+      discard(kept);
+    }
+    Inbox inbox =
+        new Inbox(
+            broker::nowMs,
+            publication ->
+                broker.log(
+                    "%s is not sent a message on %s: it is over that client's Maximum Packet Size"
+                        .formatted(clientId, publication.topic())));
+    Session session = new Session(clientId, run + "/" + clientId, inbox);
+    byClient.put(clientId, session);
+    all = null;
+    return session;
+  }
+
+  void close(Session session, long expiryS) {
+    session.inbox.detach();
+    if (expiryS == 0) {
+      discard(session);
+      return;
+    }
+    session.whenFull(() ->
+        broker.log(
+            session.clientId + " is away, and misses what is beyond the 16 MiB kept for it"));
+    away.put(session.clientId, new Away(session, broker.nowMs() + 1000 * expiryS));
+  }
+
+  List<Session> all() {
+    if (all == null) {
+      all = List.copyOf(byClient.values());
+    }
+    return all;
+  }
+
+  void offer(Publication publication) {
+    all().forEach(session -> session.offer(publication));
+  }
+
+  void tick() {
+    long nowMs = broker.nowMs();
+    int count = 0;
+    long bytes = 0;
+    for (Away each : List.copyOf(away.reversed().values())) {
+      Session session = each.session();
+      if (each.untilMs() <= nowMs) {
+        discard(session);
+        continue;
+      }
+      bytes += session.inbox.bytes() + session.subscriptions.bytes() + session.origin.length();
+      if (++count > MOST_AWAY || bytes > MOST_AWAY_BYTES) {
+        broker.log(
+            "discarded %s's session: 10,000 sessions or 128 MiB are kept for clients that are away"
+                .formatted(session.clientId));
+        discard(session);
+      }
+    }
+  }
+
+  private void discard(Session session) {
+    away.remove(session.clientId);
+    byClient.remove(session.clientId);
+    all = null;
+    broker.wills().hasten(session.clientId);
+  }
+}

@@ -1,0 +1,154 @@
+package harrow.bridge;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The clients' wills. The node keeps each from its CONNECT on, and fires it unasked if the bridge
+ * goes or is put out. The bridge itself publishes only a will that is for a local topic, that the
+ * node has no room for, or that must take its place between two connections of its client.
+ */
+final class Wills {
+  private record Due(LastWill will, long atMs) {}
+
+  private final Broker broker;
+  private final Groups groups;
+
+  /** By the client's id. A connection or a session stands for each, which bounds them. */
+  private final Map<String, LastWill> atNode = new HashMap<>();
+
+  private final Map<String, Due> due = new LinkedHashMap<>();
+  private int openReleases;
+
+  Wills(Broker broker, Groups groups) {
+    this.broker = broker;
+    this.groups = groups;
+  }
+
+  /** Says whether it could ever go out. */
+  CompletableFuture<Verdict> check(LastWill will) {
+    Publication publication = will.publication();
+    if (broker.local().covers(publication.topic())) {
+      return CompletableFuture.completedFuture(Verdict.SUCCESS);
+    }
+    Verdict size = will.checkSize();
+    return size.succeeded()
+        ? broker.join(publication.group())
+        : CompletableFuture.completedFuture(size);
+  }
+
+  /** Leaves it with the node. That fails only if the node is away. */
+  CompletableFuture<Verdict> register(LastWill will) {
+    if (broker.local().covers(will.publication().topic())) {
+      return CompletableFuture.completedFuture(Verdict.SUCCESS);
+    }
+    atNode.put(will.clientId(), will);
+    return groups
+        .claim(will.publication().group(), will.claim(), will.forNode())
+        .thenApply(refusal -> refusal.map(why -> unregistered(will, why)).orElse(Verdict.SUCCESS));
+  }
+
+  /** A full disk must not lock every sensor out. */
+  private Verdict unregistered(LastWill will, String why) {
+    if (Groups.PASSING.contains(why)) {
+      return Verdict.failure(why);
+    }
+    atNode.remove(will.clientId(), will);
+    broker.log(
+        "the node cannot keep %s's will, which is lost if this bridge is killed: %s"
+            .formatted(will.clientId(), why));
+    return Verdict.SUCCESS;
+  }
+
+  /** Returns the name under which the node holds a will of this client for that topic. */
+  Optional<String> claim(String clientId, String topic) {
+    return Optional.ofNullable(atNode.get(clientId))
+        .filter(will -> will.publication().topic().equals(topic))
+        .map(LastWill::claim);
+  }
+
+  void discard(LastWill will) {
+    var _ = release(will, false);
+  }
+
+  /** Has it go out after the delay, and after all that its client published. */
+  void schedule(LastWill will, long delayS) {
+    due.put(will.clientId(), new Due(will, broker.nowMs() + 1000 * delayS));
+    review(will.clientId());
+  }
+
+  /** The client's session has ended, and so has its Will Delay (MQTT 5, 3.1.3.2.2). */
+  void hasten(String clientId) {
+    if (due.get(clientId) instanceof Due waiting) {
+      schedule(waiting.will(), 0);
+    }
+  }
+
+  void review(String clientId) {
+    if (due.get(clientId) instanceof Due(LastWill will, long atMs)
+        && atMs <= broker.nowMs()
+        && !broker.hasUnanswered(clientId)) {
+      due.remove(clientId);
+      if (!release(will, true)) {
+        publish(will);
+      }
+    }
+  }
+
+  /** A will that is still delayed is void. Any other goes ahead of what its client now sends. */
+  void onReturn(String clientId) {
+    if (due.remove(clientId) instanceof Due(LastWill will, long atMs)) {
+      discard(will);
+      if (atMs <= broker.nowMs()) {
+        publish(will);
+      }
+    }
+  }
+
+  /** Returns the clients whose wills the node fires, now that the bridge is out of the group. */
+  List<String> onLeft(String group) {
+    List<String> clients =
+        atNode.values().stream()
+            .filter(will -> will.publication().group().equals(group))
+            .map(LastWill::clientId)
+            .toList();
+    clients.forEach(atNode::remove);
+    clients.forEach(due::remove);
+    return clients;
+  }
+
+  void tick() {
+    List.copyOf(due.keySet()).forEach(this::review);
+  }
+
+  /** Ends every delay, and returns whether the node has been told all that it needs. */
+  boolean stop() {
+    List.copyOf(due.keySet()).forEach(this::hasten);
+    return due.isEmpty() && openReleases == 0;
+  }
+
+  /** Returns whether the node had it. */
+  private boolean release(LastWill will, boolean fire) {
+    if (!atNode.remove(will.clientId(), will)) {
+      return false;
+    }
+    openReleases++;
+    var _ =
+        groups
+            .release(will.publication().group(), will.claim(), fire)
+            .thenAccept(refusal -> {
+              openReleases--;
+              refusal.ifPresent(
+                  why -> broker.log("the node still holds " + will.clientId() + "'s will: " + why));
+            });
+    return true;
+  }
+
+  private void publish(LastWill will) {
+    var _ = broker.publish(will.clientId(), will.publication(), _ -> {});
+  }
+}

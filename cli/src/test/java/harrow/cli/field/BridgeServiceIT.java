@@ -1,0 +1,48 @@
+package harrow.cli.field;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.cli.field.Field.Laptop;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The bridge as an operator runs it: started before its node, with TLS, and reloaded. */
+class BridgeServiceIT {
+  private static final String CERTIFICATE =
+      "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost"
+          + " -keyout %1$s.key -out %1$s.crt";
+
+  @Test
+  void itWaitsForItsNodeServesTlsAndReloadsOnSighup(@TempDir Path dir) {
+    try (Field field = new Field(dir)) {
+      Laptop ana = field.ana;
+      ana.run("harrow ca init ca && harrow ca issue ca --groups ops --out keys ana");
+      ana.run(CERTIFICATE.formatted("tls") + "; " + CERTIFICATE.formatted("next"));
+      ana.run("printf 'gauge:river\\nthief:stolen\\n' > users");
+      String command = "exec harrow mqtt --password-file users --tls-cert tls.crt --tls-key ";
+      assertThat(ana.start(command + "next.key").complaint())
+          .contains("tls.crt", "next.key", "does not work with");
+
+      Job bridge = ana.start(command + "tls.key").shows("waiting, since no node is running");
+      ana.startNode();
+      bridge.shows("is served");
+      String subscribe = "mosquitto_sub -p 1883 --cafile tls.crt -t '$harrow/views/ops' -t ops/x ";
+      Job gauge = ana.start(subscribe + "-u gauge -P river -i gauge").shows("key_id");
+      ana.start(subscribe + "-u thief -P stolen -i thief").shows("key_id");
+      assertThat(ana.start("mosquitto_pub -t ops/x -m 1 -u gauge -P river").exit()).isNotZero();
+      bridge.shows("it does not use TLS");
+
+      String reload = "; kill -HUP " + bridge.process().pid();
+      ana.run("echo nonsense > users" + reload);
+      bridge.shows("not reloaded.*users, line 1");
+      ana.run(
+          "printf 'gauge:river\\npump:well\\n' > users; cp next.crt tls.crt; cp next.key tls.key"
+              + reload);
+      bridge.shows("dropped thief").shows("(?m)^reloaded");
+      ana.run("mosquitto_pub -p 1883 --cafile next.crt -q 1 -t ops/x -m 4.2 -u pump -P well");
+      gauge.shows("4.2");
+      assertThat(bridge.err()).doesNotContain("dropped gauge");
+    }
+  }
+}
