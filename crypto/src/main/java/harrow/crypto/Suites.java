@@ -22,6 +22,10 @@ public final class Suites {
   }
 
   static Suite choose() {
+    return new MeteredSuite(implementation());
+  }
+
+  private static Suite implementation() {
     // Off by default, since Java is slower under a node's compiler: 39.5 microseconds against 0.8
     // to seal 1,400 bytes, and 87 against 36 for X25519. It gains no speed there, only that no
     // native cipher is loaded. Turn it on to compare the suites, or where libsodium loads but is

@@ -1,5 +1,7 @@
 package harrow.lab.sim;
 
+import harrow.crypto.CryptoMeter;
+import harrow.crypto.CurveCache;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,12 +28,18 @@ final class Shard {
 
   private record Export(Shard to, Task task) {}
 
+  final CryptoMeter crypto;
+
   private final PriorityQueue<Task> agenda = new PriorityQueue<>();
   private final List<Export> exports = new ArrayList<>();
   private final List<Task> imports = new ArrayList<>();
   private final Map<Integer, Core> cores = new HashMap<>();
   private long added;
   private long nowUs;
+
+  Shard(CurveCache curves) {
+    crypto = new CryptoMeter(curves);
+  }
 
   long nowUs() {
     return nowUs;
@@ -85,11 +93,17 @@ final class Shard {
   void runUntil(long endUs) {
     imports.forEach(task -> add(task.atUs, task));
     imports.clear();
+    if (hasWorkBefore(endUs)) {
+      crypto.run(() -> runTasksBefore(endUs));
+    }
+    nowUs = endUs;
+  }
+
+  private void runTasksBefore(long endUs) {
     while (hasWorkBefore(endUs)) {
       Task task = agenda.remove();
       nowUs = task.atUs;
       task.run();
     }
-    nowUs = endUs;
   }
 }

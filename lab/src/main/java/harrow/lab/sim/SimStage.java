@@ -1,5 +1,7 @@
 package harrow.lab.sim;
 
+import harrow.crypto.CryptoMeter;
+import harrow.crypto.CurveCache;
 import harrow.crypto.Identity;
 import harrow.lab.direct.Arrival;
 import harrow.lab.direct.Director;
@@ -17,18 +19,23 @@ import java.util.stream.Stream;
 
 /** The simulated nodes and their network. The director acts on them only between windows. */
 final class SimStage implements Stage {
+  /** A node agrees on keys with a few hundred others. An entry takes about 150 bytes. */
+  private static final int CACHE_ENTRIES_PER_NODE = 400;
+
   final Director director;
   final List<Shard> shards;
   final long lookaheadUs;
 
   private final List<SimNode> nodes = new ArrayList<>();
   private final Wires wires;
+  private final CurveCache curves;
   private volatile boolean failed;
 
   SimStage(Plan plan, Rig rig) {
     Sharding sharding = Sharding.of(plan);
     lookaheadUs = sharding.lookaheadUs();
-    shards = Stream.generate(Shard::new).limit(sharding.shards()).toList();
+    curves = new CurveCache(CACHE_ENTRIES_PER_NODE * plan.nodes().size());
+    shards = Stream.generate(() -> new Shard(curves)).limit(sharding.shards()).toList();
     wires = new Wires(plan, nodes);
     director = new Director(plan, this, _ -> true);
     SimNode.World world = new SimNode.World(plan, rig, wires, director, () -> failed = true);
@@ -38,6 +45,10 @@ final class SimStage implements Stage {
       Core core = shard.core(plan.machineOf(node.index()));
       nodes.add(new SimNode(world, node.index(), identities.get(node.index()), shard, core));
     }
+  }
+
+  void startAll() {
+    new CryptoMeter(curves).run(director::start);
   }
 
   /** Whether a node has thrown. */

@@ -68,7 +68,7 @@ public final class Simulation {
   }
 
   private boolean form() {
-    director.start();
+    stage.startAll();
     while (nowUs < Director.FORMING_US && !stage.failed()) {
       for (long checkUs = nowUs + FORMING_CHECK_US; nowUs < checkUs; ) {
         window(Math.min(checkUs, nowUs + stage.lookaheadUs));
