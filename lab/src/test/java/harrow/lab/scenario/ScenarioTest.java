@@ -62,7 +62,9 @@ class ScenarioTest {
                 assertThat(node.seeds())
                     .hasSizeBetween(1, 8)
                     .doesNotContain(node.index())
-                    .anyMatch(seed -> plan.siteOf(seed) == node.site()));
+                    .anyMatch(seed ->
+                        plan.siteOf(seed) == node.site()
+                            || plan.sites().get(node.site()).size() == 1));
       }
     }
   }
