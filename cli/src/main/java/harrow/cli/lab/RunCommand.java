@@ -1,6 +1,7 @@
 package harrow.cli.lab;
 
 import harrow.cli.front.Again;
+import harrow.crypto.SavedText;
 import harrow.lab.check.Checker;
 import harrow.lab.check.Verdict;
 import harrow.lab.linux.Sandbox;
@@ -75,6 +76,12 @@ final class RunCommand implements Callable<Integer> {
       description = "For sim; the history is the same with any number. Default: every core.")
   private int threads = Runtime.getRuntime().availableProcessors();
 
+  @Option(
+      names = "--machines",
+      paramLabel = "FILE",
+      description = "Replaces the scenario's [machines], as by scenarios/machines/one-core.toml.")
+  private @Nullable Path machines;
+
   @Option(names = "--detail", description = "Also print what came of each event, and the counters.")
   private boolean detail;
 
@@ -93,6 +100,9 @@ final class RunCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--load must be 0 or more, and --threads 1 or more");
     }
     Scenario scenario = ScenarioParser.read(file);
+    if (machines != null) {
+      scenario = scenario.withHazards(ScenarioParser.parseMachines(SavedText.read(machines)));
+    }
     Plan plan = Plan.of(seed == null ? scenario : scenario.withSeed(seed), load);
     Files.createDirectories(out);
     return switch (way) {

@@ -1,6 +1,7 @@
 package harrow.lab.plan;
 
 import harrow.lab.scenario.Action;
+import harrow.lab.scenario.CoreCosts;
 import harrow.lab.scenario.Link;
 import harrow.lab.scenario.Scenario;
 import harrow.lab.scenario.ScenarioException;
@@ -15,6 +16,7 @@ final class Selectors {
 
   static void check(Plan plan) {
     plan.scenario().links().forEach(link -> check(plan, link));
+    plan.scenario().hazards().core().flatMap(CoreCosts::slowest).ifPresent(plan::nodes);
     plan.scenario().traffic().forEach(flow -> plan.groups(flow.groups()));
     plan.scenario().events().forEach(event -> check(plan, event));
   }

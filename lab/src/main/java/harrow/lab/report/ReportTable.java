@@ -81,8 +81,12 @@ public final class ReportTable {
         detail.peers().max());
     if (report.node().cpuCoresMean() != null) {
       line(
-          "          %.3f cores (max %.3f), at most %.0f MB",
-          report.node().cpuCoresMean(), report.node().cpuCoresMax(), report.node().rssMbMax());
+          "          %.3f cores (max %.3f)%s",
+          report.node().cpuCoresMean(),
+          report.node().cpuCoresMax(),
+          report.node().rssMbMax() instanceof Double mb
+              ? ", at most " + Math.round(mb) + " MB"
+              : "");
     }
     if (report.uplink().kbitSMean() != null) {
       line(

@@ -1,5 +1,7 @@
 package harrow.lab.scenario;
 
+import java.util.Optional;
+
 /**
  * The optional {@code [machines]} table: what many small machines do that one large one hides.
  *
@@ -12,6 +14,7 @@ package harrow.lab.scenario;
  * @param freezeEveryUs the mean time between freezes of a machine's network; 0 for none
  * @param freezeUs a freeze holds all packets to and from other machines for up to this long
  * @param packetUs what each packet, sent or received, costs the one core of a machine
+ * @param core the costs of all work, in place of {@code packetUs}
  * @param leadUs time 0 comes no sooner than this after the start, as it does on many machines
  */
 public record Hazards(
@@ -24,9 +27,11 @@ public record Hazards(
     long freezeEveryUs,
     long freezeUs,
     long packetUs,
+    Optional<CoreCosts> core,
     Warming warming,
     long leadUs) {
-  public static final Hazards NONE = new Hazards(1, 0, 0, 0, 0, 0, 0, 0, 0, Warming.NONE, 0);
+  public static final Hazards NONE =
+      new Hazards(1, 0, 0, 0, 0, 0, 0, 0, 0, Optional.empty(), Warming.NONE, 0);
 
   /** Whether any delay is asked for, which only the simulator can apply. */
   public boolean delays() {
@@ -39,6 +44,6 @@ public record Hazards(
 
   /** Whether work takes time on a core that a machine's nodes share. */
   public boolean sharesCores() {
-    return packetUs > 0 || !warming.equals(Warming.NONE);
+    return packetUs > 0 || core.isPresent() || !warming.equals(Warming.NONE);
   }
 }

@@ -63,6 +63,11 @@ public record Scenario(
         hazards);
   }
 
+  public Scenario withHazards(Hazards other) {
+    return new Scenario(
+        name, seed, durationUs, siteLabels, preload, sites, links, groups, traffic, events, other);
+  }
+
   /** Every link entry that is ever in force, those of {@code degrade} events included. */
   public List<Link> everyLink() {
     List<Link> all = new ArrayList<>(links);

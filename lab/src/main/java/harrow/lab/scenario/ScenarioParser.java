@@ -6,8 +6,11 @@ import harrow.crypto.SavedText;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -16,6 +19,7 @@ public final class ScenarioParser {
   private static final int MAX_PAYLOAD_BYTES = 64 * 1024;
   private static final double MAX_MS = 600_000;
   private static final double MAX_KBIT_S = 1e9;
+  private static final double MAX_COST_US = 1e6;
   private static final int MIN_MTU = 576;
   private static final double MAX_SKEW = 20;
   private static final String BUSIEST = "busiest:";
@@ -28,8 +32,17 @@ public final class ScenarioParser {
   }
 
   public static Scenario parse(String toml) {
+    return parseFile(toml, ScenarioParser::scenario);
+  }
+
+  /** Parses a file that holds a {@code [machines]} table and nothing else. */
+  public static Hazards parseMachines(String toml) {
+    return parseFile(toml, file -> file.table("machines", ScenarioParser::hazards));
+  }
+
+  private static <T> T parseFile(String toml, Function<Table, T> parser) {
     try {
-      return new Table("", new TomlMapper().readTree(toml)).parse(ScenarioParser::scenario);
+      return new Table("", new TomlMapper().readTree(toml)).parse(parser);
     } catch (JsonProcessingException e) {
       String where = e.getLocation() == null ? "file" : "line " + e.getLocation().getLineNr();
       throw new ScenarioException(where, "not TOML: " + e.getOriginalMessage());
@@ -229,7 +242,28 @@ public final class ScenarioParser {
     };
   }
 
+  private static CoreCosts core(Table core) {
+    ToDoubleFunction<String> cost = key -> core.optionalNumber(key, MAX_COST_US).orElse(0);
+    return new CoreCosts(
+        cost.applyAsDouble("wake_us"),
+        cost.applyAsDouble("send_us"),
+        cost.applyAsDouble("receive_us"),
+        cost.applyAsDouble("kilobyte_us"),
+        cost.applyAsDouble("delivery_us"),
+        cost.applyAsDouble("exchange_us"),
+        cost.applyAsDouble("signature_us"),
+        cost.applyAsDouble("verification_us"),
+        core.optionalNumber("speed_spread", 1, 100).orElse(1),
+        core.has("slowest") ? Optional.of(core.selector("slowest")) : Optional.empty(),
+        core.optionalNumber("background_percent", 90).orElse(0),
+        core.has("background_percent") ? core.span("background_ms") : 0);
+  }
+
   private static Hazards hazards(Table machines) {
+    if (machines.has("core") && machines.has("packet_ms")) {
+      throw machines.error(
+          "packet_ms", "cannot stand beside [machines.core], which prices packets");
+    }
     return new Hazards(
         machines.optionalCount("nodes").orElse(1),
         machines.time("first_packet_ms", 0),
@@ -240,6 +274,9 @@ public final class ScenarioParser {
         machines.time("freeze_every_s", 0),
         machines.time("freeze_ms", 0),
         machines.time("packet_ms", 0),
+        machines.has("core")
+            ? Optional.of(machines.table("core", ScenarioParser::core))
+            : Optional.empty(),
         new Warming(
             machines.time("jvm_start_ms", 0),
             machines.time("jvm_compile_ms", 0),

@@ -12,4 +12,14 @@ package harrow.lab.scenario;
 public record Warming(
     long startUs, long compileUs, long firstMessageUs, double coldFactor, long coldUs) {
   public static final Warming NONE = new Warming(0, 0, 0, 1, 0);
+
+  /** The same on a machine that takes so many times as long. */
+  public Warming times(double slowness) {
+    return new Warming(
+        Math.round(startUs * slowness),
+        Math.round(compileUs * slowness),
+        Math.round(firstMessageUs * slowness),
+        coldFactor,
+        Math.round(coldUs * slowness));
+  }
 }

@@ -3,14 +3,20 @@ package harrow.lab.sim;
 import harrow.node.clients.Session;
 import harrow.node.clients.Switchboard;
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Protocol;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 
 /** One run of a node's process, with the same cycle as the real one: inputs, then one advance. */
 final class Life {
   /** What a socket's receive buffer holds while the process does not run; the rest is dropped. */
   private static final int RECEIVE_BUFFER_DATAGRAMS = 2048;
 
-  private record Received(Address from, byte[] bytes) {}
+  record Received(Address from, byte[] bytes, long cameUs) {
+    void handTo(Protocol protocol, long nowUs) {
+      protocol.receive(nowUs, from, bytes, bytes.length);
+    }
+  }
 
   final ClientSocket socket;
 
@@ -24,9 +30,9 @@ final class Life {
     this.session = board.connect(socket);
   }
 
-  void receive(Address from, byte[] bytes) {
+  void receive(long nowUs, Address from, byte[] bytes) {
     if (received.size() < RECEIVE_BUFFER_DATAGRAMS) {
-      received.add(new Received(from, bytes));
+      received.add(new Received(from, bytes, nowUs));
     }
   }
 
@@ -35,12 +41,23 @@ final class Life {
     return received.size();
   }
 
-  /** Returns when to run again if no input comes. */
-  long cycle(long nowUs) {
+  boolean hasInput() {
+    return !received.isEmpty() || !socket.requests.isEmpty();
+  }
+
+  Protocol protocol() {
+    return board.protocol();
+  }
+
+  /** Begins a cycle. */
+  void drain(Consumer<Received> reader) {
     while (!received.isEmpty()) {
-      Received datagram = received.removeFirst();
-      board.protocol().receive(nowUs, datagram.from(), datagram.bytes(), datagram.bytes().length);
+      reader.accept(received.removeFirst());
     }
+  }
+
+  /** Ends a cycle, and returns when to run again if no input comes. */
+  long advance(long nowUs) {
     while (!socket.requests.isEmpty()) {
       board.handle(nowUs, session, socket.requests.removeFirst());
     }

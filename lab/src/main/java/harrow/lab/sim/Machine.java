@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's experience of its machine's {@link Hazards}. The nodes of a machine draw the same
@@ -21,7 +22,7 @@ final class Machine {
 
   final int index;
   private final Hazards hazards;
-  private final Core core;
+  final Core core;
   private final Jvm jvm;
   private final Spells stalls;
   private final Spells freezes;
@@ -29,12 +30,14 @@ final class Machine {
   private final Map<Integer, Contact> contacts = new HashMap<>();
   private long warmUs;
   private long busyUntilUs;
+  private long zeroUs;
+  private long takenUs;
 
   Machine(Plan plan, int node, Core core) {
     this.core = core;
     index = plan.machineOf(node);
     hazards = plan.scenario().hazards();
-    jvm = new Jvm(hazards.warming());
+    jvm = new Jvm(hazards.warming().times(core.slowness));
     core.host(jvm);
     stalls = stalls(plan, index);
     freezes =
@@ -64,6 +67,21 @@ final class Machine {
         plan.dice().stream("stalls", index), hazards.stallEveryUs(), hazards.stallUs());
   }
 
+  void begin(long nowUs) {
+    zeroUs = nowUs;
+    takenUs = 0;
+    core.begin(nowUs);
+  }
+
+  /** How much of the core this node's work has taken since time 0, if all work is charged for. */
+  @Nullable Double coresTaken(long nowUs) {
+    return hazards.core().isPresent() ? (double) takenUs / Math.max(1, nowUs - zeroUs) : null;
+  }
+
+  long takenUs() {
+    return takenUs;
+  }
+
   void started(long nowUs) {
     core.reach(nowUs);
     jvm.start();
@@ -91,18 +109,31 @@ final class Machine {
 
   /** The earliest time, from now on, at which the node gets the processor. */
   long freeUs(long nowUs) {
+    core.runBackground(nowUs);
     return Math.max(Math.max(core.freeUs(), busyUntilUs), stalls.overUs(nowUs));
   }
 
   /** The node has sent or read this many packets. */
   void handled(long nowUs, int packets) {
+    spend(nowUs, packets * hazards.packetUs());
+  }
+
+  /** How long this machine takes for what a middling one does in that time. */
+  long timeForUs(long workUs) {
+    return Math.round(workUs * core.slowness);
+  }
+
+  /** Takes the core for work that a warm node does in that time, and returns when it is done. */
+  long spend(long nowUs, long warmUs) {
     core.reach(nowUs);
-    long workUs = jvm.charge(packets * hazards.packetUs());
+    long workUs = jvm.charge(warmUs);
+    takenUs += workUs;
     if (core.cold() > 0) {
       // However idle its siblings, a node gets no more of the core than each cold JVM does.
       busyUntilUs = Math.max(busyUntilUs, nowUs) + workUs * (1 + core.cold());
     }
     core.spend(workUs);
+    return Math.max(busyUntilUs, core.freeUs());
   }
 
   void worked(long nowUs) {

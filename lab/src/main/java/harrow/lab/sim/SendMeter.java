@@ -3,6 +3,7 @@ package harrow.lab.sim;
 import harrow.lab.network.Links;
 import harrow.lab.report.Measurements;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What one node has put on the network, as the kernel would count it. */
 final class SendMeter {
@@ -38,7 +39,7 @@ final class SendMeter {
         .sum();
   }
 
-  Measurements.Node measured() {
-    return new Measurements.Node(packets, bytes, null, null);
+  Measurements.Node measured(@Nullable Double cores) {
+    return new Measurements.Node(packets, bytes, cores, null);
   }
 }

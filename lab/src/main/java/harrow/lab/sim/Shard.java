@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Supplier;
 
 /**
  * Some nodes and their agenda. No packet reaches another shard sooner than the lookahead, so within
@@ -46,8 +47,8 @@ final class Shard {
   }
 
   /** Where cores take time, {@link Sharding} keeps each machine in one shard. */
-  Core core(int machine) {
-    return cores.computeIfAbsent(machine, _ -> new Core());
+  Core core(int machine, Supplier<Core> fresh) {
+    return cores.computeIfAbsent(machine, _ -> fresh.get());
   }
 
   void at(long atUs, Runnable action) {

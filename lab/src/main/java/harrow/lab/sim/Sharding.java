@@ -22,6 +22,7 @@ record Sharding(int[] shardOfNode, int shards, long lookaheadUs) {
   static Sharding of(Plan plan) {
     List<Links> possible = possibleLinks(plan);
     int[] shardOfNode = new int[plan.nodes().size()];
+    boolean wholeMachines = plan.scenario().hazards().core().isPresent();
     int shards = 0;
     long lookaheadUs = MAX_LOOKAHEAD_US;
     for (Plan.Site site : plan.sites()) {
@@ -31,11 +32,16 @@ record Sharding(int[] shardOfNode, int shards, long lookaheadUs) {
       // An uplink's queue belongs to one shard, so a site that has one stays whole.
       long withinUs = quickestUs(possible, site.index(), site.index());
       boolean divisible =
-          site.size() >= 2 * NODES_EACH
+          !wholeMachines
+              && site.size() >= 2 * NODES_EACH
               && withinUs >= MIN_LOOKAHEAD_US
               && possible.stream().allMatch(links -> links.uplinkKbitS(site.index()).isEmpty());
       int parts = divisible ? site.size() / NODES_EACH : 1;
       lookaheadUs = divisible ? Math.min(lookaheadUs, withinUs) : lookaheadUs;
+      if (wholeMachines && site.firstNode() % plan.scenario().hazards().nodesEach() != 0) {
+        // Its first machine also has nodes of the site before, so the two share a shard.
+        shards--;
+      }
       for (int i = 0; i < site.size(); i++) {
         shardOfNode[site.firstNode() + i] = shards + i % parts;
       }

@@ -5,6 +5,7 @@ import harrow.crypto.Identity;
 import harrow.lab.direct.Application;
 import harrow.lab.direct.Director;
 import harrow.lab.plan.Plan;
+import harrow.lab.report.Measurements;
 import harrow.lab.scenario.Disk;
 import harrow.node.clients.Switchboard;
 import harrow.protocol.api.Address;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** One simulated node over all its lives: its disk, its place on the network, and when it runs. */
 final class SimNode {
   /** How long a process takes to wake, so that inputs which come together are one batch. */
-  private static final long WAKE_US = 50;
+  static final long WAKE_US = 50;
 
   /** What all nodes share. */
   record World(Plan plan, Rig rig, Wires wires, Director director, Runnable onFailure) {}
@@ -38,6 +39,7 @@ final class SimNode {
   private Memory disk = Memory.EMPTY;
   private Memory diskAtZero = Memory.EMPTY;
   private @Nullable Life life;
+  private Pacing pacing;
   private int lives;
 
   /** The process exists, but does not listen yet. */
@@ -60,11 +62,31 @@ final class SimNode {
     this.address = Addresses.of(index);
     this.machine = new Machine(world.plan(), index, core);
     this.luck = world.plan().dice().stream("packets", index);
+    this.pacing = newPacing();
+  }
+
+  private Pacing newPacing() {
+    return world
+        .plan()
+        .scenario()
+        .hazards()
+        .core()
+        .<Pacing>map(costs -> new PaidPacing(costs, machine, shard, new Exit()))
+        .orElseGet(() -> new InstantPacing(machine, shard, new Exit()));
+  }
+
+  String name() {
+    return identity.name();
   }
 
   void begin() {
     diskAtZero = disk;
     meter.begin();
+    machine.begin(shard.nowUs());
+  }
+
+  Measurements.Node measured() {
+    return meter.measured(machine.coresTaken(shard.nowUs()));
   }
 
   void start(Disk state) {
@@ -77,6 +99,7 @@ final class SimNode {
     paused = false;
     stalled = false;
     starting = true;
+    pacing = newPacing();
     machine.started(shard.nowUs());
     runBy(finishStarting(shard.nowUs()));
   }
@@ -146,13 +169,13 @@ final class SimNode {
   void receive(SimNode from, byte[] bytes) {
     machine.heardFrom(shard.nowUs(), from.machine.index);
     if (life != null) {
-      life.receive(from.address, bytes);
+      life.receive(shard.nowUs(), from.address, bytes);
       wake();
     }
   }
 
   private void wake() {
-    runBy(shard.nowUs() + WAKE_US);
+    runBy(Math.max(shard.nowUs() + WAKE_US, pacing.deafUntilUs()));
   }
 
   private void runBy(long atUs) {
@@ -182,21 +205,12 @@ final class SimNode {
   }
 
   private long cycle(Life running, long nowUs) {
-    long freeUs = machine.freeUs(nowUs);
-    if (freeUs > nowUs) {
-      return freeUs;
-    }
-    machine.handled(nowUs, running.waiting());
-    long nextUs;
     try {
-      nextUs = running.cycle(nowUs);
+      return pacing.run(running, nowUs);
     } catch (RuntimeException | AssertionError | StackOverflowError failure) {
       fail(failure);
       return Long.MAX_VALUE;
     }
-    machine.worked(nowUs);
-    read(running);
-    return Math.max(nextUs, nowUs + WAKE_US);
   }
 
   private void read(Life running) {
@@ -225,6 +239,21 @@ final class SimNode {
     return world.director().application(index);
   }
 
+  private final class Exit implements Pacing.Exit {
+    @Override
+    public void send(Address to, byte[] datagram, int length) {
+      meter.count(shard.nowUs(), length);
+      world.wires().carry(SimNode.this, to, datagram, length);
+    }
+
+    @Override
+    public void flushClient() {
+      if (life != null) {
+        read(life);
+      }
+    }
+  }
+
   private final class Outside implements Effects {
     private final Consumer<Event> events;
 
@@ -234,15 +263,19 @@ final class SimNode {
 
     @Override
     public void transmit(Address to, byte[] datagram, int length) {
-      machine.handled(shard.nowUs(), 1);
-      meter.count(shard.nowUs(), length);
-      world.wires().carry(SimNode.this, to, datagram, length);
+      pacing.transmit(to, datagram, length);
+    }
+
+    @Override
+    public long lagUs(long toldUs) {
+      return shard.nowUs() + pacing.elapsedUs() - toldUs;
     }
 
     @Override
     public void emit(Event event) {
       if (event instanceof Event.Message) {
         machine.delivered(shard.nowUs());
+        pacing.delivered();
       }
       events.accept(event);
     }

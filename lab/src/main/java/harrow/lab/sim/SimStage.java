@@ -10,11 +10,15 @@ import harrow.lab.network.Network;
 import harrow.lab.plan.Enrolment;
 import harrow.lab.plan.Plan;
 import harrow.lab.report.Measurements;
+import harrow.lab.scenario.CoreCosts;
 import harrow.lab.scenario.Disk;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /** The simulated nodes and their network. The director acts on them only between windows. */
@@ -29,6 +33,7 @@ final class SimStage implements Stage {
   private final List<SimNode> nodes = new ArrayList<>();
   private final Wires wires;
   private final CurveCache curves;
+  private final boolean chargesAllWork;
   private volatile boolean failed;
 
   SimStage(Plan plan, Rig rig) {
@@ -40,9 +45,18 @@ final class SimStage implements Stage {
     director = new Director(plan, this, _ -> true);
     SimNode.World world = new SimNode.World(plan, rig, wires, director, () -> failed = true);
     List<Identity> identities = Enrolment.of(plan);
+    BitSet slowest = new BitSet();
+    plan.scenario()
+        .hazards()
+        .core()
+        .flatMap(CoreCosts::slowest)
+        .ifPresent(
+            chosen -> plan.nodes(chosen).stream().map(plan::machineOf).forEach(slowest::set));
+    chargesAllWork = plan.scenario().hazards().core().isPresent();
     for (Plan.Node node : plan.nodes()) {
       Shard shard = shards.get(sharding.shardOfNode()[node.index()]);
-      Core core = shard.core(plan.machineOf(node.index()));
+      int machine = plan.machineOf(node.index());
+      Core core = shard.core(machine, () -> Core.of(plan, machine, slowest.get(machine)));
       nodes.add(new SimNode(world, node.index(), identities.get(node.index()), shard, core));
     }
   }
@@ -69,9 +83,30 @@ final class SimStage implements Stage {
     return new Measurements(
         "sim",
         List.of(),
-        List.of(),
-        nodes.stream().map(node -> node.meter.measured()).toList(),
+        chargesAllWork ? List.of(describeCores()) : List.of(),
+        nodes.stream().map(SimNode::measured).toList(),
         wires.measured());
+  }
+
+  private String describeCores() {
+    ToDoubleFunction<Core> busy = core -> core.busyPercent(nowUs());
+    SimNode busiest =
+        Collections.max(
+            nodes,
+            Comparator.<SimNode>comparingDouble(node -> busy.applyAsDouble(node.machine.core))
+                .thenComparingLong(node -> node.machine.takenUs()));
+    return String.format(
+        Locale.ROOT,
+        "cores %.0f%% busy; the busiest %.0f%%, most for %s, on a machine that takes %.2f times the usual",
+        nodes.stream()
+            .map(node -> node.machine.core)
+            .distinct()
+            .mapToDouble(busy)
+            .average()
+            .orElseThrow(),
+        busy.applyAsDouble(busiest.machine.core),
+        busiest.name(),
+        busiest.machine.core.slowness);
   }
 
   @Override

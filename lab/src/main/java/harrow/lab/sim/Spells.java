@@ -16,6 +16,9 @@ final class Spells {
     this.dice = dice;
     this.meanGapUs = meanGapUs;
     this.longestUs = longestUs;
+    if (meanGapUs > 0) {
+      next();
+    }
   }
 
   /** The earliest time, from now on, that is outside a spell. */
@@ -28,11 +31,26 @@ final class Spells {
 
   /** Goes through all the spells that start before this time, giving the start and end of each. */
   void forEachBefore(long timeUs, BiConsumer<Long, Long> action) {
-    if (meanGapUs > 0) {
-      for (next(); startUs < timeUs; next()) {
-        action.accept(startUs, endUs);
-      }
+    while (startsBy(timeUs - 1)) {
+      action.accept(startUs, endUs);
+      next();
     }
+  }
+
+  /** Whether the spell in hand starts at this time or before. */
+  boolean startsBy(long timeUs) {
+    return meanGapUs > 0 && startUs <= timeUs;
+  }
+
+  long startUs() {
+    return startUs;
+  }
+
+  /** Returns the length of the spell in hand, and goes on to the next. */
+  long take() {
+    long lengthUs = endUs - startUs;
+    next();
+    return lengthUs;
   }
 
   private void next() {

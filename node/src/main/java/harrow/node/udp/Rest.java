@@ -8,7 +8,7 @@ public record Rest(long fromUs, long untilUs) {
   public static final Rest NONE = new Rest(0, 0);
 
   /** The time to tell the protocol for a datagram of that age. It is never before the rest. */
-  long arrivalUs(long nowUs, long ageUs) {
+  public long arrivalUs(long nowUs, long ageUs) {
     long cameUs = nowUs - ageUs;
     // One from before the rest was sent while we worked, or else the wall clock has been set.
     boolean believable = cameUs >= fromUs - (untilUs - fromUs) && cameUs < untilUs;
