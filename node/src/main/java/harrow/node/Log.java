@@ -53,6 +53,13 @@ public final class Log {
               + (" members=" + view.members().size())
               + (" key_id=" + view.keyId())
               + (" cause=\"" + view.cause() + '"'));
+    } else if (event instanceof Event.Forgery forgery) {
+      warn(
+          ("forgery group=" + forgery.group())
+              + (" view=" + forgery.view())
+              + (" seq=" + forgery.seq())
+              + (" from=" + forgery.from())
+              + ": that member disowns the message, or with seq=0 the view's order. Another member is lying.");
     } else if (event instanceof Event.Left left) {
       info(
           ("left group=" + left.group())

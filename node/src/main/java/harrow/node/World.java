@@ -68,6 +68,14 @@ record World(
   }
 
   @Override
+  public void falseReceipts(String group, List<String> devices) {
+    log.warn(
+        ("false_receipts group=" + group + " devices=" + String.join(",", devices))
+            + ": sends cannot be confirmed, because a false receipt came from here."
+            + " If two devices are named, each blames the other. Revoke one that you cannot account for.");
+  }
+
+  @Override
   public void twin(String name) {
     log.warn(
         ("twin device=" + name)

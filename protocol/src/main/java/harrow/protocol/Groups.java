@@ -126,6 +126,7 @@ final class Groups {
 
   private void onChanged() {
     links.setGroups(groups.stream().map(Group::name).toList());
+    station.signing.shareAmong(groups.size());
     onChange.run();
   }
 

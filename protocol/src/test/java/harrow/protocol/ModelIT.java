@@ -18,7 +18,8 @@ class ModelIT {
     TWO_ATTEMPTS("-DMESSAGES=1", "-DATTEMPTS=2", "-DREPORTS=0", "-DSPLITS=0"),
     SIGNED("-DMESSAGES=2", "-DATTEMPTS=1", "-DSPLITS=0", "-DSIGNED=1"),
     DEPARTURES("-DMESSAGES=1", "-DATTEMPTS=1", "-DSPLITS=0", "-DDEPARTURES=1"),
-    FAREWELLS("-DMESSAGES=0", "-DATTEMPTS=2", "-DREPORTS=0", "-DSPLITS=0", "-DFAREWELLS=1");
+    FAREWELLS("-DMESSAGES=0", "-DATTEMPTS=2", "-DREPORTS=0", "-DSPLITS=0", "-DFAREWELLS=1"),
+    RECEIPTS;
 
     private final List<String> options;
 
@@ -57,7 +58,14 @@ class ModelIT {
     "DEPARTURES,   LEAVE_FORGOTTEN_AT_INSTALL,  heldOrRefused",
     "DEPARTURES,   NO_HOLD_AFTER_VERDICT,       heldOrRefused",
     "DEPARTURES,   HOLD_ENDED_BY_OLD_ACK,       heldOrRefused",
-    "FAREWELLS,    LISTED_IN_A_LATER_VIEW,      confirmedLeave"
+    "FAREWELLS,    LISTED_IN_A_LATER_VIEW,      confirmedLeave",
+    "RECEIPTS,     TAG_OF_THE_POSITION,         witnessesDeliveredTheSame",
+    "RECEIPTS,     TAG_OF_ANY_VIEW,             confirmedIsDelivered",
+    "RECEIPTS,     DUPLICATES_CANCEL,           confirmedIsDelivered",
+    "RECEIPTS,     TERMS_WITHOUT_HISTORY,       witnessesDeliveredTheSame",
+    "RECEIPTS,     TAG_BEFORE_OBJECTING,        witnessesDeliveredTheSame",
+    "RECEIPTS,     OBJECTION_ENDS_WITH_VIEW,    forgeryIsExposed",
+    "RECEIPTS,     OBJECTOR_IS_A_WITNESS,       witnessesDeliveredTheSame"
   })
   void aWeakenedRuleBreaksAPromise(Scope scope, String form, String promise) throws Exception {
     assertThat(check(scope, "-DWEAKEN=" + form).output).contains("assertion violated " + promise);
@@ -80,7 +88,10 @@ class ModelIT {
     "DEPARTURES,   SEALING_AFTER_A_LEAVE",
     "DEPARTURES,   SEALING_AFTER_A_WRONG_VERDICT",
     "FAREWELLS,    CONFIRMED_BY_ONE_FOR_BOTH",
-    "FAREWELLS,    MEMBER_LEFT_TO_ASK"
+    "FAREWELLS,    MEMBER_LEFT_TO_ASK",
+    "RECEIPTS,     STABLE",
+    "RECEIPTS,     PARTIAL_IN_THE_NEXT_VIEW",
+    "RECEIPTS,     STABLE_AFTER_AN_OBJECTION"
   })
   void theModelReaches(Scope scope, String situation) throws Exception {
     assertThat(check(scope, "-DSEEK=" + situation).output)
@@ -92,7 +103,9 @@ class ModelIT {
     List<String> command = new ArrayList<>(List.of(Path.of("../spec/check").toString()));
     command.addAll(scope.options);
     command.addAll(List.of(more));
-    Process spin = new ProcessBuilder(command).redirectErrorStream(true).start();
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().put("MODEL", scope == Scope.RECEIPTS ? "receipts" : "harrow");
+    Process spin = builder.start();
     String output = new String(spin.getInputStream().readAllBytes(), UTF_8);
     return new Verdict(spin.waitFor(), output);
   }

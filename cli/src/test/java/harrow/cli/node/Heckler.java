@@ -52,7 +52,7 @@ final class Heckler implements Links.Listener, Effects, AutoCloseable {
   void heckle() throws Exception {
     long untilUs = moveToNow() + SECOND;
     new Attach("ops").sendTo(links.to(victim));
-    new Report("ops", 0, 1, 0, 0, new BitSet(), new BitSet(), new BitSet(), 1, Need.FROZEN)
+    new Report("ops", 0, 0, new BitSet(), new BitSet(), new BitSet(), 1, Need.FROZEN)
         .sendTo(links.to(victim));
     while (moveToNow() < untilUs) {
       while (channel.receive(datagram.clear()) != null) {

@@ -108,6 +108,8 @@ final class ClientSocket implements Connection, Outlet {
                     audit(v.audit()),
                     nextSeq,
                     v.cause()));
+        case Notice.Forgery forgery ->
+            throw new IllegalStateException("no simulated member lies, yet: " + forgery);
         case Notice.Rekeying(String group) -> application.rekeying(nowUs, group);
         case Notice.Left(String group, String reason, boolean confirmed) ->
             application.left(nowUs, group, reason, confirmed);
@@ -145,7 +147,7 @@ final class ClientSocket implements Connection, Outlet {
       case Result.Stable(String view, long seq) -> Outcome.stable(view, seq);
       case Result.Partial(String view, long seq, List<String> missing) ->
           Outcome.partial(view, seq, missing);
-      case Result.Unknown(String view) -> Outcome.unknown(view);
+      case Result.Unknown(String view, boolean _) -> Outcome.unknown(view);
       case Result.Refused(String reason) -> Outcome.refused(reason);
     };
   }

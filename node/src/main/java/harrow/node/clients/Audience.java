@@ -71,6 +71,10 @@ final class Audience {
     return anyPutOut;
   }
 
+  void warn(Event.Forgery forgery) {
+    tellAll(new Notice.Forgery(forgery));
+  }
+
   void rekey() {
     rekeying = true;
     tellAll(new Notice.Rekeying(group));

@@ -210,7 +210,7 @@ final class GroupStore {
     }
     desk.tell(group, Replica::announce);
     return result instanceof Result.Refused
-        ? new Event.Outcome(group, outcome.token(), new Result.Unknown(""))
+        ? new Event.Outcome(group, outcome.token(), new Result.Unknown("", false))
         : outcome;
   }
 

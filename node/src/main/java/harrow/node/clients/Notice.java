@@ -34,6 +34,8 @@ public sealed interface Notice {
 
   record Message(Event.Message message) implements Notice {}
 
+  record Forgery(Event.Forgery forgery) implements Notice {}
+
   record Outcome(String group, String ref, Result result) implements Notice {}
 
   record Left(String group, String reason, boolean confirmed) implements Notice {}

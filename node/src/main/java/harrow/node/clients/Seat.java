@@ -134,6 +134,7 @@ final class Seat {
         return audience.install(view);
       }
       case Event.Rekeying _ -> audience.rekey();
+      case Event.Forgery forgery -> audience.warn(forgery);
       case Event.Left left -> {
         phase = Phase.VACANT;
         throttled = false;

@@ -28,6 +28,7 @@ final class Weights {
               of(group) + of(ref) + of(result);
           case Notice.Gap gap -> (long) NAME_BYTES * gap.devices().size();
           case Notice.FromStore store -> store.notice().weight();
+          case Notice.Forgery _ -> 2 * NAME_BYTES;
           case Notice.Report(Status status) -> of(status);
           case Notice.Rejected no -> of(no.reason()) + of(no.group()) + of(no.ref());
           case Notice.Hello _, Notice.Rekeying _, Notice.Left _, Notice.Revoked _ -> 0;

@@ -15,6 +15,8 @@ import java.util.Map;
 /** Writes deliveries, which are nearly all events. What a view's have in common is encoded once. */
 final class MessageWriter {
   private static final SerializableString FROM = new SerializedString(",\"from\":");
+  private static final SerializableString PROVED = new SerializedString(",\"proved\":true");
+  private static final SerializableString UNPROVED = new SerializedString(",\"proved\":false");
   private static final SerializableString TEXT = new SerializedString(",\"text\":");
   private static final SerializableString DATA = new SerializedString(",\"data\":");
   private static final SerializableString DATE = new SerializedString(",\"date_ms\":");
@@ -39,6 +41,7 @@ final class MessageWriter {
     json.writeNumber(message.seq());
     json.writeRaw(FROM);
     json.writeString(message.from());
+    json.writeRaw(message.proved() ? PROVED : UNPROVED);
     byte[] bytes = message.payload().bytes();
     if (message.payload().stored()) {
       StoreWriter.live(json, message.payload());

@@ -38,6 +38,7 @@ public final class NoticeWriter {
       case Notice.Outcome outcome -> outcome(outcome);
       case Notice.View view -> view(view.view(), view.nextSeq());
       case Notice.Gap gap -> gap(gap);
+      case Notice.Forgery(Event.Forgery forgery) -> forgery(forgery);
       case Notice.Rekeying rekeying -> begin("rekeying", rekeying.group());
       case Notice.Left left -> left(left);
       case Notice.Report report -> status(report.status());
@@ -77,6 +78,7 @@ public final class NoticeWriter {
         if (!unknown.view().isEmpty()) {
           json.writeStringField("view", unknown.view());
         }
+        json.writeBooleanField("proved", unknown.proved());
       }
       case Result.Refused refused -> {
         json.writeStringField("result", "refused");
@@ -96,6 +98,15 @@ public final class NoticeWriter {
     if (view.audit() != null) {
       audit(view.audit());
     }
+  }
+
+  private void forgery(Event.Forgery forgery) throws IOException {
+    begin("forgery", forgery.group());
+    json.writeStringField("view", forgery.view());
+    if (forgery.seq() > 0) {
+      json.writeNumberField("seq", forgery.seq());
+    }
+    json.writeStringField("from", forgery.from());
   }
 
   private void gap(Notice.Gap gap) throws IOException {

@@ -24,6 +24,9 @@ public enum Counter {
   REKEY_DH("X25519 operations for group keys, abandoned attempts included."),
   REKEY_SIGNATURE_CHECKS("Signatures checked for group keys."),
   REKEY_PACKETS("Datagrams sent that carried part of a view change."),
+  PAIR_KEYS("X25519 operations for the keys of receipts, one for each device met in a view."),
+  RECEIPTS_FALSE("Sums of receipts for this node's sends that failed their check."),
+  FORGERIES("Messages or histories that a member has disowned."),
   MESSAGES_SENT("Messages sent."),
   MESSAGES_DELIVERED("Messages delivered.");
 

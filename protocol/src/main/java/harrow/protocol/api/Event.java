@@ -31,24 +31,36 @@ public sealed interface Event {
   /** The view has ended, and sends are held until the next. */
   record Rekeying(String group) implements Event {}
 
-  /** It has both dates, on this node's clock, if its send had one (O17). */
+  /**
+   * It has both dates, on this node's clock, if its send had one (O17).
+   *
+   * @param proved whether this node has checked that it is from that member (O7)
+   */
   record Message(
       String group,
       String view,
       long seq,
       String from,
+      boolean proved,
       Payload payload,
       OptionalLong dateMs,
       OptionalLong sureDateMs)
       implements Event {
     public Message(String group, String view, long seq, String from, Payload payload) {
-      this(group, view, seq, from, payload, OptionalLong.empty(), OptionalLong.empty());
+      this(group, view, seq, from, false, payload, OptionalLong.empty(), OptionalLong.empty());
     }
 
     public Message withPayload(Payload other) {
-      return new Message(group, view, seq, from, other, dateMs, sureDateMs);
+      return new Message(group, view, seq, from, proved, other, dateMs, sureDateMs);
     }
   }
+
+  /**
+   * A member says, under its signature, that a message in its name was not its own (A7).
+   *
+   * @param seq of that message, or 0 if it disowns that view's order as others may have had it
+   */
+  record Forgery(String group, String view, long seq, String from) implements Event {}
 
   /** The one outcome of the send with this token. */
   record Outcome(String group, long token, Result result) implements Event {}

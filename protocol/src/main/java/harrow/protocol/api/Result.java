@@ -10,8 +10,13 @@ public sealed interface Result {
   /** The view ended first. Every member that is not missing holds it and will deliver it. */
   record Partial(String view, long seq, List<String> missing) implements Result {}
 
-  /** The view ended first. No one who moved with the sender delivers it; another side may. */
-  record Unknown(String view) implements Result {}
+  /**
+   * The view ended first, and another side may deliver it.
+   *
+   * @param proved whether it is proved that no one who moved with the sender delivers it; if not,
+   *     nothing is known
+   */
+  record Unknown(String view, boolean proved) implements Result {}
 
   /** It never left this node. */
   record Refused(String reason) implements Result {}

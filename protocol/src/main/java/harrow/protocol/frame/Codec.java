@@ -19,7 +19,7 @@ public final class Codec {
 
   static {
     family(0x00, 0x0f, StreamFrame.kinds());
-    // 0x10 to 0x1f are kept for stability.
+    family(0x10, 0x1f, ReceiptFrame.kinds());
 
     family(0x20, 0x3f, NodeFrame.kinds());
     family(0x40, 0x5f, TreeFrame.kinds());
@@ -46,7 +46,7 @@ public final class Codec {
   }
 
   public static byte[] encode(Frame frame) {
-    Writer out = new Writer(expectedBytes(frame)).u8(typeOf(frame));
+    Writer out = new Writer(expectedBytes(frame)).u8(typeOf(frame.getClass()));
     if (frame instanceof Frame.ForGroup named) {
       out.text(named.group());
     }
@@ -54,8 +54,8 @@ public final class Codec {
     return out.toBytes();
   }
 
-  static int typeOf(Frame frame) {
-    return Invariant.present(TYPES.get(frame.getClass()), "every kind is listed by its family");
+  static int typeOf(Class<? extends Frame> kind) {
+    return Invariant.present(TYPES.get(kind), "every kind is listed by its family");
   }
 
   /** Whether this build knows the kind of the frame, which stays unread. */

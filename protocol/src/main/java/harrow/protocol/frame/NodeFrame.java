@@ -43,12 +43,12 @@ public sealed interface NodeFrame extends Frame {
 
   /** Sends it in place of any of its kind that has not left, so a flood is not passed on (V15). */
   default void postTo(Link link) {
-    link.post(Codec.typeOf(this), Codec.encode(this));
+    link.post(Codec.typeOf(getClass()), Codec.encode(this));
   }
 
   /** Sends a hint on another node's behalf, in place of any like it that still waits (V15). */
   default void passOnTo(Link link, List<Integer> way, String group, String claimant) {
-    link.passOn(way, Codec.typeOf(this) + " " + group + " " + claimant, Codec.encode(this));
+    link.passOn(way, Codec.typeOf(getClass()) + " " + group + " " + claimant, Codec.encode(this));
   }
 
   @Override

@@ -11,13 +11,13 @@ import java.util.Set;
  * What members of a view that has ended say of it, under a tag that only they can make (V17). It
  * stays true for ever, so a replay gains nothing.
  *
- * @param subject which view it is about, and on what occasion
+ * @param subject the view that it is about
  * @param body the tag and the statement, which only those who can check the one take apart
  */
 public record Proof(long subject, byte[] body) {
   /**
-   * For those of one frame together, which is room for some 200. Overflow is dropped, and whoever
-   * is then not proved counts as missing.
+   * For those of one frame together, which is room for some 200. Overflow is dropped, and a leaver
+   * then asks the members themselves.
    */
   public static final int MAX_WEIGHT = 16 << 10;
 
@@ -44,12 +44,6 @@ public record Proof(long subject, byte[] body) {
   public static List<Proof> answering(List<Proof> proofs, List<Proof> others) {
     Set<Long> subjects = subjectsOf(others);
     return proofs.stream().filter(proof -> subjects.contains(proof.subject)).toList();
-  }
-
-  /** Those whose subjects the others lack. */
-  public static List<Proof> beyond(List<Proof> proofs, List<Proof> others) {
-    Set<Long> subjects = subjectsOf(others);
-    return proofs.stream().filter(proof -> !subjects.contains(proof.subject)).toList();
   }
 
   private static Set<Long> subjectsOf(List<Proof> proofs) {

@@ -115,20 +115,34 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
    * @param floor the least that any of them has delivered
    * @param cut the most
    * @param departed members of that view known to have left politely
+   * @param history of the entries up to the cut
    */
-  record Holding(long view, long floor, long cut, BitSet departed) {
+  record Holding(long view, long floor, long cut, BitSet departed, Digest history) {
+    /** Without a history, as of a view in which nothing was delivered. */
+    public Holding(long view, long floor, long cut, BitSet departed) {
+      this(view, floor, cut, departed, Digest.NONE);
+    }
+
     public Holding with(Holding other) {
       BitSet all = (BitSet) departed.clone();
       all.or(other.departed);
-      return new Holding(view, Math.min(floor, other.floor), Math.max(cut, other.cut), all);
+      Holding furthest = other.cut > cut ? other : this;
+      return new Holding(view, Math.min(floor, other.floor), furthest.cut, all, furthest.history);
     }
 
     void write(Writer out) {
       out.id(view).number(floor).number(cut).bits(departed);
+      if (cut > 0) {
+        history.write(out);
+      }
     }
 
     static Holding read(Reader in) {
-      return new Holding(in.id(), in.number(), in.number(), in.bits(Roster.MAX_MEMBERS));
+      long view = in.id();
+      long floor = in.number();
+      long cut = in.number();
+      return new Holding(
+          view, floor, cut, in.bits(Roster.MAX_MEMBERS), cut > 0 ? Digest.read(in) : Digest.NONE);
     }
   }
 
@@ -148,12 +162,13 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
       List<Party> parties,
       List<Long> bases,
       List<Proof> proofs,
+      List<Receipts> receipts,
       List<Voucher> vouchers)
       implements RollCallFrame {
     /** Of members that come from no view. */
     public Answer(
         String group, long attempt, byte[] blinded, List<Party> parties, List<Long> bases) {
-      this(group, attempt, blinded, parties, bases, List.of(), List.of());
+      this(group, attempt, blinded, parties, bases, List.of(), List.of(), List.of());
     }
 
     @Override
@@ -163,6 +178,7 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           .list(parties, Party::write)
           .list(bases, (base, w) -> w.id(base))
           .list(proofs, Proof::write)
+          .list(receipts, Receipts::write)
           .list(vouchers, Voucher::write);
     }
 
@@ -174,6 +190,7 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           in.list(Roster.MAX_MEMBERS, r -> new Party(Holding.read(r), Delta.read(group, r))),
           in.list(MAX_BASES, Reader::id),
           Proof.readAll(in),
+          Receipts.readAll(in),
           Voucher.readAll(in));
     }
   }
@@ -190,16 +207,22 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
     }
   }
 
-  /** Down the tree: the new view, and the steps from the receiver's secret up to its key. */
+  /**
+   * Down the tree: the new view, and the steps from the receiver's secret up to its key.
+   *
+   * @param marked the members with whose markers its order begins (A5)
+   */
   record Install(
       String group,
       long attempt,
       Delta members,
       int sequencer,
       List<Origin> origins,
+      BitSet marked,
       byte[] commitment,
       List<Step> steps,
-      List<Proof> proofs)
+      List<Proof> proofs,
+      List<Receipts> receipts)
       implements RollCallFrame {
     /** For a receiver that needs no proofs. */
     public Install(
@@ -210,15 +233,25 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
         List<Origin> origins,
         byte[] commitment,
         List<Step> steps) {
-      this(group, attempt, members, sequencer, origins, commitment, steps, List.of());
+      this(
+          group,
+          attempt,
+          members,
+          sequencer,
+          origins,
+          new BitSet(),
+          commitment,
+          steps,
+          List.of(),
+          List.of());
     }
 
     @Override
     public void write(Writer out) {
       out.id(attempt);
       members.write(out);
-      out.number(sequencer).list(origins, Origin::write).raw(commitment).list(steps, Step::write);
-      out.list(proofs, Proof::write);
+      out.number(sequencer).list(origins, Origin::write).bits(marked).raw(commitment);
+      out.list(steps, Step::write).list(proofs, Proof::write).list(receipts, Receipts::write);
     }
 
     static Install read(String group, Reader in) {
@@ -228,9 +261,11 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           Delta.read(group, in),
           in.upTo(Roster.MAX_MEMBERS),
           in.list(Roster.MAX_MEMBERS, Origin::read),
+          in.bits(Roster.MAX_MEMBERS),
           in.raw(Hash.BYTES),
           in.list(TreeFrame.Place.MAX_DEPTH, Step::read),
-          Proof.readAll(in));
+          Proof.readAll(in),
+          Receipts.readAll(in));
     }
   }
 

@@ -9,14 +9,19 @@ import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Frames that carry a view's messages, heard only from that view's members (O1 to O6). */
-public sealed interface StreamFrame extends Frame {
+public sealed interface StreamFrame extends Frame
+    permits StreamFrame.Submit,
+        StreamFrame.Ordered,
+        StreamFrame.Shared,
+        StreamFrame.Unreachable,
+        ReceiptFrame {
   static List<Kind> kinds() {
     return List.of(
         new Kind(0, Submit.class, in -> new Submit(in.id(), Entry.readAll(in))),
         new Kind(1, Ordered.class, Ordered::read),
-        new Kind(2, Ack.class, in -> new Ack(in.id(), in.number(), in.number())),
         new Kind(3, Shared.class, Shared::read),
         new Kind(
             4, Unreachable.class, in -> new Unreachable(in.id(), in.bits(Roster.MAX_MEMBERS))));
@@ -31,7 +36,12 @@ public sealed interface StreamFrame extends Frame {
 
   /** Sends it in place of any frame of its kind and view that has not left yet (L5). */
   default void postTo(Link link) {
-    link.post(view() + Codec.typeOf(this), Codec.encode(this));
+    link.post(view() + Codec.typeOf(getClass()), Codec.encode(this));
+  }
+
+  /** The same for a frame that is made only as it leaves. */
+  static <T extends StreamFrame> void post(Link link, long view, Class<T> kind, Supplier<T> frame) {
+    link.post(view + Codec.typeOf(kind), () -> Codec.encode(frame.get()));
   }
 
   /** Up to the sequencer. */
@@ -91,14 +101,6 @@ public sealed interface StreamFrame extends Frame {
     @Override
     public Urgency urgency() {
       return Urgency.CONTROL;
-    }
-  }
-
-  /** All whom my report of that serial number covered have delivered this many. */
-  record Ack(long view, long report, long acknowledged) implements StreamFrame {
-    @Override
-    public void write(Writer out) {
-      out.id(view).number(report).number(acknowledged);
     }
   }
 }

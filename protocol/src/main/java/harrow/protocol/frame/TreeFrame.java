@@ -28,7 +28,6 @@ public sealed interface TreeFrame extends Frame.ForGroup {
         new Kind(7, Report.class, in -> Report.read(in.text(), in)),
         new Kind(8, Alarm.class, in -> Alarm.read(in.text(), in)),
         new Kind(9, Check.class, in -> new Check(in.text())),
-        new Kind(10, Proved.class, in -> new Proved(in.text(), in.id(), Proof.readAll(in))),
         new Kind(11, Twin.class, in -> Twin.read(in.text(), in)),
         new Kind(12, Missing.class, in -> Missing.read(in.text(), in)),
         new Kind(13, Ended.class, in -> Ended.read(in.text(), in)));
@@ -224,93 +223,35 @@ public sealed interface TreeFrame extends Frame.ForGroup {
   record Report(
       String group,
       long view,
-      long serial,
       long held,
-      long acknowledged,
       BitSet covered,
       BitSet departed,
       BitSet found,
       int size,
       Need need,
       Pace pace,
-      int height,
-      List<Proof> proofs)
+      int height)
       implements TreeFrame {
-    /** Of a subtree that is shallow, and has nothing to prove. */
+    /** Of a subtree that is shallow. */
     public Report(
         String group,
         long view,
-        long serial,
         long held,
-        long acknowledged,
         BitSet covered,
         BitSet departed,
         BitSet found,
         int size,
         Need need) {
-      this(
-          group,
-          view,
-          serial,
-          held,
-          acknowledged,
-          covered,
-          departed,
-          found,
-          size,
-          need,
-          Pace.FINE,
-          0,
-          List.of());
+      this(group, view, held, covered, departed, found, size, need, Pace.FINE, 0);
     }
 
     /** What can be assumed of a subtree of that size while it installs that view. */
     public static Report awaiting(String group, long view, int size) {
       BitSet nobody = new BitSet();
-      return new Report(group, view, 0, 0, 0, nobody, nobody, nobody, size, Need.NONE);
+      return new Report(group, view, 0, nobody, nobody, nobody, size, Need.NONE);
     }
 
-    public Report acknowledging(long position) {
-      return new Report(
-          group, view, serial, held, position, covered, departed, found, size, need, pace, height,
-          proofs);
-    }
-
-    public Report with(List<Proof> others) {
-      return new Report(
-          group,
-          view,
-          serial,
-          held,
-          acknowledged,
-          covered,
-          departed,
-          found,
-          size,
-          need,
-          pace,
-          height,
-          others);
-    }
-
-    public Report numbered(long number) {
-      return new Report(
-          group,
-          view,
-          number,
-          held,
-          acknowledged,
-          covered,
-          departed,
-          found,
-          size,
-          need,
-          pace,
-          height,
-          proofs);
-    }
-
-    /** Whether a later one has no news. Proofs that it no longer needs to carry are none. */
+    /** Whether a later one has no news. */
     public boolean saysTheSameAs(Report other) {
       return view == other.view
           && size == other.size
@@ -319,24 +260,20 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           && height == other.height
           && covered.equals(other.covered)
           && departed.equals(other.departed)
-          && found.equals(other.found)
-          && (other.proofs.isEmpty() || Proof.beyond(other.proofs, proofs).isEmpty());
+          && found.equals(other.found);
     }
 
     @Override
     public void write(Writer out) {
       out.id(view)
-          .number(serial)
           .number(held)
-          .number(acknowledged)
           .bits(covered)
           .bits(departed)
           .bits(found)
           .number(size)
           .number(Codec.codeOf(need))
           .number(Codec.codeOf(pace))
-          .number(height)
-          .list(proofs, Proof::write);
+          .number(height);
     }
 
     static Report read(String group, Reader in) {
@@ -345,24 +282,13 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           group,
           in.id(),
           in.number(),
-          in.number(),
-          in.number(),
           in.bits(max),
           in.bits(max),
           in.bits(max),
           in.upTo(max),
           in.oneOf(Need.values()),
           in.oneOf(Pace.values()),
-          in.upTo(Place.MAX_DEPTH),
-          Proof.readAll(in));
-    }
-  }
-
-  /** From parent to child: the root's proofs on the subjects of your report in that view (V17). */
-  record Proved(String group, long view, List<Proof> proofs) implements TreeFrame {
-    @Override
-    public void write(Writer out) {
-      out.id(view).list(proofs, Proof::write);
+          in.upTo(Place.MAX_DEPTH));
     }
   }
 

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class Link {
-  public static final int MAX_FRAME_BYTES = 1 << 20;
+  /** The longest answer to a roll call just fits (V15). */
+  public static final int MAX_FRAME_BYTES = 9 << 17;
 
   final Peer peer;
   final SessionSet sessions;

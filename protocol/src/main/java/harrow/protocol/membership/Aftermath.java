@@ -2,131 +2,128 @@ package harrow.protocol.membership;
 
 import static harrow.protocol.station.Agenda.NEVER;
 
-import harrow.protocol.frame.Proof;
 import harrow.protocol.ordering.Pending;
 import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The outcomes of this member's sends in a view that has ended (O6). Up to the floor, the answers
- * to the roll call were acknowledgements. Beyond it a member's acknowledgement is that it has
- * installed the next view, which is learned a little later. If that view lists outsiders, nothing
- * that is said in it shows who has, and only proofs do (V17).
+ * The outcomes of this member's sends in views that have ended (O6). The receipts of the roll call
+ * prove most of them (A4). The rest wait for any entry of this member's to be proved in a later
+ * view, since whoever tags that has reached the cut of each view on the way there (A5).
  */
 final class Aftermath {
-  private final int me;
-
-  /** Empty once every send has its outcome, so that it can go too (O9). */
-  private Roster roster;
-
-  /** Null once every send has its outcome, so that the view's log can go. */
-  private @Nullable Pending pending;
-
-  /** Those who came along, by their places in the view that has ended. */
-  private BitSet movers = new BitSet();
-
-  /** Null unless proofs are needed. Then the list holds the sum of those known here. */
-  private @Nullable Testimony installs;
-
-  private List<Proof> proved = List.of();
-  private long settledUs = NEVER;
-
-  Aftermath(View ended) {
-    roster = ended.roster();
-    pending = ended.pending();
-    me = ended.me();
-  }
-
-  /** The members at these places had delivered that many when they answered. */
-  void onAnswers(BitSet places, long floor) {
-    movers = places;
-    settle(floor, places);
-  }
-
-  List<Member> movers() {
-    return roster.select(movers);
-  }
-
-  /** From now on this member proves that it has reached the cut, and wants the others' proofs. */
-  void demand(Testimony testimony, long cut) {
-    installs = testimony;
-    proved = List.of(testimony.by(me, cut, new BitSet()));
-  }
-
-  List<Proof> proved() {
-    return proved;
-  }
-
-  List<Proof> condense(List<Proof> proofs) {
-    return installs == null ? proofs : installs.condense(proofs);
-  }
-
-  /** Every member has installed the next view, as its root says. */
-  void onSettled(Agenda agenda) {
-    settledUs = Math.min(settledUs, agenda.nowUs());
-    if (!isOver() && installs == null) {
-      end(movers);
-    } else if (!isOver() && agenda.due(settledUs + Promised.HEAL_US)) {
-      // The proofs should have come with that news, so somebody is withholding them.
-      end(List.of(), List.of());
-    }
-  }
-
-  /** The root's proofs, of which some may be on our subject. */
-  void onProved(List<Proof> proofs) {
-    if (installs != null && Proof.anyIsAbout(proofs, installs.subject())) {
-      end(List.of(), proofs);
-    }
-  }
+  /** Overflow ends the oldest, with nothing proved. It takes a liar to keep so many open. */
+  private static final int MAX_VIEWS = 4;
 
   /**
-   * No more will be learned.
+   * A view whose sends lack outcomes.
    *
-   * @param installers those who have installed the next view, on the word of its members
+   * @param movers those who have come along ever since, by their places in it
+   * @param dissenters those of them who may have had another order of it (A7)
    */
-  void end(List<Member> installers, List<Proof> proofs) {
-    if (installs == null) {
-      BitSet witnesses = roster.placesOf(installers);
-      witnesses.and(movers);
-      end(witnesses);
-    } else {
-      List<Proof> all = new ArrayList<>(proved);
-      all.addAll(proofs);
-      Testimony.Statement sum = installs.sum(all);
-      proved = List.of(installs.prove(sum));
-      end(sum.places());
-    }
-  }
-
-  private void end(BitSet witnesses) {
-    settle(Long.MAX_VALUE, witnesses);
-    if (pending != null) {
-      // Not sooner: one that `moved_with` names might miss its install, and deliver these
-      // elsewhere.
-      pending.abandonUnordered();
-    }
-    pending = null;
-    roster = Roster.EMPTY;
-  }
-
-  boolean isOver() {
-    return pending == null;
-  }
-
-  /** The members at these places, and we ourselves, have delivered up to that position. */
-  private void settle(long position, BitSet witnesses) {
-    if (pending != null && !pending.isEmpty()) {
+  private record Ended(Roster roster, int me, Pending pending, BitSet movers, BitSet dissenters) {
+    void settle(long position) {
       BitSet missing = roster.everyone();
-      missing.andNot(witnesses);
+      missing.andNot(movers);
+      missing.or(dissenters);
       missing.clear(me);
       pending.settleUpTo(position, Roster.labels(roster.select(missing)));
     }
+
+    void end(boolean proved) {
+      if (!proved) {
+        movers.clear();
+      }
+      settle(Long.MAX_VALUE);
+      pending.abandonUnordered(proved && !dissenters.intersects(movers));
+    }
+  }
+
+  private final Agenda agenda;
+  private final ArrayDeque<Ended> open = new ArrayDeque<>(1);
+
+  /** Since when the current view has had all that it needs to bring a proof. */
+  private long dueSinceUs = NEVER;
+
+  Aftermath(Agenda agenda) {
+    this.agenda = agenda;
+  }
+
+  /**
+   * That view gives way to another, and these members come along.
+   *
+   * @param proved how far the roll call's receipts show them to have delivered our entries
+   * @param agreed whether this member's own history of it is the one in the new view's terms
+   */
+  void add(View old, BitSet movers, long proved, boolean agreed) {
+    heed(old);
+    List<Member> stayers = open.isEmpty() ? List.of() : old.roster().select(movers);
+    open.forEach(earlier -> earlier.movers.and(earlier.roster.placesOf(stayers)));
+    Ended ended =
+        new Ended(old.roster(), old.me(), old.pending(), (BitSet) movers.clone(), new BitSet());
+    if (proved > 0) {
+      ended.settle(proved);
+    }
+    if (!agreed) {
+      ended.dissenters.or(movers);
+    }
+    open.add(ended);
+    dueSinceUs = NEVER;
+  }
+
+  /**
+   * The next view has been announced. Not until now may a send of a view before the last be {@code
+   * unknown}: one that an earlier {@code moved_with} named might deliver it elsewhere.
+   */
+  void onAnnounced(boolean provedInLast) {
+    Ended last = open.removeLast();
+    while (!open.isEmpty() && (provedInLast || open.size() >= MAX_VIEWS)) {
+      open.remove().end(provedInLast);
+    }
+    if (last.pending.owesOutcomes()) {
+      open.add(last);
+    }
+  }
+
+  void poll(View current) {
+    if (!open.isEmpty() && current.stability().verify() > 0) {
+      heed(current);
+      endAll(true);
+    } else if (!open.isEmpty()) {
+      boolean due = current.isSettled() && !current.stability().isLearningKeys();
+      dueSinceUs = due ? Math.min(dueSinceUs, agenda.nowUs()) : NEVER;
+      if (agenda.due(dueSinceUs + Promised.HEAL_US)) {
+        // The proof should have come with the news that all have installed, so it is withheld.
+        endAll(false);
+      }
+    }
+    current.setOwesEarlier(!open.isEmpty());
+  }
+
+  /** The membership ends in that view, and no more will be learned. */
+  void close(View last) {
+    poll(last);
+    add(last, new BitSet(), 0, true);
+    endAll(false);
+  }
+
+  private void heed(View later) {
+    open.forEach(earlier -> earlier.dissenters.or(earlier.roster.placesOf(later.dissenters())));
+  }
+
+  private void endAll(boolean proved) {
+    while (!open.isEmpty()) {
+      open.remove().end(proved);
+    }
+  }
+
+  boolean isOver() {
+    return open.isEmpty();
   }
 }

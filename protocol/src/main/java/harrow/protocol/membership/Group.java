@@ -19,7 +19,6 @@ import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.frame.TreeFrame.Absent;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
-import harrow.protocol.ordering.Admission;
 import harrow.protocol.ordering.Outbox;
 import harrow.protocol.ordering.View;
 import harrow.protocol.register.Registrar;
@@ -76,8 +75,8 @@ public final class Group {
     this.links = links;
     this.name = name;
     this.observer = observer;
-    Admission admission = new Admission(station.agenda);
-    views = new Views(new View.Context(station, links, name, admission));
+
+    views = new Views(new View.Context(station, links, name));
     outbox = new Outbox(station, name);
     seat = new Seat(station, links, registrar, name, views, wantsSignatures, knowsPeers);
   }

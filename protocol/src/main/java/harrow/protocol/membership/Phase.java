@@ -1,12 +1,10 @@
 package harrow.protocol.membership;
 
-import harrow.protocol.frame.Proof;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Member;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +36,7 @@ sealed interface Phase {
   record Answered(Attempt attempt, Member me) implements Phase {}
 
   /** The next view's key is held, and the last messages of the old one are awaited (V7). */
-  record Flushing(View view, Origin origin, List<Proof> proofs, Cause cause) implements Phase {
+  record Flushing(View view, Origin origin, Evidence evidence, Cause cause) implements Phase {
     @Override
     public Flushing flushing() {
       return this;

@@ -344,7 +344,8 @@ final class Rekey {
       }
       phase = phase.afterFlush();
       answeredSinceInstall = false;
-      host.onInstalled(views.install(ready.view(), ready.origin(), ready.proofs(), ready.cause()));
+      host.onInstalled(
+          views.install(ready.view(), ready.origin(), ready.evidence(), ready.cause()));
       for (Tree.Child child : tree.children()) {
         // A lead that went out during the fetch named the old view, and must be put right.
         child.led &= child.answered == flush.attempt() && child.toldView == views.id();
@@ -416,7 +417,7 @@ final class Rekey {
     comingWeight = current.newWeight();
     flushReviewed = false;
     flush = new Flush(station.agenda, group, current, terms.origins(), views.current());
-    return new Flushing(view, origin, decision.proofs(), current.cause());
+    return new Flushing(view, origin, decision.evidence(), current.cause());
   }
 
   /** O9. An attempt that may fetch no more fails. */

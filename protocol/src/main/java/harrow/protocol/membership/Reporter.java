@@ -2,7 +2,6 @@ package harrow.protocol.membership;
 
 import static harrow.protocol.station.Agenda.MS;
 
-import harrow.protocol.frame.StreamFrame.Ack;
 import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Pace;
 import harrow.protocol.frame.TreeFrame.Place;
@@ -14,7 +13,6 @@ import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sums up a member's subtree for its parents: whom it covers, what they hold, what they need. */
@@ -28,23 +26,15 @@ final class Reporter {
   private final Tree tree;
   private final Views views;
   private final Muster muster;
-  private final ProofRelay proofs;
+
   private final Probation probation;
 
-  /** One count for all edges, so that no late acknowledgement can match a later report. */
-  private long serial;
-
   Reporter(
-      Agenda agenda,
-      String group,
-      Tree tree,
-      Views views,
-      Muster muster,
-      ProofRelay proofs,
-      Probation probation) {
+      Agenda agenda, String group, Tree tree, Views views, Muster muster, Probation probation) {
+
     this.probation = probation;
     this.muster = muster;
-    this.proofs = proofs;
+
     this.agenda = agenda;
     this.group = group;
     this.tree = tree;
@@ -105,33 +95,18 @@ final class Reporter {
     size = Math.min(size, Roster.MAX_MEMBERS);
     return view == null
         ? new Report(
-            group,
-            0,
-            0,
-            0,
-            0,
-            NOBODY,
-            NOBODY,
-            NOBODY,
-            size,
-            greater(need, Need.MERGE),
-            pace,
-            height,
-            List.of())
+            group, 0, 0, NOBODY, NOBODY, NOBODY, size, greater(need, Need.MERGE), pace, height)
         : new Report(
             group,
             view.id(),
-            0,
             view.log().end(),
-            view.acknowledged(),
             view.followers().covered(),
             views.departed(),
             found,
             size,
             need,
             pace,
-            height,
-            proofs.unanswered());
+            height);
   }
 
   /** A newcomer's word must not make the group wait longer for it. A tall one comes in by parts. */
@@ -159,30 +134,32 @@ final class Reporter {
     if (edge.link.isFlooded()) {
       return;
     }
+    if (edge.reported == null || edge.reported.view() != summary.view()) {
+      // The parent may have forgotten our sums along with our report.
+      edge.acks = null;
+    }
     if (edge.reported == null || !edge.reported.saysTheSameAs(summary)) {
-      edge.reported = summary.numbered(++serial);
-      edge.acknowledged = summary.acknowledged();
-      edge.reported.sendTo(edge.link);
-    } else {
-      acknowledge(edge, edge.reported, summary.acknowledged());
+      edge.reported = summary;
+      summary.sendTo(edge.link);
+    }
+    if (views.current() instanceof View view) {
+      acknowledge(edge, view);
     }
   }
 
-  /** Sends a parent an acknowledgement, if its last report still says for whom that speaks. */
-  static void acknowledge(Tree.@Nullable Edge edge, View view) {
+  /** Sends a parent in our view the sums that are new, unless it must first have a new report. */
+  void acknowledge(Tree.@Nullable Edge edge, View view) {
     if (edge != null
+        && edge.view == view.id()
         && edge.reported != null
         && edge.reported.view() == view.id()
-        && view.acknowledged() > edge.acknowledged
         && edge.reported.covered().equals(view.followers().covered())) {
-      acknowledge(edge, edge.reported, view.acknowledged());
-    }
-  }
-
-  private static void acknowledge(Tree.Edge edge, Report report, long position) {
-    if (position > edge.acknowledged) {
-      edge.acknowledged = position;
-      new Ack(report.view(), report.serial(), position).postTo(edge.link);
+      if (edge.acks == null) {
+        edge.acks = view.stability().acksTo(edge.link);
+      }
+      if (edge.acks.poll()) {
+        agenda.soon();
+      }
     }
   }
 

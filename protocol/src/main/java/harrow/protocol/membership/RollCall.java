@@ -5,6 +5,7 @@ import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.crypto.Credential;
 import harrow.protocol.frame.Proof;
+import harrow.protocol.frame.Receipts;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
@@ -64,10 +65,10 @@ final class RollCall {
       int size,
       List<Holding> holdings,
       List<Roster> bases,
-      List<Proof> proofs) {}
+      Evidence evidence) {}
 
   /** A view that has passed every check. */
-  record Decision(Terms terms, ViewKey key, List<Proof> proofs) {}
+  record Decision(Terms terms, ViewKey key, Evidence evidence) {}
 
   private final Station station;
   private final Call call;
@@ -225,7 +226,7 @@ final class RollCall {
             count,
             holdings,
             bases.among(answer.bases()),
-            answer.proofs()));
+            new Evidence(answer.proofs(), answer.receipts())));
     return true;
   }
 
@@ -255,13 +256,15 @@ final class RollCall {
 
   void answer(Link parent, Member me, Holding mine) {
     close(me, mine);
+    Evidence evidence = evidence();
     new Answer(
             call.group(),
             call.attempt(),
             fold.blinded(),
             tally.parties(bases.among(call.bases())),
             bases.offered(),
-            views.condense(proofs()),
+            views.condense(evidence.proofs()),
+            evidence.receipts(),
             vouchers.with(me, mine))
         .sendTo(parent);
   }
@@ -269,12 +272,14 @@ final class RollCall {
   /** At the root: the view is whoever has answered. Throws if they cannot make one. */
   Decision decide(Member me, Holding mine) {
     close(me, mine);
-    Terms terms = tally.terms(me);
+    Evidence all = evidence();
+    List<Receipts> totals = all.receipts().stream().map(Receipts::matched).toList();
+    Terms terms = tally.terms(me, totals);
     check(terms, me);
     ViewKey key = fold.key(List.of(), terms.encode()).orElseThrow();
-    List<Proof> proofs = views.condenseFor(terms.roster(), proofs());
-    relay(terms, key.commitment(), List.of(), proofs);
-    return new Decision(terms, key, proofs);
+    Evidence evidence = new Evidence(views.condenseFor(terms.roster(), all.proofs()), totals);
+    relay(terms, key.commitment(), List.of(), evidence);
+    return new Decision(terms, key, evidence);
   }
 
   /** Checks an install, and recomputes its key from our own leaf. Throws if either fails. */
@@ -282,7 +287,8 @@ final class RollCall {
     List<Member> members = install.members().applyTo(bases.held());
     listedWeight = 0;
     makeRoom(install.members(), members);
-    Terms terms = new Terms(Roster.of(members), install.sequencer(), install.origins());
+    Terms terms =
+        new Terms(Roster.of(members), install.sequencer(), install.origins(), install.marked());
     check(terms, me);
     require(!install.steps().isEmpty(), "no steps");
     ViewKey key =
@@ -292,15 +298,16 @@ final class RollCall {
       key.erase();
       throw new MalformedException("our leaf leads to another key");
     }
-    List<Proof> proofs = views.condenseFor(terms.roster(), install.proofs());
-    relay(terms, install.commitment(), install.steps(), proofs);
-    return new Decision(terms, key, proofs);
+    Evidence evidence =
+        new Evidence(views.condenseFor(terms.roster(), install.proofs()), install.receipts());
+    relay(terms, install.commitment(), install.steps(), evidence);
+    return new Decision(terms, key, evidence);
   }
 
-  private List<Proof> proofs() {
-    List<Proof> all = views.proofsOfAnswer();
-    branches.forEach(branch -> all.addAll(branch.proofs));
-    return all;
+  private Evidence evidence() {
+    List<Evidence> all = new ArrayList<>(List.of(views.evidenceForAnswer()));
+    branches.forEach(branch -> all.add(branch.evidence));
+    return Evidence.of(all);
   }
 
   /** O9: those that a list spells out take memory, and nothing shows that they exist. */
@@ -349,7 +356,7 @@ final class RollCall {
             .anyMatch(member -> station.revocations.covers(member.name(), member.generation()));
   }
 
-  private void relay(Terms terms, byte[] commitment, List<Step> mine, List<Proof> proofs) {
+  private void relay(Terms terms, byte[] commitment, List<Step> mine, Evidence evidence) {
     Map<List<Roster>, Delta> deltas = new HashMap<>();
     for (Branch branch : branches) {
       if (left.contains(branch.link)) {
@@ -366,9 +373,11 @@ final class RollCall {
               delta,
               terms.sequencer(),
               terms.origins(),
+              terms.marked(),
               commitment,
               steps,
-              Proof.answering(proofs, branch.proofs))
+              Proof.answering(evidence.proofs(), branch.evidence.proofs()),
+              Receipts.forBranch(evidence.receipts(), branch.evidence.receipts()))
           .sendTo(branch.link);
       // A head installs many groups at once, and its children need not wait for all of them.
       branch.link.push();

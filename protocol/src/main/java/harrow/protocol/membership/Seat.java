@@ -43,7 +43,7 @@ final class Seat implements Rekey.Host {
   private final Overlay overlay;
   private final Rekey rekey;
   private final Traffic traffic;
-  private final ProofRelay proofs;
+
   private final Reporter reporter;
   private final Alarms alarms;
   private final Coordinator coordinator;
@@ -80,8 +80,8 @@ final class Seat implements Rekey.Host {
     rekey = new Rekey(station, group, tree, views, probation, this);
     farewells = new Farewells(views);
     traffic = new Traffic(station, tree, views, rekey, farewells);
-    proofs = new ProofRelay(group, tree, views);
-    reporter = new Reporter(station.agenda, group, tree, views, overlay.muster, proofs, probation);
+
+    reporter = new Reporter(station.agenda, group, tree, views, overlay.muster, probation);
     alarms = new Alarms(station.agenda);
     coordinator = new Coordinator(station, tree, overlay.muster, alarms, knowsPeers);
     unlisted = new Unlisted(station, group, tree, views, farewells);
@@ -90,7 +90,7 @@ final class Seat implements Rekey.Host {
     attendance = new Attendance(overlay, views, rekey, coordinator, alarms);
     credentials = new ViewCredentials(station, links, tree, registrar.exchange);
     past = new PastMembers(station, overlay, views, farewells, twins);
-    receiver = new TreeReceiver(group, overlay, views, rekey, traffic, proofs, twins, losses, past);
+    receiver = new TreeReceiver(group, overlay, views, rekey, traffic, twins, losses, past);
   }
 
   /** A node may learn its address or its site after it has joined. */
@@ -230,7 +230,7 @@ final class Seat implements Rekey.Host {
     overlay.reshape(view.id(), view.roster(), shape);
     List<Member> lost = past.onInstalled(succession, shape);
     alarms.clear();
-    proofs.onInstalled();
+
     coordinator.viewInstalled(!lost.isEmpty(), succession.hasNewcomers());
     farewells.onInstalled(succession);
     for (Tree.Child child : tree.children()) {
@@ -323,7 +323,7 @@ final class Seat implements Rekey.Host {
       past.poll(newest);
     }
     traffic.pass();
-    proofs.poll();
+
     reporter.poll(rekey.isUnderWay());
     losses.passAlarms();
   }
@@ -333,8 +333,8 @@ final class Seat implements Rekey.Host {
     traffic.pass();
     View view = views.current();
     if (view != null && !rekey.isUnderWay()) {
-      Reporter.acknowledge(tree.parent(), view);
-      Reporter.acknowledge(tree.backup(), view);
+      reporter.acknowledge(tree.parent(), view);
+      reporter.acknowledge(tree.backup(), view);
     }
   }
 

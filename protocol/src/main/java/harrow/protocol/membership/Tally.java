@@ -1,5 +1,6 @@
 package harrow.protocol.membership;
 
+import harrow.protocol.frame.Receipts;
 import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Origin;
@@ -71,12 +72,12 @@ final class Tally {
   }
 
   /** Fails if a node has answered twice, as one can that moves or restarts during the call. */
-  Terms terms(Member root) {
+  Terms terms(Member root, List<Receipts> receipts) {
     Roster roster = Roster.of(members());
     List<Origin> origins = new ArrayList<>();
     for (Count count : byView.values()) {
       origins.add(new Origin(count.holding, roster.placesOf(count.members)));
     }
-    return new Terms(roster, roster.indexOf(root), origins);
+    return new Terms(roster, roster.indexOf(root), origins, Receipts.needyIn(roster, receipts));
   }
 }

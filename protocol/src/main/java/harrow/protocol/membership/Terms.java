@@ -11,8 +11,10 @@ import java.util.List;
 
 /**
  * All that a root decides about a view. The key is bound to it, so nobody can be told otherwise.
+ *
+ * @param marked the members with whose markers its order begins (A5)
  */
-record Terms(Roster roster, int sequencer, List<Origin> origins) {
+record Terms(Roster roster, int sequencer, List<Origin> origins, BitSet marked) {
   /** V15: throws unless an install of them fits a frame, whatever its receiver holds already. */
   Terms {
     BitSet movers = new BitSet();
@@ -25,6 +27,7 @@ record Terms(Roster roster, int sequencer, List<Origin> origins) {
     }
     require(movers.cardinality() <= roster.size(), "more movers than members");
     require(departed <= RollCallFrame.MAX_DEPARTED, "too many leavers");
+    require(marked.length() <= roster.size(), "a marker of nobody");
   }
 
   byte[] encode() {
@@ -32,6 +35,7 @@ record Terms(Roster roster, int sequencer, List<Origin> origins) {
         .raw(roster.digest())
         .number(sequencer)
         .list(origins, Origin::write)
+        .bits(marked)
         .toBytes();
   }
 }

@@ -20,41 +20,35 @@ record Testimony(long subject, Witness witness) {
    * What a proof says.
    *
    * @param places members that will never send in the view again
-   * @param delivered how many of its messages all of those have delivered
    * @param departed members that have left it
    */
-  record Statement(BitSet places, long delivered, BitSet departed) {}
+  record Statement(BitSet places, BitSet departed) {}
 
   /** That members have answered a roll call from that view. */
   static Testimony ofAnswers(View view) {
     return new Testimony(view.id(), view.witness());
   }
 
-  /** That members have gone from that view to the next, and so have reached its cut. */
-  static Testimony ofInstalls(View old, View next) {
-    return new Testimony(old.id() ^ next.id(), old.witness());
-  }
-
   /** A member's word for itself. */
-  Proof by(int place, long delivered, BitSet departed) {
+  Proof by(int place, BitSet departed) {
     BitSet one = new BitSet();
     one.set(place);
-    return prove(new Statement(one, delivered, departed));
+    return prove(new Statement(one, departed));
   }
 
   /** What the true ones on this subject add up to. If there is none, it speaks for nobody. */
   Statement sum(List<Proof> proofs) {
     BitSet places = new BitSet();
     BitSet departed = new BitSet();
-    long delivered = 0;
+
     for (Proof proof : proofs) {
       if (open(proof) instanceof Statement said && !said.places.isEmpty()) {
-        delivered = places.isEmpty() ? said.delivered : Math.min(delivered, said.delivered);
+
         places.or(said.places);
         departed.or(said.departed);
       }
     }
-    return new Statement(places, delivered, departed);
+    return new Statement(places, departed);
   }
 
   /** Puts their sum in the place of those on this subject. It goes first, so is never overflow. */
@@ -68,8 +62,7 @@ record Testimony(long subject, Witness witness) {
   }
 
   Proof prove(Statement said) {
-    byte[] bytes =
-        new Writer(16).bits(said.places).number(said.delivered).bits(said.departed).toBytes();
+    byte[] bytes = new Writer(16).bits(said.places).bits(said.departed).toBytes();
     byte[] tag = witness.tag(KIND, subjectBytes(), bytes);
     return new Proof(subject, new Writer(32).raw(tag).raw(bytes).toBytes());
   }
@@ -84,7 +77,7 @@ record Testimony(long subject, Witness witness) {
       byte[] bytes = body.raw(body.remaining());
       Reader in = new Reader(bytes);
       return witness.isTrue(tag, KIND, subjectBytes(), bytes)
-          ? new Statement(in.bits(Roster.MAX_MEMBERS), in.number(), in.bits(Roster.MAX_MEMBERS))
+          ? new Statement(in.bits(Roster.MAX_MEMBERS), in.bits(Roster.MAX_MEMBERS))
           : null;
     } catch (MalformedException _) {
       return null;

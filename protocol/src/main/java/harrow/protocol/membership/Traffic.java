@@ -57,8 +57,6 @@ final class Traffic {
       }
     } else if (view != null) {
       view.drop(from, frame, tree.edge(from) != null);
-    } else if (frame instanceof StreamFrame.Ack ack) {
-      keepEarly(tree.child(from), ack);
     }
     return view != null;
   }
@@ -76,17 +74,6 @@ final class Traffic {
       early.forEach(each -> receive(each.from, each.run));
       early.clear();
       earlyWeight = 0;
-    }
-  }
-
-  /** A child may install a view before we do, and it never repeats an acknowledgement. */
-  private static void keepEarly(Tree.@Nullable Child child, StreamFrame.Ack ack) {
-    if (child != null
-        && child.report != null
-        && child.report.serial() == ack.report()
-        && child.report.view() == ack.view()
-        && child.report.acknowledged() < ack.acknowledged()) {
-      child.report = child.report.acknowledging(ack.acknowledged());
     }
   }
 
@@ -109,8 +96,7 @@ final class Traffic {
       return;
     }
     View view = viewFor(from, report.view());
-    // Only members' proofs are kept, or those of one that may be in the view that we await.
-    child.report = view != null || rekey.awaitsInstall() ? report : report.with(List.of());
+    child.report = report;
     child.answered = 0;
     child.height = report.height();
     if (views.previous() instanceof View previous && report.view() == views.id()) {
@@ -162,7 +148,7 @@ final class Traffic {
         satedView = view.id();
       }
     }
-    boolean ends = satedView != 0 || (views.open() instanceof View open && open.hasDropped());
+    boolean ends = satedView != 0 || (views.open() instanceof View open && open.isSpoilt());
     if (ends) {
       views.end();
     }

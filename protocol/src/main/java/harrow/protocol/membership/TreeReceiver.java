@@ -16,7 +16,7 @@ final class TreeReceiver {
   private final Views views;
   private final Rekey rekey;
   private final Traffic traffic;
-  private final ProofRelay proofs;
+
   private final Twins twins;
   private final Losses losses;
   private final PastMembers past;
@@ -28,7 +28,6 @@ final class TreeReceiver {
       Views views,
       Rekey rekey,
       Traffic traffic,
-      ProofRelay proofs,
       Twins twins,
       Losses losses,
       PastMembers past) {
@@ -37,7 +36,7 @@ final class TreeReceiver {
     this.views = views;
     this.rekey = rekey;
     this.traffic = traffic;
-    this.proofs = proofs;
+
     this.twins = twins;
     this.losses = losses;
     this.past = past;
@@ -88,7 +87,7 @@ final class TreeReceiver {
       }
       case TreeFrame.Seek seek -> overlay.muster.onSeek(from, seek);
       case Lead lead -> onLead(from, lead);
-      case TreeFrame.Proved proved -> proofs.onProved(from, proved);
+
       case TreeFrame.Twin twin -> {
         // It follows a call, so an open view has no need of it.
         if (tree.isParent(from) && views.open() == null) {

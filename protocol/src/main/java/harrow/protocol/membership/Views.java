@@ -6,6 +6,7 @@ import static harrow.protocol.wire.MalformedException.require;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.frame.Proof;
+import harrow.protocol.frame.Receipts;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Origin;
@@ -52,7 +53,7 @@ final class Views {
   private boolean open;
   private boolean throttled;
   private BitSet departed = new BitSet();
-  private @Nullable Aftermath aftermath;
+  private final Aftermath aftermath;
 
   /** The roster from before a split, which the other side is likely to hold too (V8). */
   private Roster widest = Roster.EMPTY;
@@ -66,6 +67,7 @@ final class Views {
     this.context = context;
     station = context.station();
     group = context.group();
+    aftermath = new Aftermath(station.agenda);
   }
 
   /** A view that is not installed yet. */
@@ -75,7 +77,13 @@ final class Views {
             .filter(origin -> origin.holding().view() == 0)
             .flatMap(origin -> terms.roster().select(origin.movers()).stream())
             .toList();
-    return new View(context, terms.roster(), terms.roster().indexOf(me), terms.sequencer(), key);
+    return new View(
+        context,
+        terms.roster(),
+        terms.roster().indexOf(me),
+        terms.sequencer(),
+        terms.marked(),
+        key);
   }
 
   /** The view before the current one, while a member may still be short of its cut (V7). */
@@ -133,27 +141,26 @@ final class Views {
       return new Holding(0, 0, 0, departed);
     }
     current.pause();
-    return new Holding(current.id(), current.delivered(), current.delivered(), departed);
+    return new Holding(
+        current.id(),
+        current.delivered(),
+        current.delivered(),
+        departed,
+        current.stability().digest());
   }
 
-  /** V17: what this member adds to its answer, once it has paused. */
-  List<Proof> proofsOfAnswer() {
-    List<Proof> proofs = new ArrayList<>(proofOfInstall());
-    if (current != null) {
-      proofs.add(Testimony.ofAnswers(current).by(current.me(), current.delivered(), departed));
-    }
-    return proofs;
-  }
-
-  /** Who is known to have installed the current view from the one before, if that needs proof. */
-  List<Proof> proofOfInstall() {
-    return aftermath == null ? List.of() : aftermath.proved();
+  /** What this member adds to its answer, once it has paused. */
+  Evidence evidenceForAnswer() {
+    return current == null
+        ? Evidence.NONE
+        : new Evidence(
+            List.of(Testimony.ofAnswers(current).by(current.me(), departed)),
+            List.of(current.receipts()));
   }
 
   /** Sums those that this member can check, and keeps as many as fit a frame. */
   List<Proof> condense(List<Proof> proofs) {
-    List<Proof> fewer = aftermath == null ? proofs : aftermath.condense(proofs);
-    return Proof.bounded(current == null ? fewer : Testimony.ofAnswers(current).condense(fewer));
+    return Proof.bounded(current == null ? proofs : Testimony.ofAnswers(current).condense(proofs));
   }
 
   /** The same for the install of that roster, without those that it makes needless. */
@@ -195,14 +202,16 @@ final class Views {
   }
 
   /** V9: moves on. All up to the cut must have been delivered. */
-  Succession install(View next, Origin origin, List<Proof> proofs, Cause cause) {
+  Succession install(View next, Origin origin, Evidence evidence, Cause cause) {
     end();
     View old = current;
     Member me = next.roster().get(next.me());
     List<Member> movers = old == null ? List.of(me) : next.roster().select(origin.movers());
 
-    Aftermath earlier = aftermath;
-    BitSet stopped = old == null ? new BitSet() : leave(old, next, origin, proofs);
+    BitSet moved = old == null ? new BitSet() : old.roster().placesOf(movers);
+    boolean provedInOld = old != null && settle(old, moved, origin.holding(), evidence.receipts());
+    BitSet stopped =
+        old == null ? new BitSet() : retire(old, next, moved, origin.holding(), evidence.proofs());
     BitSet leavers = (BitSet) departed.clone();
     leavers.or(origin.holding().departed());
     previous = old;
@@ -229,9 +238,9 @@ final class Views {
             next.keyId(),
             next.audit(),
             cause.name().toLowerCase(Locale.ROOT)));
-    if (earlier != null && aftermath != null) {
-      // Whoever comes with us from the old view had installed it.
-      earlier.end(aftermath.movers(), proofs);
+    if (old != null) {
+      aftermath.onAnnounced(provedInOld);
+      aftermath.poll(next);
     }
     forgetRetired();
     retired = old == null ? null : old.witness();
@@ -251,56 +260,43 @@ final class Views {
     return gone;
   }
 
-  /** Gives the outcomes that are known by now, and returns who has stopped in the old view. */
-  private BitSet leave(View old, View next, Origin origin, List<Proof> proofs) {
-    Holding claimed = origin.holding();
-    BitSet movers = old.roster().placesOf(next.roster().select(origin.movers()));
-    long floor = claimed.floor();
-    BitSet stopped = (BitSet) claimed.departed().clone();
-    boolean outsiders = hasOutsiders(next.roster(), old);
-    if (outsiders) {
-      Testimony.Statement proved = Testimony.ofAnswers(old).sum(proofs);
-      movers = proved.places();
-      floor = proved.delivered();
-      stopped = proved.departed();
-    }
+  /** Gives the outcomes that are known by now, and returns whether anything of ours was proved. */
+  private boolean settle(View old, BitSet movers, Holding holding, List<Receipts> receipts) {
+    aftermath.poll(old);
+    old.confirm();
+    long proved = old.stability().provedBy(receipts, movers);
+    aftermath.add(old, movers, proved, old.agreesWith(holding.history()));
+    return proved > 0;
+  }
+
+  /** Returns who has stopped sending in the old view. */
+  private BitSet retire(View old, View next, BitSet movers, Holding claimed, List<Proof> proofs) {
     old.spreadNoFurtherThan(claimed.cut());
     old.retire();
     next.follow(old);
-    aftermath = new Aftermath(old);
-    aftermath.onAnswers(movers, floor);
-    if (outsiders && floor < claimed.cut()) {
-      aftermath.demand(Testimony.ofInstalls(old, next), claimed.cut());
-    }
-    stopped.or(movers);
-    stopped.or(departed);
+    Testimony.Statement known =
+        hasOutsiders(next.roster(), old)
+            ? Testimony.ofAnswers(old).sum(proofs)
+            : new Testimony.Statement(movers, claimed.departed());
+    BitSet stopped = (BitSet) departed.clone();
+    stopped.or(known.places());
+    stopped.or(known.departed());
     return stopped;
   }
 
   void poll() {
-    if (current != null && current.isSettled()) {
-      previous = null;
-      if (aftermath != null) {
-        aftermath.onSettled(station.agenda);
-      }
-    }
-  }
-
-  void onInstallsProved(List<Proof> proofs) {
-    if (aftermath != null) {
-      aftermath.onProved(proofs);
+    if (current != null) {
+      aftermath.poll(current);
+      previous = current.isSettled() ? null : previous;
     }
   }
 
   /** Ends the membership: every send has its outcome, and the key is erased. */
   void close() {
     open = false;
-    if (aftermath != null) {
-      aftermath.end(List.of(), List.of());
-      aftermath = null;
-    }
+
     if (current != null) {
-      new Aftermath(current).end(List.of(), List.of());
+      aftermath.close(current);
       current.erase();
     }
     forgetRetired();
@@ -313,7 +309,8 @@ final class Views {
   }
 
   boolean hasPendingSends() {
-    return (aftermath != null && !aftermath.isOver())
+    return previous != null
+        || !aftermath.isOver()
         || (current != null && !current.pending().isEmpty());
   }
 

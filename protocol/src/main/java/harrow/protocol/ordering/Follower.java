@@ -2,8 +2,8 @@ package harrow.protocol.ordering;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
 
-import harrow.protocol.frame.Entry;
 import harrow.protocol.link.Link;
+import harrow.protocol.stability.Branch;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
@@ -17,11 +17,9 @@ final class Follower {
   final Link link;
   final int place;
 
-  /** Its latest report, for whom that speaks, and how many messages they have all delivered. */
-  long report;
+  final Branch branch;
 
-  BitSet covered = new BitSet();
-  long acknowledged;
+  /** When it last reported, or acknowledged more. */
   long acknowledgedUs = LONG_AGO;
 
   /** How far the order has been sent to it, by whatever way, and how far by a courier. */
@@ -34,9 +32,6 @@ final class Follower {
 
   /** Whether the sequencer has got far ahead of its link, which has not caught up since. */
   boolean outrun;
-
-  /** The last message that someone in its subtree sent, and so waits to hear is stable. */
-  long awaited;
 
   /** What it was last told is stable, and the weight that had left our own log by then. */
   long toldStable = -1;
@@ -52,35 +47,23 @@ final class Follower {
   long busyUntilUs = LONG_AGO;
   BitSet unreachable = new BitSet();
 
-  Follower(Link link, int place, long sent) {
+  Follower(Link link, int place, Branch branch, long sent) {
+    this.branch = branch;
     this.link = link;
     this.place = place;
     this.sent = sent;
   }
 
-  /** It has had these by another way, and any of them may be its subtree's own. */
-  void skipTo(long position) {
-    if (sent < position) {
-      sent = position;
-      awaited = Math.max(awaited, position);
-    }
-  }
-
-  void advance(List<Entry> batch) {
-    for (int i = 0; i < batch.size(); i++) {
-      sent++;
-      if (covered.get(batch.get(i).sender())) {
-        awaited = Math.max(awaited, sent);
-      }
-    }
+  long acknowledged() {
+    return branch.acknowledged();
   }
 
   /** What it was to pass on to these is taken as not sent, unless they have acknowledged it. */
   void recallErrands(Predicate<Follower> failed) {
     for (Errand errand : errands) {
       for (Follower other : errand.onward) {
-        if (failed.test(other) && other.acknowledged < errand.upTo) {
-          other.sent = Math.min(other.sent, Math.max(errand.after, other.acknowledged));
+        if (failed.test(other) && other.acknowledged() < errand.upTo) {
+          other.sent = Math.min(other.sent, Math.max(errand.after, other.acknowledged()));
         }
       }
       errand.onward.removeIf(failed);

@@ -1,9 +1,10 @@
 package harrow.protocol.ordering;
 
-import harrow.protocol.frame.StreamFrame.Ack;
+import harrow.protocol.frame.ReceiptFrame;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Link;
 import harrow.protocol.roster.Roster;
+import harrow.protocol.stability.Subtree;
 import harrow.protocol.station.Agenda;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -11,49 +12,44 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The children that are in this member's view: for whom each speaks, and what they hold (O4). */
+/** The children that are in this member's view: for whom each speaks, and what it was sent (O4). */
 public final class Followers {
   private final Agenda agenda;
-  private final int me;
   private final Roster roster;
+  private final Subtree subtree;
+  private final long openingMarkers;
   private final List<Follower> followers = new ArrayList<>();
-  private @Nullable BitSet covered;
 
-  Followers(Agenda agenda, int me, Roster roster) {
+  Followers(Agenda agenda, Roster roster, Subtree subtree, long openingMarkers) {
     this.agenda = agenda;
-    this.me = me;
     this.roster = roster;
+    this.subtree = subtree;
+    this.openingMarkers = openingMarkers;
   }
 
   /** A child that is being sent this view's install, and so can be sent its messages after it. */
   public void expect(Link link) {
-    followers.add(new Follower(link, roster.indexOf(link.name()), 0));
+    add(link, 0);
+  }
+
+  private Follower add(Link link, long held) {
+    int place = roster.indexOf(link.name());
+    Follower follower =
+        new Follower(link, place, subtree.add(link, place), Math.max(held, openingMarkers));
+    followers.add(follower);
+    return follower;
   }
 
   public void update(Link link, Report report) {
-    Follower follower = find(link);
-    if (follower == null) {
-      follower = new Follower(link, roster.indexOf(link.name()), report.held());
-      followers.add(follower);
-    }
-    BitSet now = report.covered().get(0, roster.size());
-    if (follower.sent > 0 && !now.equals(follower.covered)) {
-      follower.awaited = Math.max(follower.awaited, follower.sent);
-    }
-    follower.report = report.serial();
-    follower.covered = now;
-    follower.acknowledged = report.acknowledged();
+    Follower follower = find(link) instanceof Follower known ? known : add(link, report.held());
+    subtree.onReport(follower.branch, report.covered().get(0, roster.size()));
     follower.acknowledgedUs = agenda.nowUs();
-    covered = null;
   }
 
-  /** One that a later report has overtaken may speak for fewer members than that does. */
-  void acknowledge(Link link, Ack ack) {
-    Follower follower = find(link);
-    if (follower != null
-        && follower.report == ack.report()
-        && ack.acknowledged() > follower.acknowledged) {
-      follower.acknowledged = ack.acknowledged();
+  /** A child that holds more than it did has not stalled, even if earlier sums have yet to come. */
+  void onAck(Link link, ReceiptFrame.Ack ack) {
+    if (find(link) instanceof Follower follower
+        && ack.after() + ack.sums().length > follower.acknowledged()) {
       follower.acknowledgedUs = agenda.nowUs();
     }
   }
@@ -68,8 +64,9 @@ public final class Followers {
 
   /** The child needs no more of this view, and still does its errands. */
   public void release(Link link) {
-    if (followers.remove(find(link))) {
-      covered = null;
+    if (find(link) instanceof Follower follower) {
+      followers.remove(follower);
+      subtree.remove(follower.branch);
     }
   }
 
@@ -88,7 +85,7 @@ public final class Followers {
   /** Whether a child of this site that was sent the install has yet to report. */
   public boolean areExpected() {
     for (Follower follower : followers) {
-      if (follower.covered.isEmpty() && !follower.link.isFar()) {
+      if (follower.branch.covered().isEmpty() && !follower.link.isFar()) {
         return true;
       }
     }
@@ -98,38 +95,17 @@ public final class Followers {
   /** The members for whom one child speaks. */
   public BitSet coveredBy(Link link) {
     Follower follower = find(link);
-    return follower == null ? new BitSet() : (BitSet) follower.covered.clone();
+    return follower == null ? new BitSet() : (BitSet) follower.branch.covered().clone();
   }
 
   /** This member and all for whom its children speak. The set is shared, and never changed. */
   public BitSet covered() {
-    if (covered == null) {
-      covered = coveredBy(_ -> true);
-    }
-    return covered;
+    return subtree.covered();
   }
 
   /** This member and all for whom these children speak. */
   public BitSet coveredBy(Predicate<Link> counts) {
-    BitSet all = new BitSet(roster.size());
-    all.set(me);
-    for (Follower follower : followers) {
-      if (counts.test(follower.link)) {
-        all.or(follower.covered);
-      }
-    }
-    return all;
-  }
-
-  /** O4: how many messages everyone in {@link #covered} has delivered. */
-  long acknowledged(long byMe) {
-    long least = byMe;
-    for (Follower follower : followers) {
-      if (!follower.covered.isEmpty()) {
-        least = Math.min(least, follower.acknowledged);
-      }
-    }
-    return least;
+    return subtree.coveredBy(counts);
   }
 
   boolean anyLink(Predicate<Link> test) {

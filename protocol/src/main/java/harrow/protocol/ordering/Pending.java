@@ -117,32 +117,35 @@ public final class Pending {
     return admission.expectedWaitUs(priority, ahead / Math.max(1, messages));
   }
 
-  /** A marker is repeated until it is numbered, and has no outcome. */
-  void addMarker(Entry marker) {
-    enqueue(null, marker);
+  /** A marker or an objection is repeated until it is numbered, and has no outcome. */
+  void addWithoutOutcome(Entry entry) {
+    enqueue(null, entry);
   }
 
-  /** An entry in our name has that place in the order. Any member could have made it. */
+  /** Whether an entry in our name is the next that we sent. Any member could have made it. */
+  boolean isNext(Entry entry) {
+    Unordered first = lane(entry.priority()).unordered.peek();
+    return first != null
+        && first.entry.counter() == entry.counter()
+        && Arrays.equals(first.entry.sealed(), entry.sealed());
+  }
+
+  /** Our next entry has that place in the order. */
   void ordered(Entry entry, long position, long seq) {
     Lane lane = lane(entry.priority());
-    Unordered first = lane.unordered.peek();
-    if (first != null
-        && first.entry.counter() == entry.counter()
-        && Arrays.equals(first.entry.sealed(), entry.sealed())) {
-      lane.unordered.remove();
-      lane.repeats = 0;
-      lane.progressUs = station.nowUs();
-      lane.weight -= entry.weight();
-      if (first.token != null || entry.isMarker()) {
-        admission.onNumbered(entry.priority(), station.nowUs() - first.sentUs);
-      }
-      unorderedWeight -= entry.weight();
-      if (entry.isMarker()) {
-        weight -= entry.weight();
-      } else {
-        advancedUs = ordered.isEmpty() ? station.nowUs() : advancedUs;
-        ordered.add(new Ordered(first.token, entry.weight(), position, seq));
-      }
+    Unordered first = lane.unordered.remove();
+    lane.repeats = 0;
+    lane.progressUs = station.nowUs();
+    lane.weight -= entry.weight();
+    if (first.token != null || entry.isMarker()) {
+      admission.onNumbered(entry.priority(), station.nowUs() - first.sentUs);
+    }
+    unorderedWeight -= entry.weight();
+    if (entry.isMarker()) {
+      weight -= entry.weight();
+    } else {
+      advancedUs = ordered.isEmpty() ? station.nowUs() : advancedUs;
+      ordered.add(new Ordered(first.token, entry.weight(), position, seq));
     }
   }
 
@@ -181,19 +184,20 @@ public final class Pending {
     return sinceUs;
   }
 
-  void confirmUpTo(long position) {
-    if (position > stable) {
-      stable = position;
+  /** Progress past our first message is none of ours: that one lacks only its proof. */
+  void onStable(long position) {
+    if (position > stable && (ordered.isEmpty() || ordered.element().position > stable)) {
       advancedUs = station.nowUs();
     }
-    settleUpTo(position, List.of());
+    stable = Math.max(stable, position);
   }
 
-  /** Every member but the missing has acknowledged up to that position. */
+  /** Every member but the missing is proved to have delivered up to that position. */
   public void settleUpTo(long position, List<String> missing) {
     while (!ordered.isEmpty() && ordered.element().position <= position) {
       Ordered message = ordered.remove();
       weight -= message.weight;
+      advancedUs = station.nowUs();
       end(
           message.token,
           missing.isEmpty()
@@ -203,9 +207,9 @@ public final class Pending {
   }
 
   /** The view is over here, and what has not come back never will. */
-  public void abandonUnordered() {
+  public void abandonUnordered(boolean proved) {
     for (Lane lane : lanes.values()) {
-      lane.unordered.forEach(lost -> end(lost.token, new Result.Unknown(view)));
+      lane.unordered.forEach(lost -> end(lost.token, new Result.Unknown(view, proved)));
     }
     lanes.clear();
     weight -= unorderedWeight;
@@ -215,6 +219,20 @@ public final class Pending {
   /** Whether they weigh no more than about the longest message. */
   public boolean isOneMessageAtMost() {
     return weight <= Payload.MAX_BYTES + Envelopes.PIECE_BYTES;
+  }
+
+  /** Whether any entry has yet to come back in the order. */
+  boolean hasUnordered() {
+    return unorderedWeight > 0;
+  }
+
+  boolean hasUnordered(Priority priority) {
+    return lane(priority).weight > 0;
+  }
+
+  /** Whether any send has yet to be given its outcome. */
+  public boolean owesOutcomes() {
+    return messages > 0;
   }
 
   public boolean isEmpty() {

@@ -7,7 +7,7 @@ import static harrow.protocol.station.Agenda.NEVER;
  *
  * <p>The hold ends with the view, or on proof that everyone is still there. Old acknowledgements
  * prove nothing, and an idle group sends no new ones, so the holder puts a marker into the order.
- * The marker is numbered after the hold began, so when it is stable, every member has acknowledged
+ * The marker is numbered after the hold began, so when it is proved, every member has acknowledged
  * something since then. It travels as a message does, and so needs no timer and no rule of its own
  * for a tree that is being mended. It goes out only for a send that is waiting: most verdicts are
  * right, and markers from every quiet group would delay the new views on a thin uplink.
@@ -59,9 +59,9 @@ final class SendHold {
     }
   }
 
-  /** Returns whether the marker under way has just become stable. */
-  boolean onStable(long stable) {
-    boolean proved = counter != 0 && stable >= position;
+  /** Returns whether the marker under way has just been proved. */
+  boolean onProved(long upTo) {
+    boolean proved = counter != 0 && upTo >= position;
     counter = proved ? 0 : counter;
     return proved;
   }

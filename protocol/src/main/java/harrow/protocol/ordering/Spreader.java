@@ -39,8 +39,8 @@ final class Spreader {
   private static final long BUSY_STALLED_US = 3 * Promised.HEAL_US;
 
   /**
-   * A child that waits for no message of its own is told what is stable once that frees this much
-   * of its log. So much for each of a node's groups is less than its ration (O9).
+   * A child is told what is stable once that frees this much of its log. So much for each of a
+   * node's groups is less than its ration (O9).
    */
   private static final long TRIM_WEIGHT = 16 << 10;
 
@@ -120,7 +120,7 @@ final class Spreader {
     // The flushes of all groups share the way to that child, so each cannot have a lead of its own.
     int lead =
         follower.link.isCrowdedFor(view)
-            ? Math.max(0, Log.BATCH_WEIGHT - weightAfter(follower.acknowledged))
+            ? Math.max(0, Log.BATCH_WEIGHT - weightAfter(follower.acknowledged()))
             : Sequencer.MIN_BACKLOG_WEIGHT;
     return (long) roomFor(follower) + lead - unsent;
   }
@@ -146,7 +146,7 @@ final class Spreader {
     }
     boolean behind = false;
     for (Follower follower : followers.all()) {
-      follower.skipTo(log.start());
+      follower.sent = Math.max(follower.sent, log.start());
       while (!follower.link.isFar() && isHungry(follower)) {
         List<Entry> batch = log.batch(follower.sent, end);
         send(follower, batch, frames.computeIfAbsent(follower.sent, after -> encode(after, batch)));
@@ -161,10 +161,10 @@ final class Spreader {
     for (Follower follower : followers.all()) {
       behind |= follower.sent < end;
       tell(follower);
-      if (follower.acknowledged < follower.sent) {
+      if (follower.acknowledged() < follower.sent) {
         follower.link.expect();
       }
-      if (follower.acknowledged < end) {
+      if (follower.acknowledged() < end) {
         follower.link.onCarrying(view);
       }
     }
@@ -179,11 +179,11 @@ final class Spreader {
       follower.recallErrands(_ -> true);
       follower.errands.clear();
     }
-    if (follower.acknowledged >= follower.entrusted) {
+    if (follower.acknowledged() >= follower.entrusted) {
       follower.acknowledgedUs = agenda.nowUs();
     } else if (agenda.due(follower.acknowledgedUs + STALLED_US + 2 * follower.link.longRttUs())
         && (links.budget().hasSpare() || agenda.due(follower.acknowledgedUs + BUSY_STALLED_US))) {
-      follower.sent = follower.entrusted = follower.acknowledged;
+      follower.sent = follower.entrusted = follower.acknowledged();
     }
   }
 
@@ -267,7 +267,7 @@ final class Spreader {
     BitSet places = new BitSet();
     for (Broadcast.Child child : share.onward) {
       Follower follower = followerAt(child.place());
-      follower.advance(batch);
+      follower.sent += batch.size();
       follower.entrusted = Math.max(follower.entrusted, follower.sent);
       onward.add(follower);
       places.set(child.place());
@@ -291,16 +291,16 @@ final class Spreader {
     if (isHurried(follower)) {
       follower.link.hurry();
     }
-    follower.advance(batch);
+    follower.sent += batch.size();
     noteTold(follower);
   }
 
-  /** News of stability goes alone only where someone awaits it, or it frees memory. */
+  /** News of stability goes alone only when the view has settled, or it frees memory. */
   private void tell(Follower follower) {
     // The end of a burst is told too, however little of it is left.
     long since = log.weight() == 0 ? follower.emptiedFreed : follower.toldFreed;
     boolean untrimmed = log.freed() - since > TRIM_WEIGHT;
-    if (follower.toldStable < (untrimmed ? stable : Math.min(stable, follower.awaited))) {
+    if (follower.toldStable < (untrimmed ? stable : Math.min(stable, 0))) {
       new Ordered(view, 0, stable, List.of()).postTo(follower.link);
       noteTold(follower);
     }

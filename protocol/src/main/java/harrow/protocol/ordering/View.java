@@ -1,53 +1,124 @@
 package harrow.protocol.ordering;
 
+import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
 import harrow.protocol.api.Audit;
-import harrow.protocol.api.Counter;
-import harrow.protocol.api.Event;
 import harrow.protocol.api.Send;
+import harrow.protocol.frame.Digest;
 import harrow.protocol.frame.Entry;
+import harrow.protocol.frame.ReceiptFrame;
+import harrow.protocol.frame.Receipts;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.TreeFrame.Pace;
 import harrow.protocol.keytree.ViewKey;
 import harrow.protocol.keytree.Witness;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
+import harrow.protocol.stability.Stability;
+import harrow.protocol.station.Promised;
+import harrow.protocol.station.SigningBudget;
 import harrow.protocol.station.Station;
-import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One view's order at one member: numbers, relays, delivers and acknowledges (O1 to O6). */
 public final class View {
 
   /** What a group's views have in common. */
-  public record Context(Station station, Links links, String group, Admission admission) {}
+  public record Context(
+      Station station,
+      Links links,
+      String group,
+      Admission admission,
+      SigningBudget.Meter traffic,
+      Objections objections) {
+    public Context(Station station, Links links, String group) {
+      this(
+          station,
+          links,
+          group,
+          new Admission(station.agenda),
+          station.signing.newMeter(),
+          new Objections());
+    }
+  }
+
+  /** What the sending and the delivering side of a view both work on. */
+  record Parts(
+      String label,
+      Roster roster,
+      int me,
+      int openingMarkers,
+      Log log,
+      Signatures signatures,
+      Envelopes envelopes,
+      Dating dating,
+      Pending pending,
+      SendHold hold,
+      Stability stability) {}
+
+  private enum Stage {
+    /** It is decided and relays, but the view before it has yet to reach its cut here. */
+    COMING,
+    DELIVERING,
+    /** This member has answered a roll call (V3). A further call makes it deliver again. */
+    ANSWERED,
+    RETIRED
+  }
+
+  /** How near the view is to its end. It never goes back. */
+  private enum Ending {
+    NO,
+    /** This member is leaving, so what the view carries has a deadline (L12). */
+    SOON,
+    /** The same, and no more is sent in it. */
+    NOW
+  }
+
+  /** What became of the view before this one (O8). */
+  private enum Precedent {
+    SETTLED,
+    /** It never reached everybody, but one that it did not reach is gone, which explains that. */
+    CUT_SHORT,
+    /** It never reached everybody, and all of those are still here. */
+    TOO_SLOW
+  }
+
+  /**
+   * A view's members have each other's credentials within two round trips, unless links are thin.
+   */
+  private static final long CREDENTIALS_US = 2 * Promised.LONGEST_RTT_US;
+
+  static final int LABEL_BYTES = 16;
 
   private final Station station;
-
-  private final String group;
   private final long id;
   private final String label;
   private final Roster roster;
   private final int me;
   private final int sequencer;
   private final ViewKey key;
+  private final long bornUs;
   private final Envelopes envelopes;
   private final Dating dating;
   private final Log log = new Log(0);
-  private final Gaps gaps;
+  private final Gaps gaps = new Gaps(log);
   private final Admission admission;
+  private final Objections objections;
+  private final Stability stability;
   private final Followers followers;
   private final Spreader spreader;
   private final Courier courier;
   private final Pending pending;
+  private final Origination origination;
+  private final Delivery delivery;
   private final Upward upward = new Upward();
   private final SendHold hold = new SendHold();
   private final Standstill standstill = new Standstill();
@@ -58,45 +129,61 @@ public final class View {
   /** Null at all members but one, and there too once it has answered a call. */
   private @Nullable Sequencer numbering;
 
-  private final long bornUs;
-  private boolean delivering;
-  private boolean paused;
-  private boolean resubmitting;
+  private Stage stage = Stage.COMING;
+  private Ending ending = Ending.NO;
+  private Precedent precedent = Precedent.SETTLED;
   private boolean throttled;
-  private boolean ending;
-  private boolean hurried;
   private boolean dropped;
   private boolean shedding;
-  private boolean afterTrouble;
-  private boolean afterLaggards;
   private boolean submitted;
+  private boolean owesEarlier;
   private long spreadUpTo = Long.MAX_VALUE;
   private long pacedUpTo;
   private int fetchedWeight;
-  private long delivered;
-  private long acknowledgedByMe;
-  private long seq;
-  private long stable = -1;
 
-  /** It relays from the start, but delivers nothing before {@link #resume}. */
-  public View(Context context, Roster roster, int me, int sequencer, ViewKey key) {
+  /**
+   * It relays from the start, but delivers nothing before {@link #resume}.
+   *
+   * @param marked the members with whose markers its order begins (A5)
+   */
+  public View(Context context, Roster roster, int me, int sequencer, BitSet marked, ViewKey key) {
     station = context.station;
-
-    group = context.group;
     admission = context.admission;
-    gaps = new Gaps(log);
+    objections = context.objections;
     this.roster = roster;
     this.me = me;
     this.sequencer = sequencer;
     this.key = key;
     id = new Reader(key.commitment()).id();
-    label = HexFormat.of().formatHex(key.commitment(), 0, 2 * Long.BYTES);
-    envelopes = new Envelopes(station.identity, context.group(), key, roster, me);
+    label = HexFormat.of().formatHex(key.commitment(), 0, LABEL_BYTES);
+    marked.stream().forEach(place -> log.append(Entry.marker(place, 0)));
+    Signatures signatures = new Signatures(context, roster);
+    envelopes = new Envelopes(signatures, key, roster.size(), me);
     dating = new Dating(station.agenda, isSequencer());
-    followers = new Followers(station.agenda, me, roster);
+    stability =
+        new Stability(
+            new Stability.Scope(station, context.links, context.group, id, roster, me, sequencer),
+            key.commitment(),
+            position -> log.get(position).sender());
+    followers = new Followers(station.agenda, roster, stability.subtree(), log.end());
     spreader = new Spreader(station.agenda, context.links, id, log, followers);
     courier = new Courier(station.agenda, context.links, id, roster, me);
     pending = new Pending(context, label, log, roster.size());
+    Parts parts =
+        new Parts(
+            label,
+            roster,
+            me,
+            marked.cardinality(),
+            log,
+            signatures,
+            envelopes,
+            dating,
+            pending,
+            hold,
+            stability);
+    origination = new Origination(context, parts, this::submit);
+    delivery = new Delivery(context, parts);
     bornUs = station.nowUs();
     numbering = isSequencer() ? new Sequencer(log, roster.size(), bornUs) : null;
   }
@@ -107,12 +194,17 @@ public final class View {
       case StreamFrame.Ordered run -> take(run, fromParent);
       case StreamFrame.Shared shared -> {
         if (fromParent) {
-          courier.passOn(from, shared, hurried);
+          courier.passOn(from, shared, isHurried());
         }
         take(shared.run(), fromParent);
       }
       case StreamFrame.Unreachable news -> spreader.onUnreachable(from, news);
-      case StreamFrame.Ack ack -> followers.acknowledge(from, ack);
+      case ReceiptFrame receipt -> {
+        if (receipt instanceof ReceiptFrame.Ack ack) {
+          followers.onAck(from, ack);
+        }
+        stability.receive(from, placeOf(from), receipt, fromParent);
+      }
       case StreamFrame.Submit _ when shedding -> {}
       case StreamFrame.Submit submit -> {
         dating.onSubmit();
@@ -124,15 +216,22 @@ public final class View {
 
   private void take(StreamFrame.Ordered run, boolean fromParent) {
     if (!isSequencer() && !run.entries().isEmpty()) {
-      log.trim(acknowledgedByMe);
+      trim();
       dropped |= !gaps.add(run.first(), run.entries());
       deliver();
     }
     if (fromParent) {
-      stable = Math.max(stable, Math.min(run.stable(), acknowledgedByMe));
+      stability.onStable(run.stable());
     }
     if (isSettled()) {
       dating.onSettled();
+    }
+  }
+
+  private void trim() {
+    log.trim(stability.subtree().acknowledgedByMe());
+    if (log.start() > 0) {
+      stability.onStable(log.start());
     }
   }
 
@@ -148,18 +247,22 @@ public final class View {
   public void drop(Link from, StreamFrame frame, boolean fromParent) {
     dropped = true;
     if (frame instanceof StreamFrame.Shared shared && fromParent) {
-      courier.passOn(from, shared, hurried);
+      courier.passOn(from, shared, isHurried());
     }
   }
 
-  public boolean hasDropped() {
-    return dropped;
+  /**
+   * Whether this member cannot go on in it: it has dropped entries, or another has used its
+   * counters.
+   */
+  public boolean isSpoilt() {
+    return dropped || delivery.hasSeenForgery();
   }
 
   /** V16: throws unless a member of this view has served them. They are then as good as any. */
   public void takeTail(long first, List<Entry> tagged) {
     long before = log.carried();
-    log.trim(acknowledgedByMe);
+    trim();
     gaps.add(first, Tails.check(witness(), first, tagged));
     fetchedWeight += (int) (log.carried() - before);
   }
@@ -169,17 +272,16 @@ public final class View {
     return fetchedWeight;
   }
 
+  public boolean hasDropped() {
+    return dropped;
+  }
+
   public void onReset(Link link) {
     courier.onReset(link);
   }
 
   void send(Send send) {
-    Dating.Ages ages = send.dateMs().isPresent() ? dating.agesOf(send.dateMs().getAsLong()) : null;
-    List<Entry> entries =
-        envelopes.seal(send.priority(), new Envelopes.Content(send.payload(), ages));
-    station.counters.count(Counter.MESSAGES_SENT);
-    pending.add(send.token(), entries);
-    entries.forEach(this::submit);
+    origination.send(send);
   }
 
   /** O13: a member may have departed. Nothing more is sealed unless all prove to be there. */
@@ -191,16 +293,9 @@ public final class View {
     return hold.admitsSend();
   }
 
-  private void sendMarker() {
-    Entry marker = envelopes.marker();
-    hold.onMarkerSent(marker.counter(), station.nowUs());
-    pending.addMarker(marker);
-    submit(marker);
-  }
-
   /** O2: the way to the sequencer has changed, so what was on it may be lost. */
   public void resubmit() {
-    resubmitting = true;
+    origination.repeatAll();
   }
 
   private void submit(Entry entry) {
@@ -219,15 +314,11 @@ public final class View {
    */
   public void poll(@Nullable Link parent, long roundTripUs) {
     admission.setRoundTrip(roundTripUs);
-    pending.repeat(resubmitting, this::submit);
-    resubmitting = false;
-    if (hold.needsMarker() && !ending) {
-      sendMarker();
-    }
+    origination.poll(ending != Ending.NOW && stage == Stage.DELIVERING, owesEarlier, roundTripUs);
     if (parent != null && (upward.weight() > 0 || !pending.isEmpty())) {
       parent.expect();
     }
-    if (upward.send(id, paused ? null : parent, hurried)) {
+    if (upward.send(id, stage == Stage.ANSWERED ? null : parent, isHurried())) {
       onSlowed();
     }
     settle();
@@ -235,12 +326,13 @@ public final class View {
       number(numbering, roundTripUs);
     }
     spread();
+    stability.poll(parent);
   }
 
   /** Feeds the children. It goes on after the view has ended, until they have reached its cut. */
   public void spread() {
     courier.poll();
-    if (spreader.feed(spreadUpTo, stable, hurried)) {
+    if (spreader.feed(spreadUpTo, stability.stable(), isHurried())) {
       onSlowed();
     }
   }
@@ -259,7 +351,7 @@ public final class View {
     boolean behind =
         (submitted || log.end() > 0)
             && (edges.stream().anyMatch(Link::isBehind) || courier.isBehind());
-    if (shedding || behind || (arriving && queueing)) {
+    if (shedding || behind || (arriving && queueing) || stability.isLearningKeys()) {
       standstill.onSlowed(station.nowUs());
     }
     return standstill.pace(station.nowUs(), Math.min(pending.waitingSinceUs(), hold.sinceUs()));
@@ -272,7 +364,9 @@ public final class View {
   private void number(Sequencer sequencer, long roundTripUs) {
     // O9: what is numbered cannot be shed, and a member that has no room for it ends the view.
     long appetite = Math.min(spreader.appetite(), station.backlogs.lendable() - log.weight());
-    if (afterTrouble && !isSettled() && (afterLaggards || spreader.isUplinkFull())) {
+    if (!isSettled()
+        && (precedent == Precedent.TOO_SLOW
+            || (precedent == Precedent.CUT_SHORT && spreader.isUplinkFull()))) {
       // O8: a second view in a row may fail to reach everybody, and its flush should then be short.
       appetite = Math.min(appetite, Log.BATCH_WEIGHT - log.carried());
     }
@@ -294,15 +388,53 @@ public final class View {
       reached.or(followers.covered());
     }
     deliver();
-    if (delivering && followers.covered().cardinality() == roster.size()) {
-      stable = Math.max(stable, acknowledged());
+    if (stage == Stage.DELIVERING) {
+      stability.settle();
+    }
+    if (isSettled()) {
       dating.onSettled();
     }
-    if (hold.onStable(stable)) {
+    pending.onStable(stability.stable());
+    log.dropUpTo(stability.stable());
+    confirm();
+  }
+
+  /** Gives the outcomes that are proved, and returns whether any entry of this member's is. */
+  public boolean confirm() {
+    long proved = stability.verify();
+    if (hold.onProved(proved)) {
       station.agenda.soon();
     }
-    pending.confirmUpTo(stable);
-    log.dropUpTo(stable);
+    pending.settleUpTo(proved, List.of());
+    return proved > 0;
+  }
+
+  /** A5: whether sends of earlier views wait for a proof in this one. */
+  public void setOwesEarlier(boolean on) {
+    owesEarlier = on;
+  }
+
+  /** A4: what this member adds to its answer, once it has paused. */
+  public Receipts receipts() {
+    boolean owes = pending.owesOutcomes();
+    return stability.receipts(
+        owes && pending.hasUnordered()
+            ? Stability.Wait.NEXT_VIEW
+            : owes || owesEarlier ? Stability.Wait.RECEIPTS : Stability.Wait.NOTHING);
+  }
+
+  /** A7: returns whether this member has delivered that history, and objects if it has not. */
+  public boolean agreesWith(Digest history) {
+    boolean agrees = stability.digest().equals(history);
+    if (!agrees) {
+      objections.raise(label, 0);
+    }
+    return agrees;
+  }
+
+  /** The members who have said in this view that they had another order of an earlier one. */
+  public List<Member> dissenters() {
+    return roster.select(delivery.dissenters());
   }
 
   /** Starts out at the pace that the view before this one kept up, unless it has newcomers. */
@@ -310,9 +442,12 @@ public final class View {
     BitSet stayed = old.roster.placesOf(roster.members());
     BitSet accounted = (BitSet) stayed.clone();
     accounted.or(old.reached);
-    afterTrouble = !old.isSettled();
-    // If one that it never reached is gone, that explains the trouble, and nobody need be slow.
-    afterLaggards = accounted.cardinality() == old.roster.size();
+    precedent =
+        old.isSettled()
+            ? Precedent.SETTLED
+            : accounted.cardinality() == old.roster.size()
+                ? Precedent.TOO_SLOW
+                : Precedent.CUT_SHORT;
     if (numbering != null && stayed.cardinality() == roster.size()) {
       numbering.assume(
           old.log.carried() * (double) SECOND / Math.max(SECOND, station.nowUs() - old.bornUs));
@@ -336,91 +471,46 @@ public final class View {
 
   /** No more will be sent in it. */
   public void end() {
-    ending = true;
-    hurry();
+    ending = Ending.NOW;
   }
 
   /** L12: what it still has to carry must now be carried by a deadline. */
   public void hurry() {
-    hurried = true;
+    ending = ending == Ending.NO ? Ending.SOON : ending;
+  }
+
+  private boolean isHurried() {
+    return ending != Ending.NO;
   }
 
   public void resume() {
-    delivering = true;
-    resubmitting |= paused;
-    paused = false;
+    if (stage == Stage.ANSWERED) {
+      origination.repeatAll();
+    }
+    stage = Stage.DELIVERING;
     deliver();
   }
 
   /** V3: from its answer on, a member delivers no more, and the sequencer never numbers again. */
   public void pause() {
     deliver();
-    delivering = false;
-    paused = true;
+    stage = Stage.ANSWERED;
     numbering = null;
   }
 
   private void deliver() {
-    if (delivering) {
+    if (stage == Stage.DELIVERING) {
       catchUp(log.end());
     }
   }
 
   /** O11: delivers as far as the quota and the readers allow, and returns whether that was all. */
   public boolean catchUp(long position) {
-    long reach = Math.min(position, log.end());
-    long allowed =
-        envelopes.areSigned() && delivered < reach
-            ? delivered + station.checks.take(reach - delivered)
-            : reach;
-    while (delivered < allowed && station.effects.hasRoom(group)) {
-      deliverNext();
-    }
-    station.clientsWereFull |= delivered < allowed;
-    acknowledge();
-    if (delivered < reach) {
-      station.agenda.soon();
-    }
-    return delivered >= reach;
-  }
-
-  private void deliverNext() {
-    Entry entry = log.get(++delivered);
-    if (entry.isMarker()) {
-      if (entry.sender() == me) {
-        pending.ordered(entry, delivered, seq);
-        hold.onMarkerOrdered(entry.counter(), delivered);
-      }
-      return;
-    }
-    Envelopes.Content content;
-    try {
-      content = envelopes.open(entry);
-    } catch (MalformedException _) {
-      station.counters.count(Counter.FRAMES_REJECTED);
-      return;
-    }
-    if (content != null) {
-      station.counters.count(Counter.MESSAGES_DELIVERED);
-      OptionalLong dateMs = OptionalLong.empty();
-      OptionalLong sureMs = OptionalLong.empty();
-      if (content.ages() instanceof Dating.Ages ages) {
-        dateMs = OptionalLong.of(dating.dateMs(ages, entry.sender() == me));
-        sureMs = OptionalLong.of(dating.sureDateMs(ages, entry.sender() == me));
-      }
-      String from = roster.get(entry.sender()).toString();
-      station.effects.emit(
-          new Event.Message(group, label, ++seq, from, content.payload(), dateMs, sureMs));
-    }
-    if (entry.sender() == me) {
-      pending.ordered(entry, delivered, seq);
-    }
-  }
-
-  private void acknowledge() {
+    boolean done = delivery.catchUp(position, isHurried() ? LONG_AGO : bornUs + CREDENTIALS_US);
     if (!throttled) {
-      acknowledgedByMe = delivered;
+      stability.acknowledge();
     }
+    return done;
   }
 
   public void throttle(boolean on) {
@@ -429,13 +519,13 @@ public final class View {
 
   /** Erases the cipher. The sealed log and the witness stay, for those who are short of the cut. */
   public void retire() {
-    delivering = false;
+    stage = Stage.RETIRED;
     key.eraseCipher();
     envelopes.pieces().clear();
   }
 
   public void erase() {
-    delivering = false;
+    stage = Stage.RETIRED;
     key.erase();
   }
 
@@ -444,22 +534,28 @@ public final class View {
   }
 
   public long acknowledged() {
-    return followers.acknowledged(acknowledgedByMe);
+    return stability.subtree().acknowledged();
   }
 
   /** Whether every member is known to have installed this view. */
   public boolean isSettled() {
-    return stable >= 0;
+    return stability.isSettled();
   }
 
   /** Of all the messages that it holds. */
   public long weight() {
-    return orderedWeight() + upward.weight() + (numbering == null ? 0 : numbering.waitingWeight());
+    return orderedWeight()
+        + stability.weight()
+        + upward.weight()
+        + (numbering == null ? 0 : numbering.waitingWeight());
   }
 
   /** Of those that have been numbered, which cannot be shed. */
   public long orderedWeight() {
-    return log.weight() + gaps.weight() + envelopes.pieces().weight();
+    return log.weight()
+        + gaps.weight()
+        + envelopes.pieces().weight()
+        + stability.subtree().excessWeight(log.end());
   }
 
   public long ageUs() {
@@ -467,7 +563,7 @@ public final class View {
   }
 
   public long delivered() {
-    return delivered;
+    return delivery.delivered();
   }
 
   public long id() {
@@ -517,6 +613,10 @@ public final class View {
 
   public Log log() {
     return log;
+  }
+
+  public Stability stability() {
+    return stability;
   }
 
   public Followers followers() {

@@ -7,6 +7,7 @@ import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Link;
+import harrow.protocol.stability.AckSender;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
@@ -35,7 +36,7 @@ public final class Tree {
     public long held;
 
     public @Nullable Report reported;
-    public long acknowledged;
+    public @Nullable AckSender acks;
 
     private Edge(Link link, Place place, long sinceUs) {
       this.link = link;

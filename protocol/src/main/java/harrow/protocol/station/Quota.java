@@ -13,11 +13,13 @@ public final class Quota {
     left = size;
   }
 
-  /** Returns how much of that may be done now. */
-  public long take(long wanted) {
-    long granted = Math.min(wanted, left);
-    left -= granted;
-    return granted;
+  public boolean isSpent() {
+    return left == 0;
+  }
+
+  /** Counts one signature check or key exchange. */
+  public void spend() {
+    left = Math.max(0, left - 1);
   }
 
   /** Returns whether it had run out. */

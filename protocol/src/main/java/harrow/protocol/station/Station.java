@@ -29,7 +29,10 @@ public final class Station {
   /** For lists of members, past and present: some 45,000 with names of ordinary length. */
   public final Ration rosters = new Ration(20 << 20);
 
-  /** For checking the signatures of messages: about half a tick of one core. */
+  public final PairKeys pairKeys = new PairKeys(this);
+  public final SigningBudget signing;
+
+  /** For checking signatures and making pair keys: about half a tick of one core. */
   public final Quota checks = new Quota(128);
 
   /** Whether a group has had to wait for room at a client since the last poll began (O11). */
@@ -57,6 +60,7 @@ public final class Station {
     this.effects = effects;
     runKey = new RunKey(identity, entropy);
     agenda = new Agenda(nowUs);
+    signing = new SigningBudget(agenda);
     revocations = new Revocations(identity.authority());
     credentials = new Credentials(identity);
   }

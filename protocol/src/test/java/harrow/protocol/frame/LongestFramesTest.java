@@ -25,6 +25,7 @@ import harrow.protocol.wire.Writer;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** V15: whatever a relay accepts, it can pass on, with every member spelled out. */
@@ -39,7 +40,18 @@ class LongestFramesTest {
       new Member(
           LONG_NAME, contact, new Incarnation(1, Integer.MAX_VALUE), Integer.MAX_VALUE, 0, true);
   private final Holding holding =
-      new Holding(1, LONG_NUMBER, LONG_NUMBER, farApart(RollCallFrame.MAX_DEPARTED / MOST));
+      new Holding(
+          1, LONG_NUMBER, LONG_NUMBER, farApart(RollCallFrame.MAX_DEPARTED / MOST), Digest.NONE);
+  private final List<Receipts> receipts =
+      Receipts.sum(
+          LongStream.range(0, MOST)
+              .mapToObj(view ->
+                  new Receipts(
+                      view,
+                      Signers.NOBODY,
+                      Collections.nCopies(20, new TagSum(MOST, LONG_NUMBER, 1)),
+                      List.of()))
+              .toList());
 
   private final List<Proof> proofs =
       Proof.bounded(Collections.nCopies(MOST, new Proof(1, new byte[200])));
@@ -57,6 +69,7 @@ class LongestFramesTest {
             parties,
             List.of(1L, 2L),
             proofs,
+            receipts,
             Collections.nCopies(
                 Voucher.MAX_IN_FRAME,
                 new Voucher(1, new byte[Credential.MAX_BYTES], new byte[64]))));
@@ -73,9 +86,11 @@ class LongestFramesTest {
             new Delta(1, new BitSet(), Collections.nCopies(MOST, member)),
             MOST - 1,
             Collections.nCopies(MOST, new Origin(holding, farApart(1))),
+            everyOther(),
             new byte[Hash.BYTES],
             Collections.nCopies(Place.MAX_DEPTH + 1, step),
-            proofs));
+            proofs,
+            receipts));
   }
 
   @Test
@@ -89,6 +104,14 @@ class LongestFramesTest {
 
   private static void assertFits(Frame frame) {
     assertThat(Codec.encode(frame).length).isLessThanOrEqualTo(Link.MAX_FRAME_BYTES);
+  }
+
+  private static BitSet everyOther() {
+    BitSet set = new BitSet();
+    for (int place = 0; place < MOST; place += 2) {
+      set.set(place);
+    }
+    return set;
   }
 
   /** Each takes three bytes, which is the most that one can. */

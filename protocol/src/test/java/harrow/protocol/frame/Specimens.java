@@ -65,6 +65,15 @@ final class Specimens {
               random.nextInt(Integer.MAX_VALUE),
               random.nextBoolean(),
               (String) value(String.class));
+      case "Ack" ->
+          new ReceiptFrame.Ack(
+              random.nextLong(),
+              3,
+              (Signers) value(Signers.class),
+              500,
+              500 + random.nextInt(999),
+              random.longs(3, 0, 1L << 60).toArray());
+      case "Need" -> new Receipts.Need(random.nextInt(1 << 24), random.nextInt(999));
       default -> record(kind);
     };
   }

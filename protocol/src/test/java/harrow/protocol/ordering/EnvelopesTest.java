@@ -3,8 +3,6 @@ package harrow.protocol.ordering;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import harrow.crypto.CertificateAuthority;
-import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Payload;
@@ -24,16 +22,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A dated message in a signed view (O7, O17). The forger is a member, so it has the view's key. */
 class EnvelopesTest {
+  private static final int DATED = 8;
   private static final Dating.Ages AGES = new Dating.Ages(5, 9);
 
-  private final Identity ana =
-      CertificateAuthority.create(Entropy.system()).issue("ana", List.of("ops"), Entropy.system());
+  private final View.Context context = new Family().child.context();
+  private final Identity ana = context.station().identity;
   private final Roster roster =
       Roster.of(
           List.of(
               new Member(
                   "ops",
-                  new Contact("ana", "here", Address.v4(1, 7400)),
+                  new Contact(ana.name(), "here", Address.v4(1, 7400)),
                   new Incarnation(1, 0),
                   ana.credential(),
                   true)));
@@ -43,10 +42,11 @@ class EnvelopesTest {
   @ValueSource(ints = {1, Payload.MAX_BYTES})
   void itArrivesWithItsDate(int bytes) {
     List<Entry> entries = seal(bytes);
-    entries.subList(0, entries.size() - 1).forEach(receiver::open);
+    entries.subList(0, entries.size() - 1).forEach(piece -> receiver.open(piece, false));
 
-    assertThat(receiver.areSigned()).isTrue();
-    assertThat(Objects.requireNonNull(receiver.open(entries.getLast())).ages()).isEqualTo(AGES);
+    Envelopes.Opened opened = Objects.requireNonNull(receiver.open(entries.getLast(), false));
+    assertThat(opened.proved()).isTrue();
+    assertThat(opened.content().ages()).isEqualTo(AGES);
   }
 
   /** The first byte holds the bits, and the next two the ages. */
@@ -55,17 +55,19 @@ class EnvelopesTest {
   void neitherAgeCanBeChanged(int at) {
     byte[] plain = opened();
     plain[at]++;
-    assertThatThrownBy(() -> receiver.open(sealed(plain))).hasMessageContaining("not signed");
+    assertThatThrownBy(() -> receiver.open(sealed(plain), false))
+        .hasMessageContaining("not signed");
     plain[at]--;
-    assertThat(receiver.open(sealed(plain))).isNotNull();
+    assertThat(receiver.open(sealed(plain), false)).isNotNull();
   }
 
   @Test
   void norCanTheDateBeTakenOff() {
     byte[] plain = opened();
     byte[] undated = Arrays.copyOfRange(plain, 2, plain.length);
-    undated[0] = 0;
-    assertThatThrownBy(() -> receiver.open(sealed(undated))).hasMessageContaining("not signed");
+    undated[0] = (byte) (plain[0] & ~DATED);
+    assertThatThrownBy(() -> receiver.open(sealed(undated), false))
+        .hasMessageContaining("not signed");
   }
 
   private byte[] opened() {
@@ -84,6 +86,6 @@ class EnvelopesTest {
   }
 
   private Envelopes envelopes() {
-    return new Envelopes(ana, "ops", ViewKeys.copy(), roster, 0);
+    return new Envelopes(new Signatures(context, roster), ViewKeys.copy(), roster.size(), 0);
   }
 }

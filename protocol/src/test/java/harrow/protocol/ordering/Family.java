@@ -48,7 +48,7 @@ final class Family {
     }
 
     View.Context context() {
-      return new View.Context(station, links, "ops", new Admission(station.agenda));
+      return new View.Context(station, links, "ops");
     }
 
     @Override

@@ -63,6 +63,7 @@ final class Narrator {
                   new String(message.payload().bytes(), UTF_8));
       case Event.Outcome outcome ->
           "\"%s\" is %s".formatted(sends.get((int) outcome.token()), result(outcome.result()));
+      case Event.Forgery forgery -> "disowned " + view(forgery.view()) + " #" + forgery.seq();
       case Event.Left left -> left.confirmed() ? "left, confirmed" : "left, unconfirmed";
     };
   }

@@ -10,7 +10,7 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Result;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
-import harrow.protocol.frame.StreamFrame.Ack;
+import harrow.protocol.frame.ReceiptFrame.Ack;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Shared;
 import harrow.protocol.frame.StreamFrame.Unreachable;

@@ -92,8 +92,7 @@ class CrossGroupTest {
       return List.of();
     });
     mallory.hand.say(relay, new Attach(GROUP));
-    mallory.hand.say(
-        relay, new Report(GROUP, 0, 1, 0, 0, none(), none(), new BitSet(), 1, Need.FROZEN));
+    mallory.hand.say(relay, new Report(GROUP, 0, 0, none(), none(), new BitSet(), 1, Need.FROZEN));
 
     mesh.runFor(5 * SECOND);
 

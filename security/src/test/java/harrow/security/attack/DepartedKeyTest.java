@@ -89,8 +89,7 @@ class DepartedKeyTest {
     inLeaver.say(head, new Gone(GROUP, view.roster().get(view.me()).incarnation(), view.id()));
     inLeaver.say(head, new Attach(GROUP));
     inLeaver.say(
-        head,
-        new Report(GROUP, view.id(), 1, 0, 0, only(view.me()), none(), new BitSet(), 1, Need.NONE));
+        head, new Report(GROUP, view.id(), 0, only(view.me()), none(), new BitSet(), 1, Need.NONE));
     root.send(GROUP, "not for the leaver");
 
     mesh.runFor(200 * MS);
@@ -104,8 +103,7 @@ class DepartedKeyTest {
     View view = inLeaver.view(GROUP);
     inLeaver.say(
         head,
-        new Report(
-            GROUP, view.id(), 1, 0, 0, only(view.me()), only(9), new BitSet(), 1, Need.NONE));
+        new Report(GROUP, view.id(), 0, only(view.me()), only(9), new BitSet(), 1, Need.NONE));
 
     mesh.runFor(20 * SECOND);
     root.forgetEvents();

@@ -46,7 +46,7 @@ class EscapesTest {
         root,
         new Member(GROUP, liar.host.contact(), run, liar.host.identity().credential(), false),
         new Member(GROUP, ghost, new Incarnation(1, 0), 0, 0, false));
-    liar.hand.say(root, new Report(GROUP, 0, 1, 0, 0, NONE, NONE, NONE, 1, Need.FROZEN));
+    liar.hand.say(root, new Report(GROUP, 0, 0, NONE, NONE, NONE, 1, Need.FROZEN));
     mesh.runFor(10 * SECOND);
 
     assertThat(liar.received).hasAtLeastOneElementOfType(Call.class);

@@ -17,19 +17,21 @@ import harrow.protocol.frame.NodeFrame.Referral;
 import harrow.protocol.frame.NodeFrame.Revoked;
 import harrow.protocol.frame.NodeFrame.SiteName;
 import harrow.protocol.frame.NodeFrame.UplinkNews;
-import harrow.protocol.frame.Proof;
+import harrow.protocol.frame.ReceiptFrame;
+import harrow.protocol.frame.ReceiptFrame.Ack;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Decline;
 import harrow.protocol.frame.RollCallFrame.Fetch;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Tail;
+import harrow.protocol.frame.Signers;
 import harrow.protocol.frame.StoreFrame;
-import harrow.protocol.frame.StreamFrame.Ack;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Shared;
 import harrow.protocol.frame.StreamFrame.Submit;
 import harrow.protocol.frame.StreamFrame.Unreachable;
+import harrow.protocol.frame.TagSum;
 import harrow.protocol.frame.TreeFrame.Absent;
 import harrow.protocol.frame.TreeFrame.Alarm;
 import harrow.protocol.frame.TreeFrame.Attach;
@@ -41,7 +43,6 @@ import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.frame.TreeFrame.Missing;
 import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Place;
-import harrow.protocol.frame.TreeFrame.Proved;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.frame.TreeFrame.Seek;
 import harrow.protocol.frame.TreeFrame.Sighted;
@@ -115,8 +116,7 @@ final class Forgeries {
             new Lead(GROUP, best, view, true, 0, 0, 0),
             new Call(GROUP, attempt + 2, Cause.LOSS, 1, List.of()),
             new Attach(GROUP),
-            new Report(GROUP, view, 1, 0, 1, all, all, new BitSet(), 1, Need.FROZEN),
-            new Proved(GROUP, view, List.of(new Proof(view, new byte[24]))),
+            new Report(GROUP, view, 0, all, all, new BitSet(), 1, Need.FROZEN),
             new Twin(GROUP, "ana", 1, 2, 0),
             new Missing(GROUP, new byte[0], List.of(), List.of()),
             new Ended(GROUP, List.of(1L)),
@@ -125,7 +125,10 @@ final class Forgeries {
             run,
             new Shared(run, all),
             new Unreachable(view, all),
-            new Ack(view, 1, 1)));
+            new ReceiptFrame.Totals(view, 1, Signers.of(all), List.of(new TagSum(0, 1, 0))),
+            new ReceiptFrame.Trace(view, 1),
+            new ReceiptFrame.Parts(view, 1, List.of(new ReceiptFrame.Part(1, Signers.of(all), 0))),
+            new Ack(view, 1, Signers.of(all), 0, 0, new long[1])));
     return frames;
   }
 }

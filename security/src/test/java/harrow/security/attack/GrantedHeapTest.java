@@ -78,7 +78,7 @@ class GrantedHeapTest {
     for (String group : groups) {
       liar.hand.say(victim, new Attach(group));
       for (int enough = answers + 2, round = 0; answers < enough && round < 20; round++) {
-        liar.hand.say(victim, new Report(group, 0, 1, 0, 0, NONE, NONE, NONE, 1, Need.FROZEN));
+        liar.hand.say(victim, new Report(group, 0, 0, NONE, NONE, NONE, 1, Need.FROZEN));
         mesh.runFor(200 * MS);
         victim.forgetEvents();
       }

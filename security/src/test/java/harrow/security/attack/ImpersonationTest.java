@@ -33,6 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** O7: one member against another's name. */
 class ImpersonationTest {
+  private static final int SIGNED_TEXT_WITH_CREDENTIAL = 1 | 32 | 64;
+
   private final Mesh mesh = new Mesh(7);
   private final List<Host> members = new ArrayList<>(mesh.group("ana", "bo", "cy"));
   private final Host root = members.get(0);
@@ -107,6 +109,9 @@ class ImpersonationTest {
     View view = hand.view(GROUP);
     UnaryOperator<Entry> sealAgain =
         entry -> {
+          if (entry.isMarker()) {
+            return entry;
+          }
           byte[] plain = Implant.open(view, entry).orElseThrow();
           plain[1] += (byte) (altered && entry.counter() == 1 ? 1 : 0);
           return Implant.seal(view, entry.sender(), entry.counter(), plain);
@@ -151,7 +156,7 @@ class ImpersonationTest {
             .raw(text)
             .toBytes();
     return new Writer(256)
-        .flag(true)
+        .number(SIGNED_TEXT_WITH_CREDENTIAL)
         .blob(signer.credential().encode())
         .blob(signer.sign("harrow message", statement))
         .raw(text)

@@ -13,10 +13,11 @@ import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
+import harrow.protocol.frame.ReceiptFrame.Ack;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Install;
-import harrow.protocol.frame.StreamFrame.Ack;
+import harrow.protocol.frame.Signers;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Submit;
 import harrow.protocol.frame.TreeFrame.Absent;
@@ -147,7 +148,7 @@ class IntrusionTest {
         new Call(GROUP, 99, Cause.LOSS, 1, List.of()),
         new Gone(GROUP, view.roster().members().getLast().incarnation(), view.id()),
         new Alarm(GROUP, view.id(), all),
-        new Report(GROUP, view.id(), 1, 0, 0, all, all, new BitSet(), 1, Need.NONE),
+        new Report(GROUP, view.id(), 0, all, all, new BitSet(), 1, Need.NONE),
         new Absent(GROUP),
         new Detach(GROUP));
   }
@@ -156,21 +157,27 @@ class IntrusionTest {
   @EnumSource
   void aForgedAcknowledgementMakesNothingStable(Intruder kind) {
     Siege siege = new Siege(kind);
-    assertThat(outcomesAfterAcknowledgingForAll(siege, siege.hand))
+    assertThat(outcomesAfterAcknowledgingForAll(siege, 10, siege.hand))
         .singleElement()
         .isInstanceOf(Result.Partial.class);
   }
 
   @Test
-  void butAMemberIsBelievedAboutItsSubtree() {
+  void norIsAMemberBelievedAboutItsSubtree() {
     Siege siege = new Siege(Intruder.UNGRANTED);
-    assertThat(outcomesAfterAcknowledgingForAll(siege, siege.implants.get(siege.members.get(1))))
+    assertThat(
+            outcomesAfterAcknowledgingForAll(siege, 20, siege.implants.get(siege.members.get(1))))
         .singleElement()
-        .isInstanceOf(Result.Stable.class);
+        .isInstanceOfSatisfying(
+            Result.Partial.class,
+            partial ->
+                assertThat(partial.missing())
+                    .anyMatch(label -> label.startsWith(siege.members.getLast() + "/")));
   }
 
   /** One member never gets the message, and is lost, while the liar vouches for everyone. */
-  private static List<Result> outcomesAfterAcknowledgingForAll(Siege siege, Implant liar) {
+  private static List<Result> outcomesAfterAcknowledgingForAll(
+      Siege siege, int seconds, Implant liar) {
     Host deaf = siege.members.getLast();
     long id = siege.view.id();
     BitSet all = siege.view.roster().everyone();
@@ -180,12 +187,10 @@ class IntrusionTest {
     siege.root().send(GROUP, "unheard");
     siege.mesh.runFor(100 * MS);
     liar.say(siege.root(), new Attach(GROUP));
-    liar.say(
-        siege.root(),
-        new Report(GROUP, id, 1, 1, 1, all, new BitSet(), new BitSet(), 1, Need.NONE));
-    liar.say(siege.root(), new Ack(id, 1, 1));
+    liar.say(siege.root(), new Report(GROUP, id, 1, all, new BitSet(), new BitSet(), 1, Need.NONE));
+    liar.say(siege.root(), new Ack(id, 1, Signers.of(all), 0, 0, new long[1]));
     liar.say(siege.root(), new Ordered(id, 2, 1, List.of()));
-    siege.mesh.runFor(10 * SECOND);
+    siege.mesh.runFor(seconds * SECOND);
     return siege.root().results();
   }
 

@@ -1,53 +1,51 @@
 package harrow.security.attack;
 
-import static harrow.protocol.station.Agenda.MS;
 import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.frame.Codec;
-import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.Proof;
-import harrow.protocol.frame.TreeFrame.Attach;
-import harrow.protocol.frame.TreeFrame.Report;
+import harrow.protocol.frame.Receipts;
+import harrow.protocol.frame.RollCallFrame.Answer;
+import harrow.protocol.frame.Signers;
+import harrow.protocol.keytree.Step;
+import harrow.protocol.roster.Roster;
 import harrow.protocol.wire.Reader;
-import harrow.security.mesh.Host;
-import harrow.security.mesh.Implant;
-import harrow.security.mesh.Mesh;
-import java.util.ArrayList;
+import harrow.security.mesh.Fields;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** A device that no view lists hangs from a member, and reports junk as proofs. */
+/** A device answers a roll call with junk as proofs and receipts. */
 class JunkProofsTest {
-  @Test
-  void noneIsKeptOrPassedOn() {
-    Mesh mesh = new Mesh(7);
-    List<Host> members = mesh.group("ana", "bo");
-    Host victim = members.getLast();
-    Stowaway liar = new Stowaway(mesh, "mallory");
-    List<Frame> atRoot = new ArrayList<>();
-    new Implant(members.getFirst()).record(atRoot, _ -> true);
-    Implant inside = new Implant(victim);
-    List<Proof> junk = Proof.bounded(Collections.nCopies(4000, new Proof(1, new byte[9])));
-
-    inside.hear(liar.host, new Attach(GROUP));
-    inside.hear(liar.host, Report.awaiting(GROUP, inside.view(GROUP).id(), 1).with(junk));
-    mesh.runFor(100 * MS);
-
-    assertThat(atRoot)
-        .filteredOn(Report.class::isInstance)
-        .isNotEmpty()
-        .allMatch(frame -> ((Report) frame).proofs().isEmpty());
-  }
 
   /** Others' proofs stay as bytes, and so take little more memory than wire. */
   @Test
   void aFrameCarriesOnlySoMany() {
     List<Proof> junk = Collections.nCopies(4000, new Proof(1, new byte[0]));
 
-    Frame heard = Codec.decode(new Reader(Codec.encode(Report.awaiting(GROUP, 1, 1).with(junk))));
+    assertThat(heard(junk, List.of()).proofs()).hasSizeLessThan(Proof.MAX_WEIGHT / 32);
+  }
 
-    assertThat(((Report) heard).proofs()).hasSizeLessThan(Proof.MAX_WEIGHT / 32);
+  /** A set of signers takes a few bytes on the wire, and may take kilobytes in memory. */
+  @Test
+  void norDoReceiptsTakeMoreThanTheirShare() {
+    Signers wide = new Signers(Collections.nCopies(8, Signers.of(Roster.MAX_MEMBERS - 1).places()));
+    List<Receipts> junk =
+        LongStream.range(0, 256)
+            .mapToObj(view -> new Receipts(view, wide, List.of(), List.of()))
+            .toList();
+    assertThat(heard(List.of(), junk).receipts())
+        .hasSizeBetween(1, Receipts.MAX_WEIGHT / wide.weight());
+  }
+
+  private static Answer heard(List<Proof> proofs, List<Receipts> receipts) {
+    Answer answer = new Answer(GROUP, 1, new byte[Step.KEY_BYTES], List.of(), List.of());
+    return (Answer)
+        Codec.decode(
+            new Reader(
+                Codec.encode(
+                    Fields.with(Fields.with(answer, "proofs", proofs), "receipts", receipts))));
   }
 }

@@ -8,10 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
+import harrow.protocol.frame.ReceiptFrame;
 import harrow.protocol.frame.RollCallFrame.Cause;
+import harrow.protocol.frame.Signers;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Submit;
-import harrow.protocol.ordering.Followers;
+import harrow.protocol.frame.TagSum;
+import harrow.protocol.frame.TreeFrame.Need;
+import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.security.mesh.Fields;
@@ -64,7 +68,6 @@ class OpenHolesTest {
   }
 
   @Test
-  @OpenBug(id = "B51", failsWith = "stable, and a listed member never heard it")
   void aFalseRootThatListsEverybodyCannotMakeStableFalse() {
     Usurper usurper = new Usurper();
     Siege siege = usurper.siege;
@@ -80,6 +83,11 @@ class OpenHolesTest {
     siege.hand.tamper((_, frame) -> {
       if (frame instanceof Submit submit) {
         siege.hand.say(victim, new Ordered(submit.view(), 1, 1, submit.entries()));
+        TagSum guess = new TagSum(submit.entries().getFirst().sender(), 1, 0);
+        siege.hand.say(
+            victim,
+            new ReceiptFrame.Totals(
+                submit.view(), 1, Signers.of(roster.everyone()), List.of(guess)));
       }
       return List.of();
     });
@@ -96,19 +104,28 @@ class OpenHolesTest {
 
   /** The liar is a leaf, and the split is an ordinary one. */
   @Test
-  @OpenBug(id = "B51", failsWith = "but \\w+ delivered")
   void aLeafThatAcknowledgesForAnotherCannotMakeStableFalse() {
     Mesh mesh = new Mesh(7);
     List<Host> members = mesh.group("ana", "bo", "cy", "di");
     Host root = members.getFirst();
     Host liar = members.get(2);
     mesh.runFor(5 * SECOND);
-    Followers followers = new Implant(liar).view(GROUP).followers();
-    Fields.set(followers, "covered", BitSet.valueOf(new long[] {0b1100}));
+    BitSet both = BitSet.valueOf(new long[] {0b1100});
+    Implant inRoot = new Implant(root);
+    long view = inRoot.view(GROUP).id();
+    inRoot.tamper((from, frame) ->
+        List.of(
+            switch (frame) {
+              case Report report when from.equals(liar.name()) && report.view() == view ->
+                  Fields.with(report, "covered", both);
+              case ReceiptFrame.Ack ack when from.equals(liar.name()) && ack.view() == view ->
+                  Fields.with(ack, "signers", Signers.of(both));
+              default -> frame;
+            }));
+    inRoot.hear(liar, new Report(GROUP, view, 0, both, new BitSet(), new BitSet(), 1, Need.NONE));
     mesh.runFor(SECOND);
     mesh.split(List.of(members.getLast()));
-    mesh.runFor(60 * SECOND);
-
+    // At once, since after the verdict the send would be held for a view without that member.
     root.send(GROUP, "evacuate");
     mesh.await(60 * SECOND, "an outcome", () -> !root.results().isEmpty());
 

@@ -104,9 +104,7 @@ final class Sabotage {
           say(letsGo ? new Lead(GROUP, WORST, 0, true, 0, 0, 0) : lure);
       case NEED_AND_NO_ANSWER, NEED_AND_DECLINE, NEED_AND_DETACH, SPOILT_ANSWER -> {
         attach();
-        say(
-            new Report(
-                GROUP, 0, 1, 0, 0, new BitSet(), new BitSet(), new BitSet(), 1, Need.FROZEN));
+        say(new Report(GROUP, 0, 0, new BitSet(), new BitSet(), new BitSet(), 1, Need.FROZEN));
       }
       case MUTE_CHILD -> attach();
       case ENDLESS_INVITATIONS -> say(new Hello(GROUP, new Place(WORST.path(), false), true));

@@ -93,6 +93,7 @@ final class Usurper {
             .raw(roster.digest())
             .number(sequencer)
             .list(List.of(origins), Origin::write)
+            .bits(new BitSet())
             .toBytes();
     return new Install(
         GROUP,

@@ -5,15 +5,11 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.protocol.frame.Frame;
-import harrow.protocol.frame.RollCallFrame.Install;
-import harrow.protocol.frame.StreamFrame.Ack;
-import harrow.protocol.frame.TreeFrame.Attach;
-import harrow.protocol.frame.TreeFrame.Need;
-import harrow.protocol.frame.TreeFrame.Report;
+import harrow.protocol.api.Result;
+import harrow.protocol.frame.ReceiptFrame.Ack;
+import harrow.protocol.frame.TreeFrame.Lead;
+import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.ordering.View;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,34 +21,27 @@ class EarlyAckTest {
     List<Host> hosts = mesh.group("ann", "bob", "cid", "dee");
     Host root = hosts.get(0);
     Host child = hosts.get(2);
-    Implant parent = new Implant(hosts.get(1));
-    List<Frame> late = new ArrayList<>();
-    parent.tamper((from, frame) -> {
-      if (from.equals(root.name()) && (frame instanceof Install || !late.isEmpty())) {
-        late.add(frame);
-        return List.of();
-      }
-      return List.of(frame);
-    });
-    hosts.get(3).leave(GROUP);
-    mesh.await(
-        SECOND,
-        "the child's view",
-        () -> child.view(GROUP) != null && child.view(GROUP).members().size() == 3);
-    root.send(GROUP, "hello");
+    mesh.runFor(SECOND);
+    Implant parent = new Implant(root);
+    Implant inChild = new Implant(child);
+    View view = inChild.view(GROUP);
+    Place place = new Place(List.of(view.roster().get(0).rank()), true);
+    // A parent that lacks the view says so in its lead, and can do nothing with its
+    // acknowledgements.
+    parent.tamper((from, frame) ->
+        from.equals(child.name()) && frame instanceof Ack ? List.of() : List.of(frame));
+    root.send(GROUP, "before");
     mesh.runFor(200 * MS);
+    inChild.hear(root, new Lead(GROUP, place, view.id() + 1, true, 0, 0, 0));
+    root.send(GROUP, "meanwhile");
+    mesh.runFor(200 * MS);
+    assertThat(child.heard()).hasSize(2);
+    assertThat(root.results()).isEmpty();
 
-    View view = new Implant(child).view(GROUP);
-    BitSet itself = view.followers().covered();
-    parent.hear(child, new Attach(GROUP));
-    parent.hear(
-        child,
-        new Report(GROUP, view.id(), 1, 0, 0, itself, new BitSet(), new BitSet(), 1, Need.NONE));
-    parent.hear(child, new Ack(view.id(), 1, 1));
-    parent.hear(child, new Ack(view.id() + 1, 1, 0));
-    late.forEach(frame -> parent.hear(root, frame));
-
-    assertThat(parent.view(GROUP).followers().covered().cardinality()).isEqualTo(2);
-    assertThat(parent.view(GROUP).acknowledged()).isEqualTo(1);
+    parent.tamper((_, frame) -> List.of(frame));
+    inChild.hear(root, new Lead(GROUP, place, view.id(), true, 2, 0, 0));
+    mesh.runFor(200 * MS);
+    assertThat(root.results())
+        .containsExactly(new Result.Stable(view.label(), 1), new Result.Stable(view.label(), 2));
   }
 }

@@ -39,6 +39,7 @@ public final class Host implements Effects {
   private final List<String> unfinishedJoins = new ArrayList<>();
   private final List<String> announced = new ArrayList<>();
   private final List<String> spoilers = new ArrayList<>();
+  private final List<List<String>> accused = new ArrayList<>();
   private final List<String> twins = new ArrayList<>();
   private Address address;
   private Engine engine;
@@ -86,11 +87,17 @@ public final class Host implements Effects {
   }
 
   public void send(String group, String text, OptionalLong dateMs) {
+    send(group, text, Priority.NORMAL, dateMs);
+  }
+
+  public void send(String group, String text, Priority priority) {
+    send(group, text, priority, OptionalLong.empty());
+  }
+
+  private void send(String group, String text, Priority priority, OptionalLong dateMs) {
     Payload payload = new Payload(text.getBytes(UTF_8), true);
     engine.send(
-        mesh.nowUs(),
-        group,
-        new Send(++lastToken, 1, payload, 30_000, 0, Priority.NORMAL, "", dateMs));
+        mesh.nowUs(), group, new Send(++lastToken, 1, payload, 30_000, 0, priority, "", dateMs));
   }
 
   public void revoke(byte[] statement) {
@@ -141,6 +148,16 @@ public final class Host implements Effects {
   }
 
   /** The names that its log would have said are in use twice. */
+  /** For each trace of a false receipt, the devices that it named. */
+  public List<List<String>> accused() {
+    return accused;
+  }
+
+  @Override
+  public void falseReceipts(String group, List<String> devices) {
+    accused.add(devices);
+  }
+
   public List<String> twins() {
     return twins;
   }

@@ -102,7 +102,7 @@ public final class Implant {
   public void attachTo(Host parent, View view) {
     BitSet none = new BitSet();
     say(parent, new Attach(Mesh.GROUP));
-    say(parent, new Report(Mesh.GROUP, view.id(), 1, 0, 0, none, none, none, 1, Need.NONE));
+    say(parent, new Report(Mesh.GROUP, view.id(), 0, none, none, none, 1, Need.NONE));
   }
 
   /** The installed view of a group, open or ended; null if there is none. */

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
-import harrow.protocol.frame.StreamFrame.Ack;
+import harrow.protocol.frame.ReceiptFrame.Ack;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Submit;
 import java.util.ArrayList;

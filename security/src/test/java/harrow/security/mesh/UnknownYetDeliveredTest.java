@@ -9,7 +9,6 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.StreamFrame.Ordered;
-import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -26,12 +25,21 @@ class UnknownYetDeliveredTest {
   @Test
   void itIsNotNamedInMovedWithWhenTheOutcomeComes() {
     play(() -> {});
+    assertThat(outcome().proved()).isTrue();
+    assertThat(latestViewAtTheOutcome().movedWith())
+        .as("named in moved_with")
+        .noneMatch(label -> label.startsWith(named + "/"));
   }
 
+  /** B19: it cannot wait to learn who has really moved with it, so it must claim nothing. */
   @Test
-  @OpenBug(id = "B19", failsWith = "named in moved_with")
-  void norIfTheSenderLeavesMeanwhile() {
+  void aSenderThatLeavesMeanwhileIsToldThatNothingIsKnown() {
     play(() -> sender.leave(GROUP));
+    assertThat(outcome().proved()).isFalse();
+  }
+
+  private Result.Unknown outcome() {
+    return (Result.Unknown) sender.results().getFirst();
   }
 
   private void play(Runnable onceCutOff) {
@@ -61,9 +69,6 @@ class UnknownYetDeliveredTest {
     assertThat(named.heard()).containsExactly(sender + ": evacuate");
     assertThat(sender.results()).singleElement().isInstanceOf(Result.Unknown.class);
     assertThat(named.all(Event.View.class)).map(Event.View::view).doesNotContain(sendersView);
-    assertThat(latestViewAtTheOutcome().movedWith())
-        .as("named in moved_with")
-        .noneMatch(label -> label.startsWith(named + "/"));
   }
 
   private Event.View latestViewAtTheOutcome() {

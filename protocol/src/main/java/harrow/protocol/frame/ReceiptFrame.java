@@ -1,0 +1,103 @@
+package harrow.protocol.frame;
+
+import harrow.protocol.roster.Roster;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.Arrays;
+import java.util.List;
+
+/** Frames that carry the proof that a view's messages were delivered (A2, A3, A8). */
+public sealed interface ReceiptFrame extends StreamFrame {
+  static List<Kind> kinds() {
+    return List.of(
+        new Kind(0, Ack.class, Ack::read),
+        new Kind(1, Totals.class, Totals::read),
+        new Kind(2, Trace.class, in -> new Trace(in.id(), in.number())),
+        new Kind(3, Parts.class, Parts::read));
+  }
+
+  /**
+   * Up the tree: the signers have delivered the entries after a position, and these are the sums of
+   * their tags, one for each.
+   *
+   * @param serial rises when the sender begins again, as it does whenever the signers change
+   * @param start the signers have delivered this many, and no sums of those will come
+   */
+  record Ack(long view, long serial, Signers signers, long start, long after, long[] sums)
+      implements ReceiptFrame {
+    public static final int MAX_SUMS = 4096;
+
+    @Override
+    public void write(Writer out) {
+      signers.write(out.id(view).number(serial));
+      out.number(start).number(after - start).number(sums.length);
+      for (long sum : sums) {
+        out.id(sum);
+      }
+    }
+
+    static Ack read(Reader in) {
+      long view = in.id();
+      long serial = in.number();
+      Signers signers = Signers.read(in);
+      long start = in.number();
+      long after = start + in.number();
+      long[] sums = new long[in.upTo(Math.min(MAX_SUMS, in.remaining()))];
+      Arrays.setAll(sums, _ -> TagSum.reduce(in.id()));
+      return new Ack(view, serial, signers, start, after, sums);
+    }
+  }
+
+  /** Down the tree: the sums of all members' tags, for the latest entries of some senders below. */
+  record Totals(long view, long stable, Signers signers, List<TagSum> sums)
+      implements ReceiptFrame {
+    @Override
+    public void write(Writer out) {
+      signers.write(out.id(view).number(stable + 1));
+      out.list(sums, TagSum::write);
+    }
+
+    static Totals read(Reader in) {
+      return new Totals(
+          in.id(), in.number() - 1, Signers.read(in), in.list(Roster.MAX_MEMBERS, TagSum::read));
+    }
+  }
+
+  /** From a sender whose total was false: what went into your sum at that position? */
+  record Trace(long view, long position) implements ReceiptFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(view).number(position);
+    }
+  }
+
+  /** What the member at that place gave towards a sum. */
+  record Part(int from, Signers signers, long sum) {}
+
+  /** The answer to a trace: the sender's own tag, and each child's sum. */
+  record Parts(long view, long position, List<Part> parts) implements ReceiptFrame {
+    /** Several times as many children as a parent is meant to have. */
+    public static final int MAX_PARTS = 256;
+
+    @Override
+    public void write(Writer out) {
+      out.id(view)
+          .number(position)
+          .list(
+              parts,
+              (part, w) -> {
+                part.signers.write(w.number(part.from));
+                w.id(part.sum);
+              });
+    }
+
+    static Parts read(Reader in) {
+      return new Parts(
+          in.id(),
+          in.number(),
+          in.list(
+              MAX_PARTS,
+              each -> new Part(each.upTo(Roster.MAX_MEMBERS), Signers.read(each), each.id())));
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package harrow.protocol.frame;
+
+import harrow.protocol.roster.Roster;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Whose tags a sum holds, by their places in a view, and how many times each (A2). A member that
+ * hangs from two parents is counted by both, so this is a multiset.
+ *
+ * @param planes bit k of a member's count is its bit in plane k; they are shared and never changed
+ */
+public record Signers(List<BitSet> planes) {
+  public static final Signers NOBODY = new Signers(List.of());
+
+  /**
+   * Only eight moves at once, one above another, could make a count overflow. The sum then fails.
+   */
+  private static final int MAX_PLANES = 8;
+
+  private static final int PLANE_OVERHEAD_BYTES = 40;
+
+  public static Signers of(BitSet places) {
+    return new Signers(List.of(places));
+  }
+
+  public static Signers of(int place) {
+    BitSet one = new BitSet();
+    one.set(place);
+    return of(one);
+  }
+
+  /** Adds the counts of all members at once, as a ripple-carry adder does. */
+  public Signers plus(Signers other) {
+    List<BitSet> sum = new ArrayList<>(1);
+    BitSet carry = new BitSet();
+    int width = Math.max(planes.size(), other.planes.size());
+    for (int k = 0; k < MAX_PLANES && (k < width || !carry.isEmpty()); k++) {
+      BitSet digit = carry;
+      carry = new BitSet();
+      addPlane(k, digit, carry);
+      other.addPlane(k, digit, carry);
+      sum.add(digit);
+    }
+    return new Signers(sum);
+  }
+
+  private void addPlane(int k, BitSet digit, BitSet carry) {
+    if (k < planes.size()) {
+      BitSet both = (BitSet) digit.clone();
+      both.and(planes.get(k));
+      carry.or(both);
+      digit.xor(planes.get(k));
+    }
+  }
+
+  public int countOf(int place) {
+    int count = 0;
+    for (int k = 0; k < planes.size(); k++) {
+      count |= planes.get(k).get(place) ? 1 << k : 0;
+    }
+    return count;
+  }
+
+  /** Those who are counted at all. */
+  public BitSet places() {
+    BitSet all = new BitSet();
+    planes.forEach(all::or);
+    return all;
+  }
+
+  /** About the memory that it takes. */
+  public int weight() {
+    int bytes = 0;
+    for (BitSet plane : planes) {
+      bytes += PLANE_OVERHEAD_BYTES + plane.length() / Byte.SIZE;
+    }
+    return bytes;
+  }
+
+  void write(Writer out) {
+    out.list(planes, (plane, w) -> w.bits(plane));
+  }
+
+  static Signers read(Reader in) {
+    return new Signers(in.list(MAX_PLANES, each -> each.bits(Roster.MAX_MEMBERS)));
+  }
+}

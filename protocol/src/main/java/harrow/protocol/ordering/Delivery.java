@@ -1,0 +1,144 @@
+package harrow.protocol.ordering;
+
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Priority;
+import harrow.protocol.frame.Entry;
+import harrow.protocol.station.Station;
+import harrow.protocol.wire.MalformedException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * Hands one view's entries to the clients in their order, and tells {@link Stability} of each (O3).
+ */
+final class Delivery {
+  private final Station station;
+  private final String group;
+  private final Objections objections;
+  private final View.Parts view;
+  private final BitSet dissenters = new BitSet();
+  private long delivered;
+  private long seq;
+  private boolean forged;
+
+  Delivery(View.Context context, View.Parts view) {
+    station = context.station();
+    group = context.group();
+    objections = context.objections();
+    this.view = view;
+  }
+
+  /**
+   * O11: delivers as far as the quota and the readers allow, and returns whether that was all.
+   *
+   * @param patientUntilUs until then it waits for a credential that would prove a sender (O7)
+   */
+  boolean catchUp(long position, long patientUntilUs) {
+    long reach = Math.min(position, view.log().end());
+    while (delivered < reach) {
+      Entry next = view.log().get(delivered + 1);
+      if (station.nowUs() < patientUntilUs
+          && next.priority() != Priority.URGENT
+          && view.signatures().missesCredentialOf(next.sender())) {
+        station.agenda.soon();
+        return false;
+      }
+      if (station.checks.isSpent() || !station.effects.hasRoom(group)) {
+        station.clientsWereFull |= !station.checks.isSpent();
+        station.agenda.soon();
+        return false;
+      }
+      deliver(next);
+    }
+    return true;
+  }
+
+  private void deliver(Entry entry) {
+    delivered++;
+    boolean own = entry.sender() == view.me() && view.pending().isNext(entry);
+    if (!entry.isMarker()) {
+      // A false sequencer can number ours where all must skip it, and then it has not come back.
+      own &= open(entry, own);
+    }
+    if (own) {
+      view.pending().ordered(entry, delivered, seq);
+    }
+    if (own && entry.isMarker()) {
+      view.hold().onMarkerOrdered(entry.counter(), delivered);
+    }
+    boolean opening = entry.sender() == view.me() && delivered <= view.openingMarkers();
+    view.stability().onDelivered(entry, own || opening, !objections.isEmpty());
+  }
+
+  /** Returns false if it is skipped, as it then is by every member that has this order. */
+  private boolean open(Entry entry, boolean own) {
+    try {
+      Envelopes.Opened opened = view.envelopes().open(entry, own);
+      if (opened != null && opened.objection()) {
+        hear(entry.sender(), Objections.decode(opened.content().payload().bytes()));
+      } else if (opened != null) {
+        emit(entry.sender(), opened);
+        if (entry.sender() == view.me() && !own) {
+          objections.raise(view.label(), seq);
+          forged = true;
+        }
+      }
+      return true;
+    } catch (MalformedException _) {
+      station.counters.count(Counter.FRAMES_REJECTED);
+      return false;
+    }
+  }
+
+  private void emit(int sender, Envelopes.Opened message) {
+    station.counters.count(Counter.MESSAGES_DELIVERED);
+    OptionalLong dateMs = OptionalLong.empty();
+    OptionalLong sureMs = OptionalLong.empty();
+    if (message.content().ages() instanceof Dating.Ages ages) {
+      dateMs = OptionalLong.of(view.dating().dateMs(ages, sender == view.me()));
+      sureMs = OptionalLong.of(view.dating().sureDateMs(ages, sender == view.me()));
+    }
+    station.effects.emit(
+        new Event.Message(
+            group,
+            view.label(),
+            ++seq,
+            nameOf(sender),
+            message.proved(),
+            message.content().payload(),
+            dateMs,
+            sureMs));
+  }
+
+  private void hear(int sender, List<Objections.Objection> heard) {
+    if (sender == view.me()) {
+      objections.onHeard(heard);
+    }
+    for (Objections.Objection objection : heard) {
+      dissenters.set(sender, dissenters.get(sender) || objection.seq() == 0);
+      station.counters.count(Counter.FORGERIES);
+      station.effects.emit(
+          new Event.Forgery(group, objection.view(), objection.seq(), nameOf(sender)));
+    }
+  }
+
+  private String nameOf(int place) {
+    return view.roster().get(place).toString();
+  }
+
+  long delivered() {
+    return delivered;
+  }
+
+  /** Whether a message has borne this member's name falsely. */
+  boolean hasSeenForgery() {
+    return forged;
+  }
+
+  /** The members who have said here that they had another order of some earlier view. */
+  BitSet dissenters() {
+    return dissenters;
+  }
+}

@@ -1,0 +1,99 @@
+package harrow.protocol.ordering;
+
+import static harrow.protocol.station.Agenda.NEVER;
+
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Priority;
+import harrow.protocol.api.Send;
+import harrow.protocol.frame.Entry;
+import harrow.protocol.stability.Stability;
+import harrow.protocol.station.Promised;
+import harrow.protocol.station.Station;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** This member's own entries in one view: its messages, its markers and its objections. */
+final class Origination {
+  private final Station station;
+  private final Objections objections;
+  private final View.Parts view;
+  private final Consumer<Entry> submit;
+  private boolean repeatsAll;
+
+  /** How near a wanted proof has come, and since when it has come no nearer. */
+  private long lastProgress;
+
+  private long waitingUs = NEVER;
+
+  Origination(View.Context context, View.Parts view, Consumer<Entry> submit) {
+    station = context.station();
+    objections = context.objections();
+    this.view = view;
+    this.submit = submit;
+  }
+
+  void send(Send send) {
+    Dating.Ages ages =
+        send.dateMs().isPresent() ? view.dating().agesOf(send.dateMs().getAsLong()) : null;
+    List<Entry> entries =
+        view.envelopes().seal(send.priority(), new Envelopes.Content(send.payload(), ages));
+    station.counters.count(Counter.MESSAGES_SENT);
+    view.pending().add(send.token(), entries);
+    entries.forEach(submit);
+  }
+
+  /** O2: the way to the sequencer has changed, so what was on it may be lost. */
+  void repeatAll() {
+    repeatsAll = true;
+  }
+
+  /**
+   * Repeats what may be lost, and adds the markers and objections that are due.
+   *
+   * @param mayAdd whether the view is still open for new entries
+   * @param owesEarlier whether sends of an earlier view wait for a proof in this one (A5)
+   */
+  void poll(boolean mayAdd, boolean owesEarlier, long roundTripUs) {
+    view.pending().repeat(repeatsAll, submit);
+    repeatsAll = false;
+    if (!mayAdd) {
+      return;
+    }
+    if (view.hold().needsMarker()) {
+      Entry marker = view.envelopes().marker();
+      view.hold().onMarkerSent(marker.counter(), station.nowUs());
+      add(marker);
+    }
+    if (!objections.isEmpty() && !view.pending().hasUnordered(Priority.URGENT)) {
+      add(view.envelopes().sealObjection(objections.encode()));
+    }
+    if (isStranded(owesEarlier, roundTripUs)) {
+      waitingUs = NEVER;
+      add(view.envelopes().marker());
+    }
+  }
+
+  /** A6: whether a proof is wanted that only a new entry will bring. */
+  private boolean isStranded(boolean owesEarlier, long roundTripUs) {
+    Stability stability = view.stability();
+    boolean wantsProof = owesEarlier || !view.pending().isEmpty() || view.hold().sinceUs() != NEVER;
+    if (!wantsProof || view.pending().hasUnordered() || stability.awaitsKeys()) {
+      waitingUs = NEVER;
+      return false;
+    }
+    long progress = stability.isPastOwnEntries() ? Long.MAX_VALUE : stability.stable();
+    waitingUs = progress == lastProgress ? Math.min(waitingUs, station.nowUs()) : station.nowUs();
+    lastProgress = progress;
+    // A total that is following this member to a new parent needs no more than the shorter time.
+    return station.agenda.due(
+        waitingUs
+            + (stability.isPastOwnEntries()
+                ? Promised.FADE_US + 2 * roundTripUs
+                : Promised.SPLIT_US));
+  }
+
+  private void add(Entry entry) {
+    view.pending().addWithoutOutcome(entry);
+    submit.accept(entry);
+  }
+}

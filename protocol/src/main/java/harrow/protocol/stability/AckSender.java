@@ -1,0 +1,58 @@
+package harrow.protocol.stability;
+
+import harrow.protocol.frame.ReceiptFrame.Ack;
+import harrow.protocol.frame.Signers;
+import harrow.protocol.frame.StreamFrame;
+import harrow.protocol.link.Link;
+import java.util.Arrays;
+
+/**
+ * Sends a subtree's sums to one parent (A2). Each is sent once, unless the signers change: then all
+ * that are not yet stable go again. Those that wait for the same packet share a frame.
+ */
+public final class AckSender {
+  private final long view;
+  private final Subtree subtree;
+  private final Link parent;
+  private Signers signers = Signers.NOBODY;
+  private long serial;
+  private SumWindow unsent = new SumWindow();
+  private long start;
+  private long posted;
+
+  AckSender(long view, Subtree subtree, Link parent) {
+    this.view = view;
+    this.subtree = subtree;
+    this.parent = parent;
+  }
+
+  /** Returns whether more is waiting than one frame takes. */
+  public boolean poll() {
+    if (!signers.equals(subtree.signers())) {
+      signers = subtree.signers();
+      serial = subtree.nextSerial();
+      unsent = new SumWindow();
+      start = 0;
+      posted = 0;
+    }
+    long acknowledged = subtree.acknowledged();
+    if (acknowledged > posted) {
+      start = subtree.start();
+      unsent.dropUpTo(start);
+      while (unsent.end() < Math.min(acknowledged, unsent.start() + Ack.MAX_SUMS)) {
+        unsent.add(subtree.sumAt(unsent.end() + 1));
+      }
+      posted = unsent.end();
+      StreamFrame.post(parent, view, Ack.class, this::take);
+    }
+    return posted < acknowledged;
+  }
+
+  private Ack take() {
+    long after = unsent.start();
+    long[] sums = new long[(int) (unsent.end() - after)];
+    Arrays.setAll(sums, i -> unsent.get(after + 1 + i));
+    unsent.dropUpTo(unsent.end());
+    return new Ack(view, serial, signers, start, after, sums);
+  }
+}

@@ -1,0 +1,84 @@
+package harrow.protocol.stability;
+
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Counters;
+import harrow.protocol.frame.Signers;
+import harrow.protocol.frame.TagSum;
+import java.util.BitSet;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the sums that are meant for this member. No outcome rests on anything else (A3). */
+final class Verifier {
+  private record Total(Signers signers, TagSum sum) {}
+
+  private final Counters counters;
+  private final Keyring keys;
+  private final BitSet everyone;
+  private final Tracer tracer;
+
+  /** The history at each of this member's entries that is not proved yet, by position. */
+  private final TreeMap<Long, byte[]> unproved = new TreeMap<>();
+
+  /** It waits for the next poll, so that a flood of totals costs one check, or else for keys. */
+  private @Nullable Total unchecked;
+
+  private long proved;
+
+  Verifier(Counters counters, Keyring keys, BitSet everyone, Tracer tracer) {
+    this.counters = counters;
+    this.keys = keys;
+    this.everyone = everyone;
+    this.tracer = tracer;
+  }
+
+  void expect(long position, byte[] history) {
+    unproved.put(position, history);
+  }
+
+  void offer(Signers signers, TagSum sum) {
+    if (unproved.containsKey(sum.position())
+        && (unchecked == null || unchecked.sum.position() < sum.position())) {
+      unchecked = new Total(signers, sum);
+    }
+  }
+
+  void poll() {
+    if (unchecked instanceof Total(Signers signers, TagSum sum) && keys.covers(everyone)) {
+      unchecked = null;
+      if (proves(everyone, signers, sum)) {
+        proved = sum.position();
+        unproved.headMap(proved, true).clear();
+      } else if (unproved.get(sum.position()) instanceof byte[] history) {
+        tracer.onFalseTotal(sum.position(), history);
+      }
+    }
+  }
+
+  /**
+   * Whether that shows that just those members have delivered all that we have, up to its entry.
+   */
+  boolean proves(BitSet members, Signers signers, TagSum sum) {
+    byte[] history = unproved.get(sum.position());
+    if (history == null || !signers.places().equals(members) || !keys.covers(members)) {
+      return false;
+    }
+    boolean isTrue = keys.isTrue(signers, history, sum.sum());
+    counters.add(Counter.RECEIPTS_FALSE, isTrue ? 0 : 1);
+    return isTrue;
+  }
+
+  /** The position of this member's last entry that every member is proved to have delivered. */
+  long proved() {
+    return proved;
+  }
+
+  /** The position of its last entry that is not proved, or 0. */
+  long lastUnproved() {
+    return unproved.isEmpty() ? 0 : unproved.lastKey();
+  }
+
+  boolean awaitsKeys() {
+    return unchecked != null;
+  }
+}

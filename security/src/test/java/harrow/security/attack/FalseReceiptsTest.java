@@ -1,0 +1,134 @@
+package harrow.security.attack;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Result;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.ReceiptFrame.Ack;
+import harrow.protocol.frame.ReceiptFrame.Totals;
+import harrow.protocol.frame.Signers;
+import harrow.protocol.frame.StreamFrame.Ordered;
+import harrow.protocol.frame.TagSum;
+import harrow.protocol.ordering.View;
+import harrow.protocol.station.Promised;
+import harrow.security.mesh.Host;
+import harrow.security.mesh.Implant;
+import harrow.security.mesh.Mesh;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** B51: a listed member lies about who has delivered. Each site's first member is its head. */
+class FalseReceiptsTest {
+  private final Mesh mesh = new Mesh(3, 20 * MS);
+  private final List<Host> hosts = mesh.sites(3, 2, 10 * SECOND);
+  private final Host root = hosts.get(0);
+  private final Host liar = hosts.get(2);
+  private final Host belowTheLiar = hosts.get(3);
+  private final Host sender = hosts.get(5);
+
+  @Test
+  void aHeadThatAcknowledgesForItsLeafIsFoundOutAndNamed() {
+    new Implant(belowTheLiar)
+        .tamper((_, frame) -> frame instanceof Ordered ? List.of() : List.of(frame));
+    sender.send(GROUP, "evacuate");
+    mesh.runFor(200 * MS);
+    Implant hand = new Implant(liar);
+    View view = hand.view(GROUP);
+    hand.hear(
+        belowTheLiar,
+        new Ack(
+            view.id(),
+            99,
+            Signers.of(view.roster().indexOf(belowTheLiar.name())),
+            0,
+            0,
+            new long[] {1}));
+    mesh.runFor(3 * SECOND);
+
+    assertThat(belowTheLiar.heard()).isEmpty();
+    assertThat(sender.results()).isEmpty();
+    assertThat(sender.count(Counter.RECEIPTS_FALSE)).isPositive();
+    assertThat(sender.accused()).containsExactly(List.of(liar.name(), belowTheLiar.name()));
+  }
+
+  /** Under XOR, a sum in which everybody is counted twice would be nought. */
+  @Test
+  void aTagThatIsCountedTwiceDoesNotCancel() {
+    Implant inSender = new Implant(sender);
+    View view = inSender.view(GROUP);
+    Signers once = Signers.of(view.roster().everyone());
+    inSender.rewrite(
+        Totals.class,
+        totals ->
+            new Totals(
+                view.id(),
+                totals.stable(),
+                once.plus(once),
+                List.of(new TagSum(view.me(), totals.sums().getFirst().position(), 0))));
+    sender.send(GROUP, "evacuate");
+    mesh.runFor(3 * SECOND);
+
+    assertThat(sender.results()).isEmpty();
+    assertThat(sender.count(Counter.RECEIPTS_FALSE)).isPositive();
+  }
+
+  @Test
+  void norDoesATrueSumOfTooFewMakeItStable() {
+    Implant inSender = new Implant(sender);
+    View view = inSender.view(GROUP);
+    inSender.rewrite(
+        Totals.class,
+        totals ->
+            new Totals(
+                view.id(),
+                totals.stable(),
+                Signers.of(view.me()),
+                List.of(new TagSum(view.me(), totals.sums().getFirst().position(), 0))));
+    sender.send(GROUP, "evacuate");
+    mesh.runFor(3 * SECOND);
+
+    assertThat(root.heard()).hasSize(1);
+    assertThat(sender.results()).isEmpty();
+  }
+
+  @Test
+  void aSendWhoseSumsAreAllSpoiltStillEndsWithATrueOutcome() {
+    new Implant(root)
+        .rewrite(
+            Ack.class,
+            ack ->
+                new Ack(
+                    ack.view(),
+                    ack.serial(),
+                    ack.signers(),
+                    ack.start(),
+                    ack.after(),
+                    new long[ack.sums().length]));
+    sender.send(GROUP, "evacuate");
+    mesh.await(30 * SECOND, "an outcome", () -> !sender.results().isEmpty());
+
+    Outcomes.assertTrue(sender, "evacuate", hosts);
+  }
+
+  /** A6. */
+  @Test
+  void aTotalThatIsLostForGoodIsMadeUpForWithoutANewView() {
+    List<Frame> lost = new ArrayList<>();
+    new Implant(sender)
+        .tamper((_, frame) ->
+            frame instanceof Totals && lost.isEmpty() && lost.add(frame)
+                ? List.of()
+                : List.of(frame));
+    String view = sender.view(GROUP).view();
+    sender.send(GROUP, "evacuate");
+    mesh.runFor(Promised.SPLIT_US + SECOND);
+    assertThat(lost).hasSize(1);
+    assertThat(sender.results()).containsExactly(new Result.Stable(view, 1));
+    assertThat(sender.view(GROUP).view()).isEqualTo(view);
+  }
+}
