@@ -1,5 +1,7 @@
 package harrow.cli.front;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import harrow.client.Member;
 import harrow.client.Outcome;
 import harrow.client.Payload;
@@ -19,6 +21,8 @@ public final class Words {
 
   /** Controls, and what breaks a line or turns its direction. */
   static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
+
+  private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}&&[^\\t\\r\\n]]");
 
   private Words() {}
 
@@ -93,9 +97,18 @@ public final class Words {
   /** Returns one line in which another member's control characters cannot drive the terminal. */
   public static String payload(Payload payload) {
     return switch (payload) {
-      case Payload.Text(String text) ->
-          text.replaceAll("\\R", "\u21b5").replaceAll("[\\p{Cc}&&[^\\t]]", "\ufffd");
-      case Payload.Data(byte[] bytes) -> "(" + count(bytes.length, "byte") + " of data)";
+      case Payload.Text(String text) -> line(text);
+      case Payload.Data(byte[] bytes) -> {
+        String text = new String(bytes, UTF_8);
+        yield text.isBlank() || CONTROL.matcher(text).find()
+            ? "(" + count(bytes.length, "byte") + " of data)"
+            : line(text) + (isGarbled(text) ? " (not UTF-8)" : "");
+      }
     };
+  }
+
+  private static String line(String text) {
+    String bare = text.replaceAll("\\A\uFEFF|\r\\z", "").replaceAll("\\R", "\u21b5");
+    return CONTROL.matcher(bare).replaceAll("\ufffd");
   }
 }

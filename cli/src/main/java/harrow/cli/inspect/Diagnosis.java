@@ -93,7 +93,7 @@ record Diagnosis(
           about(
               peer,
               "name_in_use",
-              "it keeps THIS node out for a twin, another device with the same name, as from a cloned card; "
+              "it says that THIS node has a twin, a running device with the same name, as from a cloned card; "
                   + TWIN_CURE);
       default ->
           about(

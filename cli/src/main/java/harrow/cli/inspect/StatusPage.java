@@ -31,7 +31,7 @@ record StatusPage(Status status, boolean all) {
     if (status.peers().stream().anyMatch(peer -> peer.reach().equals("name_in_use"))) {
       lines.add(
           Ink.BAD.on(
-              "this node is kept out for a twin, another device with the same name: "
+              "another device seems to be running under the same name, and one of the twins is kept out: "
                   + Diagnosis.TWIN_CURE));
     }
     for (String twin : status.twins()) {

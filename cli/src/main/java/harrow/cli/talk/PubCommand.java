@@ -15,10 +15,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,7 +34,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Without MESSAGE, sends each line of standard input.",
       "Names those who are missing from the group, and so did not get it.",
-      "Exits 0 only if every message was confirmed: stable, or partial."
+      "Looks for the others for up to 10 s first, and exits 0 only if --min-members hold every message."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -57,8 +59,9 @@ public final class PubCommand implements Callable<Integer> {
   @Option(
       names = "--min-members",
       paramLabel = "N",
-      description = "Hold until N members are here, counting this one.")
-  private int minMembers = 1;
+      description =
+          "How many must hold it, counting this one. Default: 2. If given, it is refused rather than sent to fewer.")
+  private @Nullable Integer minMembers;
 
   @Option(
       names = "--hold",
@@ -93,11 +96,15 @@ public final class PubCommand implements Callable<Integer> {
   private final Phaser open = new Phaser(1);
   private final Stay stay = new Stay();
   private Narrator narrator = new Narrator(_ -> List.of());
+  private Quorum quorum = new Quorum(1);
+  private Duration search = Duration.ZERO;
+  private final AtomicLong fellShort = new AtomicLong();
   private volatile boolean allConfirmed = true;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (minMembers < 1 || holdS < 0) {
+    int needed = minMembers == null ? 2 : minMembers;
+    if (needed < 1 || !(holdS >= 0)) {
       throw new IllegalArgumentException("--min-members starts at 1, and --hold at 0");
     }
     if (words != null && whole) {
@@ -109,6 +116,11 @@ public final class PubCommand implements Callable<Integer> {
     }
     try (Client aside = node.connect(_ -> {})) {
       narrator = Narrator.asking(aside);
+      quorum = new Quorum(needed);
+      // A node that knows of no other has nobody to find, and a later view is no use to --view.
+      if (view == null && !NodeOption.await(aside.status()).peers().isEmpty()) {
+        search = Collections.min(List.of(Quorum.SEARCH, hold()));
+      }
       try (Client client = node.connect(this::hear)) {
         NodeOption.await(client.join(group));
         try {
@@ -118,15 +130,29 @@ public final class PubCommand implements Callable<Integer> {
         }
       }
     }
+    if (fellShort.get() > 0) {
+      throw new IOException(
+          "%s may have reached %s"
+              .formatted(
+                  Words.count(fellShort.get(), "message"),
+                  needed == 2 ? "nobody else in " + group : "fewer than " + needed + " members"));
+    }
     return allConfirmed ? 0 : 1;
+  }
+
+  private Duration hold() {
+    return Duration.ofMillis(Math.round(holdS * 1000));
   }
 
   private void hear(Event event) {
     var _ = narrator.tell(event);
+    if (event instanceof Event.View next) {
+      quorum.on(next);
+    }
     stay.on(event);
   }
 
-  private void sendAll(Client client) throws IOException {
+  private void sendAll(Client client) throws IOException, InterruptedException {
     if (words != null) {
       send(client, String.join(" ", words).getBytes(UTF_8), 0);
     } else if (whole) {
@@ -137,6 +163,9 @@ public final class PubCommand implements Callable<Integer> {
           line != null && !stay.isOver();
           line = readLine(System.in)) {
         send(client, line, ++number);
+      }
+      if (number == 0) {
+        System.err.println("harrow pub: the input was empty, so nothing was sent");
       }
     }
   }
@@ -154,18 +183,19 @@ public final class PubCommand implements Callable<Integer> {
     return line.toByteArray();
   }
 
-  private void send(Client client, byte[] bytes, long line) throws IOException {
+  private void send(Client client, byte[] bytes, long line)
+      throws IOException, InterruptedException {
     if (bytes.length > Payload.MAX_BYTES) {
       throw new IOException(
           label(line) + "too large: a message holds at most 64 KiB, so split it up");
     }
-    Duration hold = Duration.ofMillis(Math.round(holdS * 1000));
+    Duration holdLeft = hold().minus(quorum.await(search));
     Send send =
         new Send(
             group,
             Payload.of(bytes),
-            hold,
-            minMembers,
+            holdLeft.isNegative() ? Duration.ZERO : holdLeft,
+            minMembers == null ? 1 : minMembers,
             resend ? RESENDS : 0,
             priority,
             Optional.ofNullable(view));
@@ -177,6 +207,9 @@ public final class PubCommand implements Callable<Integer> {
     boolean confirmed = outcome instanceof Outcome.Confirmed;
     if (!confirmed) {
       allConfirmed = false;
+    }
+    if (outcome instanceof Outcome.Confirmed sent && !quorum.holds(sent)) {
+      fellShort.incrementAndGet();
     }
     List<String> away = narrator.away(group, outcome);
     if (json) {

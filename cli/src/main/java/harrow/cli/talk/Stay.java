@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 final class Stay {
   /** What the command does meanwhile. */
   interface Work {
-    void run() throws IOException;
+    void run() throws IOException, InterruptedException;
   }
 
   private final CompletableFuture<Void> over = new CompletableFuture<>();
@@ -40,7 +40,7 @@ final class Stay {
           try {
             work.run();
             over.complete(null);
-          } catch (IOException | RuntimeException | Error e) {
+          } catch (IOException | InterruptedException | RuntimeException | Error e) {
             over.completeExceptionally(e);
           }
         });

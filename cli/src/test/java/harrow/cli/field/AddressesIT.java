@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.cli.field.Field.Laptop;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,35 @@ class AddressesIT {
     Job after = field.ben.start("harrow netcheck");
     assertThat(after.exit()).isOne();
     assertThat(after.out()).containsPattern("cho.*: no answer");
+  }
+
+  @Test
+  void aClonedCardIsNamedAtItsPeerAndAtTheDeviceThatIsKeptOut() {
+    field.ben.drop("ip saddr " + field.cho.ip);
+    field.cho.drop("ip saddr " + field.ben.ip);
+    Job hub = start(field.ana, "");
+    start(field.ben, "--peer " + field.ana.ip);
+    field.ben.sees(2);
+    startClone(field.ana);
+    hub.shows("twin device=ben");
+    assertThat(field.ana.run("harrow status").out()).contains("two devices are running as ben");
+    List<Job> checks = field.laptops().stream().map(each -> each.start("harrow netcheck")).toList();
+    assertThat(checks).map(Job::exit).containsExactlyInAnyOrder(1, 1, 0);
+    assertThat(checks.get(0).out()).containsPattern("ben at .*: twin");
+    assertThat(checks.get(1).out() + checks.get(2).out())
+        .contains("192.168.1.11:7400: name in use");
+  }
+
+  @Test
+  void andWhereTheTwoKnowOnlyEachOther() {
+    start(field.ben, "");
+    startClone(field.ben);
+    field.cho.start("until harrow status --watch; do sleep 0.1; done").shows("under the same name");
+  }
+
+  private void startClone(Laptop peer) {
+    field.cho.start(
+        "harrow node --credentials keys/ben --state clone --group ops --peer " + peer.ip);
   }
 
   private static Job start(Laptop laptop, String flags) {

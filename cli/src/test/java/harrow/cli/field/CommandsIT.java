@@ -96,8 +96,11 @@ class CommandsIT {
         .contains("\"away\":[\"cho\"]");
     assertThat(field.ana.run("harrow pub ops 'evacuate now'").out())
         .isEqualTo("stable: reached 2 of 3 members; missing cho\n");
-    assertThat(field.cho.run("harrow pub ops anyone").out()).contains("stable", "alone");
-    assertThat(field.cho.run("harrow pub ops --json anyone").out()).contains("\"alone\":true");
+    Job lone = field.cho.start("harrow pub ops --hold 1 anyone");
+    Job loneJson = field.cho.start("harrow pub ops --hold 1 --json anyone");
+    assertThat(lone.complaint()).isEqualTo(loneJson.complaint()).contains("nobody else");
+    assertThat(lone.out()).contains("stable", "alone");
+    assertThat(loneJson.out()).contains("\"alone\":true");
 
     Job held = field.cho.start("harrow pub ops --min-members 3 --hold 60 'back again'");
     field.cho.run("until harrow status | grep '1 send held: .*min_members'; do sleep 0.1; done");
@@ -105,6 +108,15 @@ class CommandsIT {
     held.succeeds();
     sub.shows("Merged: back in touch with cho").shows("back again").kill();
     assertThat(sub.out()).isEqualTo("evacuate now\nevacuate now\nback again\n");
+  }
+
+  @Test
+  void pubFailsIfAMemberThatItCountedOnIsLostBeforeItHoldsTheMessage() throws IOException {
+    Job pub = field.ana.start("harrow pub ops --min-members 3 --hold 5");
+    pub.type("one\n").shows("reached all 3");
+    field.isolate(field.cho);
+    pub.type("two\n").process().getOutputStream().close();
+    assertThat(pub.exit()).as(pub::toString).isOne();
   }
 
   @Test

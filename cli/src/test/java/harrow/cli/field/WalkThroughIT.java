@@ -59,8 +59,9 @@ class WalkThroughIT {
       Job job = laptop.start(command);
       job.exit();
       assertThat(showsAll(job, shown)).as(() -> shown + " from " + job).isTrue();
-      // netcheck exits with 1 to say that it found something.
-      assertThat(job.exit()).as(job::toString).isEqualTo(job.out().contains("no answer") ? 1 : 0);
+      // netcheck exits with 1 if it has found something, and pub if nobody has heard.
+      boolean fails = job.out().contains("no answer") || job.out().contains("you are alone");
+      assertThat(job.exit()).as(job::toString).isEqualTo(fails ? 1 : 0);
     }
   }
 

@@ -35,36 +35,45 @@ class ScriptsIT {
   @Test
   void aMessageThatLooksLikeAnOptionIsSentOrFails() throws Exception {
     for (String text : List.of("-help is on its way", "-Valley is closed", "-h", "--version")) {
-      Ended ended = shell("harrow pub ops '" + text + "'");
+      Ended ended = shell("harrow pub ops --min-members 1 '" + text + "'");
       assertThat(ended.status()).as(text).isNotZero();
       assertThat(ended.output()).hasLineCount(1);
     }
-    assertThat(shell("echo lost | harrow pub ops --whole words").status()).isNotZero();
-    assertSends("harrow pub ops -- -h", "-h");
-    assertSends("harrow pub ops -5 degrees", "-5 degrees");
+    assertThat(shell("echo lost | harrow pub ops --min-members 1 --whole words").status())
+        .isNotZero();
+    assertSends("harrow pub ops --min-members 1 -- -h", "-h");
+    assertSends("harrow pub ops --min-members 1 -5 degrees", "-5 degrees");
     assertThat(shell("harrow pub --help").status()).isZero();
   }
 
   @Test
   void whatPubSendsWithAPriorityOrAViewIsDelivered() throws Exception {
-    assertSends("harrow pub ops --priority urgent first", "first");
+    assertSends("harrow pub ops --min-members 1 --priority urgent first", "first");
     Ended refused = shell("harrow pub ops --view 0123 lost");
     assertThat(refused.status()).isNotZero();
     assertThat(refused.output()).hasLineCount(1).startsWith("refused: it was only for view 0123");
     String view =
-        shell("harrow pub ops --json second")
+        shell("harrow pub ops --min-members 1 --json second")
             .output()
             .replaceAll("(?s).*\"view\":\"(\\w+)\".*", "$1");
     assertThat(member.await("message").get("text").asText()).isEqualTo("second");
-    assertSends("harrow pub ops --view " + view + " third", "third");
+    assertSends("harrow pub ops --min-members 1 --view " + view + " third", "third");
+  }
+
+  @Test
+  void pubFailsIfNoOtherMemberHoldsItThoughClientsHereDo() throws Exception {
+    Ended ended = shell("harrow pub ops anyone");
+    assertThat(ended.status()).isOne();
+    assertThat(ended.output()).contains("1 message may have reached nobody else in ops");
+    assertThat(member.await("message").get("text").asText()).isEqualTo("anyone");
   }
 
   @Test
   void textIsSentAsItWasGivenOrRefused() throws Exception {
     String absent = "unset LC_ALL LC_CTYPE; export LANG=xx_XX.UTF-8; ";
-    assertThat(shell(absent + "harrow pub ops $'caf\\351'").status()).isOne();
+    assertThat(shell(absent + "harrow pub ops --min-members 1 $'caf\\351'").status()).isOne();
     assertThat(shell(absent + "echo $'caf\\351' | harrow chat ops").status()).isOne();
-    assertSends(absent + "harrow pub ops $'caf\\303\\251'", "caf\u00e9");
+    assertSends(absent + "harrow pub ops --min-members 1 $'caf\\303\\251'", "caf\u00e9");
     assertSends(absent + "echo $'caf\\303\\251' | harrow chat ops", "caf\u00e9");
   }
 
@@ -90,7 +99,7 @@ class ScriptsIT {
     Path place = Files.createTempDirectory(Path.of("/tmp"), "harrow-");
     Path socket = Files.createSymbolicLink(place.resolve("harrow.sock"), ana.socket);
     String user = place.getFileName().toString().substring("harrow-".length());
-    String pub = "USER=%s HARROW_SOCKET=%s harrow pub ops ".formatted(user, socket);
+    String pub = "USER=%s HARROW_SOCKET=%s harrow pub ops --min-members 1 ".formatted(user, socket);
     try {
       assertThat(shell(pub + "secret").status()).isZero();
       Files.setPosixFilePermissions(place, PosixFilePermissions.fromString("rwxrwxrwx"));

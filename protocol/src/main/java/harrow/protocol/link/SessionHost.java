@@ -121,6 +121,11 @@ final class SessionHost implements Sessions.Host {
     }
   }
 
+  @Override
+  public boolean hasTwin(Session offered) {
+    return station.twins.names(station.nowUs()).contains(offered.credential().name());
+  }
+
   private boolean isRefused(Session offered, boolean proved) {
     return peers.find(offered.credential().name()) instanceof Link held
         && held.receiver.refuses(offered, proved);

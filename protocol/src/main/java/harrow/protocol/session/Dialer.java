@@ -207,9 +207,11 @@ final class Dialer {
         || Byte.toUnsignedInt(refusal[REFUSAL_VERSION]) > Versions.SPOKEN.newest()) {
       return Reach.OTHER_VERSION;
     }
-    return refusal[ANSWER_BODY] == Packets.REASON_REVOKED
-        ? Reach.REFUSES_US
-        : Reach.OTHER_AUTHORITY;
+    return switch (refusal[ANSWER_BODY]) {
+      case Packets.REASON_REVOKED -> Reach.REFUSES_US;
+      case Packets.REASON_NAME_IN_USE -> Reach.NAME_IN_USE;
+      default -> Reach.OTHER_AUTHORITY;
+    };
   }
 
   /** Every repeat of the dial carries it from now on. */

@@ -12,6 +12,7 @@ import harrow.protocol.api.Counter;
 import harrow.protocol.api.Counters;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Status.Reach;
+import java.util.Arrays;
 import java.util.Optional;
 
 /** This node as its handshakes and sessions see it: who it is, and whom it accepts. */
@@ -81,7 +82,11 @@ final class Endpoint {
     if (host.revoked(peer)) {
       return refuse(from, Reach.REVOKED);
     }
-    return peer.name().equals(identity.name()) ? new Verdict.Ignore() : new Verdict.Accept(peer);
+    if (!peer.name().equals(identity.name())) {
+      return new Verdict.Accept(peer);
+    }
+    boolean isThisNode = Arrays.equals(hello.runKey(), hello(0).runKey());
+    return isThisNode ? new Verdict.Ignore() : refuse(from, Reach.NAME_IN_USE);
   }
 
   Verdict refuse(Address from, Reach why) {

@@ -56,6 +56,7 @@ final class Packets {
   static final byte REASON_OTHER_AUTHORITY = 1;
   static final byte REASON_REVOKED = 2;
   static final byte REASON_OTHER_VERSION = 3;
+  static final byte REASON_NAME_IN_USE = 4;
 
   private Packets() {}
 

@@ -108,6 +108,9 @@ final class Responder {
   private void checkNamesake(long nowUs, Session offered, byte[] packet) {
     if (gate.vouchesFor(nowUs, offered.address(), cookieIn(packet))) {
       endpoint.host.namesake(offered);
+      if (endpoint.host.hasTwin(offered)) {
+        sendRefusal(offered.address(), packet, Packets.REASON_NAME_IN_USE);
+      }
     } else if (gate.askForCookie(nowUs) == Gate.Decision.ASK_FOR_COOKIE) {
       sendCookie(nowUs, offered.address(), packet);
     }
@@ -234,7 +237,11 @@ final class Responder {
               packet);
       case Verdict.Refuse refuse -> {
         byte reason =
-            refuse.why() == Reach.REVOKED ? Packets.REASON_REVOKED : Packets.REASON_OTHER_AUTHORITY;
+            switch (refuse.why()) {
+              case REVOKED -> Packets.REASON_REVOKED;
+              case NAME_IN_USE -> Packets.REASON_NAME_IN_USE;
+              default -> Packets.REASON_OTHER_AUTHORITY;
+            };
         sendRefusal(from, packet, reason);
         yield Optional.empty();
       }

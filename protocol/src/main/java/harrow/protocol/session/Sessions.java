@@ -77,6 +77,11 @@ public final class Sessions {
     /** Such a dial has come from a device of this authority, which is at that address now. */
     default void namesake(Session offered) {}
 
+    /** Whether two devices have been proved to be running under that dial's name. */
+    default boolean hasTwin(Session offered) {
+      return false;
+    }
+
     boolean revoked(Credential credential);
   }
 

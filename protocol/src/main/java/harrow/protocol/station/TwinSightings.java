@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 
-/** The names under which two devices have lately been seen running. Only status reads them. */
+/** The names under which two devices have lately been seen running. */
 public final class TwinSightings {
   /** Overflow forgets the one seen longest ago. */
   private static final int MAX_NAMES = 64;
