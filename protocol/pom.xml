@@ -25,6 +25,35 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <argLine>--enable-native-access=ALL-UNNAMED -XX:+UseSerialGC -Xmx1g</argLine>
+          <forkCount>0.5C</forkCount>
+          <!-- Runs each simulated test under several draws (docs/testing.md). -->
+          <systemPropertyVariables>
+            <junit.jupiter.extensions.autodetection.enabled>true</junit.jupiter.extensions.autodetection.enabled>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <!-- The simulated network, for the tests in `security`. -->
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>harrow/protocol/network/**</include>
+                <include>harrow/protocol/Internals*</include>
+                <include>harrow/protocol/Wiretap*</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <!-- Each of Spin's searches takes one core, and up to 1.5 GB. -->

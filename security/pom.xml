@@ -26,6 +26,13 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>harrow</groupId>
+      <artifactId>harrow-protocol</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -41,6 +48,11 @@
         <configuration>
           <!-- A node's own limit, so that what would exhaust a node fails here. -->
           <argLine>--enable-native-access=ALL-UNNAMED -XX:+UseSerialGC -Xmx112m</argLine>
+          <forkCount>0.5C</forkCount>
+          <!-- Runs each simulated test under several draws (docs/testing.md). -->
+          <systemPropertyVariables>
+            <junit.jupiter.extensions.autodetection.enabled>true</junit.jupiter.extensions.autodetection.enabled>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
     </plugins>

@@ -1,7 +1,7 @@
 package harrow.testing;
 
 import java.lang.reflect.Method;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
@@ -11,22 +11,30 @@ import org.junit.jupiter.api.function.Executable;
 public final class ExpectedFailure implements InvocationInterceptor {
   /** Does for part of a test what the mark does for a whole one. */
   public static void expect(String id, String failsWith, Executable test) throws Throwable {
-    try {
-      test.execute();
-    } catch (AssertionError failure) {
-      if (!Pattern.compile(failsWith).matcher(String.valueOf(failure.getMessage())).find()) {
-        throw failure;
+    judge(new KnownFailure(id, failsWith, null), Draws.failureOf(test));
+  }
+
+  /** For a test that runs only once. */
+  static void judge(@Nullable KnownFailure known, @Nullable Throwable failure) throws Throwable {
+    if (failure == null) {
+      if (known != null) {
+        throw known.noLongerShows();
       }
-      System.out.println("expected to fail, and did: " + id);
-      return;
+    } else if (known != null && known.explains(failure)) {
+      known.announce();
+    } else {
+      throw failure;
     }
-    throw new AssertionError(id + " no longer shows here: take away its mark and its known issue");
   }
 
   @Override
   public void interceptTestMethod(
       Invocation<Void> test, ReflectiveInvocationContext<Method> call, ExtensionContext context)
       throws Throwable {
+    if (Draws.isInCharge()) {
+      test.proceed();
+      return;
+    }
     OpenBug bug = call.getExecutable().getAnnotation(OpenBug.class);
     expect(bug.id(), bug.failsWith(), test::proceed);
   }

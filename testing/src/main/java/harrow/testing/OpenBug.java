@@ -8,14 +8,15 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
  * Marks a test that asserts a promise which an open bug breaks. The test runs, and is green only if
- * it fails in the stated way. Any other failure is red, and so is a pass, since the mark and the
- * README's known issues are then out of date.
+ * it fails in the stated way. Any other failure is red, and so is a pass, since the mark and
+ * docs/defects.md are then out of date. A test that runs under {@link Draws} has passed only if
+ * many draws all pass.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailure.class)
 public @interface OpenBug {
-  /** The bug, as the README's known issues name it. */
+  /** The bug, as docs/defects.md names it. */
   String id();
 
   /** A regular expression that is found in the message of the assertion which the bug fails. */

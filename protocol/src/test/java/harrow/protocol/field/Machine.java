@@ -1,6 +1,5 @@
 package harrow.protocol.field;
 
-import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
@@ -8,56 +7,29 @@ import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.protocol.Engine;
 import harrow.protocol.api.Address;
-import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.LocalNetwork;
-import harrow.protocol.api.Memory;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
-import harrow.protocol.api.Status;
 import harrow.protocol.frame.Frame;
-import harrow.protocol.link.Links;
+import harrow.protocol.network.Node;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.station.Contact;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One machine of a {@link Field}, with its node, its disk and its own clock. */
-final class Machine implements Effects {
-  static final int HOST_BITS = 12;
+final class Machine extends Node {
 
   /** What a poll costs, so that time passes. */
   private static final long POLL_US = 50;
 
-  private static final int IP_AND_UDP_BYTES = 28;
-
   final String name;
-  final String site;
-  Memory disk = Memory.EMPTY;
-
-  /** Where other sites see it, if it is behind a NAT. They reach it nowhere else. */
-  @Nullable Address outside;
-
-  /** That address is no NAT's, but a second interface of its own, with the default route. */
-  boolean ownsOutside;
-
-  /** A node of the same host, which it sees at the loopback address, and is seen by so. */
-  @Nullable Machine housemate;
-
-  /** The same, for any number of nodes: those of one host are each other's housemates. */
-  @Nullable String host;
 
   /** Its only interface is a modem's, which has no network. */
   boolean pointToPoint;
-
-  BiConsumer<Address, byte[]> tap = (_, _) -> {};
 
   /** How many of its peers' names have not resolved when its node starts. */
   int unresolved;
@@ -65,41 +37,19 @@ final class Machine implements Effects {
   int viewsInstalled;
   int sendsNotStable;
 
-  /** The bytes a second that it can send, or 0 for any number. The rest queue. */
-  int uplinkRate;
-
-  /** What would wait longer than this is dropped. */
-  long uplinkQueueUs = NEVER;
-
-  long longestQueueUs;
-
-  /** Its firewall drops all that comes in. */
-  boolean deaf;
-
-  /** Its firewall lets in only replies from other sites, for half a minute. */
-  boolean onlyDials;
-
-  private final Map<Address, Long> sentToUs = new HashMap<>();
   private final Field field;
   private final Identity identity;
 
-  /** It receives at all of them, and sends from the last. */
-  private final List<Address> addresses = new ArrayList<>();
-
-  private @Nullable Engine engine;
-  private Event.@Nullable View view;
   private long clockBehindUs;
   private long asleepSinceUs = NEVER;
   private long alarmUs = NEVER;
   private long tokens;
-  private long uplinkFreeUs;
 
   Machine(Field field, String name, String site, String grant) {
+    super(field, site, field.newAddress(site));
     this.field = field;
     this.name = name;
-    this.site = site;
     identity = field.authority.issue(name, List.of(grant), field.entropy);
-    addresses.add(field.newAddress(site));
   }
 
   /** Starts or restarts the node, with what is on the disk. */
@@ -108,15 +58,9 @@ final class Machine implements Effects {
         Stream.of(peers).map(peer -> isHousemate(peer) ? peer.loopback() : peer.address()).toList();
     var settings =
         new Engine.Settings(identity, Address.v4(0, 7400), site, seeds, List.of(), unresolved);
-    engine = new Engine(settings, disk, Entropy.seeded(field.entropy.nextLong()), this, clockUs());
-    view = null;
+    boot(settings, Entropy.seeded(field.entropy.nextLong()));
     wakeIn(0);
     return this;
-  }
-
-  void kill() {
-    engine = null;
-    view = null;
   }
 
   /** The lid is closed: its clock stands still, and what is sent to it is lost. */
@@ -132,33 +76,24 @@ final class Machine implements Effects {
 
   /** It gains an address, from which it now sends. The old one still receives. */
   void dock() {
-    addresses.add(field.newAddress(site));
-  }
-
-  /** It loses the older of two addresses. */
-  void undock() {
-    addresses.removeFirst();
+    dock(field.newAddress(site));
   }
 
   /** It has a new address in place of the old, as from DHCP. */
   void move() {
-    addresses.clear();
-    dock();
+    moveTo(field.newAddress(site));
   }
 
   /** The same, where the new address of each is the other's old one. */
   void swapAddressesWith(Machine other) {
-    Address mine = addresses.set(0, other.address());
-    other.addresses.set(0, mine);
+    Address mine = address();
+    moveTo(other.address());
+    other.moveTo(mine);
   }
 
   Machine join(String group) {
     engine().join(clockUs(), group);
     return this;
-  }
-
-  void leave(String group) {
-    engine().leave(clockUs(), group, "asked");
   }
 
   void send() {
@@ -168,119 +103,61 @@ final class Machine implements Effects {
   }
 
   void revoke(Machine device) {
-    engine().revoke(clockUs(), field.authority.revoke(device.name).encode());
+    revoke(field.authority.revoke(device.name).encode());
   }
 
   /** Sends a frame of the test's making, as a device that was tampered with could. */
   void say(Machine to, Frame frame) {
-    try {
-      var links = Engine.class.getDeclaredField("links");
-      links.setAccessible(true);
-      frame.sendTo(((Links) links.get(engine())).to(new Contact(to.name, to.site, to.address())));
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("an engine has no links", e);
-    }
-  }
-
-  Status status() {
-    return engine().status(clockUs());
+    frame.sendTo(internals().links().to(new Contact(to.name, to.site, to.address())));
   }
 
   /** The view of {@link Field#GROUP} that is open. */
   Event.@Nullable View view() {
-    return view;
+    return view(Field.GROUP);
   }
 
   long rank() {
     return Rank.of(Field.GROUP, new Contact(name, site, address()));
   }
 
-  Address address() {
-    return addresses.getLast();
-  }
-
-  LocalNetwork network() {
-    return new LocalNetwork(address(), Integer.SIZE - HOST_BITS);
-  }
-
-  boolean isAt(Address address, Machine seenFrom) {
-    if (isHousemate(seenFrom) && address.equals(loopback())) {
-      return true;
-    }
-    return outside != null && !site.equals(seenFrom.site)
-        ? address.equals(outside)
-        : addresses.contains(address);
-  }
-
-  private boolean isHousemate(Machine other) {
-    return other == housemate || (host != null && host.equals(other.host));
-  }
-
-  Address loopback() {
-    return Address.v4(0x7f000001, 7400 + field.machines.indexOf(this));
-  }
-
-  Address addressSeenFrom(Machine other) {
-    if (isHousemate(other)) {
-      return loopback();
-    }
-    return outside != null && !site.equals(other.site) ? outside : address();
-  }
-
   /** The engine, which is polled once the caller is done with it. */
-  Engine engine() {
-    if (engine == null) {
-      throw new IllegalStateException(name + " is not running");
-    }
+  @Override
+  public Engine engine() {
     wakeIn(POLL_US);
-    return engine;
+    return super.engine();
   }
 
-  void receive(Address from, byte[] datagram) {
-    boolean asked = field.nowUs() - sentToUs.getOrDefault(from, LONG_AGO) < 30 * SECOND;
-    if (isRunning() && !deaf && (!onlyDials || asked || network().contains(from))) {
-      engine().receive(clockUs(), from, datagram, datagram.length);
-    }
-  }
-
-  private boolean isRunning() {
-    return engine != null && asleepSinceUs == NEVER;
-  }
-
-  private long clockUs() {
+  @Override
+  public long clockUs() {
     return field.nowUs() - clockBehindUs;
   }
 
-  private void wakeIn(long delayUs) {
-    long atUs = field.nowUs() + delayUs;
-    if (atUs < alarmUs) {
-      alarmUs = atUs;
-      field.at(atUs, this::ring);
-    }
-  }
-
-  private void ring() {
-    if (alarmUs == field.nowUs()) {
-      alarmUs = NEVER;
-      if (engine != null && isRunning()) {
-        wakeIn(Math.clamp(engine.advance(clockUs()) - clockUs(), POLL_US, SECOND));
-      }
+  @Override
+  public void receive(long nowUs, Address from, byte[] datagram) {
+    if (asleepSinceUs == NEVER) {
+      wakeIn(POLL_US);
+      super.receive(nowUs, from, datagram);
     }
   }
 
   @Override
-  public void transmit(Address to, byte[] datagram, int length) {
-    byte[] bytes = Arrays.copyOf(datagram, length);
-    tap.accept(to, bytes);
-    sentToUs.put(to, field.nowUs());
-    if (uplinkRate == 0) {
-      field.carry(this, to, bytes);
-    } else if (uplinkFreeUs - field.nowUs() < uplinkQueueUs) {
-      long takesUs = (length + IP_AND_UDP_BYTES) * SECOND / uplinkRate;
-      uplinkFreeUs = Math.max(uplinkFreeUs, field.nowUs()) + takesUs;
-      longestQueueUs = Math.max(longestQueueUs, uplinkFreeUs - field.nowUs());
-      field.at(uplinkFreeUs, () -> field.carry(this, to, bytes));
+  public long advance(long nowUs) {
+    if (alarmUs <= nowUs) {
+      alarmUs = NEVER;
+      if (asleepSinceUs == NEVER) {
+        wakeIn(Math.clamp(super.advance(nowUs) - clockUs(), POLL_US, SECOND));
+      }
     }
+    return alarmUs;
+  }
+
+  private void wakeIn(long delayUs) {
+    alarmUs = Math.min(alarmUs, field.nowUs() + delayUs);
+  }
+
+  @Override
+  protected boolean hearsBroadcasts() {
+    return field.broadcasts;
   }
 
   @Override
@@ -295,23 +172,15 @@ final class Machine implements Effects {
 
   @Override
   public void emit(Event event) {
+    super.emit(event);
     if (event.group().equals(Field.GROUP)) {
       switch (event) {
-        case Event.View next -> {
-          view = next;
-          viewsInstalled++;
-        }
-        case Event.Rekeying _, Event.Left _ -> view = null;
+        case Event.View _ -> viewsInstalled++;
         case Event.Outcome outcome ->
             sendsNotStable -= outcome.result() instanceof Result.Stable ? 1 : 0;
         default -> {}
       }
     }
-  }
-
-  @Override
-  public void remember(Memory memory) {
-    disk = memory;
   }
 
   @Override

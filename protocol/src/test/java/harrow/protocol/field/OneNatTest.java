@@ -48,7 +48,8 @@ class OneNatTest {
     field.run(HEAL_US);
     Machine laptop = laptops.getFirst();
 
-    assertThat(laptop.engine().seek(field.nowUs(), laptop.addressSeenFrom(hub))).isFalse();
+    assertThat(laptop.engine().seek(field.nowUs(), laptop.addressSeenFrom(hub, hub.address())))
+        .isFalse();
     assertThat(laptop.engine().seek(field.nowUs(), hub.address())).isTrue();
   }
 

@@ -8,6 +8,7 @@ import harrow.crypto.Identity;
 import harrow.protocol.api.Address;
 import harrow.protocol.network.Network;
 import harrow.protocol.station.Contact;
+import harrow.testing.Draw;
 import java.util.List;
 
 /** Both ends of a link that has had time to come up. */
@@ -28,7 +29,7 @@ final class Pair {
   Pair(long seed, Network.Weather weather, int mtu) {
     network = new Network(seed, weather);
     network.setMtu(mtu);
-    entropy = Entropy.seeded(seed);
+    entropy = Entropy.seeded(Draw.seed(seed));
     CertificateAuthority authority = CertificateAuthority.create(entropy);
     Identity annsIdentity = authority.issue(ANN.name(), List.of("*"), entropy);
     bobsIdentity = authority.issue(BOB.name(), List.of("*"), entropy);

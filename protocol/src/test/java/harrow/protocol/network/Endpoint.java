@@ -12,10 +12,11 @@ import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 
 /** One end of a real, watched link. What goes over it is for a test to say. */
-public abstract class Endpoint implements Network.Host, Links.Listener, Effects {
+public abstract class Endpoint implements Network.Program, Links.Listener, Effects {
   public final Station station;
   protected final Contact peer;
   private final Network network;
+  private final Computer computer;
   public final Links links;
 
   protected Endpoint(Network network, Identity identity, Contact me, Contact peer, long seed) {
@@ -23,7 +24,7 @@ public abstract class Endpoint implements Network.Host, Links.Listener, Effects 
     this.peer = peer;
     station = new Station(identity, me, Entropy.seeded(seed), this, network.nowUs());
     links = new Links(station, this);
-    network.plug(me.address(), this);
+    computer = network.plug(me.address(), this);
   }
 
   /** The link, with this end's clock brought up to date. */
@@ -64,7 +65,7 @@ public abstract class Endpoint implements Network.Host, Links.Listener, Effects 
 
   @Override
   public void transmit(Address to, byte[] datagram, int length) {
-    network.transmit(station.contact().address(), to, datagram, length);
+    computer.transmit(to, datagram, length);
   }
 
   @Override

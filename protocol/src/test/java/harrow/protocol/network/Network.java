@@ -1,23 +1,30 @@
 package harrow.protocol.network;
 
+import static harrow.protocol.station.Agenda.MS;
+
 import harrow.protocol.api.Address;
+import harrow.testing.Draw;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 
-/** Carries datagrams between a few hosts on simulated time, as badly as a test asks. */
-public final class Network {
-  /** What is at an address. */
-  public interface Host {
+/**
+ * The simulated network and clock of every test that runs links or whole engines. It carries
+ * datagrams between {@link Computer}s, as badly as the test asks.
+ */
+public class Network {
+  /** What runs on a computer. */
+  public interface Program {
     void receive(long nowUs, Address from, byte[] datagram);
 
-    /** Returns when to be called next. */
+    /** Returns when to be called next. It may be called sooner. */
     long advance(long nowUs);
   }
 
@@ -26,103 +33,179 @@ public final class Network {
    *
    * @param jitterUs the most that is added to the delay, which reorders
    */
-  public record Weather(long delayUs, long jitterUs, double loss, double duplication) {}
+  public record Weather(long delayUs, long jitterUs, double loss, double duplication) {
+    public static Weather calm(long delayUs) {
+      return new Weather(delayUs, 0, 0, 0);
+    }
+  }
 
-  private record Packet(long atUs, long number, Address from, Address to, byte[] bytes) {}
+  private record Step(long atUs, long number, Runnable action) {}
 
-  private static final int IP_AND_UDP_BYTES = 28;
+  static final int IP_AND_UDP_BYTES = 28;
 
+  /** An engine that asks this often to run again at one instant will never stop asking. */
+  private static final int MAX_STEPS_AT_ONE_INSTANT = 10_000;
+
+  public final Safety safety = new Safety();
+  final List<Computer> computers = new ArrayList<>();
+
+  private final Draw draw = Draw.current();
   private final Random random;
-  private final Map<Address, Host> hosts = new LinkedHashMap<>();
-  private final Set<Address> paused = new HashSet<>();
   private final Set<List<Address>> cuts = new HashSet<>();
-  private final PriorityQueue<Packet> packets =
-      new PriorityQueue<>(Comparator.comparingLong(Packet::atUs).thenComparingLong(Packet::number));
+  private final PriorityQueue<Step> steps =
+      new PriorityQueue<>(Comparator.comparingLong(Step::atUs).thenComparingLong(Step::number));
+  private BiPredicate<Computer, Computer> blocked = (_, _) -> false;
   private Weather weather;
   private int mostBytes = Integer.MAX_VALUE;
   private long nowUs;
-  private long sent;
+  private long numbered;
 
   public Network(long seed, Weather weather) {
-    random = new Random(seed);
+    random = new Random(Draw.seed(seed));
     this.weather = weather;
   }
 
-  public long nowUs() {
+  public final long nowUs() {
     return nowUs;
   }
 
-  public void set(Weather newWeather) {
+  public final void set(Weather newWeather) {
     weather = newWeather;
   }
 
   /** From now on a packet that is larger, with its IP and UDP headers, vanishes without a word. */
-  public void setMtu(int bytes) {
+  public final void setMtu(int bytes) {
     mostBytes = bytes - IP_AND_UDP_BYTES;
   }
 
-  /** Replaces whatever was there. */
-  public void plug(Address address, Host host) {
-    hosts.put(address, host);
-  }
-
-  public void unplug(Address address) {
-    hosts.remove(address);
+  /** Runs the program at that address, in place of whatever ran there. */
+  public final Computer plug(Address address, Program program) {
+    Computer computer =
+        computers.stream()
+            .filter(known -> known.owns(address))
+            .findAny()
+            .orElseGet(() -> new Computer(this, "", address));
+    computer.program = program;
+    return computer;
   }
 
   /** One way only. What is already on its way is lost too. */
-  public void cut(Address from, Address to) {
+  public final void cut(Address from, Address to) {
     cuts.add(List.of(from, to));
   }
 
-  /** The host does not run, and what is sent to it is lost. */
-  public void pause(Address address) {
-    paused.add(address);
+  /** Nothing more leaves the first of such a pair for the second. It replaces any earlier rule. */
+  public final void block(BiPredicate<Computer, Computer> rule) {
+    blocked = rule;
   }
 
-  /** Ends every cut and pause. */
+  /** Freezes the computer at that address. */
+  public final void pause(Address address) {
+    computers.stream().filter(known -> known.owns(address)).forEach(known -> known.freeze(true));
+  }
+
+  /** Ends every cut, block and pause. */
   public void heal() {
     cuts.clear();
-    paused.clear();
+    computers.forEach(computer -> computer.freeze(false));
+    blocked = (_, _) -> false;
   }
 
-  public void transmit(Address from, Address to, byte[] datagram, int length) {
-    if (length > mostBytes
-        || cuts.contains(List.of(from, to))
-        || random.nextDouble() < weather.loss) {
+  /** The delay from one to the other that distance adds to the weather's. */
+  protected long distanceUs(Computer from, Computer to) {
+    return 0;
+  }
+
+  /** Takes a datagram that has left a computer to all whom that address reaches from there. */
+  public void carry(Computer from, Address to, byte[] datagram) {
+    draw.spend(1);
+    if (datagram.length > mostBytes || isCut(from.address(), to) || happens(weather.loss)) {
       return;
     }
-    for (int copies = random.nextDouble() < weather.duplication ? 2 : 1; copies > 0; copies--) {
+    for (int copies = happens(weather.duplication) ? 2 : 1; copies > 0; copies--) {
       long atUs = nowUs + weather.delayUs + random.nextLong(weather.jitterUs + 1);
-      packets.add(new Packet(atUs, sent++, from, to, Arrays.copyOf(datagram, length)));
-    }
-  }
-
-  public void run(long forUs) {
-    long endUs = nowUs + forUs;
-    while (nowUs < endUs) {
-      long nextUs = endUs;
-      for (Map.Entry<Address, Host> host : hosts.entrySet()) {
-        if (!paused.contains(host.getKey())) {
-          nextUs = Math.min(nextUs, host.getValue().advance(nowUs));
+      byte[] copy = copies == 1 ? datagram : Arrays.copyOf(datagram, datagram.length);
+      for (Computer receiver : computers) {
+        if (receiver.isAt(to, from) && !blocked.test(from, receiver)) {
+          Address source = from.addressSeenFrom(receiver, to);
+          at(
+              atUs + distanceUs(from, receiver),
+              () -> {
+                if (receiver.isAt(to, from) && !isCut(source, to)) {
+                  receiver.receive(source, copy);
+                }
+              });
         }
       }
-      if (!packets.isEmpty()) {
-        nextUs = Math.min(nextUs, packets.element().atUs);
-      }
-      nowUs = Math.max(nowUs + 1, nextUs);
-      while (!packets.isEmpty() && packets.element().atUs <= nowUs) {
-        deliver(packets.remove());
-      }
     }
   }
 
-  private void deliver(Packet packet) {
-    Host host = hosts.get(packet.to);
-    if (host != null
-        && !paused.contains(packet.to)
-        && !cuts.contains(List.of(packet.from, packet.to))) {
-      host.receive(nowUs, packet.from, packet.bytes);
+  /** Delivers a datagram from any address at all, across any cut. */
+  public final void inject(Address from, Address to, byte[] datagram) {
+    draw.spend(1);
+    at(
+        nowUs + weather.delayUs,
+        () -> {
+          for (Computer receiver : computers) {
+            if (receiver.owns(to)) {
+              receiver.receive(from, datagram);
+            }
+          }
+        });
+  }
+
+  public final void at(long atUs, Runnable action) {
+    steps.add(new Step(atUs, numbered++, action));
+  }
+
+  public final void run(long forUs) {
+    runUntil(forUs, () -> false);
+  }
+
+  public void await(long withinUs, String what, BooleanSupplier done) {
+    if (!runUntil(withinUs, done)) {
+      throw new AssertionError("not within " + withinUs / MS + " ms: " + what);
     }
+  }
+
+  /** Returns whether it was done in that time. */
+  private boolean runUntil(long withinUs, BooleanSupplier done) {
+    long endUs = nowUs + withinUs;
+    for (int stepsAtThisInstant = 0; ; ) {
+      long nextUs = step();
+      if (done.getAsBoolean()) {
+        return true;
+      } else if (nextUs > endUs) {
+        nowUs = endUs;
+        return false;
+      }
+      stepsAtThisInstant = nextUs > nowUs ? 0 : stepsAtThisInstant + 1;
+      if (stepsAtThisInstant > MAX_STEPS_AT_ONE_INSTANT) {
+        throw new IllegalStateException("an engine is spinning");
+      }
+      nowUs = Math.max(nowUs, nextUs);
+    }
+  }
+
+  /** Does all that is due, and returns when more will be. */
+  private long step() {
+    while (!steps.isEmpty() && steps.element().atUs <= nowUs) {
+      steps.remove().action.run();
+    }
+    long nextUs = Long.MAX_VALUE;
+    for (Computer computer : computers) {
+      if (computer.program != null && !computer.frozen) {
+        nextUs = Math.min(nextUs, computer.program.advance(nowUs));
+      }
+    }
+    return steps.isEmpty() ? nextUs : Math.min(nextUs, steps.element().atUs);
+  }
+
+  private boolean isCut(Address from, Address to) {
+    return !cuts.isEmpty() && cuts.contains(List.of(from, to));
+  }
+
+  private boolean happens(double chance) {
+    return random.nextDouble() < chance;
   }
 }

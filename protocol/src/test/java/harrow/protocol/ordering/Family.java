@@ -14,6 +14,7 @@ import harrow.protocol.network.Endpoint;
 import harrow.protocol.network.Network;
 import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Reader;
+import harrow.testing.Draw;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,7 +24,7 @@ final class Family {
   private static final Contact CHILD = new Contact("child", "", Address.v4(1, 7400));
   private static final Contact PARENT = new Contact("parent", "", Address.v4(2, 7400));
 
-  private final Entropy entropy = Entropy.seeded(1);
+  private final Entropy entropy = Entropy.seeded(Draw.seed(1));
   private final CertificateAuthority authority = CertificateAuthority.create(entropy);
   final Network network = new Network(1, new Network.Weather(5 * MS, 0, 0, 0));
   final Member parent = new Member(PARENT, CHILD);

@@ -13,6 +13,7 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.network.Network;
+import harrow.testing.Draw;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -32,7 +33,7 @@ class OverloadTest {
 
   @BeforeEach
   void form() {
-    Entropy entropy = Entropy.seeded(1);
+    Entropy entropy = Entropy.seeded(Draw.seed(1));
     CertificateAuthority authority = CertificateAuthority.create(entropy);
     for (String name : List.of("ana", "bo", "cy", "di")) {
       Engine.Settings settings =
@@ -40,14 +41,14 @@ class OverloadTest {
               authority.issue(name, GROUPS, entropy),
               Address.v4(10 << 24 | (machines.size() + 1), 7400),
               "",
-              machines.stream().map(machine -> machine.address).toList(),
+              machines.stream().map(SlowMachine::address).toList(),
               GROUPS);
       SlowMachine machine = new SlowMachine(network, settings, entropy, CHECK_US);
-      GROUPS.forEach(group -> machine.engine.join(0, group));
+      GROUPS.forEach(group -> machine.engine().join(0, group));
       machines.add(machine);
     }
     network.run(10 * SECOND);
-    machines.forEach(machine -> machine.events.clear());
+    machines.forEach(SlowMachine::forgetEvents);
   }
 
   @Test
@@ -70,7 +71,7 @@ class OverloadTest {
   @Test
   void aCrashCostsEachGroupOneView() {
     overload(4 * SECOND);
-    network.unplug(machines.removeLast().address);
+    machines.removeLast().kill();
     overload(8 * SECOND);
     for (SlowMachine machine : machines) {
       assertThat(machine.all(Event.View.class))
@@ -85,7 +86,7 @@ class OverloadTest {
       SlowMachine machine = machines.get(random.nextInt(machines.size()));
       String group = GROUPS.get(random.nextInt(GROUPS.size()));
       Send send = new Send(++offered, 1, new Payload(new byte[64], false), HOLD_MS, 0);
-      machine.whenFree(nowUs -> machine.engine.send(nowUs, group, send));
+      machine.whenFree(nowUs -> machine.engine().send(nowUs, group, send));
       network.run(CHECK_US / 5);
     }
   }

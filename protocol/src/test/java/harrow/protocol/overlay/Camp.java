@@ -6,9 +6,7 @@ import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Entropy;
 import harrow.protocol.Engine;
 import harrow.protocol.api.Address;
-import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
-import harrow.protocol.api.Memory;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Send;
 import harrow.protocol.frame.Frame;
@@ -19,6 +17,7 @@ import harrow.protocol.network.Network;
 import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.station.Contact;
+import harrow.testing.Draw;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -35,7 +34,7 @@ final class Camp {
   /** By rank, so the root is first and each site's members follow their head. */
   final List<Node> nodes = new ArrayList<>();
 
-  private final Entropy entropy = Entropy.seeded(1);
+  private final Entropy entropy = Entropy.seeded(Draw.seed(1));
   private final CertificateAuthority authority = CertificateAuthority.create(entropy);
   private long tokens;
 
@@ -55,7 +54,7 @@ final class Camp {
   /** Runs while every member keeps sending, so that each has something to acknowledge. */
   void chat(long forUs) {
     for (long leftUs = forUs; leftUs > 0; leftUs -= CHAT_GAP_US) {
-      nodes.stream().filter(node -> node.views > 0 && node.running).forEach(Node::send);
+      nodes.stream().filter(node -> node.views > 0 && node.isUp()).forEach(Node::send);
       network.run(Math.min(leftUs, CHAT_GAP_US));
     }
   }
@@ -69,7 +68,7 @@ final class Camp {
     return nodes.stream().filter(node -> node.contact.name().equals(name)).findAny().orElseThrow();
   }
 
-  final class Node implements Network.Host, Effects, Observer {
+  final class Node extends harrow.protocol.network.Node implements Observer {
     final Contact contact;
 
     /** Those who have had a report from it and no detach since. A backup gets reports too. */
@@ -84,10 +83,8 @@ final class Camp {
     int views;
     int viewSize;
 
-    private final Engine engine;
-    private boolean running = true;
-
     private Node(Contact contact, List<Address> peers) {
+      super(Camp.this.network, "", contact.address());
       this.contact = contact;
       Engine.Settings settings =
           new Engine.Settings(
@@ -96,23 +93,16 @@ final class Camp {
               contact.site(),
               peers,
               List.of());
-      engine =
-          new Engine(settings, Memory.EMPTY, Entropy.seeded(entropy.nextLong()), this, this, 0);
-      network.plug(contact.address(), this);
+      boot(settings, Entropy.seeded(entropy.nextLong()));
     }
 
     void join() {
-      engine.join(network.nowUs(), GROUP);
-    }
-
-    void crash() {
-      running = false;
-      network.unplug(contact.address());
+      engine().join(network.nowUs(), GROUP);
     }
 
     private void send() {
       Payload payload = new Payload(new byte[8], false);
-      engine.send(network.nowUs(), GROUP, new Send(++tokens, 1, payload, 0, 0));
+      engine().send(network.nowUs(), GROUP, new Send(++tokens, 1, payload, 0, 0));
     }
 
     @Override
@@ -131,29 +121,12 @@ final class Camp {
 
     @Override
     public void emit(Event event) {
+      super.emit(event);
       if (event instanceof Event.View view) {
         views++;
         viewSize = view.members().size();
       }
     }
-
-    @Override
-    public void receive(long nowUs, Address from, byte[] datagram) {
-      engine.receive(nowUs, from, datagram, datagram.length);
-    }
-
-    @Override
-    public long advance(long nowUs) {
-      return engine.advance(nowUs);
-    }
-
-    @Override
-    public void transmit(Address to, byte[] datagram, int length) {
-      network.transmit(contact.address(), to, datagram, length);
-    }
-
-    @Override
-    public void remember(Memory memory) {}
 
     @Override
     public String toString() {

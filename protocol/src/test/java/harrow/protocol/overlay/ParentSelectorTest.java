@@ -77,7 +77,7 @@ class ParentSelectorTest {
   @Test
   void aSiteThatLosesItsHeadHasOneFarLinkByTheTimeOfTheNextView() {
     form();
-    rank(4).crash();
+    rank(4).kill();
     for (int step = 0; step < 100 && rank(7).views == 1; step++) {
       camp.chat(50 * MS);
     }

@@ -13,6 +13,7 @@ import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Reader;
+import harrow.testing.Draw;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class SweepTest {
   private static final long ROUND_TRIP_US = 600 * MS;
 
-  private final Entropy entropy = Entropy.seeded(1);
+  private final Entropy entropy = Entropy.seeded(Draw.seed(1));
   private final Network network = new Network(1, new Network.Weather(MS, 0, 0, 0));
   private final Endpoint end =
       new Endpoint(

@@ -2,50 +2,23 @@ package harrow.protocol.transcript;
 
 import harrow.crypto.Entropy;
 import harrow.protocol.Engine;
-import harrow.protocol.api.Address;
-import harrow.protocol.api.Effects;
-import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
-import harrow.protocol.api.Protocol;
 import harrow.protocol.network.Network;
-import java.util.ArrayList;
-import java.util.List;
+import harrow.protocol.network.Node;
 
-/** One run of one node: an engine on the test's network, and the events that it has given. */
-final class Player implements Network.Host, Effects {
-  final Engine.Settings settings;
-  final Protocol engine;
-  final List<Event> events = new ArrayList<>();
-  private final Network network;
+/** A node of a transcript, whose every start is from an empty disk. */
+final class Player extends Node {
+  private final Engine.Settings settings;
 
   Player(Network network, Engine.Settings settings, long seed) {
-    this.network = network;
+    super(network, "", settings.listen());
     this.settings = settings;
-    engine = new Engine(settings, Memory.EMPTY, Entropy.seeded(seed), this, network.nowUs());
-    network.plug(settings.listen(), this);
+    restart(seed);
   }
 
-  @Override
-  public void receive(long nowUs, Address from, byte[] datagram) {
-    engine.receive(nowUs, from, datagram, datagram.length);
+  void restart(long seed) {
+    disk = Memory.EMPTY;
+    forgetEvents();
+    boot(settings, Entropy.seeded(seed));
   }
-
-  @Override
-  public long advance(long nowUs) {
-    return engine.advance(nowUs);
-  }
-
-  @Override
-  public void transmit(Address to, byte[] datagram, int length) {
-    network.transmit(settings.listen(), to, datagram, length);
-  }
-
-  @Override
-  public void emit(Event event) {
-    events.add(event);
-  }
-
-  /** Every start is from an empty disk. */
-  @Override
-  public void remember(Memory memory) {}
 }

@@ -13,6 +13,7 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Send;
 import harrow.protocol.network.Network;
+import harrow.testing.Draw;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +32,7 @@ final class Stage {
   private final Map<String, Player> players = new TreeMap<>();
 
   Stage(long seed) {
-    entropy = Entropy.seeded(seed);
+    entropy = Entropy.seeded(Draw.seed(seed));
     authority = CertificateAuthority.create(entropy);
     network = new Network(seed, new Network.Weather(10 * MS, 2 * MS, 0, 0));
   }
@@ -57,10 +58,8 @@ final class Stage {
           split(
               rest.subList(0, rest.indexOf("|")), rest.subList(rest.indexOf("|") + 1, rest.size()));
       case "heal" -> network.heal();
-      case "crash" -> network.unplug(address(rest.getFirst()));
-      case "restart" ->
-          players.compute(
-              rest.getFirst(), (_, old) -> new Player(network, old.settings, entropy.nextLong()));
+      case "crash" -> players.get(rest.getFirst()).kill();
+      case "restart" -> players.get(rest.getFirst()).restart(entropy.nextLong());
       case "revoke" ->
           engine(rest.get(2)).revoke(network.nowUs(), authority.revoke(rest.getFirst()).encode());
       case "throttle" ->
@@ -123,17 +122,17 @@ final class Stage {
   private Map<String, List<Event>> takeEvents() {
     Map<String, List<Event>> events = new TreeMap<>();
     players.forEach((name, player) -> {
-      events.put(name, List.copyOf(player.events));
-      player.events.clear();
+      events.put(name, player.all(Event.class));
+      player.forgetEvents();
     });
     return events;
   }
 
   private Protocol engine(String name) {
-    return players.get(name).engine;
+    return players.get(name).engine();
   }
 
   private Address address(String name) {
-    return players.get(name).settings.listen();
+    return players.get(name).address();
   }
 }

@@ -5,7 +5,6 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.frame.NodeFrame.Beacon;
-import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
@@ -26,8 +25,7 @@ class DirectoryCaptureTest {
             .toList();
     // As in the README, each is given one peer's address.
     for (Host node : nodes.subList(1, nodes.size())) {
-      Object neighbours = Fields.named(Fields.named(node.engine(), "directory"), "neighbours");
-      Fields.set(neighbours, "addresses", List.of(nodes.getFirst().address()));
+      node.internals().setDirectoryPeers(List.of(nodes.getFirst().address()));
     }
     Host liar = mesh.start(mesh.enrol("mallory", "medics"), "elsewhere");
     Implant hand = new Implant(liar);
@@ -66,7 +64,6 @@ class DirectoryCaptureTest {
   }
 
   private static long rootAt(Host node) {
-    return Fields.<Long>named(
-        Fields.named(Fields.named(node.engine(), "directory"), "backbone"), "root");
+    return node.internals().directoryRoot();
   }
 }

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.frame.NodeFrame.UplinkNews;
 import harrow.protocol.link.Links;
 import harrow.security.mesh.Bottleneck;
-import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
@@ -45,7 +44,7 @@ class FalseCapacityTest {
   }
 
   private static long capacityAt(Host host) {
-    Links links = Fields.named(host.engine(), "links");
+    Links links = host.internals().links();
     return (long) links.budget().controller.capacity();
   }
 }

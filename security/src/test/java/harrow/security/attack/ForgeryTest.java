@@ -86,6 +86,7 @@ class ForgeryTest {
   /** The victim never sees it. The reader finds that the others have had another order. */
   @Test
   void oneThatIsShownToASingleMemberComesToLightToo() {
+    mesh.safety.checkOnlyKeys();
     root.send(GROUP, "hold the line");
     new Implant(reader).hear(liar, new Ordered(view.id(), 1, -1, List.of(forged)));
     mesh.runFor(SECOND);

@@ -14,9 +14,7 @@ import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.NodeFrame.Revoked;
 import harrow.protocol.frame.RollCallFrame.Tail;
 import harrow.protocol.link.Link;
-import harrow.protocol.link.Links;
 import harrow.protocol.link.Urgency;
-import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
@@ -37,7 +35,7 @@ class HeldFramesTest {
   private final Host holder = members.getFirst();
   private final Host sender = members.getLast();
   private final Stowaway courier = new Stowaway(mesh, "courier");
-  private final Link link = Fields.<Links>named(sender.engine(), "links").to(holder.contact());
+  private final Link link = sender.internals().links().to(holder.contact());
 
   HeldFramesTest() {
     members.forEach(member -> member.join(OTHER));

@@ -15,9 +15,6 @@ import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.NodeFrame.Compare;
 import harrow.protocol.frame.NodeFrame.Preamble;
 import harrow.protocol.frame.TreeFrame.Attach;
-import harrow.protocol.link.Link;
-import harrow.protocol.link.Links;
-import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Mesh;
 import java.util.ArrayList;
@@ -72,11 +69,7 @@ class HoardTest {
     }
     mesh.runFor(10 * MS);
 
-    long queued = 0;
-    for (Link link : Fields.<Links>named(victim.engine(), "links").all()) {
-      Object lane = Fields.named(Fields.named(link, "stream"), "expressOut");
-      queued += Fields.<Long>named(lane, "queuedBytes");
-    }
+    long queued = victim.internals().expressBytesQueued();
     assertThat(queued).as("bytes queued on all links").isLessThan(16 << 20);
   }
 
@@ -94,11 +87,7 @@ class HoardTest {
     members.forEach(Host::forgetEvents);
     mesh.runFor(10 * MS);
 
-    long queued = 0;
-    for (Link link : Fields.<Links>named(victim.engine(), "links").all()) {
-      Object lane = Fields.named(Fields.named(link, "stream"), "controlOut");
-      queued += Fields.<Long>named(lane, "queuedBytes");
-    }
+    long queued = victim.internals().controlBytesQueued();
     assertThat(queued).as("bytes queued on all links").isLessThan(17 << 20);
     assertThat(members).flatMap(member -> member.all(Event.Rekeying.class)).isEmpty();
   }

@@ -4,19 +4,13 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.crypto.Aead;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
-import harrow.protocol.link.Links;
-import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Mesh;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** K7 and S12: an attacker records a quiet group, and reads a member's memory later. */
@@ -70,10 +64,7 @@ class KeyAgeTest {
   private boolean memoryOpens(byte[] packet) {
     long counter = ByteBuffer.wrap(packet).getInt(HEADER_BYTES - Integer.BYTES);
     int sealed = packet.length - HEADER_BYTES;
-    return Fields.<Links>named(victim.engine(), "links").all().stream()
-        .flatMap(
-            link -> Fields.<Collection<?>>named(Fields.named(link, "sessions"), "open").stream())
-        .flatMap(session -> receivingCiphers(Fields.named(session, "keys")))
+    return victim.internals().receivingCiphers().stream()
         .anyMatch(cipher ->
             cipher.open(
                 0,
@@ -86,11 +77,5 @@ class KeyAgeTest {
                 sealed,
                 new byte[sealed],
                 0));
-  }
-
-  private static Stream<Aead> receivingCiphers(Object keys) {
-    Aead current = Fields.named(Fields.named(keys, "receiving"), "cipher");
-    Aead previous = Fields.named(keys, "previous");
-    return Stream.of(current, previous).filter(Objects::nonNull);
   }
 }

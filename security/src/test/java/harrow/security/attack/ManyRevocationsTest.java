@@ -8,11 +8,9 @@ import harrow.crypto.Revocation;
 import harrow.protocol.frame.NodeFrame.Compare;
 import harrow.protocol.frame.NodeFrame.Revoked;
 import harrow.protocol.station.Station;
-import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Mesh;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,7 +23,7 @@ class ManyRevocationsTest {
   void aNewNodeCatchesUp(int count, int nameBytes) {
     Mesh mesh = new Mesh(7);
     Host old = mesh.start(mesh.enrol("ana", GROUP), "").join(GROUP);
-    Station station = Fields.named(old.engine(), "station");
+    Station station = old.internals().station();
     for (int i = 0; i < count; i++) {
       String name = mesh.enrol(("%0" + nameBytes + "d").formatted(i), GROUP).name();
       station.revocations.offer(mesh.ca.revoke(name).encode());
@@ -44,11 +42,10 @@ class ManyRevocationsTest {
     Stowaway asker = new Stowaway(mesh, "bo");
     byte[] sketch = new byte[12 * 12_288];
     new Random(1).nextBytes(sketch);
-    Station station = Fields.named(old.engine(), "station");
-    Map<String, Object> byName = Fields.named(station.revocations, "byName");
+
     Revocation revocation = mesh.ca.revoke(mesh.enrol("lost", GROUP).name());
     for (int i = 0; i < 13_000; i++) {
-      byName.put("lost-" + i, revocation);
+      old.internals().plantRevocation("lost-" + i, revocation);
     }
 
     asker.hand.say(old, new Compare(13_000, 1, sketch));

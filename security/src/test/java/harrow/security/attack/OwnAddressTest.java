@@ -26,8 +26,8 @@ class OwnAddressTest {
   @ParameterizedTest
   @CsvSource({"medics, false", "medics, true", "ops, true"})
   void neitherABystanderNorARevokedDeviceChoosesIt(String grant, boolean revoked) {
-    Station station = Fields.named(victim.engine(), "station");
-    Fields.set(station, "contact", Fields.with(station.contact(), "address", Address.v4(0, 7400)));
+    Station station = victim.internals().station();
+    victim.internals().setContact(Fields.with(station.contact(), "address", Address.v4(0, 7400)));
     new Rogue(mesh, mesh.enrol("mallory", grant), "", victim).say(new Preamble(WRONG, new byte[0]));
     mesh.runFor(SECOND);
     if (revoked) {

@@ -6,15 +6,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.Identity;
+import harrow.protocol.Internals;
 import harrow.protocol.frame.StreamFrame.Submit;
 import harrow.protocol.ordering.View;
-import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
 import harrow.testing.OpenBug;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,7 +33,7 @@ class ReissueTest {
   /** An authority that is restored from an old copy issues a generation twice. */
   @Test
   void notEvenIfBothAreOfOneGeneration() {
-    Fields.<Map<?, ?>>named(mesh.ca, "ledger").remove("eve");
+    Internals.forget(mesh.ca, "eve");
 
     assertNoForgery(startEve(false));
   }
@@ -65,7 +64,7 @@ class ReissueTest {
   /** Such pairs come from an older Harrow, or from an authority that was restored from a copy. */
   @Test
   void norIfBothAreOfOneGeneration() {
-    Fields.<Map<?, ?>>named(mesh.ca, "ledger").remove("eve");
+    Internals.forget(mesh.ca, "eve");
 
     theEarlierKeyCannotKeepTheDeviceOut(false);
   }
@@ -74,7 +73,7 @@ class ReissueTest {
   @Test
   @OpenBug(id = "B135", failsWith = "not within .* one view")
   void norAtANodeThatIsInTheGroupsOfBoth() {
-    Fields.<Map<?, ?>>named(mesh.ca, "ledger").remove("eve");
+    Internals.forget(mesh.ca, "eve");
     ana.freeze(true);
     Host both = mesh.start(mesh.enrol("bo", GROUP, "medics"), "").join(GROUP).join("medics");
     mesh.start(earlier, "");

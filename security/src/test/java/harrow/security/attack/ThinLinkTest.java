@@ -19,12 +19,10 @@ import harrow.protocol.frame.RollCallFrame.Tail;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Place;
-import harrow.protocol.link.Links;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Writer;
 import harrow.security.mesh.Bottleneck;
-import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
@@ -129,8 +127,8 @@ class ThinLinkTest {
     members.forEach(member -> new Implant(member).thinUplink(mesh.nowUs(), 8_000));
     Entry entry = new Entry(0, 1, new byte[16_000]);
     byte[] frame = Codec.encode(new Tail(GROUP, 0, 0, 1, Collections.nCopies(10, entry)));
-    Fields.<Links>named(ana.engine(), "links").to(bo.contact()).send(frame, lane);
-    Fields.<Links>named(bo.engine(), "links").to(ana.contact()).send(frame, lane);
+    ana.wiretap().send(bo.contact(), frame, lane);
+    bo.wiretap().send(ana.contact(), frame, lane);
     link.runFor(5 * SECOND);
     members.forEach(Host::forgetEvents);
     List<byte[]> statements =

@@ -55,6 +55,7 @@ public final class MemberFuzzer {
     this.choices = choices;
     terrain = choices.oneOf(TERRAINS);
     mesh = new Mesh(1, terrain.delayUs);
+    mesh.safety.checkOnlyKeys();
     String signed = choices.below(4) == 3 ? GROUP : "none";
     for (String name : NAMES) {
       String site = "site-" + hosts.size() / terrain.nodesAtASite;

@@ -7,7 +7,6 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
-import harrow.protocol.station.Station;
 import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -53,7 +52,7 @@ class BurstInManyGroupsTest {
     hosts.forEach(Host::forgetEvents);
     // A small part of the real ration, so that four nodes fit one heap.
     for (Host host : hosts.subList(firstRationed, rationed)) {
-      Fields.set(Fields.get(host.engine(), Station.class).backlogs, long.class, ration);
+      host.internals().setBacklogBytes(ration);
     }
 
     int sends = 0;

@@ -102,7 +102,7 @@ class CredentialSpreadTest {
   }
 
   private boolean holdsAll(Host host) {
-    Station station = Fields.get(host.engine(), Station.class);
+    Station station = host.internals().station();
     return hosts.stream()
         .map(other -> other.identity().credential())
         .allMatch(credential ->

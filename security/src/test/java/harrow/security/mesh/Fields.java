@@ -1,43 +1,20 @@
 package harrow.security.mesh;
 
-import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Reaches into private fields, and makes records that differ from others in one component. */
+/** Makes records that differ from others in one component. */
 public final class Fields {
   private Fields() {}
 
-  static <T> T get(Object owner, Class<T> type) {
-    return type.cast(read(owner, field -> field.getType() == type));
-  }
-
-  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
-  public static <T> T named(Object owner, String name) {
-    return (T) read(owner, field -> field.getName().equals(name));
-  }
-
-  static void set(Object owner, Class<?> type, Object value) {
+  public static Object component(Record record, String name) {
     try {
-      find(owner, field -> field.getType() == type).set(owner, value);
-    } catch (IllegalAccessException e) {
-      throw new LinkageError(type.getName(), e);
-    }
-  }
-
-  public static void set(Object owner, String name, Object value) {
-    try {
-      find(owner, field -> field.getName().equals(name)).set(owner, value);
-    } catch (IllegalAccessException e) {
+      return record.getClass().getMethod(name).invoke(record);
+    } catch (ReflectiveOperationException e) {
       throw new LinkageError(name, e);
     }
-  }
-
-  public static Object component(Record record, String name) {
-    return named(record, name);
   }
 
   @SuppressWarnings("unchecked")
@@ -67,23 +44,5 @@ public final class Fields {
             .flatMap(kind -> recordsOf(kind).stream())
             .toList()
         : List.of(type);
-  }
-
-  private static Object read(Object owner, Predicate<Field> wanted) {
-    try {
-      return find(owner, wanted).get(owner);
-    } catch (IllegalAccessException e) {
-      throw new LinkageError(owner.getClass().getName(), e);
-    }
-  }
-
-  private static Field find(Object owner, Predicate<Field> wanted) {
-    for (Field field : owner.getClass().getDeclaredFields()) {
-      if (wanted.test(field)) {
-        field.setAccessible(true);
-        return field;
-      }
-    }
-    throw new LinkageError("the field has gone from " + owner.getClass());
   }
 }

@@ -2,7 +2,8 @@ package harrow.security.mesh;
 
 import harrow.crypto.Aead;
 import harrow.crypto.Entropy;
-import harrow.protocol.Engine;
+import harrow.protocol.Internals;
+import harrow.protocol.Wiretap;
 import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Entry;
@@ -14,17 +15,10 @@ import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.keytree.Fold;
 import harrow.protocol.keytree.ViewKey;
-import harrow.protocol.link.Link;
-import harrow.protocol.link.Links;
 import harrow.protocol.link.Urgency;
-import harrow.protocol.membership.Group;
 import harrow.protocol.ordering.View;
-import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
-import java.lang.reflect.Proxy;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -33,8 +27,7 @@ import java.util.function.UnaryOperator;
 
 /**
  * The attacker's hand inside a running engine: it reads and changes the frames that arrive, sends
- * its own over the node's real links, and takes the node's keys. It gets in by reflection, so that
- * the engine needs no door for it.
+ * its own over the node's real links, and takes the node's keys.
  */
 public final class Implant {
   /** Returns what the engine is to get in place of a frame. */
@@ -42,22 +35,14 @@ public final class Implant {
     List<? extends Frame> replace(String from, Frame frame);
   }
 
-  private final Engine engine;
-  private final Links links;
-  private final Links.Listener dispatch;
+  private final Wiretap wiretap;
+  private final Internals internals;
   private Tamperer tamperer = (_, frame) -> List.of(frame);
 
   public Implant(Host host) {
-    engine = host.engine();
-    links = Fields.get(engine, Links.class);
-    dispatch = Fields.get(links, Links.Listener.class);
-    Fields.set(
-        links,
-        Links.Listener.class,
-        Proxy.newProxyInstance(
-            Implant.class.getClassLoader(),
-            new Class<?>[] {Links.Listener.class},
-            this::intercept));
+    wiretap = host.wiretap();
+    internals = host.internals();
+    wiretap.intercept(this::replace);
   }
 
   public void tamper(Tamperer replacement) {
@@ -95,7 +80,7 @@ public final class Implant {
 
   /** Puts any bytes into the stream to that node. */
   public void say(Host to, byte[] bytes) {
-    links.to(to.contact()).send(bytes, Urgency.ROUTINE);
+    wiretap.send(to.contact(), bytes, Urgency.ROUTINE);
   }
 
   /** Becomes that node's child in {@link Mesh#GROUP}, and claims to be in the view. */
@@ -107,54 +92,38 @@ public final class Implant {
 
   /** The installed view of a group, open or ended; null if there is none. */
   public View view(String name) {
-    Group group = group(name);
-    return group == null ? null : Fields.named(Fields.named(group, "views"), "current");
+    return internals.view(name);
   }
 
   /** The node's secrets in the roll call that is under way. */
   public Fold fold(String name) {
-    Object rekey = Fields.named(Fields.named(group(name), "seat"), "rekey");
-    Object attempt = Fields.named(Fields.named(rekey, "phase"), "attempt");
-    return Fields.named(Fields.named(attempt, "rollCall"), "fold");
+    return internals.fold(name);
   }
 
   /** The weight of what the attempt under way has fetched of old views. */
   public int fetchedWeight(String name) {
-    Object rekey = Fields.named(Fields.named(group(name), "seat"), "rekey");
-    return Fields.named(Fields.named(rekey, "flush"), "fetchedWeight");
-  }
-
-  private Group group(String name) {
-    for (Group group : Fields.<List<Group>>named(Fields.named(engine, "groups"), "groups")) {
-      if (group.name().equals(name)) {
-        return group;
-      }
-    }
-    return null;
+    return internals.fetchedWeight(name);
   }
 
   /** Hands the engine a frame as if a peer had sent it, however fast. */
   public void hear(Host from, Frame frame) {
-    dispatch.onFrame(links.to(from.contact()), new Reader(Codec.encode(frame)));
+    wiretap.inject(from.contact(), Codec.encode(frame));
   }
 
   /** The node takes its uplink to be congested at that many bytes a second, and uses couriers. */
   public void thinUplink(long nowUs, long rate) {
-    links.budget().controller.adopt(nowUs, rate, nowUs);
+    internals.links().budget().controller.adopt(nowUs, rate, nowUs);
   }
 
   /** The longest outage that the node's near links would ride out. */
   public long nearPatienceUs(long nowUs) {
-    return links.nearHealth().outageUs(nowUs);
+    return internals.links().nearHealth().outageUs(nowUs);
   }
 
   /** Every number that the node draws from now on is this one. Its secrets stay random. */
   public void loadDice(long number) {
-    Station station = Fields.get(engine, Station.class);
-    Entropy fair = station.entropy;
-    Fields.set(
-        station,
-        Entropy.class,
+    Entropy fair = internals.station().entropy;
+    internals.setEntropy(
         new Entropy() {
           @Override
           public void fill(byte[] bytes) {
@@ -169,7 +138,7 @@ public final class Implant {
   }
 
   public static ViewKey key(View view) {
-    return Fields.get(view, ViewKey.class);
+    return Internals.key(view);
   }
 
   /** Seals anything under a view's key, as from any place in it. */
@@ -180,8 +149,7 @@ public final class Implant {
   public static Entry seal(View view, int sender, Priority priority, long counter, byte[] plain) {
     byte[] sealed = new byte[plain.length + Aead.TAG_BYTES];
     int lane = Entry.lane(sender, priority);
-    Fields.get(key(view), Aead.class)
-        .seal(lane, counter, plain, 0, 0, plain, 0, plain.length, sealed, 0);
+    Internals.cipher(view).seal(lane, counter, plain, 0, 0, plain, 0, plain.length, sealed, 0);
     return new Entry(sender, priority, counter, sealed);
   }
 
@@ -189,30 +157,14 @@ public final class Implant {
     return key(view).open(entry.lane(), entry.counter(), entry.sealed());
   }
 
-  private Object intercept(Object proxy, Method method, Object[] arguments) throws Throwable {
-    if (method.getName().equals("onFrame")) {
-      Reader in = (Reader) arguments[1];
-      onFrame((Link) arguments[0], in.raw(in.remaining()));
-      return null;
-    }
-    try {
-      return method.invoke(dispatch, arguments);
-    } catch (InvocationTargetException e) {
-      throw e.getCause();
-    }
-  }
-
-  private void onFrame(Link link, byte[] bytes) {
+  /** Through the codec again, so that the engine gets nothing that the wire could not carry. */
+  private List<byte[]> replace(String from, byte[] bytes) {
     Frame frame;
     try {
       frame = Codec.decode(new Reader(bytes));
     } catch (MalformedException _) {
-      dispatch.onFrame(link, new Reader(bytes));
-      return;
+      return List.of(bytes);
     }
-    // Through the codec again, so that the engine gets nothing that the wire could not carry.
-    for (Frame replacement : tamperer.replace(link.name(), frame)) {
-      dispatch.onFrame(link, new Reader(Codec.encode(replacement)));
-    }
+    return tamperer.replace(from, frame).stream().map(Codec::encode).toList();
   }
 }

@@ -11,7 +11,6 @@ import harrow.protocol.frame.RollCallFrame.Decline;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Place;
-import harrow.protocol.link.Links;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -76,7 +75,7 @@ class ManyLeavesTest {
     Host leaver = hosts.getLast();
     mesh.runFor(SECOND);
 
-    Fields.get(hosts.getFirst().engine(), Links.class).to(leaver.contact()).abandon();
+    hosts.getFirst().internals().links().to(leaver.contact()).abandon();
     leaver.leave(GROUP);
     mesh.await(6 * SECOND, "the leave ends", () -> !leaver.isIn(GROUP));
 

@@ -9,41 +9,34 @@ import harrow.crypto.Identity;
 import harrow.protocol.Engine;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
-import java.util.ArrayDeque;
+import harrow.protocol.network.Computer;
+import harrow.protocol.network.Network;
+import harrow.protocol.network.Node;
+import harrow.testing.Draw;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A few whole engines on a clock that the test turns, and a network that the attacker owns. */
-public final class Mesh {
+public final class Mesh extends Network {
   public static final String GROUP = "ops";
   private static final long DELAY_US = 5 * MS;
 
-  /** An engine that asks this often to run again at one instant will never stop asking. */
-  private static final int MAX_STEPS_AT_ONE_INSTANT = 10_000;
-
   public record Datagram(Address from, Address to, byte[] bytes) {}
-
-  private record Flight(long dueUs, Datagram datagram) {}
 
   public final Entropy entropy;
   public final CertificateAuthority ca;
   private final Map<Address, Host> hosts = new LinkedHashMap<>();
-  private final Queue<Flight> flights = new ArrayDeque<>();
   private final Set<Address> apart = new HashSet<>();
-  private final Set<Set<Address>> severed = new HashSet<>();
+  private final Set<List<Address>> severed = new HashSet<>();
   private final Set<Address> deaf = new HashSet<>();
-  private final long delayUs;
   private Consumer<Datagram> eavesdropper = _ -> {};
-  private long nowUs;
 
   public Mesh(long seed) {
     this(seed, DELAY_US);
@@ -51,8 +44,8 @@ public final class Mesh {
 
   /** Every datagram takes that long. */
   public Mesh(long seed, long delayUs) {
-    this.delayUs = delayUs;
-    entropy = Entropy.seeded(seed);
+    super(seed, Weather.calm(delayUs));
+    entropy = Entropy.seeded(Draw.seed(seed));
     ca = CertificateAuthority.create(entropy);
   }
 
@@ -70,7 +63,7 @@ public final class Mesh {
     Address address = Address.v4(0x0a000001 + hosts.size(), 7400);
     Host host =
         new Host(this, new Engine.Settings(identity, address, site, seeds, List.of(signedGroups)));
-    hosts.put(address, host);
+    seat(host);
     return host;
   }
 
@@ -101,8 +94,15 @@ public final class Mesh {
   /** Gives it another address, as DHCP would: its node runs on, and is not told. */
   public void readdress(Host host, Address address) {
     hosts.remove(host.address());
-    host.readdress(address);
-    hosts.put(address, host);
+    host.moveTo(address);
+    seat(host);
+  }
+
+  /** It takes the place of any host that had its address, and that one stops. */
+  private void seat(Host host) {
+    if (hosts.put(host.address(), host) instanceof Host earlier) {
+      earlier.freeze(true);
+    }
   }
 
   /** Cuts these off from the rest, in place of any earlier split. */
@@ -113,7 +113,8 @@ public final class Mesh {
 
   /** Cuts the way between these two alone. */
   public void sever(Host one, Host other) {
-    severed.add(Set.of(one.address(), other.address()));
+    severed.add(List.of(one.address(), other.address()));
+    severed.add(List.of(other.address(), one.address()));
   }
 
   /** It hears nothing more, and is still heard. */
@@ -121,6 +122,8 @@ public final class Mesh {
     deaf.add(host.address());
   }
 
+  /** Frozen hosts stay frozen. */
+  @Override
   public void heal() {
     deaf.clear();
     apart.clear();
@@ -134,30 +137,22 @@ public final class Mesh {
 
   /** Delivers a datagram from any address at all, across any split. */
   public void inject(Datagram datagram) {
-    flights.add(new Flight(nowUs + delayUs, datagram));
+    inject(datagram.from, datagram.to, datagram.bytes);
   }
 
-  void carry(Datagram datagram) {
-    eavesdropper.accept(datagram);
-    if (apart.contains(datagram.from) == apart.contains(datagram.to)
-        && !deaf.contains(datagram.to)
-        && !severed.contains(new HashSet<>(List.of(datagram.from, datagram.to)))) {
-      inject(datagram);
+  @Override
+  public void carry(Computer sender, Address to, byte[] bytes) {
+    Address from = sender.address();
+    eavesdropper.accept(new Datagram(from, to, bytes));
+    if (apart.contains(from) == apart.contains(to)
+        && !deaf.contains(to)
+        && !severed.contains(List.of(from, to))) {
+      super.carry(sender, to, bytes);
     }
-  }
-
-  public long nowUs() {
-    return nowUs;
   }
 
   public void runFor(long durationUs) {
-    run(durationUs, () -> false);
-  }
-
-  public void await(long withinUs, String what, BooleanSupplier done) {
-    if (!run(withinUs, done)) {
-      throw new AssertionError("not within " + withinUs / MS + " ms: " + what);
-    }
+    run(durationUs);
   }
 
   /** Until these hold one view of {@link #GROUP} that lists exactly them. */
@@ -176,44 +171,6 @@ public final class Mesh {
   }
 
   public static boolean shareView(String group, List<Host> side) {
-    Event.View first = side.getFirst().view(group);
-    return first != null
-        && first.members().size() == side.size()
-        && side.stream()
-            .map(host -> host.view(group))
-            .allMatch(view -> view != null && view.keyId().equals(first.keyId()));
-  }
-
-  private boolean run(long durationUs, BooleanSupplier done) {
-    long endUs = nowUs + durationUs;
-    for (int stepsAtThisInstant = 0; ; ) {
-      long nextUs = step();
-      if (done.getAsBoolean()) {
-        return true;
-      } else if (nextUs > endUs) {
-        nowUs = endUs;
-        return false;
-      }
-      stepsAtThisInstant = nextUs > nowUs ? 0 : stepsAtThisInstant + 1;
-      if (stepsAtThisInstant > MAX_STEPS_AT_ONE_INSTANT) {
-        throw new AssertionError("an engine is spinning");
-      }
-      nowUs = Math.max(nowUs, nextUs);
-    }
-  }
-
-  private long step() {
-    while (!flights.isEmpty() && flights.element().dueUs <= nowUs) {
-      Datagram datagram = flights.remove().datagram;
-      Host host = hosts.get(datagram.to);
-      if (host != null) {
-        host.receive(datagram);
-      }
-    }
-    long nextUs = Long.MAX_VALUE;
-    for (Host host : hosts.values()) {
-      nextUs = Math.min(nextUs, host.advance());
-    }
-    return flights.isEmpty() ? nextUs : Math.min(nextUs, flights.element().dueUs);
+    return Node.shareView(group, side);
   }
 }

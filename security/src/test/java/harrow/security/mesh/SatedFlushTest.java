@@ -10,7 +10,6 @@ import harrow.protocol.api.Result;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.StreamFrame.Shared;
 import harrow.protocol.station.Ration;
-import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,7 +29,7 @@ class SatedFlushTest {
     root.send(GROUP, "kept");
     mesh.runFor(30 * MS);
     hosts.forEach(host -> host.engine().throttle(mesh.nowUs(), GROUP, true));
-    Ration memory = Fields.get(sated.engine(), Station.class).backlogs;
+    Ration memory = sated.internals().station().backlogs;
     root.send(GROUP, "kept too");
     mesh.runFor(100 * MS);
 
@@ -62,15 +61,7 @@ class SatedFlushTest {
       inside.tamper((_, frame) -> {
         if (frame instanceof Shared) {
           // Its ration has just run out.
-          Fields.set(
-              Fields.named(
-                  Fields.named(
-                      Fields.<List<?>>named(Fields.named(child.engine(), "groups"), "groups")
-                          .getFirst(),
-                      "seat"),
-                  "traffic"),
-              long.class,
-              inside.view(GROUP).id());
+          child.internals().exhaustBacklog(GROUP);
         }
         heard.add(frame);
         return List.of(frame);

@@ -13,7 +13,6 @@ import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.link.Link;
-import harrow.protocol.link.Links;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,7 +36,7 @@ class WayRoundTest {
     // The better root is made up, which a lead would show.
     hand.record(new ArrayList<>(), frame -> !(frame instanceof Lead));
 
-    Link way = Fields.get(mover.engine(), Links.class).to(next.contact());
+    Link way = mover.internals().links().to(next.contact());
     way.probe();
     mesh.runFor(4 * ONE_WAY_US);
 
