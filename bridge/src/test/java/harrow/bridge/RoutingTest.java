@@ -171,7 +171,7 @@ class RoutingTest extends Rig {
     Payload payload = new Payload.Text("{\"mqtt\":\"g\",\"text\":\"1\",\"expiry_s\":9}");
     broker.on(
         new Event.Message(
-            "g", "v", 1, OTHER, payload, OptionalLong.of(-60_000), OptionalLong.of(-ageMs)));
+            "g", "v", 1, OTHER, true, payload, OptionalLong.of(-60_000), OptionalLong.of(-ageMs)));
     assertThat(heard()).isEqualTo(expiry.isEmpty() ? "" : "300a00016705" + expiry + "31");
   }
 }

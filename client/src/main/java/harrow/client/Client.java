@@ -199,15 +199,21 @@ public final class Client implements AutoCloseable {
     return session
         .send(send)
         .thenCompose(outcome ->
-            outcome instanceof Outcome.Unknown && send.resends() > 0
-                ? resend(send)
+            outcome instanceof Outcome.Unknown earlier && send.resends() > 0
+                ? resend(send, earlier)
                 : CompletableFuture.completedFuture(outcome));
   }
 
-  private CompletableFuture<Outcome> resend(Send send) {
+  private CompletableFuture<Outcome> resend(Send send, Outcome.Unknown earlier) {
     // An earlier copy did leave the node, so "refused" would no longer be true.
     return attempt(send.resending(send.resends() - 1))
-        .thenApply(outcome -> outcome instanceof Outcome.Refused ? new Outcome.Unknown() : outcome);
+        .thenApply(outcome ->
+            switch (outcome) {
+              case Outcome.Refused _ -> earlier;
+              case Outcome.Unknown(boolean proved) ->
+                  new Outcome.Unknown(proved && earlier.proved());
+              case Outcome.Confirmed _ -> outcome;
+            });
   }
 
   private static CompletableFuture<Outcome> refused(String reason) {

@@ -54,6 +54,7 @@ public sealed interface Event {
    * A delivery. Senders receive their own messages too.
    *
    * @param seq 1, 2, … within the view, without gaps
+   * @param proved whether {@code from} is; if not, any member may have sent it under that name
    * @param dateMs its {@linkplain Send#dated date} on this client's clock, if it was sent with one
    * @param sureDateMs the same, but for its wait in the network, which is only an estimate
    */
@@ -62,15 +63,23 @@ public sealed interface Event {
       String view,
       long seq,
       Member from,
+      boolean proved,
       Payload payload,
       OptionalLong dateMs,
       OptionalLong sureDateMs)
       implements Event {
-    /** A delivery without a date. */
+    /** An unproved delivery without a date. */
     public Message(String group, String view, long seq, Member from, Payload payload) {
-      this(group, view, seq, from, payload, OptionalLong.empty(), OptionalLong.empty());
+      this(group, view, seq, from, false, payload, OptionalLong.empty(), OptionalLong.empty());
     }
   }
+
+  /**
+   * A member says, under its signature, that a message in its name was not its own.
+   *
+   * @param seq of that message, or 0 if the member had another order of that view than others
+   */
+  record Forgery(String group, String view, long seq, Member from) implements Event {}
 
   /**
    * The membership is over.

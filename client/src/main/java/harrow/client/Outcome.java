@@ -36,8 +36,17 @@ public sealed interface Outcome {
   record Partial(String view, long seq, List<Member> reached, List<Member> missing)
       implements Confirmed {}
 
-  /** The view or the connection ended first. Some members may deliver it, or none. */
-  record Unknown() implements Outcome {}
+  /**
+   * The view or the connection ended first. Some members may deliver it, or none.
+   *
+   * @param proved no one who moved with the sender delivers it; if false, nothing is known
+   */
+  record Unknown(boolean proved) implements Outcome {
+    /** An outcome of which nothing is known. */
+    public Unknown() {
+      this(false);
+    }
+  }
 
   /** It never left this node. */
   record Refused(String reason) implements Outcome {}

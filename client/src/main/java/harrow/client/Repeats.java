@@ -51,6 +51,7 @@ public final class Repeats {
             message.view(),
             message.seq(),
             message.from(),
+            message.proved(),
             bare,
             message.dateMs(),
             message.sureDateMs()));

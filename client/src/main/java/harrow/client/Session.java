@@ -180,6 +180,7 @@ final class Session {
       case "rekeying" -> listener.accept(new Event.Rekeying(Wire.text(json, "group")));
       case "view" -> onView(Wire.view(json));
       case "gap" -> listener.accept(Wire.gap(json));
+      case "forgery" -> listener.accept(Wire.forgery(json));
       case "left" -> onLeft(Wire.left(json));
       case "outcome" -> onOutcome(json);
       case "status" -> complete(takeStatus(), Wire.status(json));

@@ -64,6 +64,7 @@ final class Wire {
         text(json, "view"),
         json.path("seq").asLong(),
         Member.parse(text(json, "from")),
+        json.path("proved").asBoolean(),
         payload(json),
         date(json, "date_ms", originMs),
         date(json, "sure_date_ms", originMs));
@@ -73,6 +74,14 @@ final class Wire {
     return json.has("text")
         ? new Payload.Text(text(json, "text"))
         : new Payload.Data(Base64.getDecoder().decode(text(json, "data")));
+  }
+
+  static Event.Forgery forgery(JsonNode json) {
+    return new Event.Forgery(
+        text(json, "group"),
+        text(json, "view"),
+        json.path("seq").asLong(),
+        Member.parse(text(json, "from")));
   }
 
   private static OptionalLong date(JsonNode json, String field, long originMs) {
@@ -103,7 +112,7 @@ final class Wire {
         yield new Outcome.Partial(view, seq, reached, missing);
       }
       case "refused" -> new Outcome.Refused(text(json, "reason"));
-      default -> new Outcome.Unknown();
+      default -> new Outcome.Unknown(json.path("proved").asBoolean());
     };
   }
 

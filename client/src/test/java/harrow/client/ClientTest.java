@@ -347,6 +347,21 @@ class ClientTest {
   }
 
   @Test
+  void whatIsProvedAndWhatIsDisownedReachTheProgram() throws Exception {
+    var outcome = client.send(Send.text("g", "x"));
+    String ref = request().get("ref").asText();
+    say(
+        "{'event':'outcome','group':'g','ref':'"
+            + ref
+            + "','result':'unknown','view':'v','proved':true}");
+    say("{'event':'message','group':'g','view':'v','seq':1,'from':'b/1','proved':true,'text':''}");
+    say("{'event':'forgery','group':'g','view':'v','seq':7,'from':'b/1'}");
+    assertThat(outcome.get()).isEqualTo(new Outcome.Unknown(true));
+    assertThat(((Event.Message) events.take()).proved()).isTrue();
+    assertThat(events.take()).isEqualTo(new Event.Forgery("g", "v", 7, Member.parse("b/1")));
+  }
+
+  @Test
   void aLineThatCannotBeReadEndsTheConnectionAndItsSends() throws Exception {
     var outcome = client.send(Send.text("g", "x"));
     say("{'event':'message','group':'g','data':'not base64!'}");

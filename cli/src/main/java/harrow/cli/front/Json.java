@@ -42,6 +42,9 @@ public final class Json {
 
   public static ObjectNode event(Event event) {
     ObjectNode json = tagged("event", event);
+    if (event instanceof Event.Forgery forgery && forgery.seq() == 0) {
+      json.remove("seq");
+    }
     if (!(event instanceof Event.Message message)) {
       return json;
     }

@@ -2,6 +2,7 @@ package harrow.cli.front;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import harrow.client.Event;
 import harrow.client.Member;
 import harrow.client.Outcome;
 import harrow.client.Payload;
@@ -40,6 +41,11 @@ public final class Words {
     return plain(String.join(", ", names.subList(0, named)) + " and " + rest);
   }
 
+  /** Any member could have sent an unproved message, under any name. */
+  public static String sender(Event.Message message) {
+    return message.from().name() + (message.proved() ? ":" : " (unproved):");
+  }
+
   public static String count(long n, String noun) {
     return n + " " + noun + (n == 1 ? "" : "s");
   }
@@ -54,7 +60,11 @@ public final class Words {
   public static String outcome(Outcome outcome, List<String> away) {
     return switch (outcome) {
       case Outcome.Confirmed confirmed -> confirmed(confirmed, away);
-      case Outcome.Unknown _ -> Ink.BAD.on("unknown: it may not have arrived; send it again");
+      case Outcome.Unknown(boolean proved) ->
+          Ink.BAD.on(
+              proved
+                  ? "unknown: no one who stayed with you has it, though others may; send it again"
+                  : "unknown: nothing is known of who has it; send it again");
       case Outcome.Refused refused -> Ink.BAD.on("refused: " + refused.reason());
     };
   }

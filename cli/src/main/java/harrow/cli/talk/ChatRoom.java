@@ -54,7 +54,7 @@ final class ChatRoom {
         rekeying = false;
       }
       case Event.Left _ -> view = null;
-      case Event.Gap _, Event.Disconnected _, Event.Problem _ -> {}
+      case Event.Gap _, Event.Forgery _, Event.Disconnected _, Event.Problem _ -> {}
     }
     redraw();
   }
@@ -89,7 +89,7 @@ final class ChatRoom {
         }
       }
     }
-    print(Ink.BOLD.on(message.from().name() + ":") + " " + text);
+    print(Ink.BOLD.on(Words.sender(message)) + " " + text);
   }
 
   private void print(String line) {

@@ -6,18 +6,24 @@ import harrow.client.Client;
 import harrow.client.Event;
 import harrow.client.Member;
 import harrow.client.Outcome;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Tells of joins, leaves, splits, merges and gaps in plain sentences. */
+/** Tells of joins, leaves, splits, merges, gaps and forgeries in plain sentences. */
 final class Narrator {
+  /** 8 MiB at most. Overflow forgets the oldest, whose forgery is then told without its words. */
+  private static final int MOST_QUOTABLE = 128;
+
+  private final Queue<Event.Message> unproved = new ArrayDeque<>();
   private final Function<String, List<String>> missingFrom;
   private final Map<String, Event.View> views = new ConcurrentHashMap<>();
   private final Map<String, List<String>> lost = new ConcurrentHashMap<>();
@@ -48,18 +54,40 @@ final class Narrator {
     return switch (event) {
       case Event.View view -> Optional.of(change(view));
       case Event.Gap gap -> Optional.of(warning(gap));
+      case Event.Forgery forgery -> Optional.of(warning(forgery));
+      case Event.Message message -> {
+        if (!message.proved() && unproved.add(message) && unproved.size() > MOST_QUOTABLE) {
+          unproved.remove();
+        }
+        yield Optional.empty();
+      }
       case Event.Disconnected _ -> Optional.of("The node has stopped. Waiting for it to return.");
       case Event.Problem(String reason) -> Optional.of("The node says: " + reason);
       case Event.Left left -> {
         views.remove(left.group());
         yield Optional.empty();
       }
-      case Event.Connected _, Event.Rekeying _, Event.Message _ -> Optional.empty();
+      case Event.Connected _, Event.Rekeying _ -> Optional.empty();
     };
   }
 
   static Ink ink(Event event) {
-    return event instanceof Event.Gap ? Ink.WARN : Ink.NOTE;
+    return switch (event) {
+      case Event.Forgery _ -> Ink.BAD;
+      case Event.Gap _ -> Ink.WARN;
+      default -> Ink.NOTE;
+    };
+  }
+
+  private String warning(Event.Forgery forgery) {
+    String who = "Forgery: " + forgery.from().name();
+    String what = forgery.seq() == 0 ? "the order of earlier messages" : "an earlier message";
+    return unproved.stream()
+        .filter(message -> message.view().equals(forgery.view()) && message.seq() == forgery.seq())
+        .map(message -> Words.payload(message.payload()))
+        .map(words -> who + " did not send this in " + forgery.group() + ": " + words)
+        .findFirst()
+        .orElse(who + " disowns " + what + " in " + forgery.group() + ". Trust no unproved name.");
   }
 
   private static String warning(Event.Gap gap) {

@@ -79,6 +79,7 @@ public final class SubCommand implements Callable<Integer> {
       return;
     }
     if (event instanceof Event.Message message) {
+      var _ = narrator.tell(message);
       repeats.admit(message).ifPresent(this::print);
     } else if (json) {
       write(Json.line(Json.event(event)));
@@ -102,7 +103,7 @@ public final class SubCommand implements Callable<Integer> {
       write(Json.line(Json.event(message)));
     } else if (terminal || (showSender && !raw)) {
       String where = groups.size() > 1 ? Ink.FAINT.on("[" + message.group() + "] ") : "";
-      String sender = Ink.BOLD.on(message.from().name() + ":");
+      String sender = Ink.BOLD.on(Words.sender(message));
       System.out.println(where + sender + " " + Words.payload(message.payload()));
     } else {
       System.out.writeBytes(message.payload().bytes());

@@ -45,7 +45,10 @@ final class UnprovedAddresses {
     byAddress.remove(address);
   }
 
-  /** Adds them to the named peers. A revocation that parts a named one from us is said of it. */
+  /**
+   * Adds them to the named peers. A revocation or a twin that parts a named one from us is said of
+   * it.
+   */
   List<Status.Peer> beside(List<Status.Peer> named, long nowUs) {
     List<Status.Peer> peers = new ArrayList<>(named);
     for (Status.Peer stranger : status(nowUs)) {
@@ -68,7 +71,9 @@ final class UnprovedAddresses {
 
   private static boolean explains(Status.Peer stranger, Status.Peer named) {
     return stranger.address().equals(named.address())
-        && stranger.reach() == (named.reach() == Reach.REVOKED ? Reach.REVOKED : Reach.REFUSES_US);
+        && (stranger.reach() == Reach.NAME_IN_USE
+            || stranger.reach()
+                == (named.reach() == Reach.REVOKED ? Reach.REVOKED : Reach.REFUSES_US));
   }
 
   private List<Status.Peer> status(long nowUs) {
