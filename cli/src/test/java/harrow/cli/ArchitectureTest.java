@@ -16,7 +16,11 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import harrow.protocol.link.Channel;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
 import harrow.protocol.overlay.ParentSelector;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +44,7 @@ class ArchitectureTest {
               "harrow.protocol.roster..",
               "harrow.protocol.session..",
               "harrow.protocol.ordering..",
+              "harrow.protocol.stability..",
               "harrow.protocol.membership..")
           .and(not(nameMatching(".*\\.(membership\\.Seat|ordering\\.Spreader)(\\$.*)?")));
 
@@ -75,6 +80,32 @@ class ArchitectureTest {
                     "harrow.protocol.congestion..",
                     "harrow.protocol.liveness..")
                 .or(belongToAnyOf(ParentSelector.class)))
+        .check(HARROW);
+  }
+
+  /**
+   * Group only wires the parts together. The other exceptions choose when, and by whom, messages
+   * are passed on.
+   */
+  @Test
+  void theSafetyCoreAsksALinkOnlyWhatAChannelAnswers() {
+    List<String> channel =
+        HARROW.get(Channel.class).getMethods().stream().map(method -> method.getName()).toList();
+    noClasses()
+        .that(
+            SAFETY_CORE.and(
+                not(
+                    nameMatching(
+                        ".*\\.(membership\\.Group|ordering\\.(Upward|Courier|Backpressure))(\\$.*)?"))))
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "it is more of the network than a Channel, or the way to one",
+                access ->
+                    access.getTargetOwner().isEquivalentTo(Link.class)
+                        ? !channel.contains(access.getName())
+                        : access.getTargetOwner().isEquivalentTo(Links.class)
+                            && !access.getName().equals("to")))
         .check(HARROW);
   }
 

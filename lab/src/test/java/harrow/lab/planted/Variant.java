@@ -21,7 +21,12 @@ public final class Variant extends ClassLoader {
   }
 
   private static final List<String> COPIED =
-      List.of("harrow.crypto.", "harrow.protocol.", "harrow.node.", "harrow.lab.sim.");
+      List.of(
+          "harrow.crypto.",
+          "harrow.protocol.",
+          "harrow.node.",
+          "harrow.lab.sim.",
+          "harrow.lab.plan.Enrolment");
 
   private final Map<String, byte[]> edited;
 

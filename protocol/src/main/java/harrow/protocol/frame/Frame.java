@@ -1,6 +1,6 @@
 package harrow.protocol.frame;
 
-import harrow.protocol.link.Link;
+import harrow.protocol.link.Channel;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.wire.Writer;
 
@@ -17,7 +17,7 @@ public sealed interface Frame
 
   Urgency urgency();
 
-  default void sendTo(Link link) {
+  default void sendTo(Channel link) {
     if (!(link.isFlooded() && isHint())) {
       link.send(Codec.encode(this), urgency());
     }

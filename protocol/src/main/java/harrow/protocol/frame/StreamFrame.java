@@ -2,7 +2,7 @@ package harrow.protocol.frame;
 
 import static harrow.protocol.wire.MalformedException.require;
 
-import harrow.protocol.link.Link;
+import harrow.protocol.link.Channel;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.wire.Reader;
@@ -35,12 +35,13 @@ public sealed interface StreamFrame extends Frame
   }
 
   /** Sends it in place of any frame of its kind and view that has not left yet (L5). */
-  default void postTo(Link link) {
+  default void postTo(Channel link) {
     link.post(view() + Codec.typeOf(getClass()), Codec.encode(this));
   }
 
   /** The same for a frame that is made only as it leaves. */
-  static <T extends StreamFrame> void post(Link link, long view, Class<T> kind, Supplier<T> frame) {
+  static <T extends StreamFrame> void post(
+      Channel link, long view, Class<T> kind, Supplier<T> frame) {
     link.post(view + Codec.typeOf(kind), () -> Codec.encode(frame.get()));
   }
 

@@ -2,6 +2,7 @@ package harrow.protocol.frame;
 
 import static harrow.protocol.wire.MalformedException.require;
 
+import harrow.protocol.link.Link;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Rank;
@@ -130,6 +131,10 @@ public sealed interface TreeFrame extends Frame.ForGroup {
 
   /** Up the tree: this member has that root, which is better than ours. */
   record Sighted(String group, Contact contact, long root) implements TreeFrame {
+    public Sighted(String group, Link peer, long root) {
+      this(group, peer.contact(), root);
+    }
+
     @Override
     public void write(Writer out) {
       contact.write(out);

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *       coming in.
  * </ul>
  */
-public final class Link {
+public final class Link implements Channel {
   /** The longest answer to a roll call just fits (V15). */
   public static final int MAX_FRAME_BYTES = 9 << 17;
 
@@ -68,10 +68,7 @@ public final class Link {
     poller = new Poller(links, this);
   }
 
-  /**
-   * Queues a frame, whose array may be shared and is never changed. One that is too long is counted
-   * and dropped, since the peer would reset the link for all its groups (V15).
-   */
+  @Override
   public void send(byte[] bytes, Urgency urgency) {
     queue.send(links.actingFor, bytes, urgency);
   }
@@ -90,22 +87,17 @@ public final class Link {
     return isFar() && !isBystander();
   }
 
-  /**
-   * Queues a small frame for the message lane, in place of any of that key that has not left yet.
-   * On a thin uplink it waits a little for a packet that is going anyway (L5).
-   */
+  @Override
   public void post(long key, byte[] bytes) {
     queue.post(links.actingFor, key, bytes);
   }
 
-  /** The same for a frame that is written only as it leaves, and can gather news until then. */
+  @Override
   public void post(long key, Supplier<byte[]> frame) {
     queue.post(links.actingFor, key, frame);
   }
 
-  /**
-   * Sends what is queued without waiting for the rest of the inputs at hand, if it costs nothing.
-   */
+  @Override
   public void push() {
     if (poller.need().compareTo(Sender.Need.CONTROL) <= 0
         && !(isFar() && links.uplink.budget.controller.isLimited())) {
@@ -160,10 +152,7 @@ public final class Link {
     return flow.isClaimed();
   }
 
-  /**
-   * V15: whether whatever is passed on for another node must wait, lest the queue overflow or hold
-   * up every group.
-   */
+  @Override
   public boolean isFlooded() {
     return flow.isFlooded(links.actingFor);
   }
@@ -206,13 +195,13 @@ public final class Link {
     return !stream.isHeld();
   }
 
-  /** Keeps the link under watch for a while, for a tree whose longest round trip is that. */
+  @Override
   public void watch(long spanUs) {
     watch.renew(spanUs);
     links.activate(this);
   }
 
-  /** Messages are waiting for what this link should bring, so a silence must be noticed soon. */
+  @Override
   public void expect() {
     watch.expect();
   }
@@ -272,16 +261,17 @@ public final class Link {
     }
   }
 
+  @Override
   public boolean isSuspect() {
     return watch.isSuspect();
   }
 
-  /** O16: whether messages are taking seconds to cross it. It must be asked regularly. */
+  @Override
   public boolean isBehind() {
     return stream.isBehind(agenda.nowUs());
   }
 
-  /** Whether it has been given up, and has not answered since. */
+  @Override
   public boolean isDown() {
     return reachability.isDown();
   }
@@ -296,7 +286,7 @@ public final class Link {
     return reachability.hasAnsweredLately(agenda.nowUs()) && !isSuspect();
   }
 
-  /** Whether the peer is beyond this site's uplink, or may be. */
+  @Override
   public boolean isFar() {
     return path.isFar();
   }
@@ -357,6 +347,7 @@ public final class Link {
     return peer.contact();
   }
 
+  @Override
   public String name() {
     return contact().name();
   }
@@ -366,11 +357,12 @@ public final class Link {
     return peer.mayJoin(group);
   }
 
+  @Override
   public @Nullable Credential credential() {
     return peer.credential();
   }
 
-  /** The id of the peer's run, once it has a credential. */
+  @Override
   public long run() {
     return peer.boot();
   }

@@ -3,7 +3,7 @@ package harrow.protocol.membership;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
-import harrow.protocol.link.Link;
+import harrow.protocol.link.Channel;
 import harrow.protocol.link.Links;
 import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Member;
@@ -30,7 +30,7 @@ final class Departure {
   private final BitSet departed;
 
   /** Those who have been told, and are expected to answer once they have a view without us. */
-  private final Set<Link> carriers = new LinkedHashSet<>();
+  private final Set<Channel> carriers = new LinkedHashSet<>();
 
   private long askUs;
   private int asking = 2;
@@ -38,7 +38,12 @@ final class Departure {
 
   /** Those who have left before us said so then, and will not again. */
   Departure(
-      Agenda agenda, Links links, String group, View last, BitSet departed, List<Link> neighbours) {
+      Agenda agenda,
+      Links links,
+      String group,
+      View last,
+      BitSet departed,
+      List<? extends Channel> neighbours) {
     this.agenda = agenda;
     this.links = links;
     this.last = last;
@@ -49,7 +54,7 @@ final class Departure {
     unasked = (BitSet) unconfirmed.clone();
     this.departed = (BitSet) departed.clone();
     unconfirmed.andNot(departed);
-    for (Link link : neighbours) {
+    for (Channel link : neighbours) {
       ask(link);
     }
     askUs = agenda.nowUs();
@@ -64,7 +69,7 @@ final class Departure {
     asking = roster.size();
   }
 
-  void receive(Link from, Frame.ForGroup frame) {
+  void receive(Channel from, Frame.ForGroup frame) {
     int index = last.placeOf(from);
     if (index >= 0 && frame instanceof Released released) {
       if (released.view() == gone.view()) {
@@ -92,7 +97,7 @@ final class Departure {
   }
 
   /** It has had its say, so someone else must speak for the rest. */
-  private void onStopped(Link member, int index) {
+  private void onStopped(Channel member, int index) {
     if (unconfirmed.get(index)) {
       unconfirmed.clear(index);
       askUs = agenda.nowUs();
@@ -101,7 +106,7 @@ final class Departure {
   }
 
   /** Our word may have been lost with it. */
-  void onReset(Link link) {
+  void onReset(Channel link) {
     int index = roster.indexOf(link.name());
     if (index >= 0 && !link.isDown()) {
       unasked.set(index);
@@ -128,7 +133,7 @@ final class Departure {
     return unconfirmed.isEmpty();
   }
 
-  private void ask(Link link) {
+  private void ask(Channel link) {
     int index = roster.indexOf(link.name());
     if (index >= 0) {
       unasked.clear(index);

@@ -3,7 +3,7 @@ package harrow.protocol.membership;
 import static harrow.protocol.frame.RollCallFrame.MAX_DISPUTED;
 import static harrow.protocol.station.Agenda.SECOND;
 
-import harrow.protocol.link.Link;
+import harrow.protocol.link.Channel;
 import harrow.protocol.ordering.View;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Station;
@@ -39,12 +39,12 @@ final class Disputes {
   private final Probation probation;
   private final LinkedHashSet<String> names = new LinkedHashSet<>();
   private int failures;
-  private List<Link> suspects = List.of();
+  private List<Channel> suspects = List.of();
 
   /** For each child, how many flushes in a row have waited in vain for its tail. */
-  private Map<Link, Integer> defaults = Map.of();
+  private Map<Channel, Integer> defaults = Map.of();
 
-  private final Map<Link, Integer> doublings = new HashMap<>();
+  private final Map<Channel, Integer> doublings = new HashMap<>();
   private final Set<String> named = new HashSet<>();
   private long namedUs = Agenda.LONG_AGO;
 
@@ -70,7 +70,7 @@ final class Disputes {
       names.removeFirst();
     }
     // An honest branch lists the true bearer of one name or another, and the liar's lists them all.
-    List<Link> listing = attempt.childrenListing(offending).toList();
+    List<Channel> listing = attempt.childrenListing(offending).toList();
     suspects = failures == 1 ? listing : suspects.stream().filter(listing::contains).toList();
     if (failures >= FAILURES_TO_NAME) {
       // A liar that picks a new name each time is never asked for its voucher.
@@ -80,10 +80,10 @@ final class Disputes {
 
   /** A new call has come, at that depth. The last flush is null if its view has reached all. */
   void review(@Nullable Flush flush, int depth, @Nullable View view) {
-    Map<Link, Integer> counts = new HashMap<>();
+    Map<Channel, Integer> counts = new HashMap<>();
     for (RollCall.Branch branch :
         flush == null ? List.<RollCall.Branch>of() : flush.idleBranches()) {
-      Link child = branch.link();
+      Channel child = branch.link();
       boolean guilty =
           probation.hasShunned(child)
               && view != null
@@ -105,18 +105,18 @@ final class Disputes {
   /**
    * Whether that child has listed its own disputed name twice for longer than a true twin lasts.
    */
-  boolean keepsDoubling(Link child, boolean doubled) {
+  boolean keepsDoubling(Channel child, boolean doubled) {
     doublings.keySet().removeIf(link -> link.isDown() || (link == child && !doubled));
     return doubled && doublings.merge(child, 1, Integer::sum) >= DOUBLINGS_TO_CONVICT;
   }
 
   /** It has listed a name in dispute without a true voucher, or keeps doubling its own. */
-  void convict(Link child) {
+  void convict(Channel child) {
     probation.shun(child, true);
     name(child);
   }
 
-  private void name(Link child) {
+  private void name(Channel child) {
     if (station.nowUs() - namedUs >= NAMING_GAP_US) {
       namedUs = station.nowUs();
       named.clear();

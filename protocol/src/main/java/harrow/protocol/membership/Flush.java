@@ -7,7 +7,7 @@ import harrow.protocol.frame.RollCallFrame.Fetch;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.frame.RollCallFrame.Tail;
-import harrow.protocol.link.Link;
+import harrow.protocol.link.Channel;
 import harrow.protocol.ordering.Log;
 import harrow.protocol.ordering.Tails;
 import harrow.protocol.ordering.View;
@@ -43,9 +43,9 @@ final class Flush {
     final Log log;
 
     /** The neighbours that are sent tails, and how far each has been served. */
-    final Map<Link, Long> served = new LinkedHashMap<>();
+    final Map<Channel, Long> served = new LinkedHashMap<>();
 
-    @Nullable Link asked;
+    @Nullable Channel asked;
     boolean fetching;
 
     Source(Holding holding, @Nullable View view) {
@@ -62,7 +62,7 @@ final class Flush {
   private final Agenda agenda;
   private final String group;
   private final long attempt;
-  private final @Nullable Link caller;
+  private final @Nullable Channel caller;
   private final List<RollCall.Branch> branches;
   private final Map<Long, Source> byView = new HashMap<>();
 
@@ -70,7 +70,7 @@ final class Flush {
   private final boolean afterStall;
 
   /** Those that are gone, or have said that they cannot get what they were asked for. */
-  private final Set<Link> declined = new HashSet<>();
+  private final Set<Channel> declined = new HashSet<>();
 
   private int fetchedWeight;
   private long progress;
@@ -159,7 +159,7 @@ final class Flush {
   }
 
   /** Whether the one that was asked for that view's messages cannot bring them. */
-  boolean isCutOff(long view, List<Link> neighbours) {
+  boolean isCutOff(long view, List<? extends Channel> neighbours) {
     Source source = byView.get(view);
     // A branch that has moved still serves its tail. A caller that we have left feeds us no more.
     return source == null
@@ -178,27 +178,27 @@ final class Flush {
   }
 
   /** Whether that child was asked for a tail, and has neither sent it nor said that it cannot. */
-  boolean isOwedBy(Link child) {
+  boolean isOwedBy(Channel child) {
     return !declined.contains(child)
         && byView.values().stream()
             .anyMatch(source -> source.asked == child && source.end() < source.holding.cut());
   }
 
-  void onDecline(Link from) {
+  void onDecline(Channel from) {
     if (byView.values().stream().anyMatch(source -> source.asked == from)) {
       declined.add(from);
     }
   }
 
   /** Nothing more will come from there, whether or not it has been asked yet. */
-  void giveUpOn(Link link) {
+  void giveUpOn(Channel link) {
     if (link == caller || branches.stream().anyMatch(branch -> branch.link() == link)) {
       declined.add(link);
     }
   }
 
   /** Watches those that are waited for, and tells whoever waits in turn if one is gone. */
-  void review(List<Link> neighbours, long spanUs) {
+  void review(List<? extends Channel> neighbours, long spanUs) {
     for (Source source : byView.values()) {
       if (source.asked == null || source.end() == source.holding.cut()) {
         continue;
@@ -213,7 +213,7 @@ final class Flush {
     }
   }
 
-  void onFetch(Link from, Fetch fetch) {
+  void onFetch(Channel from, Fetch fetch) {
     Source source = byView.get(fetch.view());
     if (source != null
         && (from == caller || branches.stream().anyMatch(each -> each.link() == from))) {
@@ -221,7 +221,7 @@ final class Flush {
     }
   }
 
-  void onTail(Link from, Tail tail) {
+  void onTail(Channel from, Tail tail) {
     Source source = byView.get(tail.view());
     if (source != null && source.asked == from && fetchedWeight < MAX_FETCHED_WEIGHT) {
       fetchedWeight += Entry.weightOf(tail.entries());
@@ -244,7 +244,7 @@ final class Flush {
     }
   }
 
-  private long serve(Source source, Link link, long after) {
+  private long serve(Source source, Channel link, long after) {
     long sent = Math.max(after, source.log.start());
     while (sent < source.end() && !link.isFlooded()) {
       List<Entry> batch = source.log.batch(sent, source.end());
@@ -256,7 +256,7 @@ final class Flush {
     return sent;
   }
 
-  private @Nullable Link holderOf(Holding wanted) {
+  private @Nullable Channel holderOf(Holding wanted) {
     for (RollCall.Branch branch : branches) {
       for (Holding holding : branch.holdings()) {
         if (holding.view() == wanted.view() && holding.cut() >= wanted.cut()) {

@@ -17,6 +17,7 @@ import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.frame.TreeFrame.Absent;
+import harrow.protocol.link.Channel;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.ordering.Outbox;
@@ -82,7 +83,7 @@ public final class Group {
   }
 
   /** What a node that is not a member says to one that takes it for one. */
-  public static void turnAway(Link from, Frame.ForGroup frame) {
+  public static void turnAway(Channel from, Frame.ForGroup frame) {
     if (frame instanceof TreeFrame.Hello
         || frame instanceof TreeFrame.Attach
         || frame instanceof TreeFrame.Lead

@@ -3,7 +3,7 @@ package harrow.protocol.membership;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.SECOND;
 
-import harrow.protocol.link.Link;
+import harrow.protocol.link.Channel;
 import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
@@ -70,14 +70,14 @@ final class Probation {
 
   /** An attempt is over here. If it leads to a view, that clears those whom it lists. */
   void review(RollCall attempt) {
-    for (Link child : attempt.called()) {
+    for (Channel child : attempt.called()) {
       if (isNewcomer(child)) {
         fail(child, attempt.wasIgnoredBy(child));
       }
     }
   }
 
-  private Record fail(Link link, boolean silent) {
+  private Record fail(Channel link, boolean silent) {
     Record record = records.remove(link.name());
     if (record == null || agenda.nowUs() - record.failedUs > MEMORY_US) {
       record = new Record();
@@ -93,7 +93,7 @@ final class Probation {
   }
 
   /** A link that has failed excuses what failed with it. The root is wary enough of that (V19). */
-  void onReset(Link link, boolean parent) {
+  void onReset(Channel link, boolean parent) {
     if (records.get(link.name()) instanceof Record record) {
       record.failures = 0;
     }
@@ -101,14 +101,14 @@ final class Probation {
   }
 
   /** It must stay for the whole of its wait. */
-  void onAttached(Link child) {
+  void onAttached(Channel child) {
     if (records.get(child.name()) instanceof Record record && isNewcomer(child)) {
       record.waitsSinceUs = agenda.nowUs();
     }
   }
 
   /** Whether that node is not to be called, heeded or hung from just now. */
-  boolean keepsWaiting(Link link) {
+  boolean keepsWaiting(Channel link) {
     return records.get(link.name()) instanceof Record record
         && (record.shunned || isNewcomer(link))
         && !agenda.due(record.waitsSinceUs + record.waitUs());
@@ -120,7 +120,7 @@ final class Probation {
    *
    * @param slackUs what a roll call takes more in a deep tree
    */
-  boolean givesUpOn(@Nullable Link parent, long slackUs) {
+  boolean givesUpOn(@Nullable Channel parent, long slackUs) {
     long elapsedUs = Math.min(agenda.nowUs() - polledUs, Promised.FADE_US);
     polledUs = agenda.nowUs();
     if (parent == null || !isNewcomer(parent)) {
@@ -138,20 +138,20 @@ final class Probation {
   }
 
   /** V20. A first timeout may be bad luck, and costs only the shortest wait. */
-  void shun(Link child, boolean proved) {
+  void shun(Channel child, boolean proved) {
     boolean sure = proved || hasShunned(child);
     Record record = makeWait(child);
     record.shunned = true;
     record.silences += sure ? DOUBLINGS_FOR_SILENCES : 0;
   }
 
-  boolean hasShunned(Link child) {
+  boolean hasShunned(Channel child) {
     return records.get(child.name()) instanceof Record record
         && record.shunned
         && agenda.nowUs() - record.failedUs <= MEMORY_US;
   }
 
-  private Record makeWait(Link link) {
+  private Record makeWait(Channel link) {
     Record record = fail(link, true);
     record.silences = Math.max(record.silences, FREE_FAILURES + 1);
     return record;
@@ -164,7 +164,7 @@ final class Probation {
   }
 
   /** A member without a view has nothing to lose by anybody. */
-  private boolean isNewcomer(Link link) {
+  private boolean isNewcomer(Channel link) {
     return views.current() instanceof View view && !view.lists(link);
   }
 

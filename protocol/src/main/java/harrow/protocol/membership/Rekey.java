@@ -15,7 +15,7 @@ import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.frame.RollCallFrame.Tail;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
-import harrow.protocol.link.Link;
+import harrow.protocol.link.Channel;
 import harrow.protocol.membership.Phase.Answered;
 import harrow.protocol.membership.Phase.Attempt;
 import harrow.protocol.membership.Phase.CalledWhileFlushing;
@@ -59,7 +59,7 @@ final class Rekey {
     boolean hasLatecomers();
 
     /** That child has taken the call elsewhere, where its answer may never count. */
-    void onDeclined(Link child);
+    void onDeclined(Channel child);
 
     List<Roster> pastRosters();
 
@@ -136,7 +136,7 @@ final class Rekey {
         null);
   }
 
-  void receive(Link from, RollCallFrame frame) {
+  void receive(Channel from, RollCallFrame frame) {
     RollCall current =
         rollCall() instanceof RollCall any && any.attempt() == frame.attempt() ? any : null;
     Flush flushing = flush != null && flush.attempt() == frame.attempt() ? flush : null;
@@ -156,7 +156,7 @@ final class Rekey {
     advance();
   }
 
-  private void onCall(Link from, Call call) {
+  private void onCall(Channel from, Call call) {
     boolean fresh = !taken.contains(call.attempt()) && call.depth() < Place.MAX_DEPTH;
     // A backup that calls has had its verdict, so we need not wait for ours.
     if (fresh && tree.isBackup(from) && host.doubtsItsWay()) {
@@ -174,7 +174,7 @@ final class Rekey {
   }
 
   /** It answers by another branch, so what it last reported here will soon be out of date. */
-  private void onDecline(RollCall current, Link from) {
+  private void onDecline(RollCall current, Channel from) {
     current.onDecline(from);
     host.onDeclined(from);
     if (tree.child(from) instanceof Tree.Child child) {
@@ -182,7 +182,7 @@ final class Rekey {
     }
   }
 
-  private void onAnswer(@Nullable RollCall current, Link from, Answer answer) {
+  private void onAnswer(@Nullable RollCall current, Channel from, Answer answer) {
     if (current == null || !current.onAnswer(from, answer, disputes)) {
       // No install will come, and it should not wait for one.
       new Decline(group, answer.attempt()).sendTo(from);
@@ -191,7 +191,7 @@ final class Rekey {
     }
   }
 
-  private void begin(Call call, @Nullable Link caller) {
+  private void begin(Call call, @Nullable Channel caller) {
     abandonRollCall();
     views.end();
     if (phase instanceof Idle && views.current() instanceof View view) {
@@ -204,9 +204,9 @@ final class Rekey {
     if (taken.size() > ATTEMPTS_REMEMBERED) {
       taken.remove();
     }
-    List<Link> children =
+    List<Channel> children =
         tree.children().stream()
-            .map(child -> child.link)
+            .<Channel>map(child -> child.link)
             .filter(link -> !probation.keepsWaiting(link))
             .toList();
     long passOnUs = station.nowUs() + (calls.take(station.nowUs()) ? 0 : SECOND / CALLS_A_SECOND);
@@ -236,7 +236,7 @@ final class Rekey {
     return new Bases(latest, host.pastRosters());
   }
 
-  private void onInstall(Link from, Install install) {
+  private void onInstall(Channel from, Install install) {
     if (phase instanceof Answered(Attempt attempt, Member me)) {
       if (tree.isBackup(from)) {
         tree.promote();
@@ -248,31 +248,31 @@ final class Rekey {
     }
   }
 
-  boolean hasFoldedIn(Link child) {
+  boolean hasFoldedIn(Channel child) {
     return rollCall() instanceof RollCall current && current.sizeBelow(child) > 0;
   }
 
-  void childAdded(Link child) {
+  void childAdded(Channel child) {
     probation.onAttached(child);
     if (rollCall() instanceof RollCall current && !probation.keepsWaiting(child)) {
       current.include(child, views.current() instanceof View view && view.lists(child));
     }
   }
 
-  void childLost(Link child) {
+  void childLost(Channel child) {
     if (rollCall() instanceof RollCall current) {
       current.excuse(child);
     }
   }
 
   /** Its link has failed, or it has left the group. */
-  void onGone(Link peer) {
+  void onGone(Channel peer) {
     if (flush != null) {
       flush.giveUpOn(peer);
     }
   }
 
-  void childLeft(Link child) {
+  void childLeft(Channel child) {
     if (rollCall() instanceof RollCall current) {
       current.withholdInstall(child);
     }
@@ -289,7 +289,7 @@ final class Rekey {
       return;
     }
     current.passCallOn();
-    Link caller = current.caller();
+    Channel caller = current.caller();
     if (current.hasExpired()
         || (caller == null ? tree.parent() != null : tree.edge(caller) != edge)) {
       abandonRollCall();
@@ -504,7 +504,7 @@ final class Rekey {
   }
 
   /** Whether the root of the roll call under way had a way of its own to that member. */
-  boolean isCalledElsewhere(Link peer) {
+  boolean isCalledElsewhere(Channel peer) {
     return rollCall() instanceof RollCall current
         && current.caller() != null
         && views.current() instanceof View view

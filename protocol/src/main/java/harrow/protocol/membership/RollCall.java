@@ -17,7 +17,7 @@ import harrow.protocol.frame.RollCallFrame.Party;
 import harrow.protocol.keytree.Fold;
 import harrow.protocol.keytree.Step;
 import harrow.protocol.keytree.ViewKey;
-import harrow.protocol.link.Link;
+import harrow.protocol.link.Channel;
 import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Delta;
 import harrow.protocol.roster.Member;
@@ -59,7 +59,7 @@ final class RollCall {
 
   /** A child that has answered, and so is in the key. Its link may since have met another run. */
   record Branch(
-      Link link,
+      Channel link,
       long run,
       int slot,
       int size,
@@ -72,22 +72,22 @@ final class RollCall {
 
   private final Station station;
   private final Call call;
-  private final @Nullable Link caller;
+  private final @Nullable Channel caller;
   private final Views views;
   private final Bases bases;
   private final Fold fold;
   private final Vouchers vouchers;
   private final Tally tally = new Tally();
-  private final Set<Link> awaited = new LinkedHashSet<>();
-  private final Set<Link> uncalled = new LinkedHashSet<>();
-  private final Set<Link> called = new LinkedHashSet<>();
-  private final Set<Link> silent = new HashSet<>();
-  private final Set<Link> declined = new HashSet<>();
-  private final Set<Link> left = new HashSet<>();
+  private final Set<Channel> awaited = new LinkedHashSet<>();
+  private final Set<Channel> uncalled = new LinkedHashSet<>();
+  private final Set<Channel> called = new LinkedHashSet<>();
+  private final Set<Channel> silent = new HashSet<>();
+  private final Set<Channel> declined = new HashSet<>();
+  private final Set<Channel> left = new HashSet<>();
   private final List<Branch> branches = new ArrayList<>();
 
   /** Apart from the branches, which outlast the attempt. */
-  private final Map<Link, List<Member>> listedBy = new LinkedHashMap<>();
+  private final Map<Channel, List<Member>> listedBy = new LinkedHashMap<>();
 
   private final long startUs;
   private final long passOnUs;
@@ -100,10 +100,10 @@ final class RollCall {
   RollCall(
       Station station,
       Call call,
-      @Nullable Link caller,
+      @Nullable Channel caller,
       Views views,
       Bases bases,
-      List<Link> children,
+      List<Channel> children,
       long passOnUs) {
     this.passOnUs = passOnUs;
     this.station = station;
@@ -113,14 +113,14 @@ final class RollCall {
     this.bases = bases;
     vouchers = new Vouchers(station, call);
     startUs = station.nowUs();
-    for (Link child : children) {
+    for (Channel child : children) {
       include(child, true);
     }
     byte[] context = new Writer(32).text(call.group()).id(call.attempt()).toBytes();
     fold = new Fold(context, station.entropy, station.counters);
   }
 
-  void include(Link child, boolean fellow) {
+  void include(Channel child, boolean fellow) {
     if (!answered
         && (fellow || heldOpen || station.nowUs() - startUs < OPEN_US)
         && sizeBelow(child) == 0
@@ -132,8 +132,8 @@ final class RollCall {
 
   /** V15: the call waits for a flooded link, and is dropped if another takes its place. */
   void passCallOn() {
-    for (Iterator<Link> each = uncalled.iterator(); each.hasNext(); ) {
-      Link child = each.next();
+    for (Iterator<Channel> each = uncalled.iterator(); each.hasNext(); ) {
+      Channel child = each.next();
       if (awaited.contains(child) && !child.isFlooded() && station.agenda.due(passOnUs)) {
         each.remove();
         called.add(child);
@@ -152,11 +152,11 @@ final class RollCall {
   }
 
   /** Stops waiting for a child. One that has answered stays in: it can compute the key (V4). */
-  void excuse(Link child) {
+  void excuse(Channel child) {
     awaited.remove(child);
   }
 
-  void onDecline(Link child) {
+  void onDecline(Channel child) {
     excuse(child);
     declined.add(child);
   }
@@ -169,19 +169,19 @@ final class RollCall {
   }
 
   /** The children that have declined, and have not answered by another branch either. */
-  Stream<Link> declinedInVain() {
+  Stream<Channel> declinedInVain() {
     return declined.stream().filter(child -> !tally.includes(child.name()));
   }
 
   /** V14: a child that has left stays in the key, but is not given the steps that lead to it. */
-  void withholdInstall(Link child) {
+  void withholdInstall(Channel child) {
     if (sizeBelow(child) > 0) {
       left.add(child);
     }
   }
 
   /** Returns whether the child was folded in. Throws if its answer cannot be right. */
-  boolean onAnswer(Link child, Answer answer, Disputes disputes) {
+  boolean onAnswer(Channel child, Answer answer, Disputes disputes) {
     if (!awaited.remove(child)) {
       return false;
     }
@@ -254,7 +254,7 @@ final class RollCall {
     return station.agenda.due(startUs + patienceUs(0) + Promised.HEAL_US);
   }
 
-  void answer(Link parent, Member me, Holding mine) {
+  void answer(Channel parent, Member me, Holding mine) {
     close(me, mine);
     Evidence evidence = evidence();
     new Answer(
@@ -338,12 +338,12 @@ final class RollCall {
     require(!listsRevoked(station, roster), "a revoked device is listed");
   }
 
-  private static boolean lists(Roster roster, Link peer, long run) {
+  private static boolean lists(Roster roster, Channel peer, long run) {
     int place = roster.indexOf(peer.name());
     return place >= 0 && isProved(roster.get(place), peer, run);
   }
 
-  private static boolean isProved(Member member, Link peer, long run) {
+  private static boolean isProved(Member member, Channel peer, long run) {
     Credential credential = peer.credential();
     return credential != null && member.isProvedBy(credential, run);
   }
@@ -414,30 +414,30 @@ final class RollCall {
     return offending;
   }
 
-  Stream<Link> childrenListing(Set<String> names) {
+  Stream<Channel> childrenListing(Set<String> names) {
     return listedBy.entrySet().stream()
         .filter(each -> each.getValue().stream().map(Member::name).anyMatch(names::contains))
         .map(Map.Entry::getKey);
   }
 
   /** For each name below this member, the child by which it has answered. */
-  Map<String, Link> branchesByName() {
-    Map<String, Link> byName = new HashMap<>();
+  Map<String, Channel> branchesByName() {
+    Map<String, Channel> byName = new HashMap<>();
     listedBy.forEach((child, members) -> members.forEach(each -> byName.put(each.name(), child)));
     return byName;
   }
 
-  Set<Link> called() {
+  Set<Channel> called() {
     return called;
   }
 
   /** Whether it was waited for to the end, though its link was up. */
-  boolean wasIgnoredBy(Link child) {
+  boolean wasIgnoredBy(Channel child) {
     return silent.contains(child);
   }
 
   /** How many have answered through that child. */
-  int sizeBelow(Link child) {
+  int sizeBelow(Channel child) {
     for (Branch branch : branches) {
       if (branch.link == child) {
         return branch.size;
@@ -466,7 +466,7 @@ final class RollCall {
     return call.cause();
   }
 
-  @Nullable Link caller() {
+  @Nullable Channel caller() {
     return caller;
   }
 
@@ -477,6 +477,6 @@ final class RollCall {
   List<String> waitingFor() {
     return answered && caller != null
         ? List.of(caller.name())
-        : awaited.stream().map(Link::name).toList();
+        : awaited.stream().map(Channel::name).toList();
   }
 }

@@ -8,6 +8,7 @@ import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.frame.TreeFrame.Report;
+import harrow.protocol.link.Channel;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.ordering.View;
@@ -197,9 +198,11 @@ final class Seat implements Rekey.Host {
   }
 
   @Override
-  public void onDeclined(Link child) {
-    if (tree.child(child) != null && views.current() instanceof View view && view.lists(child)) {
-      overlay.offers.reportLatecomer(child);
+  public void onDeclined(Channel child) {
+    if (tree.child(child) instanceof Tree.Child below
+        && views.current() instanceof View view
+        && view.lists(child)) {
+      overlay.offers.reportLatecomer(below.link);
     }
   }
 

@@ -120,9 +120,9 @@ final class Twins {
     }
     reportLeftBehind(root);
     if (!isTwinOfAncestor(from, view)) {
-      offers.onSighted(new Sighted(group, from.contact(), root));
+      offers.onSighted(new Sighted(group, from, root));
     } else if (tree.parentLink() instanceof Link parent && !from.isFlooded()) {
-      new Sighted(group, parent.contact(), root).sendTo(from);
+      new Sighted(group, parent, root).sendTo(from);
     }
   }
 

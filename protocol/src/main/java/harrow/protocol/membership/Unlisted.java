@@ -13,7 +13,7 @@ import harrow.protocol.frame.TreeFrame.Absent;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Report;
-import harrow.protocol.link.Link;
+import harrow.protocol.link.Channel;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Roster;
@@ -73,7 +73,7 @@ final class Unlisted {
   }
 
   /** These frames can do harm though their sender is no neighbour by the next poll. */
-  void onFrame(Link from, Frame.ForGroup frame) {
+  void onFrame(Channel from, Frame.ForGroup frame) {
     boolean parental = tree.isParent(from) && !(frame instanceof Absent);
     boolean invites = frame instanceof Hello hello && hello.invites();
     // It may hang from a member that it has not told, and which takes it for one of the view.
@@ -86,7 +86,7 @@ final class Unlisted {
   }
 
   /** A parent on trial that gets rid of us in this way would be tried again and again. */
-  void onReset(Link link) {
+  void onReset(Channel link) {
     if (tree.isParent(link)) {
       mark(link);
     }
@@ -155,7 +155,7 @@ final class Unlisted {
         && !station.revocations.covers(device.name, device.generation);
   }
 
-  private void mark(Link link) {
+  private void mark(Channel link) {
     Credential proved = link.credential();
     if (proved == null || isMember(link)) {
       return;
@@ -181,7 +181,7 @@ final class Unlisted {
   }
 
   /** One that has left is none, though it may keep the next view from ever being installed. */
-  private boolean isMember(Link link) {
+  private boolean isMember(Channel link) {
     View view = views.current();
     int place = view == null ? -1 : view.placeOf(link);
     return place >= 0 && !views.departed().get(place);

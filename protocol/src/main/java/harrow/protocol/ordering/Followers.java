@@ -2,6 +2,7 @@ package harrow.protocol.ordering;
 
 import harrow.protocol.frame.ReceiptFrame;
 import harrow.protocol.frame.TreeFrame.Report;
+import harrow.protocol.link.Channel;
 import harrow.protocol.link.Link;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.stability.Subtree;
@@ -78,7 +79,7 @@ public final class Followers {
     }
   }
 
-  public boolean includes(Link link) {
+  public boolean includes(Channel link) {
     return find(link) != null;
   }
 
@@ -93,7 +94,7 @@ public final class Followers {
   }
 
   /** The members for whom one child speaks. */
-  public BitSet coveredBy(Link link) {
+  public BitSet coveredBy(Channel link) {
     Follower follower = find(link);
     return follower == null ? new BitSet() : (BitSet) follower.branch.covered().clone();
   }
@@ -104,7 +105,7 @@ public final class Followers {
   }
 
   /** This member and all for whom these children speak. */
-  public BitSet coveredBy(Predicate<Link> counts) {
+  public BitSet coveredBy(Predicate<Channel> counts) {
     return subtree.coveredBy(counts);
   }
 
@@ -116,7 +117,7 @@ public final class Followers {
     return followers;
   }
 
-  @Nullable Follower find(Link link) {
+  @Nullable Follower find(Channel link) {
     for (Follower follower : followers) {
       if (follower.link == link) {
         return follower;

@@ -2,6 +2,7 @@ package harrow.protocol.ordering;
 
 import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
+import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.StreamFrame.Submit;
 import harrow.protocol.link.Link;
 import java.util.EnumMap;
@@ -46,6 +47,19 @@ final class Upward {
       }
     });
     return weight > 0;
+  }
+
+  /** Sends the part of a log that the parent lacks and the link has room for. Returns its end. */
+  static long offer(long view, Log log, Link parent, long heldByParent) {
+    long after = Math.max(heldByParent, log.start());
+    for (int room = parent.room(true); room > 0 && after < log.end(); ) {
+      List<Entry> batch = log.batch(after, log.end());
+      new StreamFrame.Ordered(view, after + 1, -1, batch).sendTo(parent);
+      parent.hurry();
+      after += batch.size();
+      room -= Entry.weightOf(batch);
+    }
+    return after;
   }
 
   private static boolean hasRoom(Link link, Priority priority, boolean hurried) {

@@ -14,6 +14,7 @@ import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.TreeFrame.Pace;
 import harrow.protocol.keytree.ViewKey;
 import harrow.protocol.keytree.Witness;
+import harrow.protocol.link.Channel;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Member;
@@ -116,6 +117,7 @@ public final class View {
   private final Followers followers;
   private final Spreader spreader;
   private final Courier courier;
+  private final Backpressure backpressure;
   private final Pending pending;
   private final Origination origination;
   private final Delivery delivery;
@@ -167,6 +169,7 @@ public final class View {
             position -> log.get(position).sender());
     followers = new Followers(station.agenda, roster, stability.subtree(), log.end());
     spreader = new Spreader(station.agenda, context.links, id, log, followers);
+    backpressure = new Backpressure(followers);
     courier = new Courier(station.agenda, context.links, id, roster, me);
     pending = new Pending(context, label, log, roster.size());
     Parts parts =
@@ -370,14 +373,14 @@ public final class View {
       // O8: a second view in a row may fail to reach everybody, and its flush should then be short.
       appetite = Math.min(appetite, Log.BATCH_WEIGHT - log.carried());
     }
-    sequencer.setCongested(followers.anyLink(Link::isCongested));
-    boolean yields = !sequencer.hasMoreThanBulk() && followers.anyLink(Link::isClaimed);
+    sequencer.setCongested(backpressure.isCongested());
+    boolean yields = !sequencer.hasMoreThanBulk() && backpressure.isClaimed();
     if (sequencer.poll(station.nowUs(), roundTripUs, yields ? 0 : appetite)) {
       station.agenda.soon();
       if (yields) {
         standstill.onSlowed(station.nowUs());
       } else if (sequencer.hasMoreThanBulk()) {
-        followers.all().forEach(follower -> follower.link.claimRoom());
+        backpressure.claimRoom();
       }
     }
     settle();
@@ -458,15 +461,7 @@ public final class View {
    * Hands a parent what we hold beyond it, as far as there is room, and returns how far that was.
    */
   public long offer(Link parent, long heldByParent) {
-    long after = Math.max(heldByParent, log.start());
-    for (int room = parent.room(true); room > 0 && after < log.end(); ) {
-      List<Entry> batch = log.batch(after, log.end());
-      new StreamFrame.Ordered(id, after + 1, -1, batch).sendTo(parent);
-      parent.hurry();
-      after += batch.size();
-      room -= Entry.weightOf(batch);
-    }
-    return after;
+    return Upward.offer(id, log, parent, heldByParent);
   }
 
   /** No more will be sent in it. */
@@ -598,12 +593,12 @@ public final class View {
     return me;
   }
 
-  public boolean lists(Link link) {
+  public boolean lists(Channel link) {
     return placeOf(link) >= 0;
   }
 
   /** The peer's place, or -1. One that has yet to prove anything is taken by its name (R3, R4). */
-  public int placeOf(Link link) {
+  public int placeOf(Channel link) {
     int place = roster.indexOf(link.name());
     Credential proved = link.credential();
     return place < 0 || proved == null || roster.get(place).isProvedBy(proved, link.run())

@@ -6,6 +6,7 @@ import harrow.protocol.frame.TreeFrame.Detach;
 import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
+import harrow.protocol.link.Channel;
 import harrow.protocol.link.Link;
 import harrow.protocol.stability.AckSender;
 import harrow.protocol.station.Agenda;
@@ -324,15 +325,15 @@ public final class Tree {
     return parent != null && parent.view == view ? parent.link : null;
   }
 
-  public boolean isParent(Link link) {
+  public boolean isParent(Channel link) {
     return parent != null && parent.link == link;
   }
 
-  public boolean isBackup(Link link) {
+  public boolean isBackup(Channel link) {
     return backup != null && backup.link == link;
   }
 
-  public @Nullable Edge edge(Link link) {
+  public @Nullable Edge edge(Channel link) {
     return isParent(link) ? parent : isBackup(link) ? backup : null;
   }
 
@@ -340,7 +341,7 @@ public final class Tree {
     return children;
   }
 
-  public @Nullable Child child(Link link) {
+  public @Nullable Child child(Channel link) {
     for (Child child : children) {
       if (child.link == link) {
         return child;

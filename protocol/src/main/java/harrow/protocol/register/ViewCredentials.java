@@ -1,5 +1,6 @@
 package harrow.protocol.register;
 
+import harrow.protocol.link.Channel;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.overlay.Tree;
@@ -56,16 +57,22 @@ public final class ViewCredentials {
   }
 
   /** A view has been decided. The branches say through which child each name has answered. */
-  public void onDecided(Roster decided, Supplier<Map<String, Link>> branches) {
+  public void onDecided(Roster decided, Supplier<Map<String, Channel>> branches) {
     roster = decided;
     lacks.clear();
-    Map<String, Link> branchOf = null;
+    Map<String, Channel> branchOf = null;
     Member head = roster.get(0);
     for (Member member : roster.members()) {
       head = Rank.sameSite(head.rank(), member.rank()) ? head : member;
       if (!holds(member)) {
         branchOf = branchOf == null ? branches.get() : branchOf;
-        lacks.add(new Lack(member, head, branchOf.get(member.name())));
+        lacks.add(
+            new Lack(
+                member,
+                head,
+                branchOf.get(member.name()) instanceof Channel branch
+                    ? links.find(branch.name())
+                    : null));
       }
     }
     if (lacks.isEmpty()) {

@@ -3,7 +3,7 @@ package harrow.protocol.stability;
 import harrow.protocol.frame.ReceiptFrame.Ack;
 import harrow.protocol.frame.Signers;
 import harrow.protocol.frame.StreamFrame;
-import harrow.protocol.link.Link;
+import harrow.protocol.link.Channel;
 import java.util.Arrays;
 
 /**
@@ -13,14 +13,14 @@ import java.util.Arrays;
 public final class AckSender {
   private final long view;
   private final Subtree subtree;
-  private final Link parent;
+  private final Channel parent;
   private Signers signers = Signers.NOBODY;
   private long serial;
   private SumWindow unsent = new SumWindow();
   private long start;
   private long posted;
 
-  AckSender(long view, Subtree subtree, Link parent) {
+  AckSender(long view, Subtree subtree, Channel parent) {
     this.view = view;
     this.subtree = subtree;
     this.parent = parent;

@@ -2,7 +2,7 @@ package harrow.protocol.stability;
 
 import harrow.protocol.frame.ReceiptFrame.Ack;
 import harrow.protocol.frame.Signers;
-import harrow.protocol.link.Link;
+import harrow.protocol.link.Channel;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,7 +22,7 @@ public final class Branch {
   /** What an early acknowledgement takes in memory, counted in sums. */
   private static final int ACK_OVERHEAD = 12;
 
-  final Link link;
+  final Channel link;
   final int place;
 
   /** The senders here whose latest totals it has yet to be sent. */
@@ -39,7 +39,7 @@ public final class Branch {
 
   private int earlySums;
 
-  Branch(Link link, int place) {
+  Branch(Channel link, int place) {
     this.link = link;
     this.place = place;
   }

@@ -6,7 +6,7 @@ import harrow.protocol.frame.ReceiptFrame;
 import harrow.protocol.frame.Receipts;
 import harrow.protocol.frame.Signers;
 import harrow.protocol.frame.TagSum;
-import harrow.protocol.link.Link;
+import harrow.protocol.link.Channel;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Station;
@@ -77,7 +77,7 @@ public final class Stability {
   }
 
   /** Takes a frame from the member at that place. */
-  public void receive(Link from, int place, ReceiptFrame frame, boolean fromParent) {
+  public void receive(Channel from, int place, ReceiptFrame frame, boolean fromParent) {
     switch (frame) {
       case ReceiptFrame.Ack ack -> subtree.onAck(from, ack);
       case ReceiptFrame.Totals totals
@@ -136,7 +136,7 @@ public final class Stability {
   }
 
   /** Sends the totals on. */
-  public void poll(@Nullable Link parent) {
+  public void poll(@Nullable Channel parent) {
     if (router.poll(stable)) {
       scope.station.agenda.soon();
     }
@@ -146,7 +146,7 @@ public final class Stability {
     }
   }
 
-  public AckSender acksTo(Link parent) {
+  public AckSender acksTo(Channel parent) {
     return new AckSender(scope.view, subtree, parent);
   }
 

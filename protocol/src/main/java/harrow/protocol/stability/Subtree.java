@@ -4,7 +4,7 @@ import harrow.protocol.api.Invariant;
 import harrow.protocol.frame.ReceiptFrame;
 import harrow.protocol.frame.Signers;
 import harrow.protocol.frame.TagSum;
-import harrow.protocol.link.Link;
+import harrow.protocol.link.Channel;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -28,7 +28,7 @@ public final class Subtree {
   }
 
   /** It counts for nothing until it has reported. */
-  public Branch add(Link child, int place) {
+  public Branch add(Channel child, int place) {
     Branch branch = new Branch(child, place);
     branches.add(branch);
     return branch;
@@ -49,7 +49,7 @@ public final class Subtree {
     onChanged();
   }
 
-  void onAck(Link child, ReceiptFrame.Ack ack) {
+  void onAck(Channel child, ReceiptFrame.Ack ack) {
     for (Branch branch : branches) {
       if (branch.link == child && branch.take(ack)) {
         branch.onStable(stable);
@@ -86,7 +86,7 @@ public final class Subtree {
   }
 
   /** This member and all for whom these children speak. */
-  public BitSet coveredBy(Predicate<Link> counts) {
+  public BitSet coveredBy(Predicate<Channel> counts) {
     BitSet all = new BitSet();
     all.set(me);
     for (Branch branch : branches) {

@@ -4,7 +4,7 @@ import static harrow.protocol.station.Agenda.LONG_AGO;
 
 import harrow.protocol.frame.ReceiptFrame;
 import harrow.protocol.frame.ReceiptFrame.Part;
-import harrow.protocol.link.Link;
+import harrow.protocol.link.Channel;
 import harrow.protocol.station.Promised;
 import java.util.BitSet;
 import java.util.List;
@@ -54,7 +54,7 @@ final class Tracer {
     }
   }
 
-  void poll(@Nullable Link parent) {
+  void poll(@Nullable Channel parent) {
     if (state instanceof Starting(long position, byte[] history)) {
       // If the root's parts are all true, the total was spoilt between it and our parent.
       ask(
@@ -77,7 +77,7 @@ final class Tracer {
     }
   }
 
-  void onTrace(Link from, long position) {
+  void onTrace(Channel from, long position) {
     new ReceiptFrame.Parts(scope.view(), position, subtree.partsAt(position)).postTo(from);
   }
 

@@ -1,0 +1,21 @@
+package harrow.protocol.ordering;
+
+import harrow.protocol.link.Link;
+
+/**
+ * What the links to a view's children say of how fast its messages should be numbered (O8, O14).
+ */
+record Backpressure(Followers followers) {
+  boolean isCongested() {
+    return followers.anyLink(Link::isCongested);
+  }
+
+  /** Whether bulk must leave the room that there is to something that ranks above it. */
+  boolean isClaimed() {
+    return followers.anyLink(Link::isClaimed);
+  }
+
+  void claimRoom() {
+    followers.all().forEach(follower -> follower.link.claimRoom());
+  }
+}
