@@ -218,7 +218,7 @@ public final class RevocationExchange {
       answer(link, known.statements(difference.get()));
     } else if (known.count() <= sketch.cells()
         || compare.count() <= known.count() / 2
-        || GROWTH * compare.sketch().length > Link.MAX_FRAME_BYTES) {
+        || GROWTH * compare.sketch().length >= Link.MAX_FRAME_BYTES) {
       // The whole list is no longer than the next sketch would be, or half of it is needed anyway,
       // or that sketch would fit no frame.
       answer(link, known.statements());
