@@ -55,13 +55,15 @@ final class HuntCommand implements Callable<Integer> {
       description = "Where failing scenarios go. Default: ${DEFAULT-VALUE}.")
   private Path out = Path.of("target", "hunt");
 
-  private final Hunt hunt = new Hunt(Rig.ENGINE);
+  @Option(names = "--roaming", description = "Add NATs, new addresses and moves to each scenario.")
+  private boolean roaming;
 
   @Override
   public Integer call() throws IOException {
     if (seeds < 1 || threads < 1) {
       throw new IllegalArgumentException("--seeds and --threads must be 1 or more");
     }
+    Hunt hunt = new Hunt(Rig.ENGINE, roaming);
     Map<String, Integer> kinds = new TreeMap<>();
     Map<Long, CompletableFuture<Failure>> shrunk = new TreeMap<>();
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {

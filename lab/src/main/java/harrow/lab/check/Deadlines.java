@@ -60,15 +60,17 @@ final class Deadlines {
       }
       boolean apart =
           Arrays.stream(core).anyMatch(node -> healing.get(node) || before.excuses(node));
-      boolean heal = grew(before, nodes) || (apart && side.hasToMergeAt(fromUs));
+      boolean readdressed = epoch.readdressedSince(before, nodes);
+      boolean changed = readdressed || changed(before, nodes);
+      boolean heal = readdressed || grew(before, nodes) || (apart && side.hasToMergeAt(fromUs));
       long allowedUs = fromUs + evidence.history.deadlineUs(index, heal ? HEAL_US : SPLIT_US, core);
       // The allowance for a large message ends at the next touch: it hides no side from the judge.
       boolean decided = allowedUs - epoch.messageUs() <= untilUs;
       long deadlineUs = Math.min(allowedUs, untilUs);
       boolean kept = true;
-      if (changed(before, nodes) && touches.alone(index) && decided) {
+      if (changed && touches.alone(index) && decided) {
         kept = judge(epoch.step().orElseThrow(), side, heal, fromUs, deadlineUs);
-      } else if (changed(before, nodes)) {
+      } else if (changed) {
         findings.unjudged(epoch.step().orElseThrow(), heal);
       }
       long restUs = Math.max(touches.restUs(index, core), evidence.zeroUs);
@@ -162,19 +164,20 @@ final class Deadlines {
             .noneMatch(step -> troubles(step.after(), leaver, epochs.get(index - 1)));
   }
 
-  private boolean troubles(Situation situation, int leaver, Epoch before) {
+  private static boolean troubles(Situation situation, int leaver, Epoch before) {
     Network was = before.lasting();
     Network is = situation.lasting();
+    int[] side = before.sides().get(before.sideOf(leaver));
     return situation.down().get(leaver)
         || situation.longPaused().get(leaver)
         || situation.stalled().get(leaver)
-        || Arrays.stream(before.sides().get(before.sideOf(leaver)))
+        || was.placement().readdresses(is.placement(), side)
+        || Arrays.stream(side)
             .anyMatch(other ->
                 was.reaches(leaver, other) != is.reaches(leaver, other)
                     || was.reaches(other, leaver) != is.reaches(other, leaver)
                     || before.grade(leaver, other)
-                        != situation.grade(
-                            evidence.plan.siteOf(leaver), evidence.plan.siteOf(other)));
+                        != situation.grade(situation.siteOf(leaver), situation.siteOf(other)));
   }
 
   private static boolean grew(Epoch before, int[] side) {

@@ -33,12 +33,16 @@ final class Interruptions {
     }
   }
 
-  /** Whether the touch that began this epoch left the sides and the cuts as they were. */
+  /**
+   * Whether the touch that began this epoch left the sides, the cuts and the addresses as they
+   * were.
+   */
   private boolean onlyInterrupts(int index) {
     Epoch before = epochs.get(index - 1);
     Epoch epoch = epochs.get(index);
     return Arrays.deepEquals(before.sides().toArray(), epoch.sides().toArray())
-        && before.lasting().cuts().equals(epoch.lasting().cuts());
+        && before.lasting().cuts().equals(epoch.lasting().cuts())
+        && epoch.sides().stream().noneMatch(side -> epoch.readdressedSince(before, side));
   }
 
   private void checkSide(int first, int[] nodes) {

@@ -13,7 +13,6 @@ import harrow.lab.report.Machines;
 import harrow.lab.report.Measurements;
 import harrow.lab.report.Report;
 import harrow.lab.report.Timeline;
-import harrow.lab.scenario.Action;
 import harrow.lab.schedule.Occurrence;
 import harrow.lab.schedule.Step;
 import java.util.ArrayList;
@@ -119,7 +118,7 @@ public record Verdict(Report report, Timeline timeline) {
     for (Step step : run.chronicle().steps()) {
       if (!step.undoing()) {
         Occurrence occurrence = step.occurrence();
-        boolean instant = occurrence.event().action() instanceof Action.Heal;
+        boolean instant = occurrence.event().action().isInstant();
         double startS = seconds(run, step.atUs());
         faults.add(
             new Timeline.Fault(

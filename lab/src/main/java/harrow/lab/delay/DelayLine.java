@@ -21,7 +21,8 @@ import org.HdrHistogram.Histogram;
 
 /** Applies the links' conditions to whatever is routed into its devices, one to a lane. */
 public final class DelayLine implements AutoCloseable {
-  private static final String DEVICE = "harrow";
+  /** What the names of its devices begin with. */
+  public static final String DEVICE = "harrow";
 
   /** Packets that a device holds while its lane is not running: half a second at full load. */
   private static final int DEVICE_QUEUE = 8192;

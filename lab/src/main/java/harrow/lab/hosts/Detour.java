@@ -43,7 +43,7 @@ final class Detour implements Shaping {
   public void follow(Network network) {
     Links links = network.links().withoutUplinks();
     // The line knows a machine only by its first node, so it must leave cuts to nftables.
-    line.follow(new Network(links, List.of()));
+    line.follow(new Network(links, List.of(), network.placement()));
     StringBuilder changes = new StringBuilder();
     for (int to = 0; to < hosts.count(); to++) {
       boolean divert = to != self && DelayLine.affects(links, hosts.siteOf(self), hosts.siteOf(to));

@@ -7,14 +7,21 @@ import java.util.Optional;
 /** Looks for broken promises in random scenarios. Any number of threads may share one. */
 public final class Hunt {
   private final Rig rig;
+  private final boolean roaming;
 
   public Hunt(Rig rig) {
+    this(rig, false);
+  }
+
+  /** With roaming, the scenarios also have NATs, new addresses and moves. */
+  public Hunt(Rig rig, boolean roaming) {
+    this.roaming = roaming;
     this.rig = rig;
   }
 
   /** Runs a seed's scenario, and then again with a fault aimed into one of its view changes. */
   public Optional<Failure> trySeed(long seed) {
-    Inventor inventor = new Inventor(seed);
+    Inventor inventor = new Inventor(seed, roaming);
     Draft draft = inventor.invent();
     Simulation.Run run = Simulation.run(draft.plan(), rig);
     return Failure.in(draft, run.judge().report())

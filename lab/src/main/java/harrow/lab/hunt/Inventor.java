@@ -28,10 +28,17 @@ final class Inventor {
   private final List<String> nodes = new ArrayList<>();
   private final int rttMs;
   private final boolean capped;
+  private final boolean roaming;
   private double healS;
   private boolean usedBrief;
 
   Inventor(long seed) {
+    this(seed, false);
+  }
+
+  /** With roaming it is the same scenario, but for what {@link Roaming} adds. */
+  Inventor(long seed, boolean roaming) {
+    this.roaming = roaming;
     this.seed = seed;
     this.random = new Dice(seed).stream("hunt", 0);
     this.rttMs = oneOf(2, 20, 60, 60, 150, 300, 600);
@@ -50,7 +57,7 @@ final class Inventor {
             .with("seed", seed)
             .with("duration_s", seconds(healS + QUIET_S))
             .with("site_labels", chance(75)));
-    return new Draft(tables);
+    return new Draft(roaming ? new Roaming(seed, sites, nodes).addTo(tables, healS) : tables);
   }
 
   /**
@@ -168,7 +175,11 @@ final class Inventor {
   }
 
   private Entry endByHeal(Entry entry) {
-    boolean disturbs = Set.of("stall", "degrade").contains(String.valueOf(entry.keys().get("do")));
+    String verb = String.valueOf(entry.keys().get("do"));
+    // Roaming nodes need the one that they were all told of, so that must not stay down.
+    boolean disturbs =
+        Set.of("stall", "degrade").contains(verb)
+            || (roaming && Set.of("crash", "pause").contains(verb));
     return disturbs
             && !entry.keys().containsKey("for_s")
             && entry.keys().get("at_s") instanceof Double atS
@@ -246,7 +257,7 @@ final class Inventor {
     return verb.equals("crash") ? event.with("disk", oneOf("kept", "stale", "empty")) : event;
   }
 
-  private static double seconds(double exact) {
+  static double seconds(double exact) {
     return Math.round(exact * 1000) / 1000.0;
   }
 

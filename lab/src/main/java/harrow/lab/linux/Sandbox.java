@@ -14,6 +14,7 @@ import java.util.List;
 public final class Sandbox {
   private static final String INSIDE = "harrow.sandboxed";
   private static final String SCRATCH = "/dev/shm";
+  private static final Path SETTINGS = Path.of("/proc/sys/net");
 
   private static final long USUAL_HEAP_MB = 4096;
   private static final long HEAP_MB_PER_NODE = 14;
@@ -58,12 +59,49 @@ public final class Sandbox {
 
   /** Brings up the loopback device, and gives an empty directory in memory that only we see. */
   public static Path furnish() {
-    if (!isInside()) {
-      throw new IllegalStateException("refusing to change the host's own network");
-    }
+    requireInside();
     Programs.run("", "ip", "link", "set", "lo", "up");
     Programs.run("", "mount", "-n", "-t", "tmpfs", "tmpfs", SCRATCH);
     return Path.of(SCRATCH);
+  }
+
+  /** Makes a further network namespace, which ends with the sandbox, and gives its file. */
+  public static Path addNetwork(int number) {
+    requireInside();
+    try {
+      Files.createFile(network(number));
+    } catch (IOException e) {
+      throw new MachineException("cannot make " + network(number), e);
+    }
+    Programs.run("", "unshare", "--net=" + network(number), "true");
+    return network(number);
+  }
+
+  public static Path network(int number) {
+    return Path.of(SCRATCH, "net" + number);
+  }
+
+  /** Writes one of this namespace's settings under /proc/sys/net. */
+  public static void configure(String setting, int value) {
+    requireInside();
+    try {
+      Files.writeString(SETTINGS.resolve(setting), Integer.toString(value));
+    } catch (IOException e) {
+      throw new MachineException("cannot configure " + SETTINGS.resolve(setting), e);
+    }
+  }
+
+  /** The same, for a setting of a module that may not be loaded. */
+  public static void configureIfPresent(String setting, int value) {
+    if (Files.exists(SETTINGS.resolve(setting))) {
+      configure(setting, value);
+    }
+  }
+
+  private static void requireInside() {
+    if (!isInside()) {
+      throw new IllegalStateException("refusing to change the host's own network");
+    }
   }
 
   /**

@@ -1,33 +1,44 @@
 package harrow.lab.netns;
 
 import harrow.lab.linux.Programs;
+import harrow.lab.network.Placement;
 import harrow.lab.plan.Plan;
 import harrow.lab.real.Endpoint;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
-/** The namespace's address plan: every site has a /20 of 10/8, all of which is local. */
+/** The addresses of a {@link Placement}, in the forms that the kernel's tools and nodes take. */
 public final class Addresses {
-  private static final int PORT = 7400;
-  private static final int SITE_BITS = 12;
+  static final String ALL_SITES = "10.0.0.0/8";
 
   private Addresses() {}
 
   /** Lets any process of this namespace bind and reach any node's address. */
   public static void claim() {
-    Programs.run("", "ip", "route", "add", "local", "10.0.0.0/8", "dev", "lo");
+    Programs.run("", "ip", "route", "add", "local", ALL_SITES, "dev", "lo");
   }
 
+  /** Where each node is at the start. */
   public static List<Endpoint> of(Plan plan) {
-    return plan.nodes().stream()
-        .map(node -> at(node.site(), 1 + node.index() - plan.sites().get(node.site()).firstNode()))
+    return Placement.initial(plan).places().stream()
+        .map(place -> new Endpoint(place.ip(), Placement.PORT))
         .toList();
   }
 
-  static String prefix(int site) {
-    return at(site, 0).host() + "/" + (32 - SITE_BITS);
+  /** Each node, with the site that it is in now, by its address. */
+  static Map<Integer, Plan.Node> nodeOfIp(Plan plan, Placement now) {
+    return plan.nodes().stream()
+        .collect(
+            Collectors.toConcurrentMap(
+                node -> now.of(node.index()).ip(), node -> node.in(now.siteOf(node.index()))));
   }
 
-  private static Endpoint at(int site, int position) {
-    return new Endpoint(10 << 24 | site << SITE_BITS | position, PORT);
+  static String prefix(int site) {
+    return text(new Placement.Place(site, 0).ip()) + "/" + Placement.PREFIX_BITS;
+  }
+
+  static String text(int ip) {
+    return new Endpoint(ip, Placement.PORT).host();
   }
 }

@@ -6,17 +6,18 @@ import harrow.lab.delay.DelayLine;
 import harrow.lab.direct.Director;
 import harrow.lab.linux.RunClock;
 import harrow.lab.linux.Sandbox;
+import harrow.lab.network.Placement;
 import harrow.lab.plan.Plan;
 import harrow.lab.real.Busiest;
 import harrow.lab.real.Endpoint;
 import harrow.lab.real.NodeCommand;
 import harrow.lab.real.Performance;
 import harrow.lab.real.Setting;
+import harrow.lab.real.Shaping;
 import harrow.lab.record.Recording;
 import harrow.lab.report.Measurements;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -41,7 +42,9 @@ public final class NetnsRun {
   public static Run run(Plan plan, NodeCommand command, Path logs, Consumer<String> progress)
       throws IOException {
     Path scratch = Sandbox.furnish();
-    Addresses.claim();
+    if (!plan.scenario().routed()) {
+      Addresses.claim();
+    }
     List<Endpoint> endpoints = Addresses.of(plan);
     List<Integer> all = IntStream.range(0, endpoints.size()).boxed().toList();
     Setting setting = new Setting(plan, endpoints, all, command, scratch, logs, TICK_US);
@@ -59,8 +62,8 @@ public final class NetnsRun {
   private static Performance.Result perform(Setting setting, Consumer<String> progress)
       throws IOException {
     Busiest busiest = new Busiest(setting.plan());
-    try (Routes routes = new Routes(setting.plan().sites().size(), delayLine(setting));
-        Performance performance = new Performance(setting, routes, busiest, progress)) {
+    try (Shaping shaping = shaping(setting.plan());
+        Performance performance = new Performance(setting, shaping, busiest, progress)) {
       if (performance.form(RunClock.nowUs() + Director.FORMING_US)) {
         performance.begin(
             RunClock.nowUs(),
@@ -72,12 +75,13 @@ public final class NetnsRun {
     }
   }
 
-  private static DelayLine delayLine(Setting setting) {
-    Plan plan = setting.plan();
-    Map<Integer, Plan.Node> nodeOfIp = new HashMap<>();
-    plan.nodes().forEach(n -> nodeOfIp.put(setting.endpoints().get(n.index()).ip(), n));
+  private static Shaping shaping(Plan plan) {
+    Map<Integer, Plan.Node> nodeOfIp = Addresses.nodeOfIp(plan, Placement.initial(plan));
     int lanes = Math.min(plan.sites().size(), Math.ceilDiv(plan.nodes().size(), NODES_PER_LANE));
-    return new DelayLine(
-        plan, nodeOfIp, IntStream.range(0, lanes).toArray(), LANE_TICK_US, tun -> tun::write);
+    DelayLine line =
+        new DelayLine(
+            plan, nodeOfIp, IntStream.range(0, lanes).toArray(), LANE_TICK_US, tun -> tun::write);
+    Routes routes = new Routes(plan.sites().size(), plan.scenario().routed(), line);
+    return plan.scenario().routed() ? new Router(plan, routes, nodeOfIp) : routes;
   }
 }

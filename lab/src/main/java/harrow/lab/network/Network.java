@@ -3,17 +3,27 @@ package harrow.lab.network;
 import harrow.lab.plan.Plan;
 import java.util.List;
 
-/** The network at one moment: its links' conditions and the cuts in force. Immutable. */
-public record Network(Links links, List<Cut> cuts) {
+/**
+ * The network at one moment: its links' conditions, the cuts in force, and who is where. Immutable.
+ */
+public record Network(Links links, List<Cut> cuts, Placement placement) {
   /** As it is before any event. */
   public static Network initial(Plan plan) {
-    return new Network(new Links(plan, plan.scenario().links()), List.of());
+    return new Network(
+        new Links(plan, plan.scenario().links()), List.of(), Placement.initial(plan));
   }
 
-  /** Whether packets pass in this one direction. */
+  /** Whether two nodes can talk both ways, once any that is behind NAT has spoken first. */
+  public boolean joins(int node, int other) {
+    return reaches(node, other)
+        && reaches(other, node)
+        && placement.haveLink(placement.siteOf(node), placement.siteOf(other));
+  }
+
+  /** Whether the cuts let packets pass in this one direction. */
   public boolean reaches(int fromNode, int toNode) {
     for (int i = 0; i < cuts.size(); i++) {
-      if (cuts.get(i).drops(fromNode, toNode)) {
+      if (cuts.get(i).drops(placement, fromNode, toNode)) {
         return false;
       }
     }

@@ -10,10 +10,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** Draws the nodes' seed peers and the groups' members. */
 final class Casting {
   private static final int SEEDS = 8;
+  private static final int RELAYS_TOLD = 2;
 
   private final Scenario scenario;
   private final Dice dice;
@@ -25,7 +27,9 @@ final class Casting {
     this.dice = new Dice(scenario.seed());
     for (Scenario.Sites entry : scenario.sites()) {
       for (String name : entry.names()) {
-        sites.add(new Plan.Site(sites.size(), name, nodeCount, entry.nodes()));
+        sites.add(
+            new Plan.Site(
+                sites.size(), name, nodeCount, entry.nodes(), entry.nat(), entry.relays()));
         nodeCount += entry.nodes();
       }
     }
@@ -34,14 +38,27 @@ final class Casting {
   Plan plan(double load) {
     List<String> siteNames = sites.stream().map(Plan.Site::name).toList();
     requireDistinct("site", siteNames);
+    if (scenario.routed() && nodeCount > Plan.ADDRESSES_PER_SITE) {
+      throw new ScenarioException(
+          "site",
+          "with nat, readdress or move there may be " + Plan.ADDRESSES_PER_SITE + " nodes at most");
+    }
     requireDistinct("group", scenario.groups().stream().flatMap(g -> g.names().stream()).toList());
     List<Plan.Node> nodes = new ArrayList<>();
     for (Plan.Site site : sites) {
       String label = scenario.siteLabels() ? site.name() : "";
+      List<Plan.Site> visible =
+          sites.stream().filter(other -> !other.nat() || other.equals(site)).toList();
+      int[] known = visible.stream().flatMapToInt(Plan.Site::nodes).toArray();
+      Plan.Site next = visible.get((visible.indexOf(site) + 1) % visible.size());
       for (int i = 0; i < site.size(); i++) {
         nodes.add(
             new Plan.Node(
-                nodes.size(), site.name() + "." + i, site.index(), label, seeds(site, i)));
+                nodes.size(),
+                site.name() + "." + i,
+                site.index(),
+                label,
+                seeds(site, i, next, known)));
       }
     }
     List<Plan.Group> groups = new ArrayList<>();
@@ -56,8 +73,9 @@ final class Casting {
 
   /**
    * The next node of its site and a node of the next site join everyone up; the rest are random.
+   * Sites behind NAT are passed over, bar its own.
    */
-  private List<Integer> seeds(Plan.Site site, int position) {
+  private List<Integer> seeds(Plan.Site site, int position, Plan.Site next, int[] known) {
     int self = site.firstNode() + position;
     SplittableRandom random = dice.stream("seeds", self);
     Set<Integer> seeds = new LinkedHashSet<>(List.of(self));
@@ -65,17 +83,29 @@ final class Casting {
     while (seeds.size() < Math.min(site.size(), 1 + SEEDS / 2)) {
       seeds.add(site.firstNode() + random.nextInt(site.size()));
     }
-    Plan.Site next = sites.get((site.index() + 1) % sites.size());
+
     seeds.add(next.firstNode() + random.nextInt(next.size()));
-    while (seeds.size() < Math.min(nodeCount, 1 + SEEDS)) {
-      seeds.add(random.nextInt(nodeCount));
+    if (scenario.routed()) {
+      meetingPlaces().forEach(seeds::add);
+    }
+    while (seeds.size() < Math.min(known.length, 1 + SEEDS)) {
+      seeds.add(known[random.nextInt(known.length)]);
     }
     seeds.remove(self);
     return List.copyOf(seeds);
   }
 
+  /** A team that has NATs or changing addresses tells everybody of a machine that has neither. */
+  private IntStream meetingPlaces() {
+    List<Plan.Site> open = sites.stream().filter(site -> !site.nat()).toList();
+    return IntStream.concat(
+        open.stream().limit(1).mapToInt(Plan.Site::firstNode),
+        open.stream().flatMapToInt(site -> site.nodes().limit(site.relays())).limit(RELAYS_TOLD));
+  }
+
   private List<Integer> members(Scenario.Groups entry, String name, List<Integer> pool) {
-    int poolSize = pool.stream().mapToInt(site -> sites.get(site).size()).sum();
+    int poolSize =
+        pool.stream().mapToInt(site -> sites.get(site).size() - sites.get(site).relays()).sum();
     if (entry.size().max() > poolSize) {
       throw new ScenarioException(
           entry.key() + ".size",
@@ -87,7 +117,7 @@ final class Casting {
     int wanted = entry.sites().orElse(order.length);
     BitSet candidates = new BitSet();
     for (int i = 0; i < order.length && (i < wanted || candidates.cardinality() < size); i++) {
-      sites.get(order[i]).nodes().forEach(candidates::set);
+      sites.get(order[i]).devices().forEach(candidates::set);
     }
     return Arrays.stream(Dice.shuffled(candidates.stream(), random))
         .limit(size)

@@ -15,8 +15,16 @@ import java.util.stream.IntStream;
 public record Plan(
     Scenario scenario, double load, List<Site> sites, List<Node> nodes, List<Group> groups) {
 
-  /** A site's nodes are consecutive. */
-  public record Site(int index, String name, int firstNode, int size) {
+  /** What a site's /20 has room for. */
+  public static final int ADDRESSES_PER_SITE = 4094;
+
+  /** A site's nodes are consecutive, and its relays come first. */
+  public record Site(int index, String name, int firstNode, int size, boolean nat, int relays) {
+    /** Those that may be in groups. */
+    public IntStream devices() {
+      return nodes().skip(relays);
+    }
+
     public IntStream nodes() {
       return IntStream.range(firstNode, firstNode + size);
     }
@@ -28,7 +36,12 @@ public record Plan(
    * @param label the site that it is told, which is empty when the scenario has no site labels
    * @param seeds the at most eight nodes whose addresses it is told
    */
-  public record Node(int index, String name, int site, String label, List<Integer> seeds) {}
+  public record Node(int index, String name, int site, String label, List<Integer> seeds) {
+    /** The same node after a move. Its label is then stale. */
+    public Node in(int otherSite) {
+      return otherSite == site ? this : new Node(index, name, otherSite, label, seeds);
+    }
+  }
 
   /**
    * A group.
@@ -53,6 +66,14 @@ public record Plan(
     return new Dice(scenario.seed());
   }
 
+  /** In ascending order. */
+  public IntStream relays() {
+    return sites.stream()
+        .filter(site -> site.relays() > 0)
+        .flatMapToInt(site -> site.nodes().limit(site.relays()));
+  }
+
+  /** Where the node is at the start. */
   public int siteOf(int node) {
     return nodes.get(node).site();
   }

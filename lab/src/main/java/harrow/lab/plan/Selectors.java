@@ -36,6 +36,24 @@ final class Selectors {
       case Action.Pause pause -> check(plan, event, pause.target());
       case Action.Stall stall -> check(plan, event, stall.target());
       case Action.Clock clock -> check(plan, event, clock.target());
+      case Action.Readdress(Target target) -> {
+        check(plan, event, target);
+        if (target instanceof Target.Sites chosen) {
+          for (int site : plan.sites(chosen.sites()).stream().toArray()) {
+            if (!plan.sites().get(site).nat()) {
+              throw new ScenarioException(
+                  chosen.sites().key(),
+                  plan.sites().get(site).name() + " has no NAT: name its nodes instead");
+            }
+          }
+        }
+      }
+      case Action.Move move -> {
+        check(plan, event, move.target());
+        if (plan.sites(move.to()).cardinality() > 1) {
+          throw new ScenarioException(move.to().key(), "must name one site");
+        }
+      }
       case Action.Split split -> split.sides().forEach(plan::sites);
       case Action.CutPairs cut -> List.of(cut.from(), cut.to()).forEach(plan::sites);
       case Action.Degrade degrade -> check(plan, degrade.link());

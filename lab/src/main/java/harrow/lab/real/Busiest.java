@@ -134,6 +134,8 @@ public final class Busiest {
           case Action.Pause pause -> Optional.of(pause.target());
           case Action.Stall stall -> Optional.of(stall.target());
           case Action.Clock clock -> Optional.of(clock.target());
+          case Action.Readdress readdress -> Optional.of(readdress.target());
+          case Action.Move move -> Optional.of(move.target());
           default -> Optional.empty();
         };
     return target.filter(Target.Busiest.class::isInstance).map(t -> ((Target.Busiest) t).group());

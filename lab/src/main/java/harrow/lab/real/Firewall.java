@@ -10,12 +10,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * The nftables table that cuts links and counts what each local node sends. Its rules match only
- * the nodes' own addresses and ports, and the kernel removes it when this process ends.
+ * the nodes' own packets, and the kernel removes it when this process ends.
  *
  * <p>Packets are dropped as they arrive, because a drop on the way out fails the sender's system
  * call, and a cut must be silent.
@@ -29,41 +30,110 @@ public final class Firewall implements AutoCloseable {
   /** Running totals, IP and UDP headers included. */
   public record Sent(long packets, long bytes) {}
 
+  /** A field of a packet that tells one of its ends, and each node's value in it. */
+  private record Field(String name, String type, IntFunction<String> key) {
+    String keys(List<Integer> nodes) {
+      return nodes.stream().map(key::apply).collect(joining(", "));
+    }
+  }
+
+  /**
+   * Where the rules go, and how they know a packet's ends.
+   *
+   * @param leaving the hook and the rules that count a packet in the set "sent"
+   */
+  private record Layout(
+      String table, Field sender, Field receiver, String leaving, String arrivingHook) {}
+
   private static final Pattern COUNTER =
-      Pattern.compile("([\\d.]+ \\. \\d+) counter packets (\\d+) bytes (\\d+)");
+      Pattern.compile("([\\d.]+ \\. \\d+|0x\\w+) counter packets (\\d+) bytes (\\d+)");
 
   private final Nftables nft = new Nftables();
-  private final List<Endpoint> endpoints;
+  private final int nodes;
   private final List<Integer> local;
   private final Map<String, Integer> localByKey = new HashMap<>();
   private final String table;
+  private final Field sender;
+  private final Field receiver;
   private int chains;
 
+  /** For nodes that run in this network namespace, each at its own address and port. */
   public Firewall(List<Endpoint> endpoints, List<Integer> local) {
-    this.endpoints = endpoints;
+    this(byEndpoint(endpoints, local), endpoints.size(), local);
+  }
+
+  private Firewall(Layout layout, int nodes, List<Integer> local) {
+    this.nodes = nodes;
     this.local = local;
-    local.forEach(node -> localByKey.put(key(node), node));
-    table = "ip harrow_lab_" + endpoints.get(local.getFirst()).port();
+    table = layout.table();
+    sender = layout.sender();
+    receiver = layout.receiver();
+    local.forEach(node -> localByKey.put(sender.key().apply(node), node));
+    nft.run(
+        """
+        table %s {
+          flags owner
+          set sent { type %s; counter; elements = { %s } }
+          chain leaving {
+            %s
+          }
+          chain arriving { type filter hook %s priority filter; }
+        }
+        """
+            .formatted(
+                table, sender.type(), sender.keys(local), layout.leaving(), layout.arrivingHook()));
+  }
+
+  /**
+   * For nodes whose addresses may change, each on its {@link #cable} to a bridge. A packet is
+   * marked with its sender. It loses the mark in the delay line, which applies the cuts itself.
+   */
+  static Firewall onBridges(List<Integer> all) {
+    Field mark = new Field("meta mark", "mark", node -> "0x%08x".formatted(node + 1));
+    Field cable = new Field("meta mark != 0 oifname", "ifname", node -> '"' + cable(node) + '"');
+    String marks =
+        all.stream()
+            .map(node -> cable.key().apply(node) + " : " + mark.key().apply(node))
+            .collect(joining(", "));
+    String leaving =
+        """
+        type filter hook prerouting priority filter
+        ip protocol icmp drop
+        meta mark set iifname map { %s } meta mark @sent accept
+        """
+            .formatted(marks);
+    return new Firewall(
+        new Layout("bridge harrow_lab", mark, cable, leaving, "postrouting"), all.size(), all);
+  }
+
+  /** The name of the device that leads to a node's own namespace. */
+  public static String cable(int node) {
+    return "node" + node;
+  }
+
+  private static Layout byEndpoint(List<Endpoint> endpoints, List<Integer> local) {
+    IntFunction<String> key =
+        node -> endpoints.get(node).host() + " . " + endpoints.get(node).port();
+    String type = "ipv4_addr . inet_service";
     String ports =
         local.stream()
             .map(node -> "" + endpoints.get(node).port())
             .distinct()
             .collect(joining(","));
     // The second rule silences a crash: bit 240 of "port unreachable" is the port that was closed.
-    nft.run(
+    String leaving =
         """
-        table %s {
-          flags owner
-          set sent { type ipv4_addr . inet_service; counter; elements = { %s } }
-          chain leaving {
-            type filter hook output priority filter
-            meta mark != %d ip saddr . udp sport @sent accept
-            icmp type destination-unreachable @th,240,16 { %s } drop
-          }
-          chain arriving { type filter hook input priority filter; }
-        }
+        type filter hook output priority filter
+        meta mark != %d ip saddr . udp sport @sent accept
+        icmp type destination-unreachable @th,240,16 { %s } drop
         """
-            .formatted(table, keys(local), RawSocket.MARK, ports));
+            .formatted(RawSocket.MARK, ports);
+    return new Layout(
+        "ip harrow_lab_" + endpoints.get(local.getFirst()).port(),
+        new Field("ip saddr . udp sport", type, key),
+        new Field("ip daddr . udp dport", type, key),
+        leaving,
+        "input");
   }
 
   /** Replaces all cuts, at one instant. */
@@ -72,7 +142,7 @@ public final class Firewall implements AutoCloseable {
     Map<BitSet, List<Integer>> receiversByUnheard = new LinkedHashMap<>();
     for (int to : local) {
       BitSet unheard = new BitSet();
-      for (int from = 0; from < endpoints.size(); from++) {
+      for (int from = 0; from < nodes; from++) {
         unheard.set(from, from != to && !reach.passes(from, to));
       }
       if (!unheard.isEmpty()) {
@@ -86,12 +156,12 @@ public final class Firewall implements AutoCloseable {
       String name = "cut" + chain++;
       commands.add((chain > chains ? "add chain " : "flush chain ") + table + " " + name);
       commands.add("add rule " + table + " " + name + " " + senders(cut.getKey()) + " drop");
-      cut.getValue().forEach(node -> jumps.add(key(node) + " : jump " + name));
+      cut.getValue().forEach(node -> jumps.add(receiver.key().apply(node) + " : jump " + name));
     }
     if (!jumps.isEmpty()) {
       commands.add(
-          "add rule %s arriving ip daddr . udp dport vmap { %s }"
-              .formatted(table, String.join(", ", jumps)));
+          "add rule %s arriving %s vmap { %s }"
+              .formatted(table, receiver.name(), String.join(", ", jumps)));
     }
     nft.run(String.join("\n", commands) + "\n");
     chains = Math.max(chains, chain);
@@ -118,20 +188,12 @@ public final class Firewall implements AutoCloseable {
 
   /** Names the senders, or the others if they are fewer: an isolated site lists only itself. */
   private String senders(BitSet unheard) {
-    boolean few = unheard.cardinality() <= endpoints.size() / 2;
+    boolean few = unheard.cardinality() <= nodes / 2;
     BitSet listed = (BitSet) unheard.clone();
     if (!few) {
-      listed.flip(0, endpoints.size());
+      listed.flip(0, nodes);
     }
-    return "ip saddr . udp sport %s{ %s }"
-        .formatted(few ? "" : "!= ", keys(listed.stream().boxed().toList()));
-  }
-
-  private String keys(List<Integer> nodes) {
-    return nodes.stream().map(this::key).collect(joining(", "));
-  }
-
-  private String key(int node) {
-    return endpoints.get(node).host() + " . " + endpoints.get(node).port();
+    return "%s %s{ %s }"
+        .formatted(sender.name(), few ? "" : "!= ", sender.keys(listed.stream().boxed().toList()));
   }
 }

@@ -51,7 +51,10 @@ final class Fleet implements AutoCloseable {
     for (int index : setting.local()) {
       Plan.Node node = setting.plan().nodes().get(index);
       NodeFiles files = files(index);
-      ProcessBuilder command = setting.command().of(node, setting.endpoints(), files);
+      ProcessBuilder command =
+          setting
+              .command()
+              .of(node, setting.plan().scenario().routed(), setting.endpoints(), files);
       if (faketime.isPresent()) {
         WallClock clock = new WallClock(faketime.get(), files.clock());
         command.environment().putAll(clock.environment());

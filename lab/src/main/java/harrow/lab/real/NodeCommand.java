@@ -2,6 +2,7 @@ package harrow.lab.real;
 
 import harrow.lab.linux.MachineException;
 import harrow.lab.linux.Programs;
+import harrow.lab.linux.Sandbox;
 import harrow.lab.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,12 +24,18 @@ public record NodeCommand(List<String> words, int memoryMb) {
     return List.of(launcher, "node");
   }
 
-  ProcessBuilder of(Plan.Node node, List<Endpoint> endpoints, NodeFiles files) {
+  /** A routed node has a network namespace to itself, and listens on every interface of it. */
+  ProcessBuilder of(Plan.Node node, boolean routed, List<Endpoint> endpoints, NodeFiles files) {
     // The kernel kills the node when the lab dies, even by SIGKILL.
     List<String> line = new ArrayList<>(List.of(Programs.path("setpriv"), "--pdeathsig", "KILL"));
+    Endpoint listen = endpoints.get(node.index());
+    if (routed) {
+      line.addAll(List.of(Programs.path("nsenter"), "--net=" + Sandbox.network(node.index())));
+      listen = new Endpoint(0, listen.port());
+    }
     line.addAll(words);
     line.addAll(List.of("--credentials", files.credentials().toString()));
-    line.addAll(List.of("--listen", endpoints.get(node.index()).toString()));
+    line.addAll(List.of("--listen", listen.toString()));
     line.addAll(List.of("--state", files.state().toString()));
     line.addAll(List.of("--socket", files.socket().toString()));
     if (!node.label().isEmpty()) {

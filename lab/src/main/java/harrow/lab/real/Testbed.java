@@ -30,7 +30,10 @@ final class Testbed implements Stage, AutoCloseable {
     this.busiest = busiest;
     network = Network.initial(setting.plan());
     shaping.follow(network);
-    firewall = new Firewall(setting.endpoints(), setting.local());
+    firewall =
+        setting.plan().scenario().routed()
+            ? Firewall.onBridges(setting.local())
+            : new Firewall(setting.endpoints(), setting.local());
     // A rehearsal, so that the first real cut is not late for loading classes.
     firewall.apply((_, _) -> false);
     firewall.apply(network::reaches);

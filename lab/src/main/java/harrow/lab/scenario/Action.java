@@ -5,6 +5,11 @@ import java.util.OptionalInt;
 
 /** The {@code do} of an event, with its own keys. */
 public sealed interface Action {
+  /** Whether it leaves nothing to be undone. */
+  default boolean isInstant() {
+    return this instanceof Heal || this instanceof Readdress;
+  }
+
   record Isolate(Target target) implements Action {}
 
   record Split(List<Selector> sides) implements Action {}
@@ -24,6 +29,11 @@ public sealed interface Action {
   record Leave(Selector groups, OptionalInt pick, int members) implements Action {}
 
   record Join(Selector groups, OptionalInt pick, int members) implements Action {}
+
+  /** New addresses for nodes, or for the NATs of sites. */
+  record Readdress(Target target) implements Action {}
+
+  record Move(Target target, Selector to) implements Action {}
 
   record Stall(Target target) implements Action {}
 

@@ -20,7 +20,7 @@ public record Scenario(
     Hazards hazards) {
 
   /** One {@code [[site]]} entry, with its count spelled out as names. */
-  public record Sites(List<String> names, int nodes) {}
+  public record Sites(String key, List<String> names, int nodes, boolean nat, int relays) {}
 
   /** One {@code [[group]]} entry, with its count spelled out as names. */
   public record Groups(
@@ -66,6 +66,25 @@ public record Scenario(
   public Scenario withHazards(Hazards other) {
     return new Scenario(
         name, seed, durationUs, siteLabels, preload, sites, links, groups, traffic, events, other);
+  }
+
+  /** Whether it has a NAT or a change of address, and so needs subnets and routers. */
+  public boolean routed() {
+    return sites.stream().anyMatch(Sites::nat)
+        || events.stream()
+            .map(Event::action)
+            .anyMatch(
+                action -> action instanceof Action.Readdress || action instanceof Action.Move);
+  }
+
+  /** The plan and the checker know of relays, but no stage can start one. */
+  public void refuseRelays() {
+    for (Sites entry : sites) {
+      if (entry.relays() > 0) {
+        throw new ScenarioException(
+            entry.key() + ".relays", "cannot be run, because harrow node has no --relay yet");
+      }
+    }
   }
 
   /** Every link entry that is ever in force, those of {@code degrade} events included. */

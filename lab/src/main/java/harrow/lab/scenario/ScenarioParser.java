@@ -57,12 +57,26 @@ public final class ScenarioParser {
         durationUs,
         file.flag("site_labels", true),
         file.flag("preload", true),
-        file.tables("site", site -> new Scenario.Sites(names(site), site.count("nodes"))),
+        file.tables("site", ScenarioParser::sites),
         file.tables("link", ScenarioParser::link),
         file.tables("group", ScenarioParser::groups),
         file.tables("traffic", flow -> flow(flow, durationUs)),
         file.tables("event", event -> event(event, durationUs)),
         file.has("machines") ? file.table("machines", ScenarioParser::hazards) : Hazards.NONE);
+  }
+
+  private static Scenario.Sites sites(Table site) {
+    Scenario.Sites entry =
+        new Scenario.Sites(
+            site.path(),
+            names(site),
+            site.count("nodes"),
+            site.flag("nat", false),
+            site.optionalCount("relays").orElse(0));
+    if (entry.relays() > entry.nodes()) {
+      throw site.error("relays", "is more than the site's nodes");
+    }
+    return entry;
   }
 
   private static List<String> names(Table table) {
@@ -170,7 +184,7 @@ public final class ScenarioParser {
         event.text("do"),
         action,
         atUs,
-        action instanceof Action.Heal ? OptionalLong.empty() : event.optionalSpan("for_s"),
+        action.isInstant() ? OptionalLong.empty() : event.optionalSpan("for_s"),
         event.optionalSpan("every_s"),
         until(event, "at_s", atUs, durationUs),
         event.time("jitter_s", 0));
@@ -205,6 +219,8 @@ public final class ScenarioParser {
       case "join" ->
           new Action.Join(
               event.selector("groups"), event.optionalCount("pick"), event.count("members"));
+      case "readdress" -> new Action.Readdress(target(event));
+      case "move" -> new Action.Move(nodes(event), event.selector("to"));
       case "stall" -> new Action.Stall(nodes(event));
       case "clock" -> new Action.Clock(nodes(event), event.signedTime("offset_s"));
       default -> throw event.error("do", "\"" + event.text("do") + "\" is not an event");

@@ -28,6 +28,7 @@ final class Aim {
   private final SplittableRandom random;
   private final ToIntFunction<List<Integer>> busiest;
   private final List<String> struck = new ArrayList<>();
+  private String destination = "";
 
   /** The busy nodes are those for which something is still being undone. */
   Aim(
@@ -56,6 +57,10 @@ final class Aim {
       case Action.Pause pause -> new Fault.Paused(running(pause.target(), none));
       case Action.Stall stall -> new Fault.Stalled(running(stall.target(), none));
       case Action.Clock clock -> new Fault.Skewed(running(clock.target(), none), clock.offsetUs());
+      case Action.Readdress(Target.Sites sites) ->
+          new Fault.Readdressed(none, set(IntStream.of(sites(sites, none))));
+      case Action.Readdress(Target nodes) -> new Fault.Readdressed(nodes(nodes, none), none);
+      case Action.Move move -> relocate(move);
       case Action.Leave leave -> move(leave.groups(), leave.pick(), leave.members(), false);
       case Action.Join join -> move(join.groups(), join.pick(), join.members(), true);
     };
@@ -64,11 +69,22 @@ final class Aim {
   String struck() {
     String shown = String.join(", ", struck.subList(0, Math.min(NAMES_SHOWN, struck.size())));
     return struck.size() > NAMES_SHOWN
-        ? shown + " and " + (struck.size() - NAMES_SHOWN) + " more"
-        : shown;
+        ? shown + " and " + (struck.size() - NAMES_SHOWN) + " more" + destination
+        : shown + destination;
+  }
+
+  private Fault relocate(Action.Move move) {
+    int site = plan.sites(move.to()).nextSetBit(0);
+    destination = " to " + plan.sites().get(site).name();
+    return new Fault.Relocated(nodes(move.target(), new BitSet()), site);
   }
 
   private Fault isolate(Target target) {
+    if (target instanceof Target.Sites sites) {
+      int[] partOfSite = new int[plan.sites().size()];
+      IntStream.of(sites(sites, new BitSet())).forEach(site -> partOfSite[site] = site + 1);
+      return new Fault.Severed(new Cut.SiteParts(partOfSite));
+    }
     int[] parts = new int[plan.nodes().size()];
     List<int[]> units = units(target, new BitSet());
     for (int unit = 0; unit < units.size(); unit++) {
@@ -88,8 +104,7 @@ final class Aim {
       }
     }
     sides.forEach(side -> struck.add(String.join("+", side.patterns())));
-    return new Fault.Severed(
-        new Cut.Parts(plan.nodes().stream().mapToInt(node -> sideOfSite[node.site()]).toArray()));
+    return new Fault.Severed(new Cut.SiteParts(sideOfSite));
   }
 
   private Fault cut(Action.CutPairs cut) {
@@ -97,9 +112,9 @@ final class Aim {
         String.join("+", cut.from().patterns())
             + (cut.oneWay() ? " -> " : " <-> ")
             + String.join("+", cut.to().patterns()));
-    int[] siteOfNode = plan.nodes().stream().mapToInt(Plan.Node::site).toArray();
+
     return new Fault.Severed(
-        new Cut.Pairs(siteOfNode, plan.sites(cut.from()), plan.sites(cut.to()), cut.oneWay()));
+        new Cut.Pairs(plan.sites(cut.from()), plan.sites(cut.to()), cut.oneWay()));
   }
 
   private Fault scatter(int count) {
@@ -116,7 +131,7 @@ final class Aim {
       IntStream pool =
           joining
               ? plan.groups().get(group).pool().stream()
-                  .flatMapToInt(site -> plan.sites().get(site).nodes())
+                  .flatMapToInt(site -> plan.sites().get(site).devices())
               : members.stream();
       BitSet nodes = new BitSet();
       for (int node :
@@ -130,27 +145,37 @@ final class Aim {
   }
 
   private BitSet running(Target target, BitSet skipped) {
-    BitSet nodes = new BitSet();
-    units(target, skipped).forEach(unit -> Arrays.stream(unit).forEach(nodes::set));
-    return InForce.minus(nodes, now.down());
+    return InForce.minus(nodes(target, skipped), now.down());
+  }
+
+  private BitSet nodes(Target target, BitSet skipped) {
+    return set(units(target, skipped).stream().flatMapToInt(IntStream::of));
+  }
+
+  private static BitSet set(IntStream numbers) {
+    return numbers.collect(BitSet::new, BitSet::set, BitSet::or);
+  }
+
+  private int[] sites(Target.Sites target, BitSet skipped) {
+    int[] sites =
+        pick(
+            plan.sites(target.sites()).stream(),
+            target.pick(),
+            site -> nodesIn(site).anyMatch(node -> eligible(node, skipped)));
+    IntStream.of(sites).forEach(site -> struck.add(plan.sites().get(site).name()));
+    return sites;
+  }
+
+  private IntStream nodesIn(int site) {
+    return IntStream.range(0, plan.nodes().size()).filter(node -> now.siteOf(node) == site);
   }
 
   /** The chosen sites, machines or single nodes, each as its nodes. */
   private List<int[]> units(Target target, BitSet skipped) {
     IntPredicate eligible = node -> eligible(node, skipped);
     return switch (target) {
-      case Target.Sites(Selector selector, OptionalInt pick) -> {
-        List<int[]> units = new ArrayList<>();
-        for (int site :
-            pick(
-                plan.sites(selector).stream(),
-                pick,
-                s -> plan.sites().get(s).nodes().anyMatch(eligible))) {
-          struck.add(plan.sites().get(site).name());
-          units.add(plan.sites().get(site).nodes().toArray());
-        }
-        yield units;
-      }
+      case Target.Sites sites ->
+          IntStream.of(sites(sites, skipped)).mapToObj(site -> nodesIn(site).toArray()).toList();
       case Target.Nodes(Selector selector, OptionalInt pick) ->
           Arrays.stream(pick(plan.nodes(selector).stream(), pick, eligible))
               .mapToObj(this::single)

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** The connected components of some nodes: the largest sets that chains of links join. */
 final class Components {
@@ -28,6 +29,19 @@ final class Components {
         gather(i, linked);
       }
     }
+  }
+
+  /** The same, where chains may also pass through relays, which belong to no component. */
+  static Components through(int[] relays, int[] candidates, IntPredicate included, Linked linked) {
+    if (relays.length == 0) {
+      return new Components(candidates, included, linked);
+    }
+    int[] everybody =
+        IntStream.concat(IntStream.of(relays), IntStream.of(candidates).filter(included))
+            .sorted()
+            .toArray();
+    Components whole = new Components(everybody, _ -> true, linked);
+    return new Components(candidates, included, (node, other) -> whole.of(node) == whole.of(other));
   }
 
   /** Each component's nodes, ascending. */

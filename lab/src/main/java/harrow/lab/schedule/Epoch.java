@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ public final class Epoch {
   private final @Nullable Step step;
   private final Situation situation;
   private final int[] up;
+  private final int[] relays;
   private final Components sides;
   private final Components clusters;
   private final int[][] cores;
@@ -35,9 +37,11 @@ public final class Epoch {
     this.step = step;
     this.situation = situation;
     up = up(group, situation);
+    relays = runningRelays(situation);
     disturbed = beyondLimits(up) || Arrays.stream(up).anyMatch(situation.stalled()::get);
-    sides = new Components(up, node -> !situation.longPaused().get(node), this::linked);
-    clusters = disturbed ? new Components(up, this::reads, this::linkedWell) : sides;
+    sides =
+        Components.through(relays, up, node -> !situation.longPaused().get(node), lasting()::joins);
+    clusters = disturbed ? Components.through(relays, up, this::reads, this::linkedWell) : sides;
     cores = new int[sides.all().size()][0];
     for (int[] cluster : clusters.all()) {
       int side = sides.of(cluster[0]);
@@ -86,7 +90,7 @@ public final class Epoch {
 
   /** Of the path between two nodes. */
   public Grade grade(int node, int other) {
-    return situation.grade(plan.siteOf(node), plan.siteOf(other));
+    return situation.grade(situation.siteOf(node), situation.siteOf(other));
   }
 
   /** The network without its brief cuts. */
@@ -118,22 +122,55 @@ public final class Epoch {
     return messageUs;
   }
 
+  /** Whether one of these members, or a relay between them, has a new address since that epoch. */
+  public boolean readdressedSince(Epoch before, int[] nodes) {
+    return before.lasting().placement().readdresses(lasting().placement(), withRelays(nodes));
+  }
+
   boolean touchedBy(int group, Situation next) {
+    int[] involved = withRelays(up);
     return !Arrays.equals(up, up(group, next))
         || differs(situation.longPaused(), next.longPaused())
         || differs(situation.stalled(), next.stalled())
-        || anyPair(up, (one, other) -> situation.grade(one, other) != next.grade(one, other))
-        || relinked(next.lasting());
+        || anyPair(involved, (one, other) -> situation.grade(one, other) != next.grade(one, other))
+        || relinked(involved, next.lasting())
+        || lasting().placement().readdresses(next.lasting().placement(), involved)
+        || touchedByRelays(group, next);
+  }
+
+  /** A group that needs no relay may still have had one as its way round a cut. */
+  private boolean touchedByRelays(int group, Situation next) {
+    return plan.relays().findAny().isPresent()
+        && ((needRelays(up) && !Arrays.equals(relays, runningRelays(next)))
+            || !Arrays.deepEquals(
+                sides().toArray(), new Epoch(plan, group, null, next).sides().toArray()));
+  }
+
+  private int[] runningRelays(Situation in) {
+    return plan.relays()
+        .filter(node -> !in.down().get(node) && !in.longPaused().get(node))
+        .toArray();
+  }
+
+  /** Whether these nodes span two sites that have no link of their own. */
+  private boolean needRelays(int[] nodes) {
+    return IntStream.of(sitesOf(nodes)).filter(lasting().placement()::hasNat).count() > 1;
+  }
+
+  private int[] withRelays(int[] nodes) {
+    return relays.length > 0 && needRelays(nodes)
+        ? IntStream.concat(IntStream.of(nodes), IntStream.of(relays)).toArray()
+        : nodes;
   }
 
   private boolean differs(BitSet before, BitSet after) {
     return Arrays.stream(up).anyMatch(node -> before.get(node) != after.get(node));
   }
 
-  private boolean relinked(Network next) {
+  private boolean relinked(int[] nodes, Network next) {
     if (!situation.lasting().cuts().equals(next.cuts())) {
-      for (int from : up) {
-        for (int to : up) {
+      for (int from : nodes) {
+        for (int to : nodes) {
           if (situation.lasting().reaches(from, to) != next.reaches(from, to)) {
             return true;
           }
@@ -147,27 +184,26 @@ public final class Epoch {
     return !situation.longPaused().get(node) && !situation.stalled().get(node);
   }
 
-  private boolean linked(int node, int other) {
-    return lasting().reaches(node, other) && lasting().reaches(other, node);
-  }
-
   private boolean linkedWell(int node, int other) {
-    return linked(node, other) && grade(node, other) != Grade.LAPSED;
+    return lasting().joins(node, other) && grade(node, other) != Grade.LAPSED;
   }
 
   private boolean beyondLimits(int[] nodes) {
     return anyPair(nodes, (one, other) -> situation.grade(one, other) != Grade.WITHIN);
   }
 
-  /** Tries every pair of these nodes' sites. */
+  /** Tries every pair of these nodes' sites that has a link. */
   private boolean anyPair(int[] nodes, BiPredicate<Integer, Integer> test) {
     int[] sites = sitesOf(nodes);
     return Arrays.stream(sites)
-        .anyMatch(one -> Arrays.stream(sites).anyMatch(other -> test.test(one, other)));
+        .anyMatch(one ->
+            Arrays.stream(sites)
+                .anyMatch(
+                    other -> lasting().placement().haveLink(one, other) && test.test(one, other)));
   }
 
   private int[] sitesOf(int[] nodes) {
-    return Arrays.stream(nodes).map(plan::siteOf).distinct().toArray();
+    return Arrays.stream(nodes).map(situation::siteOf).distinct().toArray();
   }
 
   private static int[] up(int group, Situation in) {

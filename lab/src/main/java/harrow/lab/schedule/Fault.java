@@ -18,6 +18,11 @@ sealed interface Fault {
 
   record Paused(BitSet nodes) implements Fault {}
 
+  /** These nodes, and the NATs of these sites, get new addresses. */
+  record Readdressed(BitSet nodes, BitSet nats) implements Fault {}
+
+  record Relocated(BitSet nodes, int site) implements Fault {}
+
   record Stalled(BitSet nodes) implements Fault {}
 
   record Skewed(BitSet nodes, long offsetUs) implements Fault {}

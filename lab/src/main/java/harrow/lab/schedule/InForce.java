@@ -3,6 +3,7 @@ package harrow.lab.schedule;
 import harrow.lab.network.Cut;
 import harrow.lab.network.Links;
 import harrow.lab.network.Network;
+import harrow.lab.network.Placement;
 import harrow.lab.plan.Demand;
 import harrow.lab.plan.Plan;
 import harrow.lab.scenario.Link;
@@ -19,12 +20,16 @@ final class InForce {
   private final List<Demand> demands;
   private final Map<Occurrence, Fault> faults = new LinkedHashMap<>();
   private final List<BitSet> members = new ArrayList<>();
+  private final Leases leases;
   private Links links;
+  private Placement placement;
 
   InForce(Plan plan) {
     this.plan = plan;
     this.demands = Demand.of(plan);
     this.links = Network.initial(plan).links();
+    placement = Placement.initial(plan);
+    leases = new Leases(plan, placement);
     for (Plan.Group group : plan.groups()) {
       members.add(new BitSet());
       group.members().forEach(members.getLast()::set);
@@ -36,6 +41,11 @@ final class InForce {
     switch (fault) {
       case Fault.Healed _ -> faults.values().removeIf(Fault.Severed.class::isInstance);
       case Fault.Degraded _ -> relink();
+      case Fault.Relocated _ -> place();
+      case Fault.Readdressed(BitSet nodes, BitSet nats) -> {
+        leases.revoke(nodes, nats, placement);
+        place();
+      }
       case Fault.Moved moved -> move(moved, moved.joined());
       case Fault.Crashed crashed ->
           faults.replaceAll((_, other) -> without(other, crashed.nodes()));
@@ -50,6 +60,8 @@ final class InForce {
       move(moved, !moved.joined());
     } else if (fault instanceof Fault.Degraded) {
       relink();
+    } else if (fault instanceof Fault.Relocated) {
+      place();
     }
     return Optional.ofNullable(fault);
   }
@@ -96,19 +108,34 @@ final class InForce {
         case Fault.Stalled(BitSet nodes) -> stalled.or(nodes);
         case Fault.Skewed(BitSet nodes, long offsetUs) ->
             nodes.stream().forEach(n -> offsetsUs[n] += offsetUs);
-        case Fault.Healed _, Fault.Degraded _, Fault.Moved _ -> {}
+        case Fault.Healed _,
+            Fault.Degraded _,
+            Fault.Moved _,
+            Fault.Readdressed _,
+            Fault.Relocated _ -> {}
       }
     });
     return new Situation(
-        new Network(links, List.copyOf(cuts)),
-        new Network(links, List.copyOf(lasting)),
+        new Network(links, List.copyOf(cuts), placement),
+        new Network(links, List.copyOf(lasting), placement),
         down,
         paused,
         longPaused,
         stalled,
         List.copyOf(members),
         offsetsUs,
-        UplinkLoad.of(plan, links, demands, members, atUs));
+        UplinkLoad.of(plan, links, placement, demands, members, atUs));
+  }
+
+  /** Of two moves of one node, the later wins. */
+  private void place() {
+    int[] sites = plan.nodes().stream().mapToInt(Plan.Node::site).toArray();
+    for (Fault fault : faults.values()) {
+      if (fault instanceof Fault.Relocated(BitSet nodes, int site)) {
+        nodes.stream().forEach(node -> sites[node] = site);
+      }
+    }
+    placement = leases.placement(sites);
   }
 
   private void relink() {

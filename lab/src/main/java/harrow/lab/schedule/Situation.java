@@ -27,6 +27,10 @@ public record Situation(
     return new InForce(plan).situation(0);
   }
 
+  public int siteOf(int node) {
+    return network.placement().siteOf(node);
+  }
+
   public boolean canSend(int node, int group) {
     return members.get(group).get(node)
         && !down.get(node)

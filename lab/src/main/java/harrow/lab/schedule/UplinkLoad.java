@@ -1,6 +1,7 @@
 package harrow.lab.schedule;
 
 import harrow.lab.network.Links;
+import harrow.lab.network.Placement;
 import harrow.lab.network.Uplink;
 import harrow.lab.plan.Demand;
 import harrow.lab.plan.Plan;
@@ -21,10 +22,15 @@ public record UplinkLoad(Grade grade, long messageUs) {
 
   /** For each site, at this time after time 0, given each group's members. */
   static List<UplinkLoad> of(
-      Plan plan, Links links, List<Demand> demands, List<BitSet> members, long atUs) {
+      Plan plan,
+      Links links,
+      Placement placement,
+      List<Demand> demands,
+      List<BitSet> members,
+      long atUs) {
     List<int[]> sitesOfGroup =
         members.stream()
-            .map(nodes -> nodes.stream().map(plan::siteOf).distinct().toArray())
+            .map(nodes -> nodes.stream().map(placement::siteOf).distinct().toArray())
             .toList();
     int[] groups = new int[plan.sites().size()];
     sitesOfGroup.stream().flatMapToInt(IntStream::of).forEach(site -> groups[site]++);
@@ -38,7 +44,7 @@ public record UplinkLoad(Grade grade, long messageUs) {
         continue;
       }
       double kbitS = demand.perS() * flow.bytes().mean() * 8 / 1000;
-      double[] shares = sharesOfSites(plan, demand, members.get(demand.group()));
+      double[] shares = sharesOfSites(plan, placement, demand, members.get(demand.group()));
       for (int site : sites) {
         if (flowsWithin(flow, atUs, 0) && !flow.handling().perishable()) {
           leavingKbitS[site] += kbitS * shares[site];
@@ -66,7 +72,8 @@ public record UplinkLoad(Grade grade, long messageUs) {
   }
 
   /** What part each site sends. What falls to one that has left is spread over the members. */
-  private static double[] sharesOfSites(Plan plan, Demand demand, BitSet members) {
+  private static double[] sharesOfSites(
+      Plan plan, Placement placement, Demand demand, BitSet members) {
     int[] ranked =
         IntStream.concat(IntStream.of(demand.senders(plan, demand.dice(plan))), members.stream())
             .distinct()
@@ -76,13 +83,13 @@ public record UplinkLoad(Grade grade, long messageUs) {
     double spare = 0;
     for (int rank = 0; rank < ranked.length; rank++) {
       if (members.get(ranked[rank])) {
-        shares[plan.siteOf(ranked[rank])] += zipf.share(rank);
+        shares[placement.siteOf(ranked[rank])] += zipf.share(rank);
       } else {
         spare += zipf.share(rank);
       }
     }
     double each = spare / members.cardinality();
-    members.stream().forEach(node -> shares[plan.siteOf(node)] += each);
+    members.stream().forEach(node -> shares[placement.siteOf(node)] += each);
     return shares;
   }
 

@@ -47,7 +47,9 @@ record Sharding(int[] shardOfNode, int shards, long lookaheadUs) {
       }
       shards += parts;
     }
-    return lookaheadUs < MIN_LOOKAHEAD_US
+    // NATs are used from both ends of a link, and a node that moves would have to change shards.
+    return plan.scenario().routed()
+            || lookaheadUs < MIN_LOOKAHEAD_US
             || shardOfNode.length <= NODES_EACH
             || dividesACore(plan, shardOfNode)
         ? new Sharding(new int[shardOfNode.length], 1, MAX_LOOKAHEAD_US)

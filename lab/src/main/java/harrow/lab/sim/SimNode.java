@@ -11,10 +11,12 @@ import harrow.node.clients.Switchboard;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
+import harrow.protocol.api.LocalNetwork;
 import harrow.protocol.api.Memory;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +37,7 @@ final class SimNode {
 
   private final World world;
   private final Identity identity;
-  private final Address address;
+
   private Memory disk = Memory.EMPTY;
   private Memory diskAtZero = Memory.EMPTY;
   private @Nullable Life life;
@@ -59,7 +61,7 @@ final class SimNode {
     this.index = index;
     this.identity = identity;
     this.shard = shard;
-    this.address = Addresses.of(index);
+
     this.machine = new Machine(world.plan(), index, core);
     this.luck = world.plan().dice().stream("packets", index);
     this.pacing = newPacing();
@@ -117,13 +119,14 @@ final class SimNode {
 
   private void listen() {
     Plan.Node node = world.plan().nodes().get(index);
+    Addressing addressing = world.wires().addressing;
     Rig.Boot boot =
         new Rig.Boot(
             node,
             lives++,
             identity,
-            address,
-            node.seeds().stream().map(Addresses::of).toList(),
+            addressing.listen(index),
+            node.seeds().stream().map(addressing::firstAddress).toList(),
             disk,
             how -> application().sealedWrongly(shard.nowUs(), how),
             shard.nowUs());
@@ -166,10 +169,10 @@ final class SimNode {
     }
   }
 
-  void receive(SimNode from, byte[] bytes) {
+  void receive(SimNode from, Address source, byte[] bytes) {
     machine.heardFrom(shard.nowUs(), from.machine.index);
     if (life != null) {
-      life.receive(shard.nowUs(), from.address, bytes);
+      life.receive(shard.nowUs(), source, bytes);
       wake();
     }
   }
@@ -264,6 +267,11 @@ final class SimNode {
     @Override
     public void transmit(Address to, byte[] datagram, int length) {
       pacing.transmit(to, datagram, length);
+    }
+
+    @Override
+    public List<LocalNetwork> localNetworks() {
+      return world.wires().addressing.localNetworks(index);
     }
 
     @Override

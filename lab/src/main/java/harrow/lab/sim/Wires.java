@@ -4,6 +4,7 @@ import harrow.lab.network.Conditions;
 import harrow.lab.network.Links;
 import harrow.lab.network.Losses;
 import harrow.lab.network.Network;
+import harrow.lab.network.Placement;
 import harrow.lab.network.Uplink;
 import harrow.lab.network.UplinkQueue;
 import harrow.lab.plan.Plan;
@@ -29,7 +30,8 @@ final class Wires {
   /** A duplicate, or a reordered packet, comes up to this much later. */
   private static final long STRAGGLE_US = 50_000;
 
-  private final int[] siteOf;
+  final Addressing addressing;
+
   private final List<SimNode> nodes;
   private final List<UplinkQueue> leaving = new ArrayList<>();
   private final List<UplinkQueue> entering = new ArrayList<>();
@@ -42,18 +44,25 @@ final class Wires {
   private final class Datagram extends Shard.Task {
     private final SimNode from;
     private final SimNode to;
+    private final Address source;
+    private final Placement.Place destination;
     private final byte[] bytes;
     private boolean inside;
 
-    Datagram(SimNode from, SimNode to, byte[] bytes) {
+    Datagram(SimNode from, Address source, SimNode to, byte[] bytes) {
+      this.source = source;
+      this.destination = network.placement().of(to.index);
       this.from = from;
       this.to = to;
       this.bytes = bytes;
-      this.inside = siteOf[from.index] == siteOf[to.index];
+      this.inside = siteOf(from) == destination.site();
     }
 
     @Override
     void run() {
+      if (!destination.equals(network.placement().of(to.index))) {
+        return;
+      }
       OptionalLong passedUs =
           inside
               ? OptionalLong.of(to.machine.thawedUs(atUs, from.machine.index))
@@ -62,7 +71,7 @@ final class Wires {
       if (passedUs.isPresent() && passedUs.getAsLong() > atUs) {
         to.shard.add(passedUs.getAsLong(), this);
       } else if (passedUs.isPresent()) {
-        to.receive(from, bytes);
+        to.receive(from, source, bytes);
       }
     }
   }
@@ -72,7 +81,7 @@ final class Wires {
     this.losses = new Losses(plan);
     this.nodes = nodes;
     this.network = Network.initial(plan);
-    this.siteOf = plan.nodes().stream().mapToInt(Plan.Node::site).toArray();
+    this.addressing = plan.scenario().routed() ? new Subnets(plan) : Addressing.FIXED;
     plan.sites().forEach(_ -> leaving.add(new UplinkQueue()));
     plan.sites().forEach(_ -> entering.add(new UplinkQueue()));
   }
@@ -83,6 +92,7 @@ final class Wires {
 
   void replace(Network next) {
     network = next;
+    addressing.follow(next.placement());
   }
 
   void begin(long nowUs) {
@@ -93,24 +103,33 @@ final class Wires {
     if (length > Protocol.MAX_DATAGRAM_BYTES) {
       throw new IllegalStateException("a datagram of " + length + " bytes does not fit the MTU");
     }
-    int target = Addresses.node(address);
+    addressing.route(
+        from.shard.nowUs(),
+        from.index,
+        address,
+        (source, target) -> carry(from, source, target, datagram, length));
+  }
+
+  private void carry(SimNode from, Address source, int target, byte[] datagram, int length) {
     if (target < 0 || target >= nodes.size() || !network.reaches(from.index, target)) {
       return;
     }
     SimNode to = nodes.get(target);
     long nowUs = from.shard.nowUs();
+    int fromSite = siteOf(from);
+    int toSite = siteOf(to);
     OptionalLong leftUs =
-        siteOf[from.index] == siteOf[target]
+        fromSite == toSite
             ? OptionalLong.of(nowUs)
             : pass(leaving, Uplink::leavingKbitS, from, nowUs, length);
-    Conditions link = network.links().between(siteOf[from.index], siteOf[target]);
+    Conditions link = network.links().between(fromSite, toSite);
     SplittableRandom random = from.luck;
     if (leftUs.isEmpty()
         || !link.fits(length + Links.HEADER_BYTES, false)
         || losses.loses(
             link,
-            plan.nodes().get(from.index),
-            plan.nodes().get(target),
+            plan.nodes().get(from.index).in(fromSite),
+            plan.nodes().get(target).in(toSite),
             leftUs.getAsLong(),
             random)) {
       return;
@@ -121,10 +140,12 @@ final class Wires {
             + random.nextLong(1 + (long) (link.jitterMs() * 500))
             + (happens(random, link.reorderPercent()) ? random.nextLong(STRAGGLE_US) : 0);
     byte[] bytes = Arrays.copyOf(datagram, length);
-    from.shard.send(to.shard, atUs, new Datagram(from, to, bytes));
+    from.shard.send(to.shard, atUs, new Datagram(from, source, to, bytes));
     if (happens(random, link.duplicatePercent())) {
       from.shard.send(
-          to.shard, atUs + random.nextLong(STRAGGLE_US), new Datagram(from, to, bytes.clone()));
+          to.shard,
+          atUs + random.nextLong(STRAGGLE_US),
+          new Datagram(from, source, to, bytes.clone()));
     }
   }
 
@@ -142,7 +163,7 @@ final class Wires {
       SimNode at,
       long nowUs,
       int length) {
-    int site = siteOf[at.index];
+    int site = siteOf(at);
     Uplink uplink = network.links().uplink(site);
     OptionalDouble kbitS = rate.apply(uplink);
     return kbitS.isEmpty()
@@ -150,6 +171,10 @@ final class Wires {
         : queues
             .get(site)
             .admit(nowUs, length + Links.HEADER_BYTES, kbitS.getAsDouble(), uplink.queueMs());
+  }
+
+  private int siteOf(SimNode node) {
+    return network.placement().siteOf(node.index);
   }
 
   private static boolean happens(SplittableRandom random, double percent) {
