@@ -11,7 +11,9 @@ public final class CryptoMeter {
     /** One X25519 multiplication, for a public key or for an agreement. */
     EXCHANGE,
     SIGNATURE,
-    VERIFICATION
+    VERIFICATION,
+    /** One SipHash tag, made or checked. */
+    TAG
   }
 
   static final ScopedValue<CryptoMeter> CURRENT = ScopedValue.newInstance();
@@ -30,6 +32,12 @@ public final class CryptoMeter {
   /** How many have been asked for so far, whether or not the cache had the answer. */
   public long count(Operation operation) {
     return counts[index(operation)];
+  }
+
+  static void noteIfRunning(Operation operation) {
+    if (CURRENT.isBound()) {
+      CURRENT.get().note(operation);
+    }
   }
 
   /** Counts one operation, and returns the cache to ask for its result. */

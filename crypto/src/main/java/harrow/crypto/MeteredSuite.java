@@ -42,9 +42,7 @@ record MeteredSuite(Suite suite) implements Suite {
 
   @Override
   public byte[] ed25519Sign(byte[] seed, byte[] publicKey, byte[] message) {
-    if (CURRENT.isBound()) {
-      CURRENT.get().note(Operation.SIGNATURE);
-    }
+    CryptoMeter.noteIfRunning(Operation.SIGNATURE);
     return suite.ed25519Sign(seed, publicKey, message);
   }
 

@@ -42,6 +42,7 @@ public final class PairKey {
   }
 
   private static long sipHash(KeyParameter key, byte[] statement) {
+    CryptoMeter.noteIfRunning(CryptoMeter.Operation.TAG);
     SipHash mac = new SipHash();
     mac.init(key);
     mac.update(statement, 0, statement.length);

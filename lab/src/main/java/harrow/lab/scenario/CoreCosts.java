@@ -24,6 +24,7 @@ public record CoreCosts(
     double exchangeUs,
     double signatureUs,
     double verificationUs,
+    double tagUs,
     double speedSpread,
     Optional<Selector> slowest,
     double backgroundPercent,

@@ -269,6 +269,7 @@ public final class ScenarioParser {
         cost.applyAsDouble("exchange_us"),
         cost.applyAsDouble("signature_us"),
         cost.applyAsDouble("verification_us"),
+        cost.applyAsDouble("tag_us"),
         core.optionalNumber("speed_spread", 1, 100).orElse(1),
         core.has("slowest") ? Optional.of(core.selector("slowest")) : Optional.empty(),
         core.optionalNumber("background_percent", 90).orElse(0),

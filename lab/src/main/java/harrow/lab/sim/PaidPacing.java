@@ -158,6 +158,7 @@ final class PaidPacing implements Pacing {
   private double shardsCryptoUs() {
     return shard.crypto.count(Operation.EXCHANGE) * costs.exchangeUs()
         + shard.crypto.count(Operation.SIGNATURE) * costs.signatureUs()
-        + shard.crypto.count(Operation.VERIFICATION) * costs.verificationUs();
+        + shard.crypto.count(Operation.VERIFICATION) * costs.verificationUs()
+        + shard.crypto.count(Operation.TAG) * costs.tagUs();
   }
 }

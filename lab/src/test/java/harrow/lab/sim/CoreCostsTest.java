@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
+import harrow.crypto.PairKey;
 import harrow.crypto.Secret;
 import harrow.lab.plan.Plan;
 import harrow.lab.report.Report;
@@ -94,9 +95,11 @@ class CoreCostsTest {
               });
     }
     nodes.get(2).at(1, _ -> authority.revoke("ana"));
-    run("core = {exchange_us = 300, verification_us = 70, signature_us = 20}");
-    assertThat(IntStream.range(0, 3).mapToLong(this::longestCycleUs))
-        .containsExactly(671L, 671L, 21L);
+    PairKey pair = new PairKey(ana, ana.credential());
+    nodes.get(3).at(1, _ -> pair.tag(new byte[8]));
+    run("core = {tag_us = 5, exchange_us = 300, verification_us = 70, signature_us = 20}");
+    assertThat(IntStream.range(0, 4).mapToLong(this::longestCycleUs))
+        .containsExactly(671L, 671L, 21L, 6L);
   }
 
   @Test
