@@ -57,7 +57,8 @@ final class Inventor {
             .with("seed", seed)
             .with("duration_s", seconds(healS + QUIET_S))
             .with("site_labels", chance(75)));
-    return new Draft(roaming ? new Roaming(seed, sites, nodes).addTo(tables, healS) : tables);
+    Draft plain = new Draft(tables);
+    return roaming ? new Draft(new Roaming(plain.plan()).addTo(tables, healS)) : plain;
   }
 
   /**

@@ -1,10 +1,12 @@
 package harrow.lab.hunt;
 
 import harrow.lab.hunt.Draft.Entry;
-import harrow.lab.plan.Dice;
+import harrow.lab.plan.Plan;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * Adds NATs, new addresses and moves to an invented scenario, from a random stream of its own. The
@@ -17,12 +19,21 @@ final class Roaming {
   private final List<String> movable;
   private final List<String> behindNat;
 
-  Roaming(long seed, List<String> sites, List<String> nodes) {
-    this.sites = sites;
-    random = new Dice(seed).stream("roaming", 0);
-    movable = nodes.subList(1, nodes.size());
+  Roaming(Plan plan) {
+    sites = plan.sites().stream().map(Plan.Site::name).toList();
+    random = plan.dice().stream("roaming", 0);
+    movable = plan.nodes().stream().skip(1).map(Plan.Node::name).toList();
     double share = random.nextInt(3) / 2.0;
-    behindNat = sites.stream().skip(1).filter(_ -> random.nextDouble() < share).toList();
+    BitSet nats = new BitSet();
+    IntStream.range(1, sites.size()).filter(_ -> random.nextDouble() < share).forEach(nats::set);
+    for (Plan.Group group : plan.groups()) {
+      int[] spanned = group.members().stream().mapToInt(plan::siteOf).distinct().toArray();
+      if (spanned.length > 1 && IntStream.of(spanned).allMatch(nats::get)) {
+        // Without a public member the group could never form.
+        nats.clear(spanned[0]);
+      }
+    }
+    behindNat = nats.stream().mapToObj(sites::get).toList();
   }
 
   /** All that it adds is done and undone by that time. */
