@@ -35,6 +35,12 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+      <version>4.7.7</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -43,7 +49,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <systemPropertyVariables>
-            <!-- So that no violation hides behind those that open-bugs.txt expects. -->
+            <!-- So that no violation hides behind those that baseline.txt expects. -->
             <harrow.lab.examples>5000</harrow.lab.examples>
           </systemPropertyVariables>
         </configuration>

@@ -8,6 +8,8 @@ import java.util.function.Function;
 public record Bar(Figure figure, double limit) {
   public enum Figure {
     WAIT_P99(report -> report.waitMs().p99()),
+    WAIT_MAX(report -> report.waitMs().max()),
+    FORMED_S(report -> report.detail().formedS()),
     CALM_WAIT_P50(report -> report.calmWaitMs().p50()),
     CALM_WAIT_P99(report -> report.calmWaitMs().p99()),
     URGENT_WAIT_P99(report -> report.urgentWaitMs().p99()),
@@ -30,6 +32,10 @@ public record Bar(Figure figure, double limit) {
 
     public Bar atMost(double limit) {
       return new Bar(this, limit);
+    }
+
+    public Bar below(double limit) {
+      return atMost(Math.nextDown(limit));
     }
 
     /** A figure that the report lacks meets no bar. */

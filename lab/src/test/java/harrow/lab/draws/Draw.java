@@ -1,50 +1,62 @@
 package harrow.lab.draws;
 
-import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingDouble;
 import static java.util.function.BinaryOperator.maxBy;
 
 import harrow.crypto.Entropy;
-import harrow.lab.plan.Plan;
 import harrow.lab.report.Report;
 import harrow.lab.sim.Rig;
-import harrow.lab.sim.Simulation;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * One run of a scenario. Draws differ only in the nodes' random numbers, as any two real runs do.
- * Draw 0 is the scenario's own.
+ * What came of one run of a trial. Draws differ only in the nodes' random numbers, as any two real
+ * runs do.
  *
  * @param faults each kind of thing that went wrong
+ * @param figures some times in milliseconds, by which two commits can be compared
  */
-record Draw(int number, Report report, Map<String, Fault> faults) {
-  static final int COUNT = 10;
+public record Draw(Map<String, Fault> faults, Map<String, Double> figures) {
+  /** Only time may be lost. No baseline can excuse a wrong key, order or outcome. */
+  private static final Set<String> EXCUSABLE =
+      Stream.concat(
+              Stream.of("late", "unanswered", "missed", "needless", "unsettled"),
+              Stream.of(Bar.Figure.values()).map(Bar.Figure::key))
+          .collect(Collectors.toSet());
+
+  private static final List<Bar.Figure> COMPARED =
+      List.of(Bar.Figure.WAIT_P99, Bar.Figure.SPLIT_MAX, Bar.Figure.HEAL_MAX);
 
   private static final Pattern CAME =
       Pattern.compile("deadlines at ([0-9.]+) s: .*(?:it came|next event,) at ([0-9.]+) s\\).*");
 
   /**
+   * One kind of thing that went wrong.
+   *
    * @param amount the seconds by which the latest view was late, a bar's figure, or else a count
    */
-  record Fault(double amount, String example) {
+  public record Fault(double amount, String example) {
+    /** Keeps the thousandths that the baseline records. No fault amounts to nothing. */
+    public Fault {
+      amount = Math.max(1, Math.rint(amount * 1000)) / 1000;
+    }
+
     @Override
     public String toString() {
       return String.format(Locale.ROOT, "%.2f (%s)", amount, example);
     }
   }
 
-  static List<Draw> first(int count, Plan plan, List<Bar> bars) {
-    return IntStream.range(0, count).parallel().mapToObj(draw -> of(draw, plan, 1, bars)).toList();
-  }
-
-  static Draw of(int number, Plan plan, int threads, List<Bar> bars) {
-    Report report = Simulation.run(plan, rig(number), threads, (_, _) -> {}).judge().report();
+  /** Holds a report to every promise, and to the bars. */
+  public static Draw of(Report report, Bar... bars) {
     Map<String, Fault> faults = faultsOf(report.detail().violations());
     long untold =
         report.violations().getOrDefault("total", 0L) - report.detail().violations().size();
@@ -58,7 +70,30 @@ record Draw(int number, Report report, Map<String, Fault> faults) {
         faults.put(bar.figure().key(), new Fault(value, "over " + bar.limit()));
       }
     }
-    return new Draw(number, report, faults);
+    Map<String, Double> figures = new TreeMap<>();
+    COMPARED.forEach(figure -> figures.put(figure.key(), figure.in(report)));
+    figures.values().removeIf(value -> value.isInfinite());
+    return new Draw(faults, figures);
+  }
+
+  /** This draw, with one more fault unless the condition holds. */
+  public Draw demand(boolean condition, String kind, String otherwise) {
+    return condition ? this : and(new Draw(Map.of(kind, new Fault(1, otherwise)), Map.of()));
+  }
+
+  /** For a trial of two runs: the worse of each kind of fault, and this run's figures. */
+  public Draw and(Draw other) {
+    Map<String, Fault> both = new TreeMap<>(faults);
+    other.faults.forEach(
+        (kind, fault) -> both.merge(kind, fault, maxBy(comparingDouble(Fault::amount))));
+    return new Draw(both, figures);
+  }
+
+  /** For a trial that does not ask about these kinds. */
+  public Draw ignoring(String... kinds) {
+    Map<String, Fault> rest = new TreeMap<>(faults);
+    rest.keySet().removeAll(Set.of(kinds));
+    return new Draw(rest, figures);
   }
 
   private static void count(Map<String, Fault> faults, String kind, long count, String what) {
@@ -72,7 +107,8 @@ record Draw(int number, Report report, Map<String, Fault> faults) {
     for (String each : violations) {
       String kind = kindOf(each);
       if (kind.equals("late")) {
-        faults.merge(kind, new Fault(secondsLate(each), each), maxBy(comparing(Fault::amount)));
+        faults.merge(
+            kind, new Fault(secondsLate(each), each), maxBy(comparingDouble(Fault::amount)));
       } else {
         faults.merge(kind, new Fault(1, each), (a, _) -> new Fault(a.amount + 1, a.example));
       }
@@ -92,14 +128,15 @@ record Draw(int number, Report report, Map<String, Fault> faults) {
   static String kindOf(String violation) {
     String promise = violation.substring(0, violation.indexOf(' '));
     if (promise.equals("deadlines")) {
-      return "late";
+      return violation.endsWith(", after the end") ? "unanswered" : "late";
     }
     return promise.equals("client_api") && violation.endsWith(" never had an outcome")
         ? "unanswered"
         : promise;
   }
 
-  private static Rig rig(int number) {
+  /** Draw 0 is the scenario's own, which {@code harrow lab run} repeats. */
+  public static Rig rig(int number) {
     return number == 0
         ? Rig.ENGINE
         : (boot, _, effects) -> {
@@ -112,8 +149,16 @@ record Draw(int number, Report report, Map<String, Fault> faults) {
     return !faults.isEmpty();
   }
 
+  double amount(String kind) {
+    return faults.containsKey(kind) ? faults.get(kind).amount : 0;
+  }
+
+  boolean lostOnlyTime() {
+    return EXCUSABLE.containsAll(faults.keySet());
+  }
+
   @Override
   public String toString() {
-    return "draw " + number + ": " + faults;
+    return faults.toString();
   }
 }

@@ -1,53 +1,49 @@
 package harrow.lab.draws;
 
-import harrow.lab.plan.Plan;
-import harrow.lab.scenario.ScenarioParser;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 
-/** The program behind {@code scripts/draws}. It runs from source, on any build's jar. */
-public final class Tally {
+/** Plays runs on one commit's build for {@link Draws}, and prints a line for each, in order. */
+final class Tally {
   private Tally() {}
 
-  public static void main(String[] arguments) throws IOException {
-    int count = Draw.COUNT;
-    double load = 1;
-    boolean verbose = false;
-    List<Bar> bars = new ArrayList<>();
-    int failed = 0;
-    int runs = 0;
-    for (Iterator<String> words = List.of(arguments).iterator(); words.hasNext(); ) {
-      String word = words.next();
-      switch (word) {
-        case "-n" -> count = Integer.parseInt(words.next());
-        case "-v" -> verbose = true;
-        case "--load" -> load = Double.parseDouble(words.next());
-        case "--bar" ->
-            bars.add(
-                Bar.Figure.valueOf(words.next().toUpperCase(Locale.ROOT))
-                    .atMost(Double.parseDouble(words.next())));
-        default -> {
-          Plan plan = Plan.of(ScenarioParser.read(Path.of(word)), load);
-          List<Draw> bad = Draw.first(count, plan, bars).stream().filter(Draw::failed).toList();
-          System.out.printf(
-              "%s: %d of %d %s %s%n",
-              word,
-              bad.size(),
-              count,
-              bad.stream().map(Draw::number).toList(),
-              bad.stream().flatMap(draw -> draw.faults().keySet().stream()).distinct().toList());
-          if (verbose) {
-            bad.forEach(draw -> System.out.println("  " + draw));
-          }
-          failed += bad.size();
-          runs += count;
+  /** Takes triples: a trial, its first run, and the run after its last. */
+  static void main(String[] arguments) throws InterruptedException, ExecutionException {
+    try (ExecutorService cores = cores()) {
+      List<Future<String>> lines = new ArrayList<>();
+      for (int i = 0; i < arguments.length; i += 3) {
+        Trial trial = Trials.matching(List.of(arguments[i])).getFirst();
+        int end = Integer.parseInt(arguments[i + 2]);
+        for (int next = Integer.parseInt(arguments[i + 1]); next < end; next++) {
+          int run = next;
+          lines.add(cores.submit(() -> line(trial, run)));
         }
       }
+      for (Future<String> line : lines) {
+        System.out.println(line.get());
+      }
     }
-    System.out.printf("%d of %d runs failed%n", failed, runs);
+  }
+
+  static ExecutorService cores() {
+    return Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
+  }
+
+  private static String line(Trial trial, int run) {
+    long startNs = System.nanoTime();
+    Draw draw = trial.run().apply(run);
+    long ms = Math.ceilDiv(System.nanoTime() - startNs, 1_000_000);
+    String account = trial.describe(run) + ": " + draw.toString().replaceAll("\\s+", " ");
+    return String.join(
+        "\t",
+        trial.name(),
+        Long.toString(ms),
+        Lines.faultsOf(draw),
+        Lines.figuresOf(draw),
+        account);
   }
 }

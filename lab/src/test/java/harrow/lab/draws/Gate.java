@@ -1,0 +1,142 @@
+package harrow.lab.draws;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+
+/**
+ * Tells worse code from unlucky code, by a group-sequential test of each trial against its
+ * baseline. It takes a few runs, and more only while they look worse than the baseline.
+ */
+final class Gate {
+  /**
+   * A sign that luck gives this rarely is harm. Some hundred signs are looked at in a whole gate.
+   */
+  static final double HARM = 0.001;
+
+  /** More runs are taken after one failure too many, even though luck often gives that. */
+  private static final double DOUBTFUL_RATE = 0.25;
+
+  private static final double DOUBTFUL_SIGN = 0.05;
+
+  /** Processor time for a trial's first look, and for all its looks, by the baseline's clock. */
+  private static final long FIRST_MS = 100_000;
+
+  private static final long MOST_MS = 400_000;
+
+  /**
+   * @param firstLook the failures in those runs whose number did not depend on their results
+   * @param harm why the trial is red, if it is
+   */
+  record Ruling(Trial trial, Counts firstLook, Counts failures, Optional<String> harm) {
+    @Override
+    public String toString() {
+      return trial + ": " + harm.orElse(failures.toString());
+    }
+  }
+
+  private final Executor cores;
+
+  Gate(Executor cores) {
+    this.cores = cores;
+  }
+
+  CompletableFuture<Ruling> judge(Trial trial, Baseline baseline) {
+    return look(trial, baseline, List.of(), firstRuns(trial, baseline));
+  }
+
+  /** A little harm to many trials, which none shows by itself. */
+  static Optional<String> pooledHarm(List<Ruling> rulings) {
+    List<Counts> all = rulings.stream().map(Ruling::firstLook).toList();
+    double p = Counts.pooledP(all);
+    int failures = all.stream().mapToInt(Counts::after).sum();
+    return p < HARM
+        ? Optional.of(
+            "%d runs failed in all trials together, which is more than luck explains (p = %.2g)"
+                .formatted(failures, p))
+        : Optional.empty();
+  }
+
+  private CompletableFuture<Ruling> look(
+      Trial trial, Baseline baseline, List<Draw> past, int runs) {
+    List<CompletableFuture<Draw>> fresh =
+        IntStream.range(past.size(), runs)
+            .mapToObj(run -> CompletableFuture.supplyAsync(() -> trial.run().apply(run), cores))
+            .toList();
+    return CompletableFuture.allOf(fresh.toArray(CompletableFuture[]::new))
+        .thenCompose(_ -> {
+          List<Draw> draws = new ArrayList<>(past);
+          fresh.forEach(draw -> draws.add(draw.join()));
+          return decide(trial, baseline, draws);
+        });
+  }
+
+  private CompletableFuture<Ruling> decide(Trial trial, Baseline baseline, List<Draw> draws) {
+    Comparison all = new Comparison(baseline.runs(), draws);
+    Counts sign = all.strongestSign();
+    Optional<String> harm =
+        unsafe(trial, draws)
+            .or(() -> sign.p() < HARM ? Optional.of(sign.toString()) : unheardOf(trial, all));
+    int most = mostRuns(trial, baseline);
+    boolean doubtful =
+        all.failures().p() < DOUBTFUL_RATE || sign.p() < DOUBTFUL_SIGN || all.hasNewKind();
+    if (harm.isEmpty() && doubtful && draws.size() < most) {
+      return look(trial, baseline, draws, Math.min(3 * draws.size(), most));
+    }
+    Comparison first =
+        new Comparison(baseline.runs(), draws.subList(0, firstRuns(trial, baseline)));
+    return CompletableFuture.completedFuture(
+        new Ruling(trial, first.failures(), all.failures(), harm));
+  }
+
+  static Optional<String> unsafe(Trial trial, List<Draw> draws) {
+    return IntStream.range(0, draws.size())
+        .filter(run -> !draws.get(run).lostOnlyTime())
+        .mapToObj(run -> trial.describe(run) + " lost more than time: " + draws.get(run))
+        .findFirst();
+  }
+
+  /** Any fault of a trial that was clean, or one beyond a ceiling that the baseline kept to. */
+  private static Optional<String> unheardOf(Trial trial, Comparison all) {
+    boolean wasClean = all.failures().before() == 0;
+    for (int run = 0; run < all.after().size(); run++) {
+      Draw draw = all.after().get(run);
+      for (String kind : draw.faults().keySet()) {
+        for (Number ceiling : wasClean ? List.of(0) : Ceilings.of(trial.name(), kind)) {
+          double mark = ceiling.doubleValue();
+          if (draw.amount(kind) > mark && all.beyond(kind, mark).before() == 0) {
+            return Optional.of(
+                """
+                %s has %s=%s, and none of the baseline's %d runs has the like.
+                  Is it worse, or was this too rare for the baseline to show? Either command tells:
+                    lab/scripts/draws compare %s
+                    lab/scripts/draws extend %s\
+                """
+                    .formatted(
+                        trial.describe(run),
+                        kind,
+                        draw.faults().get(kind),
+                        all.before().size(),
+                        trial,
+                        trial));
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Two draws, or ten if so many can show its bug, as far as the time goes. */
+  private static int firstRuns(Trial trial, Baseline baseline) {
+    boolean often = 20 * baseline.failures() > baseline.runs().size();
+    return Math.max(trial.seeds(), Math.clamp(FIRST_MS / baseline.runMs(), 1, often ? 10 : 2));
+  }
+
+  private static int mostRuns(Trial trial, Baseline baseline) {
+    int first = firstRuns(trial, baseline);
+    return Math.max(3 * first, Math.clamp(MOST_MS / baseline.runMs(), 18, 162));
+  }
+}

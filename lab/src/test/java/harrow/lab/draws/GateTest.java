@@ -1,0 +1,157 @@
+package harrow.lab.draws;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import harrow.lab.draws.Gate.Ruling;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The gate's rules, on invented trials whose true rates are known. */
+class GateTest {
+  private static final Draw PASSED = drawWith();
+  private static final String UNANSWERED = "client_api at 1 s: g: message 1 never had an outcome";
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void oneUnsafeRunIsRedEvenIfTheBaselineHasIt() {
+    IntFunction<Draw> unsafe = run -> run == 1 ? drawWith("one_key at 1 s: two keys") : PASSED;
+
+    assertThat(judge(unsafe, unsafe).harm()).get().asString().contains("draw 1", "two keys");
+  }
+
+  @Test
+  void aWrongOutcomeIsUnsafeAndAMissingOneIsLostTime() {
+    assertThat(drawWith(UNANSWERED).lostOnlyTime()).isTrue();
+    assertThat(
+            drawWith("client_api at 1 s: g: message 1 came back unknown, but ...").lostOnlyTime())
+        .isFalse();
+  }
+
+  @Test
+  void oneFailureOfACleanTrialIsRedAndSaysHowToMeasureMore() {
+    assertThat(judge(_ -> PASSED, run -> run == 1 ? late(0.1) : PASSED).harm())
+        .get()
+        .asString()
+        .contains("lab/scripts/draws extend example");
+  }
+
+  @Test
+  void anOpenBugThatDoesNotShowIsGreenAndCostsNoFurtherRuns() {
+    Ruling ruling = judge(failing(0.5), _ -> PASSED);
+
+    assertThat(ruling.harm()).isEmpty();
+    assertThat(ruling.failures().runsAfter()).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "deadlines at 20.000 s: g: a side had no view (it came at 24.100 s): ...",
+        "deadlines at 20.000 s: g: no view (none came before the next event, at 25.000 s): ...",
+        "deadlines at 20.000 s: g: a side had no view (none came): ...",
+        "deadlines at 30.000 s: g: untouched for 10 s or more, a side was not in one view"
+      })
+  void oneRunOfAnOpenBugThatIsBeyondACeilingIsRed(String violation) {
+    Ruling ruling = judge(failing(0.5), run -> run == 3 ? drawWith(violation) : PASSED);
+
+    assertThat(ruling.harm()).get().asString().contains(violation);
+  }
+
+  @Test
+  void aNewKindOfFaultGetsMoreRunsAndIsRedIfItRecurs() {
+    Ruling once = judge(failing(0.5), run -> run == 3 ? drawWith(UNANSWERED) : PASSED);
+    Ruling often = judge(failing(0.5), run -> run % 10 == 3 ? drawWith(UNANSWERED) : PASSED);
+
+    assertThat(once.harm()).isEmpty();
+    assertThat(once.failures().runsAfter()).isEqualTo(162);
+    assertThat(often.harm()).get().asString().contains("unanswered was over 0");
+  }
+
+  @Test
+  void anUnchangedOpenBugIsHardlyEverRed() {
+    assertThat(timesRedIn200(failing(0.1), failing(0.1))).isLessThanOrEqualTo(2);
+    assertThat(timesRedIn200(failing(1), failing(1))).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void aBugThatFailsFiveTimesAsOftenIsMostlyRed() {
+    assertThat(timesRedIn200(failing(0.1), failing(0.5))).isGreaterThan(175);
+  }
+
+  @Test
+  void aBugThatIs300MillisecondsLaterIsRed() {
+    assertThat(timesRedIn200(failing(1), _ -> late(random.nextDouble(1.3, 1.8))))
+        .isGreaterThan(195);
+  }
+
+  @Test
+  void aLittleHarmToManyTrialsIsRedOnlyInThePool() {
+    IntFunction<Draw> before = run -> run % 10 < 3 ? late(1) : PASSED;
+    Ruling worse = judge(before, run -> run % 10 < 4 ? late(1) : PASSED);
+
+    assertThat(worse.harm()).isEmpty();
+    assertThat(Gate.pooledHarm(Collections.nCopies(30, worse))).isPresent();
+    assertThat(Gate.pooledHarm(Collections.nCopies(30, judge(before, before)))).isEmpty();
+  }
+
+  /** Fisher's own example, in which a lady tastes eight cups of tea. */
+  @Test
+  void theChancesAreExact() {
+    assertThat(new Counts("", 0, 4, 4, 4).p()).isCloseTo(1.0 / 70, within(1e-12));
+    assertThat(new Counts("", 1, 4, 3, 4).p()).isCloseTo(17.0 / 70, within(1e-12));
+  }
+
+  @Test
+  void aBaselineMayOnlyFall() {
+    List<Draw> old = List.of(late(1), late(2), PASSED);
+
+    assertThat(new Comparison(old, List.of(late(1.5), PASSED, PASSED)).nothingRose()).isTrue();
+    assertThat(new Comparison(old, List.of(late(3), PASSED, PASSED)).nothingRose()).isFalse();
+    assertThat(new Comparison(old, List.of(late(1), late(1), late(1))).nothingRose()).isFalse();
+    assertThat(new Comparison(old, List.of(drawWith(UNANSWERED), PASSED, PASSED)).nothingRose())
+        .isFalse();
+  }
+
+  @Test
+  void theBaselineIsWrittenAsItWasRead(@TempDir Path directory) throws IOException {
+    Path copy = directory.resolve("baseline.txt");
+    Baseline.write(copy, Baseline.read(Baseline.FILE));
+
+    assertThat(copy).hasSameTextualContentAs(Baseline.FILE);
+  }
+
+  private long timesRedIn200(IntFunction<Draw> before, IntFunction<Draw> after) {
+    return IntStream.range(0, 200).filter(_ -> judge(before, after).harm().isPresent()).count();
+  }
+
+  private IntFunction<Draw> failing(double rate) {
+    return _ -> random.nextDouble() < rate ? late(random.nextDouble(1, 1.5)) : PASSED;
+  }
+
+  private static Ruling judge(IntFunction<Draw> before, IntFunction<Draw> after) {
+    Baseline baseline =
+        new Baseline("before", 1000, IntStream.range(0, 100).mapToObj(before).toList());
+    return new Gate(Runnable::run).judge(new Trial("example", after), baseline).join();
+  }
+
+  private static Draw late(double seconds) {
+    return drawWith(
+        "deadlines at 20.000 s: g: a side had no view (it came at " + (20 + seconds) + " s): ...");
+  }
+
+  private static Draw drawWith(String... violations) {
+    return new Draw(Draw.faultsOf(List.of(violations)), Map.of());
+  }
+}

@@ -1,0 +1,41 @@
+package harrow.lab.draws;
+
+import harrow.lab.plan.Plan;
+import harrow.lab.report.Report;
+import harrow.lab.sim.Simulation;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+
+/**
+ * A scenario and what is asked of it. Its runs are numbered from 0, and a run's result depends on
+ * the code alone.
+ *
+ * @param seeds how many runs make up one draw: 1, but for the hunts
+ */
+public record Trial(String name, int seeds, IntFunction<Draw> run) {
+  Trial(String name, IntFunction<Draw> run) {
+    this(name, 1, run);
+  }
+
+  /** The function takes a seed, from 1, and a draw. */
+  public static Trial overSeeds(String name, int seeds, BiFunction<Integer, Integer, Draw> each) {
+    return new Trial(name, seeds, run -> each.apply(1 + run % seeds, run / seeds));
+  }
+
+  public static Report simulate(Plan plan, int draw) {
+    // The history is the same on any number of threads, and on one the largest take minutes.
+    int threads = plan.nodes().size() >= 250 ? 4 : 1;
+    return Simulation.run(plan, Draw.rig(draw), threads, (_, _) -> {}).judge().report();
+  }
+
+  String describe(int run) {
+    return seeds == 1
+        ? "draw " + run
+        : "run %d (seed %d, draw %d)".formatted(run, 1 + run % seeds, run / seeds);
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}
