@@ -9,6 +9,8 @@ import harrow.protocol.api.Event;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GapsTest {
   private final Pair pair = new Pair();
@@ -56,6 +58,20 @@ class GapsTest {
             GROUP, "w", "ana/1", all, all.subList(0, 2), List.of(), List.of(), "l", null, "");
     assertThat(Gaps.between(old, next))
         .containsExactly(new Gap(GROUP, "w", Gap.Reason.MERGE, List.of("cy")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 20, 50, 100, 150, 200, 300, 400, 600, 1000})
+  void soIsAMemberThatWentOnDuringAPauseAndLeavesBeforeTheMerge(int afterMs) {
+    Client bo = both().send("1");
+    pair.anaPaused = true;
+    cutUntilAlone(bo, bo);
+    bo.send("unheard");
+    pair.anaPaused = false;
+    pair.runFor(afterMs * 1000L);
+    bo.leave();
+    ana.awaitMembers(1);
+    assertThat(ana.all(Gap.class)).flatMap(Gap::devices).contains("bo");
   }
 
   @Test

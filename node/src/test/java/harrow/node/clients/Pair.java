@@ -23,6 +23,7 @@ final class Pair {
   private final CertificateAuthority ca = CertificateAuthority.create(entropy);
   private final List<Runnable> inFlight = new ArrayList<>();
   long nowUs;
+  boolean anaPaused;
   final Switchboard ana = start("ana", 1, 2);
   final Switchboard bo = start("bo", 2, 1);
 
@@ -90,7 +91,9 @@ final class Pair {
       List<Runnable> arrivals = List.copyOf(inFlight);
       inFlight.clear();
       arrivals.forEach(Runnable::run);
-      ana.advance(nowUs);
+      if (!anaPaused) {
+        ana.advance(nowUs);
+      }
       bo.advance(nowUs);
     }
   }

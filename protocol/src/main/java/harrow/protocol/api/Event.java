@@ -12,7 +12,8 @@ public sealed interface Event {
    * A view was installed.
    *
    * @param joined the members whose first view it is
-   * @param left the members of the view before that are known to have left, or to be revoked
+   * @param left the members of the view before that are known to have left from it, or to be
+   *     revoked
    * @param cause a few words for the log
    */
   record View(

@@ -116,22 +116,31 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
    * @param cut the most
    * @param departed members of that view known to have left politely
    * @param history of the entries up to the cut
+   * @param strayed whether one of the departed had first gone on to a view without these members
    */
-  record Holding(long view, long floor, long cut, BitSet departed, Digest history) {
+  record Holding(
+      long view, long floor, long cut, BitSet departed, Digest history, boolean strayed) {
     /** Without a history, as of a view in which nothing was delivered. */
     public Holding(long view, long floor, long cut, BitSet departed) {
-      this(view, floor, cut, departed, Digest.NONE);
+      this(view, floor, cut, departed, Digest.NONE, false);
     }
 
     public Holding with(Holding other) {
       BitSet all = (BitSet) departed.clone();
       all.or(other.departed);
       Holding furthest = other.cut > cut ? other : this;
-      return new Holding(view, Math.min(floor, other.floor), furthest.cut, all, furthest.history);
+      return new Holding(
+          view,
+          Math.min(floor, other.floor),
+          furthest.cut,
+          all,
+          furthest.history,
+          strayed || other.strayed);
     }
 
     void write(Writer out) {
-      out.id(view).number(floor).number(cut).bits(departed);
+      // The flag takes the low bit, since terms may have thousands of these.
+      out.id(view).number(floor << 1 | (strayed ? 1 : 0)).number(cut).bits(departed);
       if (cut > 0) {
         history.write(out);
       }
@@ -139,10 +148,16 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
 
     static Holding read(Reader in) {
       long view = in.id();
-      long floor = in.number();
+      long flagged = in.number();
+      long floor = flagged >>> 1;
       long cut = in.number();
       return new Holding(
-          view, floor, cut, in.bits(Roster.MAX_MEMBERS), cut > 0 ? Digest.read(in) : Digest.NONE);
+          view,
+          floor,
+          cut,
+          in.bits(Roster.MAX_MEMBERS),
+          cut > 0 ? Digest.read(in) : Digest.NONE,
+          (flagged & 1) != 0);
     }
   }
 

@@ -87,6 +87,10 @@ final class Farewells {
         ended.removeFirst();
       }
       leavers.put(from, new Leaver(membership, gone));
+      int place = views.current() instanceof View view ? membership.placeIn(view.roster()) : -1;
+      if (place >= 0 && gone.view() != views.id() && !recent.containsKey(gone.view())) {
+        views.noteStrayed(place);
+      }
     }
     onWordOfLeavers(from, gone.view(), gone.others());
     review();

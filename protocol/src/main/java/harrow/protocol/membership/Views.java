@@ -53,6 +53,10 @@ final class Views {
   private boolean open;
   private boolean throttled;
   private BitSet departed = new BitSet();
+
+  /** Those of them that left from a later view, whose messages this member may have missed. */
+  private final BitSet strayed = new BitSet();
+
   private final Aftermath aftermath;
 
   /** The roster from before a split, which the other side is likely to hold too (V8). */
@@ -127,6 +131,10 @@ final class Views {
             .anyMatch(leaver -> way.depthOf(leaver.rank()) >= 0);
   }
 
+  void noteStrayed(int place) {
+    strayed.set(place);
+  }
+
   void noteDeparted(BitSet leavers) {
     if (current != null && !leavers.isEmpty()) {
       departed = (BitSet) departed.clone();
@@ -146,7 +154,8 @@ final class Views {
         current.delivered(),
         current.delivered(),
         departed,
-        current.stability().digest());
+        current.stability().digest(),
+        !strayed.isEmpty());
   }
 
   /** What this member adds to its answer, once it has paused. */
@@ -214,6 +223,9 @@ final class Views {
         old == null ? new BitSet() : retire(old, next, moved, origin.holding(), evidence.proofs());
     BitSet leavers = (BitSet) departed.clone();
     leavers.or(origin.holding().departed());
+    List<String> left =
+        old == null ? List.of() : goneForGood(old.roster(), leavers, origin.holding());
+    strayed.clear();
     previous = old;
     current = next;
     open = true;
@@ -234,7 +246,7 @@ final class Views {
             labels,
             movers.size() == labels.size() ? labels : Roster.labels(movers),
             Roster.labels(joiners),
-            old == null ? List.of() : goneForGood(old.roster(), leavers),
+            left,
             next.keyId(),
             next.audit(),
             cause.name().toLowerCase(Locale.ROOT)));
@@ -249,11 +261,12 @@ final class Views {
     return new Succession(old, next, stopped, leavers);
   }
 
-  private List<String> goneForGood(Roster old, BitSet leavers) {
+  private List<String> goneForGood(Roster old, BitSet leavers, Holding holding) {
     List<String> gone = new ArrayList<>();
     for (int place = 0; place < old.size(); place++) {
       Member member = old.get(place);
-      if (leavers.get(place) || station.revocations.covers(member.name(), member.generation())) {
+      boolean leftFromIt = leavers.get(place) && !strayed.get(place) && !holding.strayed();
+      if (leftFromIt || station.revocations.covers(member.name(), member.generation())) {
         gone.add(member.toString());
       }
     }

@@ -41,7 +41,12 @@ class LongestFramesTest {
           LONG_NAME, contact, new Incarnation(1, Integer.MAX_VALUE), Integer.MAX_VALUE, 0, true);
   private final Holding holding =
       new Holding(
-          1, LONG_NUMBER, LONG_NUMBER, farApart(RollCallFrame.MAX_DEPARTED / MOST), Digest.NONE);
+          1,
+          LONG_NUMBER,
+          LONG_NUMBER,
+          farApart(RollCallFrame.MAX_DEPARTED / MOST),
+          Digest.NONE,
+          true);
   private final List<Receipts> receipts =
       Receipts.sum(
           LongStream.range(0, MOST)
