@@ -3,7 +3,6 @@ package harrow.cli.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.cli.node.Machine.Device;
 import harrow.client.Client;
 import harrow.client.Event;
 import harrow.client.Outcome;
@@ -14,6 +13,7 @@ import harrow.client.StoreEvent;
 import harrow.client.Stored;
 import harrow.client.Value;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,15 +23,15 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** A program that joins {@code ops} and mirrors its values, as docs/store.md says to. */
-final class Mirror implements AutoCloseable {
+public final class Mirror implements AutoCloseable {
   final List<Object> heard = Collections.synchronizedList(new ArrayList<>());
   final Map<String, Value> values = new ConcurrentHashMap<>();
   final Client client;
-  final Store store;
+  public final Store store;
   private volatile int members;
 
-  Mirror(Device device) throws IOException {
-    client = Client.connect(device.socket, this::hear);
+  public Mirror(Path socket) throws IOException {
+    client = Client.connect(socket, this::hear);
     store = client.store();
     store.watch("ops", this::hear);
     client.join("ops").join();
@@ -55,25 +55,25 @@ final class Mirror implements AutoCloseable {
         value.key(), value, (held, other) -> held.stamp().isAfter(other.stamp()) ? held : other);
   }
 
-  static Put of(String key, String text) {
+  public static Put of(String key, String text) {
     return Put.of("ops", key, new Payload.Text(text));
   }
 
   /** Waits until every member has it. */
-  Stored put(Put put) {
+  public Stored put(Put put) {
     Stored stored = store.put(put).join();
     assertThat(stored.outcome().join()).isInstanceOf(Outcome.Confirmed.class);
     return stored;
   }
 
-  Map<String, String> texts() {
+  public Map<String, String> texts() {
     return values.values().stream()
         .filter(value -> !value.cleared())
         .collect(Collectors.toMap(Value::key, value -> textOf(value.payload())));
   }
 
   /** The texts of all messages, with or without a key, in the order of their delivery. */
-  List<String> delivered() {
+  public List<String> delivered() {
     return List.copyOf(heard).stream()
         .map(event -> event instanceof StoreEvent.Live live ? live.message() : event)
         .filter(Event.Message.class::isInstance)
@@ -85,7 +85,7 @@ final class Mirror implements AutoCloseable {
     return List.copyOf(heard).stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
-  Mirror withMembers(int count) throws InterruptedException {
+  public Mirror withMembers(int count) throws InterruptedException {
     return until(() -> members == count);
   }
 
@@ -93,7 +93,7 @@ final class Mirror implements AutoCloseable {
     return until(() -> !all(StoreEvent.CaughtUp.class).isEmpty());
   }
 
-  Mirror comesToHold(Map<String, String> expected) throws InterruptedException {
+  public Mirror comesToHold(Map<String, String> expected) throws InterruptedException {
     for (int i = 0; i < 3000 && !texts().equals(expected); i++) {
       Thread.sleep(20);
     }
@@ -101,7 +101,7 @@ final class Mirror implements AutoCloseable {
     return this;
   }
 
-  Mirror until(BooleanSupplier done) throws InterruptedException {
+  public Mirror until(BooleanSupplier done) throws InterruptedException {
     while (!done.getAsBoolean()) {
       Thread.sleep(10);
     }

@@ -248,7 +248,7 @@ class StoreIT {
   }
 
   private Mirror at(Device device) throws IOException {
-    mirrors.add(new Mirror(device));
+    mirrors.add(new Mirror(device.socket));
     return mirrors.getLast();
   }
 }

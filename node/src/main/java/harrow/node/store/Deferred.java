@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /** Queues what the store says, for the thread that drives the node. */
-record Deferred(Consumer<Consumer<Replicas.Outputs>> queue) implements Replicas.Outputs {
+public record Deferred(Consumer<Consumer<Replicas.Outputs>> queue) implements Replicas.Outputs {
   @Override
   public void send(String group, long neighbour, int topic, List<byte[]> pieces) {
     queue.accept(outputs -> outputs.send(group, neighbour, topic, pieces));

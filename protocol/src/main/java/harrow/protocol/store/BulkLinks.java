@@ -190,6 +190,10 @@ public final class BulkLinks implements Service, Bulk {
       if (open.group.isChanging()) {
         // Whoever has departed must get nothing more, and only the next view says who has.
         open.reviewUs = 0;
+        // A detour ends with its view at both ends, and is made again if it is still needed.
+        open.lanes
+            .values()
+            .removeIf(lane -> lane.guest || open.detours.contains(lane.neighbour.name()));
         continue;
       }
       if (open.hasQueued || station.nowUs() >= open.reviewUs) {

@@ -95,6 +95,7 @@ final class Exchange {
   long advance(boolean failing, boolean fetching) {
     fingerprints = null;
     Supplier<List<Long>> ours = () -> fingerprints(failing);
+    partners.forEach(partner -> partner.pull.expire());
     long nextUs = NEVER;
     for (Partner partner : partners) {
       nextUs = Math.min(nextUs, partner.answer());

@@ -66,19 +66,31 @@ final class Pull {
     return !asked.isEmpty();
   }
 
-  /** Whether the open ask may bring records of that range. */
+  /**
+   * Whether the open ask should bring records of that range. One that follows a failure may not.
+   */
   boolean isFetching(Range range) {
+    if (patienceUs > PATIENCE_US) {
+      return false;
+    }
     Long first = asked.floorKey(range.from());
     return asked.subMap(first == null ? range.from() : first, range.to()).values().stream()
         .anyMatch(query -> query instanceof Query.Fetch && query.range().to() > range.from());
   }
 
-  /** Gives up an ask that has stood still, and returns whether another is due. */
-  boolean mayAsk() {
+  /** Gives up an ask whose reply has stood still. */
+  void expire() {
     if (isAsking() && records.nowUs() >= dueUs) {
-      patienceUs = Math.min(2 * patienceUs, LONGEST_PATIENCE_US);
-      endAsk();
+      fail();
     }
+  }
+
+  private void fail() {
+    patienceUs = Math.min(2 * patienceUs, LONGEST_PATIENCE_US);
+    endAsk();
+  }
+
+  boolean mayAsk() {
     return !isAsking() && !pending.isEmpty() && records.nowUs() >= dueUs;
   }
 
@@ -125,15 +137,15 @@ final class Pull {
     try {
       reply.add(piece).forEach(part -> onPart(new Reader(part)));
     } catch (MalformedException e) {
-      endAsk();
+      fail();
       throw e;
     }
-    if (reply.isComplete() || !isAsking()) {
+    if (reply.isComplete() && !progressed) {
+      fail();
+    } else if (reply.isComplete() || !isAsking()) {
       endAsk();
-      if (progressed) {
-        patienceUs = PATIENCE_US;
-        dueUs = 0;
-      }
+      patienceUs = PATIENCE_US;
+      dueUs = 0;
     }
   }
 

@@ -17,6 +17,8 @@ import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
 import harrow.protocol.api.Protocol;
+import harrow.security.fuzz.InlineStore;
+import harrow.security.fuzz.ScratchStorage;
 import harrow.security.mesh.Mesh;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -33,6 +35,8 @@ public final class SocketFuzzer implements Outlet, Lines.Sink {
   private static final Identity IDENTITY = new Mesh(1).enrol("ana", "ops*");
   private static final Address LISTEN = Address.v4(1, 7400);
 
+  private static final ScratchStorage DISK = new ScratchStorage(IDENTITY);
+
   private final ByteArrayOutputStream answer = new ByteArrayOutputStream();
   private final NoticeWriter writer =
       new NoticeWriter(answer, new Self("ana", LISTEN, "", List.of()));
@@ -40,7 +44,10 @@ public final class SocketFuzzer implements Outlet, Lines.Sink {
   private final Session session = switchboard.connect(this);
   private long nowUs;
 
-  private SocketFuzzer() throws IOException {}
+  private SocketFuzzer() throws IOException {
+    DISK.reset(() -> nowUs);
+    switchboard.useStore(new InlineStore(IDENTITY, DISK), IDENTITY.authority(), Entropy.seeded(1));
+  }
 
   public static void fuzzerTestOneInput(byte[] input) throws IOException {
     new SocketFuzzer().play(input);

@@ -1,0 +1,109 @@
+package harrow.node.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.node.store.Camp.Node;
+import harrow.protocol.api.Priority;
+import harrow.protocol.store.Claims;
+import harrow.protocol.store.LiveRecord;
+import harrow.protocol.store.RecordKind;
+import harrow.protocol.store.Stamp;
+import harrow.protocol.store.Will;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** X9: a will never goes over a later connection of its owner. */
+class ClaimsTest {
+  private static final long ID = 7;
+  private static final Will OFFLINE = new Will(Camp.draft("truck", "offline"), Priority.NORMAL);
+
+  @AutoClose private Camp camp;
+  private Node first;
+  private Node second;
+
+  @BeforeEach
+  void connectAtTheFirstNode(@TempDir Path directory) {
+    camp = new Camp(directory, 1);
+    first = camp.node("first");
+    second = camp.node("second");
+    connect(first);
+    camp.runFor(SECOND);
+  }
+
+  @Test
+  void aWillThatFiresUnawaresLosesToWhatItsOwnerHasSincePutOnAnotherSide() {
+    connect(second);
+    camp.runFor(60 * SECOND);
+    assertThat(fire(first)).isPresent();
+    assertThat(first.values()).isEqualTo(Map.of("truck", "offline"));
+    camp.link(first, second);
+    camp.settle();
+    assertThat(List.of(first.values(), second.values())).containsOnly(Map.of("truck", "online"));
+  }
+
+  @Test
+  void aLiveValueOfTheLaterConnectionVoidsTheWillBeforeItsClaimHasCome() {
+    LiveRecord online = connect(second);
+    first.tell(replica -> replica.onLive(online));
+    assertThat(fire(first)).isEmpty();
+    assertThat(first.values()).isEqualTo(Map.of("truck", "online"));
+  }
+
+  @Test
+  void aLateValueOfTheEarlierConnectionDoesNotVoidTheLaterWill() {
+    connect(second);
+    camp.runFor(SECOND);
+    LiveRecord late = first.with(replica -> replica.put(Camp.draft("truck", "late"), ID));
+    second.tell(replica -> replica.onLive(late));
+    assertThat(fire(second)).isPresent();
+    assertThat(second.values()).isEqualTo(Map.of("truck", "offline"));
+  }
+
+  @Test
+  void aWillKeepsItsStampThroughARestartAndIsNotSentAgainOverItsSuccessor() {
+    Stamp stamp = fire(first).orElseThrow();
+    first.reboot();
+    assertThat(first.replicas.claimsByGroup()).isEqualTo(Map.of(Camp.GROUP, List.of(ID)));
+    assertThat(fire(first)).contains(stamp);
+    first.put("truck", "towed");
+    assertThat(fire(first)).isEmpty();
+    assertThat(first.values()).isEqualTo(Map.of("truck", "towed"));
+  }
+
+  @Test
+  void aClaimLastsWhileItIsRenewedAndIsThenDeletedEverywhere() {
+    first.kill();
+    second.tell(replica -> replica.claims().claim(ID, "truck", null));
+    for (int i = 0; i < 9; i++) {
+      camp.nowUs += Claims.RENEWAL_US;
+      second.tell(replica -> replica.claims().renew(ID));
+    }
+    first.start();
+    camp.link(first, second);
+    camp.settle();
+    assertThat(fire(first)).isEmpty();
+
+    camp.nowUs += 3 * Claims.RENEWAL_US;
+    camp.settle();
+    assertThat(List.of(first, second))
+        .allMatch(node ->
+            node.storage.of(Camp.GROUP).bytes(second.identity.credential(), RecordKind.CLAIM) == 0);
+  }
+
+  private static LiveRecord connect(Node node) {
+    node.tell(replica -> replica.claims().claim(ID, "truck", OFFLINE));
+    return node.with(replica -> replica.put(Camp.draft("truck", "online"), ID));
+  }
+
+  private static Optional<Stamp> fire(Node node) {
+    return node.with(replica -> replica.claims().fire(ID))
+        .map(firing -> LiveRecord.of(firing.payload()).record().stamp());
+  }
+}

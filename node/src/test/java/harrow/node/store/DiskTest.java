@@ -1,0 +1,145 @@
+package harrow.node.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.node.store.Camp.Node;
+import harrow.protocol.api.Priority;
+import harrow.protocol.store.Limits;
+import harrow.protocol.store.Will;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** X8: the store's bounds, and files that are damaged, foreign or gone. */
+class DiskTest {
+  private static final String LARGE = "x".repeat(60_000);
+
+  @AutoClose private Camp camp;
+
+  @BeforeEach
+  void pitch(@TempDir Path directory) {
+    camp = new Camp(directory.resolve("an odd?place=%20#1"), 1);
+    camp.limits = new Limits(2 << 20, 1 << 20);
+  }
+
+  @Test
+  void anAuthorWithAFullShareIsRefusedAloneAndCanStillReplaceAndClear() {
+    Node ana = camp.node("ana");
+    Node bo = camp.node("bo");
+    Node cy = camp.node("cy");
+    camp.link(ana, bo, cy);
+    ana.putMany("a", 17, LARGE);
+    assertThatThrownBy(() -> ana.put("more", LARGE))
+        .hasMessage("ana has used its 1 MiB of the store of ops; clear some of its values");
+    ana.put("a0", LARGE.toUpperCase(Locale.ROOT));
+    ana.put(Camp.clearing("a1"));
+    ana.put("more", LARGE);
+    bo.putMany("b", 17, LARGE);
+    camp.settle();
+    assertThatThrownBy(() -> cy.put("c", LARGE))
+        .hasMessage("the store of ops is full at 2 MiB; clear some values");
+    assertThat(cy.values()).hasSize(34).isEqualTo(ana.values());
+  }
+
+  @Test
+  void anAuthorThatIgnoresItsShareCannotFillAnothersStore() {
+    camp.limits = new Limits(4 << 20, 1 << 20);
+    Node ana = camp.node("ana");
+    camp.limits = Limits.DEFAULT;
+    Node greedy = camp.node("greedy");
+    greedy.putMany("g", 80, LARGE);
+    camp.link(ana, greedy);
+    camp.settle();
+    ana.putMany("a", 17, LARGE);
+    assertThat(ana.values()).hasSize(34 + 17);
+    assertThat(ana.warnings)
+        .singleElement()
+        .asString()
+        .startsWith("records of greedy are not kept");
+  }
+
+  @Test
+  void aDamagedRecordIsReportedAndFetchedAgain() throws Exception {
+    Node ana = camp.node("ana");
+    Node bo = camp.node("bo");
+    ana.putMany("k", 30, "v");
+    camp.link(ana, bo);
+    camp.settle();
+    edit(bo, "UPDATE records SET sealed = zeroblob(length(sealed)) WHERE arrival = 3");
+    assertThat(bo.values()).hasSize(29);
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(bo.values()).isEqualTo(ana.values());
+    assertThat(bo.warnings).singleElement().asString().contains("had damaged records of ops");
+  }
+
+  @Test
+  void aNewerVersionIsRefusedAndLeftAsItIs() throws Exception {
+    Node ana = camp.node("ana");
+    ana.put("k", "v");
+    edit(ana, "PRAGMA user_version = 2");
+    assertThatThrownBy(() -> ana.put("k", "w"))
+        .hasMessageEndingWith("was written by a newer Harrow; upgrade this node");
+    edit(ana, "PRAGMA user_version = 1");
+    assertThat(ana.values()).isEqualTo(Map.of("k", "v"));
+  }
+
+  @Test
+  void nothingIsAcknowledgedIntoAFileThatWasRemoved() throws Exception {
+    Node ana = camp.node("ana");
+    Node bo = camp.node("bo");
+    ana.put("k", "v");
+    camp.link(ana, bo);
+    camp.settle();
+    Files.move(ana.file(), ana.home.resolveSibling("moved"));
+    assertThatThrownBy(() -> ana.put("lost", "v")).hasMessageContaining("was removed");
+    ana.put("later", "v");
+    camp.settle();
+    ana.reboot();
+    assertThat(ana.values()).isEqualTo(Map.of("k", "v", "later", "v"));
+  }
+
+  @Test
+  void otherCredentialsReadNothingAndDestroyNothing() throws Exception {
+    Node ana = camp.node("a-long-name");
+    ana.put("a-long-key", "a-long-value");
+    ana.tell(replica ->
+        replica
+            .claims()
+            .claim(1, "a-long-claim", new Will(Camp.draft("", "a-long-will"), Priority.NORMAL)));
+    ana.kill();
+    assertThat(new String(Files.readAllBytes(ana.file()), UTF_8))
+        .contains("SQLite")
+        .doesNotContain("a-long-");
+
+    Node namesake =
+        camp.node(
+            CertificateAuthority.create(camp.entropy)
+                .issue("a-long-name", List.of("*"), camp.entropy),
+            0);
+    namesake.put("own", "v");
+    assertThat(namesake.values()).isEqualTo(Map.of("own", "v"));
+    ana.start();
+    assertThat(ana.values()).isEqualTo(Map.of("a-long-key", "a-long-value"));
+  }
+
+  private static void edit(Node node, String sql) throws Exception {
+    node.kill();
+    try (Connection file = DriverManager.getConnection("jdbc:sqlite:" + node.file().toUri());
+        var statement = file.createStatement()) {
+      statement.execute(sql);
+    }
+    node.start();
+  }
+}

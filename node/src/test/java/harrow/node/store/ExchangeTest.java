@@ -1,0 +1,216 @@
+package harrow.node.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.node.store.Camp.Node;
+import harrow.protocol.store.Replica;
+import harrow.protocol.store.StorageFailure;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** X6 and X7: members come to hold the same, at a cost that follows what differs. */
+class ExchangeTest {
+  @TempDir private Path directory;
+  @AutoClose private Camp camp;
+
+  @BeforeEach
+  void pitch() {
+    camp = new Camp(directory, 1);
+  }
+
+  @Test
+  void theCostFollowsWhatDiffersAndIsNothingWhenIdle() {
+    Node ana = camp.node("ana");
+    Node bo = camp.node("bo");
+    ana.putMany("well/", 5000, "safe");
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(camp.takeTraffic()).isLessThan(ana.storage.of(Camp.GROUP).bytes() * 11 / 10);
+
+    camp.cut(ana, bo);
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(camp.takeTraffic()).isLessThan(100);
+
+    camp.cut(ana, bo);
+    ana.putMany("well/", 5, "dry");
+    bo.putMany("road/", 5, "open");
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(bo.values()).hasSize(5005).containsEntry("well/4", "dry").isEqualTo(ana.values());
+    assertThat(camp.takeTraffic()).isLessThan(10 * 1000);
+
+    Stream.of(ana, bo).forEach(node -> node.tell(Replica::announce));
+    camp.settle();
+    assertThat(camp.takeTraffic()).isLessThan(100);
+    Stream.of(ana, bo).forEach(node -> node.tell(Replica::announce));
+    camp.runFor(600 * SECOND);
+    assertThat(camp.takeTraffic()).isZero();
+  }
+
+  @Test
+  void aNodeWithThreeFullNeighboursFetchesEachRecordOnce() {
+    Node[] full = {camp.node("ana"), camp.node("bo"), camp.node("cy")};
+    full[0].putMany("well/", 1500, "x".repeat(200));
+    camp.link(full);
+    camp.settle();
+    Node fresh = camp.node("di");
+    Arrays.stream(full).forEach(node -> camp.link(fresh, node));
+    camp.settle();
+    assertThat(fresh.values()).hasSize(1500);
+    assertThat(fresh.bytesIn).isLessThan(fresh.storage.of(Camp.GROUP).bytes() * 11 / 10);
+  }
+
+  @Test
+  void aNodeIsNotCaughtUpBeforeItHasWhatLiesBeyondItsEmptyNeighbours() {
+    Node ana = camp.node("ana");
+    Node bo = camp.node("bo");
+    Node cy = camp.node("cy");
+    ana.putMany("well/", 50, "safe");
+    camp.link(ana, bo, cy);
+    for (Node node : List.of(bo, cy)) {
+      node.tell(replica -> {
+        replica.beginMembership(1);
+        replica.onNeighbours(List.copyOf(node.links.keySet()));
+      });
+    }
+    for (int i = 0; i < 200 && !cy.page().caughtUp(); i++) {
+      camp.runFor(1);
+    }
+    assertThat(cy.page().caughtUp()).isTrue();
+    assertThat(cy.values()).hasSize(50);
+  }
+
+  @Test
+  void aHolderCanAlterNothingAndAnAuthorNeedsTheGrantAndOurAuthority() {
+    Node ana = camp.node("ana");
+    Node holder = camp.node("holder");
+    Node ungranted = camp.node(camp.ca.issue("medic", List.of("medics"), camp.entropy), 0);
+    Node foreign =
+        camp.node(
+            CertificateAuthority.create(camp.entropy).issue("foreign", List.of("*"), camp.entropy),
+            0);
+    holder.put("road", "mined");
+    holder.put("river", "high");
+    holder.tamper =
+        piece -> new String(piece, ISO_8859_1).replace("mined", "clear").getBytes(ISO_8859_1);
+    ungranted.put("a", "v");
+    foreign.put("b", "v");
+    Stream.of(foreign, ungranted, holder).forEach(node -> camp.link(ana, node));
+    camp.settle();
+    assertThat(ana.values()).isEqualTo(Map.of("river", "high"));
+  }
+
+  @Test
+  void aNeighbourThatOffersAndNeverRepliesDoesNotKeepOthersRecordsAway() {
+    Node ana = camp.node("ana");
+    Node mute = camp.node("mute");
+    Node bo = camp.node("bo");
+    mute.put("a", "v");
+    mute.tamper = piece -> piece[0] <= 2 ? piece : new byte[0];
+    bo.put("b", "v");
+    camp.link(mute, ana, bo);
+    camp.runFor(15 * SECOND);
+    assertThat(ana.values()).isEqualTo(Map.of("b", "v"));
+    camp.runFor(60 * SECOND);
+    assertThat(ana.page().caughtUp()).isTrue();
+  }
+
+  @Test
+  void valuesGoRoundTwoFullDisksWhichCatchUpOnceTheyHaveRoom() {
+    Node[] chain = {camp.node("ana"), camp.node("bo"), camp.node("cy"), camp.node("di")};
+    chain[1].full = true;
+    chain[2].full = true;
+    chain[0].put("k", "v");
+    camp.link(chain);
+    camp.runFor(30 * SECOND);
+    assertThat(chain[3].values()).isEqualTo(Map.of("k", "v"));
+    assertThat(chain[1].page().failure()).isEqualTo("the disk is full");
+
+    chain[1].full = false;
+    chain[2].full = false;
+    camp.runFor(120 * SECOND);
+    assertThat(chain)
+        .allSatisfy(node -> {
+          assertThat(node.values()).isEqualTo(Map.of("k", "v"));
+          assertThat(node.page().failure()).isNull();
+        });
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("harrow.seeds", 6));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theLastAcknowledgedValueOfEachKeyWinsEverywhereThroughLossCutsKillsAndFullDisks(int seed) {
+    camp = new Camp(directory, seed);
+    Random random = camp.random;
+    Node[] nodes =
+        IntStream.range(0, 5)
+            .mapToObj(i -> camp.node("n" + i, random.nextInt(-50, 20) * Camp.YEAR_US))
+            .toArray(Node[]::new);
+    camp.link(nodes);
+    camp.settle();
+    Map<String, String> expected = new TreeMap<>(Map.of("first", "v"));
+    nodes[0].put("first", "v");
+    camp.settle();
+    camp.loss = 0.05;
+    for (int step = 0; step < 150; step++) {
+      int at = random.nextInt(nodes.length);
+      Node node = nodes[at];
+      Node next = nodes[at == 0 ? 1 : at - 1];
+      String key = "k" + random.nextInt(60);
+      String text = step + "x".repeat(random.nextInt(10) == 0 ? 5000 : 0);
+      try {
+        switch (random.nextInt(12)) {
+          case 0 -> camp.cut(node, next);
+          case 1, 2 -> camp.link(node, next);
+          case 3 -> {
+            node.kill();
+            node.start();
+          }
+          case 4 -> node.full = !node.full && random.nextBoolean();
+          case 5 -> {
+            node.put(Camp.clearing(key));
+            expected.remove(key);
+          }
+          default -> {
+            node.put(key, text);
+            expected.put(key, text);
+          }
+        }
+      } catch (StorageFailure refusal) {
+        assertThat(node.full).isTrue();
+      }
+      camp.runFor(SECOND);
+    }
+    camp.loss = 0;
+    Arrays.stream(nodes).forEach(node -> node.full = false);
+    camp.link(nodes);
+    camp.runFor(400 * SECOND);
+    assertThat(nodes)
+        .allSatisfy(node -> {
+          assertThat(node.values()).isEqualTo(expected);
+          assertThat(node.page().failure()).isNull();
+        });
+    camp.takeTraffic();
+    camp.runFor(400 * SECOND);
+    assertThat(camp.takeTraffic()).isZero();
+  }
+}

@@ -1,0 +1,145 @@
+package harrow.node.store;
+
+import static harrow.node.store.Camp.YEAR_US;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harrow.node.store.Camp.Node;
+import harrow.protocol.store.LiveRecord;
+import harrow.protocol.store.Stamp;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** X2 and X3: which value wins, and when one expires, whatever the clocks say. */
+class StampsTest {
+  @AutoClose private Camp camp;
+
+  @BeforeEach
+  void pitch(@TempDir Path directory) {
+    camp = new Camp(directory, 1);
+  }
+
+  @Test
+  void aValueBeatsOneThatWasSeenOnlyLiveHoweverSlowItsClock() {
+    Node fast = camp.node("fast", 20 * YEAR_US);
+    Node slow = camp.node("slow", -50 * YEAR_US);
+    LiveRecord first = fast.put("k", "first");
+    slow.tell(replica -> replica.onSeen(first.record().stamp().timeUs()));
+    slow.put("k", "second");
+    camp.link(fast, slow);
+    camp.settle();
+    assertThat(List.of(fast.values(), slow.values())).containsOnly(Map.of("k", "second"));
+  }
+
+  @Test
+  void sidesThatHaveMetGoByElapsedTimeEvenThroughClockJumpsAndARestart() {
+    Node ana = camp.node("ana", 20 * YEAR_US);
+    Node bo = camp.node("bo", -50 * YEAR_US);
+    camp.link(ana, bo);
+    camp.settle();
+    bo.put("other", "v");
+    bo.kill();
+    ana.wallErrorUs += 5 * YEAR_US;
+    camp.nowUs += 3600 * SECOND;
+    ana.put("k", "earlier");
+    camp.runFor(SECOND);
+    bo.start();
+    bo.put("k", "later");
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(ana.values()).containsEntry("k", "later").isEqualTo(bo.values());
+  }
+
+  @Test
+  void stampsRiseAcrossARebootIntoTheYear1970() {
+    Node ana = camp.node("ana");
+    Stamp before = ana.put("a", "v").record().stamp();
+    ana.wallErrorUs = -57 * YEAR_US;
+    ana.reboot();
+    assertThat(ana.put("b", "v").record().stamp().timeUs()).isGreaterThan(before.timeUs());
+  }
+
+  @Test
+  void anEmptiedDiskWithASlowClockLearnsTheTimeThroughAnotherEmptyOne() throws IOException {
+    Node ana = camp.node("ana");
+    Node cy = camp.node("cy");
+    ana.put("k", "old");
+    camp.link(ana, cy);
+    camp.settle();
+    ana.kill();
+    Files.delete(ana.file());
+    ana.wallErrorUs = -57 * YEAR_US;
+    ana.start();
+    Node bo = camp.node("bo", -57 * YEAR_US);
+    // Only offers get through, so no record can teach it.
+    cy.tamper = piece -> piece[0] <= 2 ? piece : new byte[0];
+    camp.link(ana, bo, cy);
+    camp.settle();
+    assertThat(ana.values()).isEmpty();
+    LiveRecord again = ana.put("k", "new");
+    cy.tell(replica -> replica.onLive(again));
+    assertThat(cy.values()).isEqualTo(Map.of("k", "new"));
+  }
+
+  @Test
+  void aHugeStampIsReplacedOrNamedAndRevokingItsAuthorFreesTheKey() {
+    Node ana = camp.node("ana");
+    Node eve = camp.node("eve", 9_999 * YEAR_US);
+    Node mal = camp.node("mal", 200_000 * YEAR_US);
+    eve.put("road", "lie");
+    mal.put("river", "lie");
+    camp.link(eve, ana, mal);
+    camp.settle();
+
+    ana.put("road", "true");
+    assertThat(ana.put("other", "v").record().stamp().timeUs()).isLessThan(358 * YEAR_US);
+    assertThatThrownBy(() -> ana.put("river", "true"))
+        .hasMessageContainingAll("mal has stamped", "revoke");
+    ana.replicas.revoke(Map.of("mal", mal.identity.credential().generation()));
+    ana.put("river", "true");
+    camp.settle();
+    assertThat(ana.values()).isEqualTo(Map.of("road", "true", "river", "true", "other", "v"));
+    assertThat(eve.values()).containsEntry("road", "true");
+  }
+
+  @Test
+  void ageAccumulatesOverHoldersAndRestartsAndNoWallClockShortensIt() {
+    Node ana = camp.node("ana");
+    Node bo = camp.node("bo", 20 * YEAR_US);
+    ana.put(Camp.expiring("k", "v", 100));
+    camp.runFor(40 * SECOND);
+    camp.link(ana, bo);
+    camp.runFor(10 * SECOND);
+    bo.kill();
+    camp.nowUs += 30 * SECOND;
+    bo.wallErrorUs += 20 * YEAR_US;
+    bo.start();
+    camp.runFor(20 * SECOND - 50 * MS);
+    assertThat(List.of(ana.values(), bo.values())).containsOnly(Map.of("k", "v"));
+    camp.runFor(SECOND);
+    assertThat(List.of(ana.values(), bo.values())).containsOnly(Map.of());
+  }
+
+  @Test
+  void anExpiredValueLosesItsPayloadAndStillBeatsTheOneThatItReplaced() {
+    Node ana = camp.node("ana");
+    Node bo = camp.node("bo");
+    LiveRecord old = ana.put("k", "old");
+    bo.tell(replica -> replica.onLive(old));
+    ana.put(Camp.expiring("k", "x".repeat(10_000), 5));
+    camp.settle();
+    assertThat(ana.storage.of(Camp.GROUP).bytes()).isLessThan(200);
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(List.of(ana.values(), bo.values())).containsOnly(Map.of());
+  }
+}

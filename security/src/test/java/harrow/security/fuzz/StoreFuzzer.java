@@ -1,0 +1,173 @@
+package harrow.security.fuzz;
+
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
+import harrow.protocol.api.Neighbour;
+import harrow.protocol.api.Payload;
+import harrow.protocol.store.Draft;
+import harrow.protocol.store.Limits;
+import harrow.protocol.store.LiveRecord;
+import harrow.protocol.store.Replica;
+import harrow.protocol.store.Replicas;
+import harrow.protocol.store.SignedRecord;
+import harrow.protocol.store.Stamp;
+import harrow.protocol.wire.MalformedException;
+import harrow.protocol.wire.Writer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Two stores exchange while the input drops, repeats, alters and invents their pieces. They must
+ * keep nothing that was not signed, and agree once they meet afresh.
+ */
+public final class StoreFuzzer {
+  private static final String GROUP = "ops";
+  private static final int VALUES_EACH = 20;
+  private static final Entropy ENTROPY = Entropy.seeded(1);
+  private static final CertificateAuthority CA = CertificateAuthority.create(ENTROPY);
+  private static final Set<Stamp> SIGNED = new HashSet<>();
+  private static final Queue<Sent> IN_FLIGHT = new ArrayDeque<>();
+  private static final List<Side> SIDES = List.of(new Side(0), new Side(1));
+  private static long nowUs;
+
+  private record Sent(int to, byte[] piece) {}
+
+  /** Its first values are committed, and whatever an input does is rolled back afterwards. */
+  private static final class Side implements Replicas.Outputs {
+    final int index;
+    final Identity identity;
+    final ScratchStorage disk;
+    Replicas replicas;
+
+    Side(int index) {
+      this.index = index;
+      identity = CA.issue("n" + index, List.of(GROUP), ENTROPY);
+      disk = new ScratchStorage(identity);
+      start();
+      for (int i = 0; i < VALUES_EACH; i++) {
+        Draft draft =
+            new Draft(index + "/" + i, new Payload(new byte[i], false), false, Draft.FOR_EVER);
+        tell(replica -> SIGNED.add(replica.put(draft, 0).record().stamp()));
+      }
+      disk.keep();
+    }
+
+    void start() {
+      disk.reset(() -> nowUs);
+      replicas =
+          new Replicas(
+              identity,
+              disk,
+              Limits.DEFAULT,
+              this,
+              line -> {
+                throw new AssertionError(line);
+              });
+    }
+
+    void tell(Consumer<Replica> work) {
+      replicas.transact(() -> work.accept(replicas.of(GROUP)));
+    }
+
+    @Override
+    public void send(String group, long neighbour, int topic, List<byte[]> pieces) {
+      pieces.forEach(piece -> IN_FLIGHT.add(new Sent(1 - index, piece)));
+    }
+
+    @Override
+    public void detour(String group, Set<String> members) {}
+
+    @Override
+    public void changed(String group) {}
+
+    @Override
+    public void hasClocks(String group, long membership) {}
+  }
+
+  private StoreFuzzer() {}
+
+  public static void fuzzerTestOneInput(byte[] input) {
+    passOnAsLive(input);
+    nowUs = 0;
+    SIDES.forEach(Side::start);
+    meet(1, new Choices(input));
+    meet(2, new Choices(new byte[0]));
+    for (Side side : SIDES) {
+      side.tell(replica -> {
+        List<Replica.Value> values = replica.read(0, Long.MAX_VALUE).values();
+        if (values.size() != SIGNED.size()
+            || !values.stream().map(Replica.Value::record).allMatch(StoreFuzzer::isGenuine)) {
+          throw new AssertionError("a store does not hold exactly what was signed");
+        }
+      });
+    }
+  }
+
+  private static boolean isGenuine(SignedRecord record) {
+    byte[] payload = new byte[Integer.parseInt(record.draft().key().substring(2))];
+    return SIGNED.contains(record.stamp())
+        && !record.draft().clear()
+        && Arrays.equals(record.draft().payload().bytes(), payload);
+  }
+
+  private static void passOnAsLive(byte[] input) {
+    Payload passedOn;
+    try {
+      passedOn = LiveRecord.of(new Payload(input, false, true)).toPayload();
+    } catch (MalformedException _) {
+      return;
+    }
+    if (!Arrays.equals(passedOn.bytes(), LiveRecord.of(passedOn).toPayload().bytes())) {
+      throw new AssertionError("a record changes at each hop");
+    }
+  }
+
+  private static void meet(long link, Choices choices) {
+    IN_FLIGHT.clear();
+    SIDES.forEach(side ->
+        side.tell(replica ->
+            replica.onNeighbours(List.of(new Neighbour(link, "n" + (1 - side.index), false)))));
+    SIDES.forEach(side -> side.replicas.advance());
+    for (int honest = 0;
+        IN_FLIGHT.poll() instanceof Sent sent;
+        honest += choices.remain() ? 0 : 1) {
+      if (honest > 10_000) {
+        throw new AssertionError("the exchange never ends");
+      }
+      byte[] piece = meddleWith(sent, choices);
+      SIDES.get(sent.to).tell(replica -> replica.onPiece(link, piece));
+      SIDES.forEach(side -> side.replicas.advance());
+    }
+  }
+
+  private static byte[] meddleWith(Sent sent, Choices choices) {
+    byte[] piece = sent.piece.clone();
+    int choice = choices.below(8);
+    if (choice >= 3) {
+      IN_FLIGHT.add(sent);
+    }
+    switch (choice) {
+      case 1, 3 ->
+          piece[(choices.below(256) + 256 * choices.below(5)) % piece.length] =
+              (byte) choices.below(256);
+      case 2, 4 -> piece = choices.chunk();
+      case 5 ->
+          piece =
+              new Writer(256)
+                  .raw(piece, 0, choices.below(Math.min(256, piece.length)))
+                  .raw(choices.chunk())
+                  .toBytes();
+      case 6 -> nowUs += choices.below(256) * SECOND;
+      default -> {}
+    }
+    return piece;
+  }
+}
