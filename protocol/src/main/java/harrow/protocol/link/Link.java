@@ -325,6 +325,11 @@ public final class Link implements Channel {
     return path.estimator().longRttUs();
   }
 
+  /** How long the packet last echoed was queued on its way to the peer. */
+  public long queueUs() {
+    return path.estimator().queueUs();
+  }
+
   public boolean isMeasured() {
     return path.estimator().isMeasured();
   }

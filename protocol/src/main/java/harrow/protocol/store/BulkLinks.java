@@ -16,6 +16,7 @@ import harrow.protocol.station.Station;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,7 @@ public final class BulkLinks implements Service, Bulk {
   private final Links links;
   private final Function<String, @Nullable Group> groups;
   private final Map<String, Opened> opened = new LinkedHashMap<>();
+  private final Map<Link, Scavenger> paces = new HashMap<>();
   private @Nullable Listener listener;
   private long lastId;
   private int turn;
@@ -214,18 +216,33 @@ public final class BulkLinks implements Service, Bulk {
     if (lane.byTopic.isEmpty()) {
       return false;
     }
-    if (link.room() <= 0 || link.isClaimed() || link.isDown()) {
+    if (!hasRoom(link)) {
       open.hasQueued = true;
       var _ = station.agenda.due(station.nowUs() + RETRY_US);
       return false;
     }
     ArrayDeque<byte[]> first = lane.byTopic.firstEntry().getValue();
-    new StoreFrame(open.group.name(), first.remove()).sendTo(link);
+    byte[] piece = first.remove();
+    new StoreFrame(open.group.name(), piece).sendTo(link);
+    if (link.isFar()) {
+      paces
+          .computeIfAbsent(link, _ -> new Scavenger())
+          .spend(station.nowUs(), piece.length, 3 * RETRY_US, link.minRttUs(), link.queueUs());
+    }
     if (first.isEmpty()) {
       lane.byTopic.pollFirstEntry();
     }
     turn = station.pick(Integer.MAX_VALUE);
     return true;
+  }
+
+  private boolean hasRoom(Link link) {
+    if (link.room() <= 0 || link.isClaimed() || link.isDown()) {
+      return false;
+    }
+    return !link.isFar()
+        || (!links.budget().isFull()
+            && (!(paces.get(link) instanceof Scavenger pace) || pace.allows(station.nowUs())));
   }
 
   private void review(Opened open) {
@@ -253,6 +270,10 @@ public final class BulkLinks implements Service, Bulk {
     boolean orphaned = neighbours.isEmpty() && open.group.members().size() > 1;
     if (listener != null && !orphaned && !neighbours.equals(open.reported)) {
       open.reported = neighbours;
+      paces
+          .keySet()
+          .removeIf(
+              link -> opened.values().stream().noneMatch(each -> each.lanes.containsKey(link)));
       listener.onNeighbours(open.group.name(), neighbours);
     }
   }

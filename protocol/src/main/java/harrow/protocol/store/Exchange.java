@@ -163,7 +163,7 @@ final class Exchange {
    */
   boolean isInStep() {
     return leastOf(partners.stream()) == Gathered.RECORDS
-        && partners.stream().allMatch(partner -> partner.pull.isDone());
+        && partners.stream().allMatch(Partner::hasNoMoreToGive);
   }
 
   boolean hasCompany() {
@@ -177,9 +177,7 @@ final class Exchange {
 
   private Gathered leastOf(Stream<Partner> sources) {
     if (records.nowUs() >= echoEndsUs) {
-      return sources.allMatch(partner -> partner.pull.isDone())
-          ? Gathered.RECORDS
-          : Gathered.CLOCKS;
+      return sources.allMatch(Partner::hasNoMoreToGive) ? Gathered.RECORDS : Gathered.CLOCKS;
     }
     boolean knowsAll =
         echoEndsUs != NEVER

@@ -78,6 +78,11 @@ final class Partner {
     return gathered;
   }
 
+  /** Whether all that it offered has come, or it has stopped answering. */
+  boolean hasNoMoreToGive() {
+    return pull.isDone() || pull.hasFailed();
+  }
+
   boolean isFailing() {
     return heard != null && heard.failing();
   }

@@ -62,6 +62,11 @@ final class Pull {
     return pending.isEmpty() && asked.isEmpty();
   }
 
+  /** Whether the last ask came to nothing. */
+  boolean hasFailed() {
+    return patienceUs > PATIENCE_US;
+  }
+
   boolean isAsking() {
     return !asked.isEmpty();
   }
@@ -70,7 +75,7 @@ final class Pull {
    * Whether the open ask should bring records of that range. One that follows a failure may not.
    */
   boolean isFetching(Range range) {
-    if (patienceUs > PATIENCE_US) {
+    if (hasFailed()) {
       return false;
     }
     Long first = asked.floorKey(range.from());
