@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -182,9 +183,20 @@ public final class StoreThread implements Store, AutoCloseable {
     }
   }
 
+  /** A failure undoes the jobs up to the one that met it. Those behind it get a new transaction. */
   private void run(Replicas replicas, List<Job<?>> batch) {
-    Optional<String> failure = replicas.transact(() -> batch.forEach(job -> job.run(replicas)));
-    batch.forEach(job -> answer(job, failure));
+    Iterator<Job<?>> waiting = batch.iterator();
+    while (waiting.hasNext()) {
+      List<Job<?>> begun = new ArrayList<>();
+      Optional<String> failure =
+          replicas.transact(() -> {
+            while (waiting.hasNext()) {
+              begun.add(waiting.next());
+              begun.getLast().run(replicas);
+            }
+          });
+      begun.forEach(job -> answer(job, failure));
+    }
   }
 
   private <T> void answer(Job<T> job, Optional<String> failure) {

@@ -9,6 +9,7 @@ import harrow.node.store.Camp.Node;
 import harrow.protocol.store.Replica;
 import harrow.protocol.store.StorageFailure;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -150,6 +151,43 @@ class ExchangeTest {
           assertThat(node.values()).isEqualTo(Map.of("k", "v"));
           assertThat(node.page().failure()).isNull();
         });
+  }
+
+  @Test
+  void aNeighbourThatTookAnOfferAndForgotItBeforeMakingItsOwnIsOfferedAgain() {
+    Node ana = camp.node("ana");
+    Node bo = camp.node("bo");
+    ana.put("k", "v");
+    bo.tamper = piece -> piece[0] == 0 ? piece : new byte[0];
+    camp.link(ana, bo);
+    camp.settle();
+    bo.tell(replica -> replica.onNeighbours(List.of()));
+    camp.settle();
+    bo.tamper = piece -> piece;
+    bo.tell(replica -> replica.onNeighbours(List.copyOf(bo.links.keySet())));
+    camp.settle();
+    assertThat(bo.values()).isEqualTo(Map.of("k", "v"));
+  }
+
+  /** Otherwise the hub drops it as soon as the tree does. */
+  @Test
+  void aHubThatIsANeighbourAlreadyIsStillToldOfTheDetour() {
+    Node hub = camp.node("hub");
+    Node full = camp.node("full");
+    Node cy = camp.node("cy");
+    List<Byte> topics = new ArrayList<>();
+    cy.tamper =
+        piece -> {
+          topics.add(piece[0]);
+          return piece;
+        };
+    hub.put("k", "v");
+    camp.link(hub, cy);
+    camp.settle();
+    full.full = true;
+    camp.link(hub, full, cy);
+    camp.settle();
+    assertThat(topics).contains((byte) 2);
   }
 
   static IntStream seeds() {

@@ -155,10 +155,11 @@ public final class BulkLinks implements Service, Bulk {
     Opened open = opened.get(name);
     if ((open == null || !open.lanes.containsKey(from)) && group.isInView(from)) {
       open = opened.computeIfAbsent(name, _ -> new Opened(group));
-      laneTo(open, from).guest = !group.neighbours().contains(from) && Piece.isDetour(piece);
+      laneTo(open, from).guest = Piece.isDetour(piece);
       review(open);
     }
     if (open != null && open.lanes.get(from) instanceof Lane lane) {
+      lane.guest |= Piece.isDetour(piece);
       listener.onPiece(name, lane.neighbour.id(), piece);
     }
   }

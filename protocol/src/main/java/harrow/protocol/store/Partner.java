@@ -9,6 +9,7 @@ import harrow.protocol.api.Neighbour;
 import harrow.protocol.store.Offer.Gathered;
 import harrow.protocol.store.Piece.Topic;
 import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -45,6 +46,7 @@ final class Partner {
   private final long session;
 
   private @Nullable Offer sent;
+  private Topic sentTopic = Topic.OFFER;
   private long sentSerial;
   private long nextOfferUs;
   private long repeatUs = NEVER;
@@ -53,6 +55,7 @@ final class Partner {
 
   private @Nullable Offer heard;
   private long heardSerial;
+  private long theirSession;
   private boolean owesComparison;
 
   /** What the offer said that the running pull began with. */
@@ -106,26 +109,43 @@ final class Partner {
 
   void onPiece(Piece piece) {
     switch (piece.topic()) {
-      case RECEIPT -> repeatUs = piece.serial() == sentSerial ? NEVER : repeatUs;
+      case RECEIPT -> {
+        if (isOfPresentSession(new Reader(piece.bytes()).number())
+            && piece.serial() == sentSerial) {
+          repeatUs = NEVER;
+        }
+      }
       case OFFER, DETOUR -> onOffer(piece.serial(), Offer.read(new Reader(piece.bytes())));
       case ASK -> onAsk(piece);
       case REPLY -> pull.onReply(piece);
     }
   }
 
+  /** A later session has forgotten all that an earlier one was told or asked. */
+  private boolean isOfPresentSession(long theirs) {
+    if (theirs > theirSession && theirSession != 0) {
+      sent = null;
+      abandonPull();
+    }
+    theirSession = Math.max(theirSession, theirs);
+    return theirs == theirSession;
+  }
+
+  private void abandonPull() {
+    pulling = Gathered.NOTHING;
+    pull.abandon();
+  }
+
   private void onOffer(long serial, Offer offer) {
-    if (serial < heardSerial) {
+    if (serial < heardSerial || !isOfPresentSession(offer.session())) {
       return;
     }
-    send(Topic.RECEIPT, serial, new byte[0]);
+    send(Topic.RECEIPT, serial, new Writer(8).number(session).toBytes());
     if (serial == heardSerial) {
       return;
     }
-    boolean forgotUs = heard != null && heard.session() != offer.session();
-    if (forgotUs || offer.fingerprints().isEmpty()) {
-      sent = forgotUs ? null : sent;
-      pulling = Gathered.NOTHING;
-      pull.abandon();
+    if (offer.fingerprints().isEmpty()) {
+      abandonPull();
     }
     heard = offer;
     heardSerial = serial;
@@ -210,6 +230,7 @@ final class Partner {
     boolean news =
         sent == null
             || beyond.compareTo(sent.gathered()) > 0
+            || topic != sentTopic
             || failing != sent.failing()
             || !detours.equals(sent.detours());
     if (sent != null && mayLackRecords && nowUs >= nextOfferUs) {
@@ -218,6 +239,7 @@ final class Partner {
     }
     if (news) {
       sent = new Offer(session, beyond, records.clock.nowUs(), ours.get(), failing, detours);
+      sentTopic = topic;
       sentSerial = context.serials().getAsLong();
       nextOfferUs = nowUs + (neighbour.far() ? FAR_GAP_US : NEAR_GAP_US);
       repeatGapUs = neighbour.far() ? FAR_GAP_US : FIRST_REPEAT_US;

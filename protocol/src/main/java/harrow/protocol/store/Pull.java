@@ -161,7 +161,8 @@ final class Pull {
       case Reply.AUTHOR -> authors.add(records.authors.check(in.raw(in.remaining())));
       case Reply.RECORD -> onRecord(query, in);
       case Reply.DONE -> onDone(query, in.number());
-      default -> throw new MalformedException("unknown part");
+      // A later build may add parts.
+      default -> {}
     }
   }
 

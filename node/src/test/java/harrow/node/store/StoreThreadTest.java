@@ -1,0 +1,51 @@
+package harrow.node.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
+import harrow.node.clients.Store.Answer;
+import harrow.protocol.store.StorageFailure;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class StoreThreadTest {
+  /** A job may bring a revocation or a new neighbour, which must count whatever the disk does. */
+  @Test
+  void theJobsBehindOneThatFailsAreStillDone(@TempDir Path state) throws Exception {
+    Entropy entropy = Entropy.seeded(1);
+    Identity ana = CertificateAuthority.create(entropy).issue("ana", List.of("ops"), entropy);
+    CompletableFuture<MachineTime> time = new CompletableFuture<>();
+    Semaphore woken = new Semaphore(0);
+    List<Answer<String>> answers = new ArrayList<>();
+    try (StoreThread store = new StoreThread(state, ana, time::join, woken::release, _ -> {})) {
+      store.write(_ -> "before", answers::add);
+      store.<String>write(
+          _ -> {
+            throw new StorageFailure("full", null);
+          },
+          answers::add);
+      store.write(_ -> "behind", answers::add);
+      // The thread begins only now, and so finds all three waiting.
+      time.complete(MachineTime.of(() -> 0, 0));
+      while (answers.size() < 3) {
+        woken.acquire();
+        store.poll(new Deferred(_ -> {}));
+      }
+    }
+    assertThat(answers)
+        .isEqualTo(
+            List.of(
+                new Answer<>("before", "full", false),
+                new Answer<>(null, "full", false),
+                new Answer<>("behind", null, false)));
+  }
+}
