@@ -12,12 +12,15 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** The one reader of files that people type, paste or save. */
 public final class SavedText {
   /** Far more than anybody types, and little enough that a wrong file is refused at once. */
   private static final int MAX_BYTES = 16 << 20;
+
+  private static final Pattern LOOKALIKE = Pattern.compile("[\\p{Zs}\\p{Cf}\\p{Pi}\\p{Pf}&&[^ ]]");
 
   private SavedText() {}
 
@@ -49,6 +52,17 @@ public final class SavedText {
           1 + IntStream.range(0, bytes.position()).filter(i -> bytes.get(i) == '\n').count();
       throw new IOException(file + " is not UTF-8 text at line " + line + ": save it as UTF-8", e);
     }
+  }
+
+  /**
+   * Returns a line, counted from 1, for a parser's complaint. The spaces and quotation marks that
+   * word processors put in are spelled out, since they look like the right ones.
+   */
+  public static String quote(String text, int line) {
+    String shown = text.lines().skip(Math.max(0, line - 1)).findFirst().orElse("");
+    return LOOKALIKE
+        .matcher("'%.120s'".formatted(shown))
+        .replaceAll(found -> "<" + Character.getName(found.group().codePointAt(0)) + ">");
   }
 
   static String reason(IOException e) {

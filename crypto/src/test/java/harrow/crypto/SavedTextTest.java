@@ -38,4 +38,10 @@ class SavedTextTest {
     assertThatThrownBy(() -> SavedText.read(file, 1024))
         .hasMessage(file + " is too large: the limit is 1 KiB");
   }
+
+  @Test
+  void aQuotedLineShowsWhatAWordProcessorPutIn() {
+    assertThat(SavedText.quote("a\nsite\u00a0= \u201cx\n", 2))
+        .isEqualTo("'site<NO-BREAK SPACE>= <LEFT DOUBLE QUOTATION MARK>x'");
+  }
 }

@@ -45,7 +45,11 @@ public final class ScenarioParser {
       return new Table("", new TomlMapper().readTree(toml)).parse(parser);
     } catch (JsonProcessingException e) {
       String where = e.getLocation() == null ? "file" : "line " + e.getLocation().getLineNr();
-      throw new ScenarioException(where, "not TOML: " + e.getOriginalMessage());
+      String line =
+          e.getLocation() == null
+              ? ""
+              : " at or before " + SavedText.quote(toml, e.getLocation().getLineNr());
+      throw new ScenarioException(where, "not TOML: " + e.getOriginalMessage() + line);
     }
   }
 

@@ -27,12 +27,14 @@ public final class ConfigFile {
     if (Files.isDirectory(file)) {
       throw new IOException(file + " is a directory, not a TOML file");
     }
+    String text = SavedText.read(file);
     try {
-      return new ConfigFile(file, new TomlMapper().readTree(SavedText.read(file))).options();
+      return new ConfigFile(file, new TomlMapper().readTree(text)).options();
     } catch (JsonProcessingException e) {
       JsonLocation at = e.getLocation();
       String line = at == null ? "" : ":" + at.getLineNr();
-      throw new IOException(file + line + ": " + e.getOriginalMessage(), e);
+      String where = at == null ? "" : " at or before " + SavedText.quote(text, at.getLineNr());
+      throw new IOException(file + line + ": " + e.getOriginalMessage() + where, e);
     }
   }
 

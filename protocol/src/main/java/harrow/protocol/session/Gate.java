@@ -31,9 +31,6 @@ final class Gate {
   /** A cookie's first half proves the address. A dialler puts its countersign in the second. */
   private static final int HALF = Packets.COOKIE_BYTES / 2;
 
-  /** Versions before this one marked their cookies 1 or 2, and must get them back whole (S15). */
-  private static final int FIRST_MARK = 3;
-
   private final Authority authority;
   private final Secret cookieKey;
   private final long hostSalt;
@@ -103,10 +100,8 @@ final class Gate {
   /** What a dialler returns for a cookie. It takes the authority's public key to make (S10). */
   static byte[] countersign(Authority authority, byte[] cookie) {
     byte[] signed = cookie.clone();
-    if (cookie[0] >= FIRST_MARK) {
-      byte[] tag = authority.tag("harrow cookie", Arrays.copyOf(cookie, HALF));
-      System.arraycopy(tag, 0, signed, HALF, HALF);
-    }
+    byte[] tag = authority.tag("harrow cookie", Arrays.copyOf(cookie, HALF));
+    System.arraycopy(tag, 0, signed, HALF, HALF);
     return signed;
   }
 
@@ -141,7 +136,7 @@ final class Gate {
    * Names a cookie's epoch, so that checking takes one MAC; never 0, so that no cookie takes none.
    */
   private static byte mark(long epoch) {
-    return (byte) (FIRST_MARK + (epoch & 1));
+    return (byte) (1 + (epoch & 1));
   }
 
   private TokenBucket host(Address address) {
