@@ -33,7 +33,7 @@ The node holds sends during a rekey, so a resend of one that was lost goes behin
 | Tie each send to its view, and go back once all outcomes are in | `unknown` waits for proof from the other members, so under churn a bridge's own clients would wait for it too. Not built. |
 | Tie each send to its view, and go back at the next view | Chosen. A sender delivers its own messages, so at the view it knows which are lost. |
 
-Each envelope has a number, and a receiver drops what is not above the highest that it has from that run. That makes it safe to resend QoS 0, and gives QoS 2.
+Each envelope has a number, and a receiver drops a number that it has had from that run. That makes it safe to resend QoS 0, and gives QoS 2.
 A client's own queue no longer limits what it has in flight, so each group has a fair queue, in which a retained topic is a flow too. That replaced two classes that kept those orders.
 
 ## Telling a subscriber of a gap
@@ -41,3 +41,28 @@ A client's own queue no longer limits what it has in flight, so each group has a
 A closed connection is the only signal that every client sees. Closing at each merge would make a clean session miss its own side's messages while it reconnects,
 and a notice under `GROUP/` would reach programs that parse all of `GROUP/#`. So there is a topic under `$harrow`, and in MQTT 5 a user property.
 A 3.1.1 client that does not subscribe to that topic is still not told of a split.
+
+## Measured
+
+`bridge/scripts/rate.py` sends QoS 1 on one topic from one bridge to another. Three nodes, both bridges and the script shared two cores. Mosquitto 2.0.11 ran in turn, as one broker. Each cell has the range of three runs, a second.
+
+| the client has in flight | before | now | Mosquitto |
+| --- | --- | --- | --- |
+| 20 | not run | 615 to 674 | 25,900 to 46,000 |
+| 1,000 | 33 | 7,540 to 7,740 | 43,800 to 49,300 |
+
+So Mosquitto is not matched. A confirmation takes 30 ms, and a lone group gets 256 of the library's window of 512, which allows 8,500. A profile of the bridge showed no one hot place.
+The next gain must come from a faster confirmation. Retained publications reach 1,700 to 2,200.
+
+A new node and its bridge, 600 ms from 1,100 values of 300 bytes, served them all 9.4 to 9.5 s after the node's start, in three runs. Before, a bridge had 100 after a minute.
+
+## What a random run found
+
+MQTT.js published at each QoS, retained and not, at three bridges, through some twenty cuts, pauses and restarts in 75 s. At 80 ms, cuts and pauses alone lost and repeated nothing. Restarts found the rest.
+
+- The watch began one turn of the event loop after the first view, so a value right behind that view passed for a plain message.
+- 28 retained values were missing at every bridge. That was blamed on the highest number seen, which would drop a put that a busy node had turned away and that then followed its successors.
+  A test showed that fault, and a replay window mended it. But MQTT.js also fails its own queue when a connection closes, and that run did not record which values were acknowledged. A later one did, and missed none.
+- A value that was heard live before the node had caught up could be cleared without a word. This was found by reading, after a dashboard kept a value that was cleared, probably while it was disconnected.
+
+At 600 ms the store outran a backlog of live values by more than 2 s after some heals, and up to 41 of a topic's 282 values at another bridge were followed by the winner again. All bridges still ended equal.

@@ -7,6 +7,6 @@
 **Fix.** `Lanes` gives each group a queue of 32 MiB, and lets it have as many sends open as are still free. The thread is gone. One group
 alone now has 256 sends open at most, where it had 512. The node's own bound on a client's open bytes is still shared.
 
-**Test.** `CongestedGroupTest`. In the first case the alarms are now acknowledged at once.
+**Test.** `BridgeTest`. In the first case the alarms are now acknowledged at once.
 
 **Found by.** A tester.

@@ -1,7 +1,6 @@
 package harrow.bridge;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import harrow.client.Client;
 import harrow.client.Event;
 import harrow.client.Payload;
 import harrow.client.StoreEvent;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -59,7 +59,7 @@ public final class Bridge implements AutoCloseable {
   private final long mostConnections = descriptorLimit() - SPARE_DESCRIPTORS;
   private final Set<Channel> channels = new HashSet<>();
   private final Broker broker;
-  private final Client client;
+  private final NodeGroups groups;
   private final ChannelFuture bound;
   private Access access;
 
@@ -70,9 +70,11 @@ public final class Bridge implements AutoCloseable {
       throws IOException {
     this.loop = loop;
     access = settings.access();
-    client = Client.connect(socket, event -> pass(() -> on(event)), Uptime::nowMs);
+    groups =
+        new NodeGroups(
+            socket, loop, event -> pass(() -> on(event)), event -> pass(() -> on(event)));
     NettyLog.sendTo(log);
-    Groups groups = new NodeGroups(client, loop, event -> pass(() -> on(event)));
+
     broker = new Broker(log, groups, Uptime::nowMs, settings.local(), new Spare(Spare.MOST_BYTES));
     eventRoom.release(MOST_EVENTS_QUEUED);
     var _ =
@@ -221,7 +223,7 @@ public final class Bridge implements AutoCloseable {
 
   @Override
   public void close() {
-    client.close();
+    groups.close();
     end(loop);
   }
 
@@ -232,10 +234,14 @@ public final class Bridge implements AutoCloseable {
   /** Moves an event from the library's thread to the loop, and holds the library while behind. */
   private void pass(Runnable handling) {
     eventRoom.acquireUninterruptibly();
-    loop.execute(() -> {
+    try {
+      loop.execute(() -> {
+        eventRoom.release();
+        failOnBug(handling);
+      });
+    } catch (RejectedExecutionException closed) {
       eventRoom.release();
-      failOnBug(handling);
-    });
+    }
   }
 
   /** To go on after a bug would leave subscribers with a gap that they cannot see. */

@@ -94,7 +94,7 @@ final class Deliveries {
   }
 
   private void catchUp(String group) {
-    if (mirror(group).catchUp()) {
+    if (mirror(group).catchUp(lanes.undeliveredValues())) {
       sessions.all().forEach(session -> session.offerRetained(mirror(group)::matching));
     }
   }

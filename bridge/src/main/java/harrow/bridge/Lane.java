@@ -131,7 +131,7 @@ final class Lane {
     view = null;
     goBack(undelivered);
     goBack(unconfirmed);
-    toResend.values().forEach(Outgoing::forgetStamp);
+
     giveUp(Verdict.notJoined(reason));
   }
 
@@ -205,7 +205,8 @@ final class Lane {
       copy.outgoing().verdict.complete(Verdict.SUCCESS);
     } else if (isLatest
         && outcome instanceof Outcome.Refused(String reason)
-        && !reason.startsWith(VIEW_ENDED)) {
+        && !reason.startsWith(VIEW_ENDED)
+        && !Groups.PASSING.contains(reason)) {
       copy.outgoing().verdict.complete(Verdict.failure(reason));
     } else if (isLatest) {
       // The view or the membership is most likely ending, and a copy sent now would fare no better.

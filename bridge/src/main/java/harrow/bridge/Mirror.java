@@ -73,11 +73,17 @@ final class Mirror {
         .toList();
   }
 
-  /** Returns whether that is news. */
-  boolean catchUp() {
-    boolean was = caughtUp;
+  /**
+   * Takes in what the store has told so far, and returns whether it had not caught up before.
+   * Subscribers are told here only of the topics that they have already heard live.
+   */
+  boolean catchUp(Set<String> undelivered) {
+    if (caughtUp) {
+      return false;
+    }
+    takeEarly(Long.MAX_VALUE, undelivered);
     caughtUp = true;
-    return !was;
+    return true;
   }
 
   void onStored(Value value) {
@@ -85,10 +91,7 @@ final class Mirror {
       return;
     }
     Version version = version(value, Envelope.unwrap(value).publication());
-    if (!caughtUp) {
-      keep(version);
-      return;
-    }
+
     early.merge(
         value.key(),
         new Early(version, clock.getAsLong() + LIVE_WITHIN_MS),
@@ -113,11 +116,9 @@ final class Mirror {
       if (!expired) {
         subscribers.accept(now(version));
       }
-    } else if (!expired && value.stamp().equals(winner.stamp())) {
-      if (!caughtUp) {
-        subscribers.accept(now(version));
-      }
-    } else if (!expired && (fromHere || publication.qos() > 0)) {
+    } else if (!expired
+        && !value.stamp().equals(winner.stamp())
+        && (fromHere || publication.qos() > 0)) {
       subscribers.accept(now(version));
       subscribers.accept(now(winner).withoutOrigin());
     }
@@ -140,19 +141,20 @@ final class Mirror {
    * @param undelivered the topics on which this bridge's own live messages are still to come
    */
   void announce(Supplier<Set<String>> undelivered) {
-    if (early.isEmpty()) {
-      return;
+    if (caughtUp && !early.isEmpty()) {
+      takeEarly(clock.getAsLong(), undelivered.get());
     }
-    long nowMs = clock.getAsLong();
-    Set<String> awaited = undelivered.get();
+  }
+
+  private void takeEarly(long dueByMs, Set<String> awaited) {
     List<Version> due =
         early.values().stream()
-            .filter(each -> each.dueMs() <= nowMs && !awaited.contains(each.version().topic()))
+            .filter(each -> each.dueMs() <= dueByMs && !awaited.contains(each.version().topic()))
             .map(Early::version)
             .sorted(Comparator.comparing(Version::stamp))
             .toList();
     for (Version version : due) {
-      boolean isNews = values.containsKey(version.topic()) || !now(version).isEmpty();
+      boolean isNews = values.containsKey(version.topic()) || (caughtUp && !now(version).isEmpty());
       early.remove(version.topic());
       keep(version);
       if (isNews) {

@@ -1,12 +1,15 @@
 package harrow.bridge;
 
 import harrow.client.Client;
+import harrow.client.Event;
 import harrow.client.Outcome;
 import harrow.client.Put;
 import harrow.client.Send;
 import harrow.client.Stamp;
 import harrow.client.StoreEvent;
 import harrow.client.Will;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,28 +23,33 @@ import org.jspecify.annotations.Nullable;
 final class NodeGroups implements Groups {
   private final Client client;
   private final Executor loop;
-  private final Consumer<StoreEvent> watcher;
+
+  /** Only the library's thread uses it. */
   private final Set<String> watched = new HashSet<>();
 
-  NodeGroups(Client client, Executor loop, Consumer<StoreEvent> watcher) {
-    this.client = client;
+  /** Both consumers are called on the library's thread. */
+  NodeGroups(Path socket, Executor loop, Consumer<Event> listener, Consumer<StoreEvent> watcher)
+      throws IOException {
     this.loop = loop;
-    this.watcher = watcher;
+    this.client =
+        Client.connect(
+            socket, listener.andThen(event -> watchOnFirstView(event, watcher)), Uptime::nowMs);
+  }
+
+  /** Any later, a value could pass for a plain message. The library renews it at each rejoining. */
+  private void watchOnFirstView(Event event, Consumer<StoreEvent> watcher) {
+    if (event instanceof Event.View view && watched.add(view.group())) {
+      client.store().watch(view.group(), watcher);
+    }
+  }
+
+  void close() {
+    client.close();
   }
 
   @Override
   public CompletableFuture<Optional<String>> join(String group) {
-    return client
-        .join(group)
-        .handleAsync(
-            (_, failure) -> {
-              // The library renews a watch whenever the group is joined again.
-              if (failure == null && watched.add(group)) {
-                client.store().watch(group, watcher);
-              }
-              return refusal(failure);
-            },
-            loop);
+    return answer(client.join(group));
   }
 
   @Override
@@ -59,12 +67,9 @@ final class NodeGroups implements Groups {
           return answer.outcome();
         })
         .handleAsync(
-            (outcome, failure) -> refusal(failure).map(NodeGroups::unstored).orElse(outcome), loop);
-  }
-
-  /** A node that has gone may have stored the value first. */
-  private static Outcome unstored(String reason) {
-    return PASSING.contains(reason) ? new Outcome.Unknown() : new Outcome.Refused(reason);
+            (outcome, failure) ->
+                refusal(failure).<Outcome>map(Outcome.Refused::new).orElse(outcome),
+            loop);
   }
 
   @Override

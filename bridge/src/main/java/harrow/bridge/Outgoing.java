@@ -76,12 +76,6 @@ final class Outgoing {
     return !awaitsStamp;
   }
 
-  /** Only the membership that was given a stamp can use it again. */
-  void forgetStamp() {
-    stamp = null;
-    awaitsStamp = false;
-  }
-
   /** Hands it to the node for that view alone, or else gives its verdict and returns nothing. */
   Optional<Attempt> attempt(Groups groups, Envelope.Id id, String view, long nowMs) {
     Optional<Publication> left = publication.after(nowMs - publishedMs);

@@ -69,6 +69,16 @@ class LanesTest extends Rig {
   }
 
   @Test
+  void oneThatABusyNodeTurnedAwayIsNotTakenForASecondCopy() {
+    say(CONNECT_3 + subscribe("g/#") + "3106 0003672f78 31" + publish("g/y", "2"));
+    sent.get(0).outcome().complete(new Outcome.Unknown());
+    echo(sent.get(1));
+    pass(Broker.TICK_MS);
+    echo(sent.get(2));
+    assertThat(heard()).isEqualTo(publish("g/y", "2") + publish("g/x", "1"));
+  }
+
+  @Test
   void aMemberCannotSilenceAnotherByCopyingItsIds() {
     say(CONNECT_3 + subscribe("g/x"));
     broker.on(message(Member.parse("c/1"), new Payload.Text("{\"mqtt\":\"g/y\",\"id\":\"r:99\"}")));

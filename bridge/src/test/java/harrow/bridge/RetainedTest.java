@@ -177,6 +177,18 @@ class RetainedTest extends Rig {
   }
 
   @Test
+  void aValueThatWasHeardMeanwhileIsNotLeftStandingIfItWasCleared() {
+    loseTheNode();
+    regainTheNode();
+    connect(CONNECT_3 + subscribe("g/#"));
+    live(value(1, "4.2"));
+    stored(value(2, ""));
+    broker.on(new StoreEvent.CaughtUp("g"));
+    pass(Mirror.LIVE_WITHIN_MS);
+    assertHeard("4.2", "");
+  }
+
+  @Test
   void aNewSubscriberGetsThemOldestFirst() {
     live(value("g/c", 1, "cross the bridge", 1, -1));
     live(value("g/a", 2, "hold", 1, -1));

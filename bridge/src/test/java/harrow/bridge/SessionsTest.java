@@ -2,6 +2,7 @@ package harrow.bridge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.client.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,6 +94,16 @@ class SessionsTest extends Rig {
     confirmAll();
     assertThat(heard()).isEqualTo("50020007");
     assertThat(sent).hasSize(2).map(Sent::payload).containsOnly(sent.getFirst().payload());
+  }
+
+  @Test
+  void aRetainedOneKeepsItsStampThoughAStoppingNodeRefusesItsSecondCopy() {
+    say(STORED + "3508 0003672f78 0007 31");
+    view("g", "next");
+    sent.getLast().outcome().complete(new Outcome.Refused("the node is stopping"));
+    loseTheNode();
+    regainTheNode();
+    assertThat(sent).hasSize(3).map(Sent::stamp).containsOnly(sent.getFirst().stamp());
   }
 
   @Test

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A whole bridge. The test plays a node at which no send to the group {@code f} ever ends. */
-class CongestedGroupTest {
+class BridgeTest {
   private static final String CONNECT = "100c00044d515454040200000000";
   private static final String VIEW =
       "{'event':'view','group':'%s','view':'v','me':'a/1','members':['a/1'],'next_seq':1}";
@@ -33,19 +33,9 @@ class CongestedGroupTest {
   @Timeout(60)
   void aGroupThatIsBehindHoldsUpNoOther(@TempDir Path directory) throws Exception {
     Path path = directory.resolve("s");
-    var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    var starting =
-        new FutureTask<>(() ->
-            Bridge.start(
-                path,
-                new Bridge.Settings(listen, Access.OPEN, new LocalTopics(List.of())),
-                _ -> {}));
     try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
-      server.bind(UnixDomainSocketAddress.of(path));
-      Thread.ofPlatform().start(starting);
-      SocketChannel node = server.accept();
-      say(node, "{'event':'hello','node':'a','protocol':1}");
-      try (node;
+      var starting = start(server, path);
+      try (SocketChannel node = greet(server);
           Bridge bridge = starting.get()) {
         BufferedReader requests = new BufferedReader(Channels.newReader(node, UTF_8));
         var joined =
@@ -72,6 +62,45 @@ class CongestedGroupTest {
         } while (!(request.has("ref") && request.path("group").asText().equals("n")));
       }
     }
+  }
+
+  @Test
+  @Timeout(60)
+  void aValueRightBehindTheFirstViewIsHeardOnItsTopic(@TempDir Path directory) throws Exception {
+    Path path = directory.resolve("s");
+    try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+      var starting = start(server, path);
+      try (SocketChannel node = greet(server);
+          Bridge bridge = starting.get();
+          Socket client = new Socket(InetAddress.getLoopbackAddress(), bridge.port())) {
+        client.getOutputStream().write(HexFormat.of().parseHex(CONNECT + Rig.subscribe("f/#")));
+        assertThat(new BufferedReader(Channels.newReader(node, UTF_8)).readLine()).contains("join");
+        String value =
+            "{'event':'message','group':'f','from':'b/1','key':'f/x','stamp':'1','text':'1'}";
+        say(
+            node,
+            String.join("\n", VIEW.formatted("f"), value, "{'event':'caught_up','group':'f'}"));
+        assertThat(client.getInputStream().readNBytes(15))
+            .asHexString()
+            .isEqualTo("20020000" + "9003000100" + "30060003662F");
+      }
+    }
+  }
+
+  private static FutureTask<Bridge> start(ServerSocketChannel server, Path path)
+      throws IOException {
+    server.bind(UnixDomainSocketAddress.of(path));
+    var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    var settings = new Bridge.Settings(listen, Access.OPEN, new LocalTopics(List.of()));
+    var starting = new FutureTask<>(() -> Bridge.start(path, settings, _ -> {}));
+    Thread.ofPlatform().start(starting);
+    return starting;
+  }
+
+  private static SocketChannel greet(ServerSocketChannel server) throws IOException {
+    SocketChannel node = server.accept();
+    say(node, "{'event':'hello','node':'a','protocol':1}");
+    return node;
   }
 
   /** Returns once the bridge has read them, which its answer to a ping shows. */
