@@ -48,18 +48,26 @@ public sealed interface ReceiptFrame extends StreamFrame {
     }
   }
 
-  /** Down the tree: the sums of all members' tags, for the latest entries of some senders below. */
-  record Totals(long view, long stable, Signers signers, List<TagSum> sums)
+  /**
+   * Down the tree: the sums of all members' tags, for the latest entries of some senders below.
+   *
+   * @param congested whether any member on their way has a congested link in the tree (O7)
+   */
+  record Totals(long view, long stable, boolean congested, Signers signers, List<TagSum> sums)
       implements ReceiptFrame {
     @Override
     public void write(Writer out) {
-      signers.write(out.id(view).number(stable + 1));
+      signers.write(out.id(view).number(stable + 1).flag(congested));
       out.list(sums, TagSum::write);
     }
 
     static Totals read(Reader in) {
       return new Totals(
-          in.id(), in.number() - 1, Signers.read(in), in.list(Roster.MAX_MEMBERS, TagSum::read));
+          in.id(),
+          in.number() - 1,
+          in.flag(),
+          Signers.read(in),
+          in.list(Roster.MAX_MEMBERS, TagSum::read));
     }
   }
 

@@ -10,7 +10,10 @@ record Backpressure(Followers followers) {
     return followers.anyLink(Link::isCongested);
   }
 
-  /** Whether bulk must leave the room that there is to something that ranks above it. */
+  /** The same, counting the link to the parent too. */
+boolean isCongestedWith(@Nullable Link parent) { return (parent != null && parent.isCongested()) || isCongested(); }
+
+/** Whether bulk must leave the room that there is to something that ranks above it. */
   boolean isClaimed() {
     return followers.anyLink(Link::isClaimed);
   }

@@ -113,6 +113,7 @@ public final class View {
   private final Gaps gaps = new Gaps(log);
   private final Admission admission;
   private final Objections objections;
+  private final SigningBudget.Meter traffic;
   private final Stability stability;
   private final Followers followers;
   private final Spreader spreader;
@@ -139,6 +140,7 @@ public final class View {
   private boolean shedding;
   private boolean submitted;
   private boolean owesEarlier;
+  private boolean congestedAbove;
   private long spreadUpTo = Long.MAX_VALUE;
   private long pacedUpTo;
   private int fetchedWeight;
@@ -152,6 +154,7 @@ public final class View {
     station = context.station;
     admission = context.admission;
     objections = context.objections;
+    traffic = context.traffic;
     this.roster = roster;
     this.me = me;
     this.sequencer = sequencer;
@@ -205,6 +208,8 @@ public final class View {
       case ReceiptFrame receipt -> {
         if (receipt instanceof ReceiptFrame.Ack ack) {
           followers.onAck(from, ack);
+        } else if (receipt instanceof ReceiptFrame.Totals totals && fromParent) {
+          congestedAbove = totals.congested();
         }
         stability.receive(from, placeOf(from), receipt, fromParent);
       }
@@ -329,7 +334,13 @@ public final class View {
       number(numbering, roundTripUs);
     }
     spread();
-    stability.poll(parent);
+    boolean congested =
+        congestedAbove
+            || backpressure.isCongestedWith(parent);
+    if (congested) {
+      traffic.onCongestion();
+    }
+    stability.poll(parent, congested);
   }
 
   /** Feeds the children. It goes on after the view has ended, until they have reached its cut. */

@@ -135,9 +135,11 @@ public final class Stability {
     return verifier.proved();
   }
 
-  /** Sends the totals on. */
-  public void poll(@Nullable Channel parent) {
-    if (router.poll(stable)) {
+
+  /** Sends the totals on, with word of any congestion. */
+  public void poll(@Nullable Channel parent, boolean congested) {
+    if (router.poll(stable, congested)) {
+
       scope.station.agenda.soon();
     }
     tracer.poll(parent);

@@ -29,6 +29,7 @@ final class TotalRouter {
   private final BitSet held = new BitSet();
   private long weight;
   private long stable = -1;
+  private boolean congested;
 
   TotalRouter(long view, Subtree subtree) {
     this.view = view;
@@ -52,7 +53,8 @@ final class TotalRouter {
   }
 
   /** Returns whether more is waiting than one frame takes. */
-  boolean poll(long stableNow) {
+  boolean poll(long stableNow, boolean congestedNow) {
+    congested = congestedNow;
     stable = stableNow;
     boolean more = false;
     for (Branch branch : subtree.branches()) {
@@ -87,7 +89,7 @@ final class TotalRouter {
       sums.add(total.sum);
     }
     return new Totals(
-        view, stable, next.isEmpty() ? Signers.NOBODY : next.getFirst().signers, sums);
+        view, stable, congested, next.isEmpty() ? Signers.NOBODY : next.getFirst().signers, sums);
   }
 
   long weight() {

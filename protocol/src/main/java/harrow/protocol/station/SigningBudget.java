@@ -17,6 +17,20 @@ public final class SigningBudget {
 
   private static final double ALLOWANCE = CHECKS_A_SECOND * MEMORY_US / SECOND;
 
+  /**
+   * On a congested path the bytes cost more than the checks. These take 4% of the thinnest uplink.
+   */
+  private static final double CONGESTED_ALLOWANCE = 5 * MEMORY_US / SECOND;
+
+  /**
+   * A message that follows a second's silence in its group is signed, however many groups there
+   * are.
+   */
+  private static final double LONE_MESSAGE = 1.2;
+
+  /** Congestion that has ended because signing has must not bring signing back at once. */
+  private static final long CONGESTION_US = 60 * SECOND;
+
   /** A count of messages that decays exponentially. */
   private static final class Average {
     double count;
@@ -51,6 +65,13 @@ public final class SigningBudget {
   public final class Meter {
     private final Average ofGroup = new Average();
 
+    private long congestedUs = LONG_AGO;
+
+    /** Some link of the group's tree is congested. */
+    public void onCongestion() {
+      congestedUs = agenda.nowUs();
+    }
+
     /** Counts a message that was sent or received. */
     public void count() {
       ofNode.count = ofNode.at(agenda.nowUs()) + 1;
@@ -58,7 +79,8 @@ public final class SigningBudget {
     }
 
     public boolean affordsSigning() {
-      return isWithin(ALLOWANCE);
+      return isWithin(
+          agenda.nowUs() - congestedUs < CONGESTION_US ? CONGESTED_ALLOWANCE : ALLOWANCE);
     }
 
     /** Messages bunch on their way, so a receiver allows twice what their senders do. */
@@ -68,7 +90,7 @@ public final class SigningBudget {
 
     private boolean isWithin(double allowance) {
       return ofNode.at(agenda.nowUs()) <= allowance
-          || ofGroup.at(agenda.nowUs()) * groups <= Math.max(allowance, groups);
+          || ofGroup.at(agenda.nowUs()) <= Math.max(allowance / groups, LONE_MESSAGE);
     }
   }
 }

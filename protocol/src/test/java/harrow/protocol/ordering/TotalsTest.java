@@ -44,7 +44,8 @@ class TotalsTest {
     stability.onDelivered(new Entry(child, 1, new byte[20]), false, false);
     stability.acknowledge();
     Totals totals =
-        new Totals(VIEW, 1, Signers.of(roster.everyone()), List.of(new TagSum(child, 1, 99)));
+        new Totals(
+            VIEW, 1, false, Signers.of(roster.everyone()), List.of(new TagSum(child, 1, 99)));
     stability.receive(null, 0, totals, true);
     family.parent.onPoll =
         link -> {
@@ -53,7 +54,7 @@ class TotalsTest {
                 .subtree()
                 .onReport(stability.subtree().add(link, child), Signers.of(child).places());
           }
-          stability.poll(null);
+          stability.poll(null, false);
         };
     family.network.run(SECOND);
     assertThat(family.child.heard).containsExactly(totals);

@@ -68,6 +68,7 @@ class FalseReceiptsTest {
             new Totals(
                 view.id(),
                 totals.stable(),
+                false,
                 once.plus(once),
                 List.of(new TagSum(view.me(), totals.sums().getFirst().position(), 0))));
     sender.send(GROUP, "evacuate");
@@ -87,6 +88,7 @@ class FalseReceiptsTest {
             new Totals(
                 view.id(),
                 totals.stable(),
+                false,
                 Signers.of(view.me()),
                 List.of(new TagSum(view.me(), totals.sums().getFirst().position(), 0))));
     sender.send(GROUP, "evacuate");

@@ -125,7 +125,7 @@ final class Forgeries {
             run,
             new Shared(run, all),
             new Unreachable(view, all),
-            new ReceiptFrame.Totals(view, 1, Signers.of(all), List.of(new TagSum(0, 1, 0))),
+            new ReceiptFrame.Totals(view, 1, false, Signers.of(all), List.of(new TagSum(0, 1, 0))),
             new ReceiptFrame.Trace(view, 1),
             new ReceiptFrame.Parts(view, 1, List.of(new ReceiptFrame.Part(1, Signers.of(all), 0))),
             new Ack(view, 1, Signers.of(all), 0, 0, new long[1])));

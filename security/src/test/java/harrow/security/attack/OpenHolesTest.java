@@ -87,7 +87,7 @@ class OpenHolesTest {
         siege.hand.say(
             victim,
             new ReceiptFrame.Totals(
-                submit.view(), 1, Signers.of(roster.everyone()), List.of(guess)));
+                submit.view(), 1, false, Signers.of(roster.everyone()), List.of(guess)));
       }
       return List.of();
     });
