@@ -1,6 +1,7 @@
 package harrow.protocol.ordering;
 
 import harrow.protocol.link.Link;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the links to a view's children say of how fast its messages should be numbered (O8, O14).
@@ -11,9 +12,11 @@ record Backpressure(Followers followers) {
   }
 
   /** The same, counting the link to the parent too. */
-boolean isCongestedWith(@Nullable Link parent) { return (parent != null && parent.isCongested()) || isCongested(); }
+  boolean isCongestedWith(@Nullable Link parent) {
+    return (parent != null && parent.isCongested()) || isCongested();
+  }
 
-/** Whether bulk must leave the room that there is to something that ranks above it. */
+  /** Whether bulk must leave the room that there is to something that ranks above it. */
   boolean isClaimed() {
     return followers.anyLink(Link::isClaimed);
   }

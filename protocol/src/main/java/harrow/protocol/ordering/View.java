@@ -334,9 +334,7 @@ public final class View {
       number(numbering, roundTripUs);
     }
     spread();
-    boolean congested =
-        congestedAbove
-            || backpressure.isCongestedWith(parent);
+    boolean congested = congestedAbove || backpressure.isCongestedWith(parent);
     if (congested) {
       traffic.onCongestion();
     }

@@ -5,22 +5,29 @@ import harrow.protocol.frame.Signers;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.link.Channel;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 
 /**
- * Sends a subtree's sums to one parent (A2). Each is sent once, unless the signers change: then all
- * that are not yet stable go again. Those that wait for the same packet share a frame.
+ * Sends a subtree's sums to one parent (A2). When the signers change, all that are not yet stable
+ * go again. Those that wait for the same packet share a frame.
  */
 public final class AckSender {
+  /** As many as cost about what a packet's headers do. */
+  private static final int MAX_REPEATED = 8;
+
   private final long view;
   private final Subtree subtree;
   private final Channel parent;
+  private final BooleanSupplier congested;
   private Signers signers = Signers.NOBODY;
   private long serial;
   private SumWindow unsent = new SumWindow();
   private long start;
   private long posted;
+  private long taken;
 
-  AckSender(long view, Subtree subtree, Channel parent) {
+  AckSender(long view, Subtree subtree, Channel parent, BooleanSupplier congested) {
+    this.congested = congested;
     this.view = view;
     this.subtree = subtree;
     this.parent = parent;
@@ -34,6 +41,7 @@ public final class AckSender {
       unsent = new SumWindow();
       start = 0;
       posted = 0;
+      taken = 0;
     }
     long acknowledged = subtree.acknowledged();
     if (acknowledged > posted) {
@@ -52,7 +60,10 @@ public final class AckSender {
     long after = unsent.start();
     long[] sums = new long[(int) (unsent.end() - after)];
     Arrays.setAll(sums, i -> unsent.get(after + 1 + i));
-    unsent.dropUpTo(unsent.end());
+    // They go once more with the next, so that one lost packet does not hold up all that follow.
+    boolean repeats = parent.isFar() && !congested.getAsBoolean();
+    unsent.dropUpTo(repeats ? Math.max(taken, unsent.end() - MAX_REPEATED) : unsent.end());
+    taken = unsent.end();
     return new Ack(view, serial, signers, start, after, sums);
   }
 }

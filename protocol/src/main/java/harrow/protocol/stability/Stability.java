@@ -45,6 +45,7 @@ public final class Stability {
   private final Verifier verifier;
   private final LongToIntFunction senderAt;
   private long stable = -1;
+  private boolean congested;
 
   /** The function gives the sender of any delivered entry that is not yet stable. */
   public Stability(Scope scope, byte[] commitment, LongToIntFunction senderAt) {
@@ -135,9 +136,9 @@ public final class Stability {
     return verifier.proved();
   }
 
-
   /** Sends the totals on, with word of any congestion. */
-  public void poll(@Nullable Channel parent, boolean congested) {
+  public void poll(@Nullable Channel parent, boolean congestedNow) {
+    congested = congestedNow;
     if (router.poll(stable, congested)) {
 
       scope.station.agenda.soon();
@@ -149,7 +150,7 @@ public final class Stability {
   }
 
   public AckSender acksTo(Channel parent) {
-    return new AckSender(scope.view, subtree, parent);
+    return new AckSender(scope.view, subtree, parent, () -> congested);
   }
 
   /** What this member's outcomes still wait for when its view ends. */
