@@ -129,6 +129,11 @@ public final class Application {
     }
   }
 
+  /** No member of the lab lies, so an objection means that honest members had different orders. */
+  public synchronized void forgery(long nowUs, String view) {
+    violations.add(Promise.ONE_ORDER, nowUs, name() + " heard an objection to view " + view);
+  }
+
   /** Only the simulator can see this, since it takes what the node knew as it sealed. */
   public synchronized void sealedWrongly(long nowUs, String how) {
     violations.add(Promise.HELD_OR_REFUSED, nowUs, name() + " " + how);

@@ -93,6 +93,7 @@ final class EventLine {
       case "left" -> application.left(nowUs, group, reason, confirmed);
       case "status" -> application.status(counters, peers);
       case "error" -> application.error(nowUs, reason);
+      case "forgery" -> application.forgery(nowUs, view);
       case "hello" -> application.attached(nowUs, connection);
       default -> {}
     }

@@ -108,8 +108,7 @@ final class ClientSocket implements Connection, Outlet {
                     audit(v.audit()),
                     nextSeq,
                     v.cause()));
-        case Notice.Forgery forgery ->
-            throw new IllegalStateException("no simulated member lies, yet: " + forgery);
+        case Notice.Forgery(Event.Forgery forgery) -> application.forgery(nowUs, forgery.view());
         case Notice.Rekeying(String group) -> application.rekeying(nowUs, group);
         case Notice.Left(String group, String reason, boolean confirmed) ->
             application.left(nowUs, group, reason, confirmed);
