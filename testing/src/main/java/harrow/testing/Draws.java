@@ -75,6 +75,7 @@ public final class Draws implements InvocationInterceptor {
       ExpectedFailure.judge(known, failure);
       return;
     }
+    Replay.release(context.getRequiredTestInstance());
     Trial trial = new Trial(known, ALWAYS.drawsOf(work), IN_DOUBT.drawsOf(work));
     note(name, trial, failure);
     while (asked > 0 ? trial.seen().draws() < asked : trial.needsMore()) {

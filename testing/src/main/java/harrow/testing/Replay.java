@@ -6,8 +6,10 @@ import static org.junit.platform.commons.support.ReflectionSupport.invokeMethod;
 
 import java.lang.annotation.Annotation;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -41,6 +43,19 @@ final class Replay {
     callAll(BeforeEach.class, instances);
     invokeMethod(test.getExecutable(), instances.getLast(), test.getArguments().toArray());
     callAll(AfterEach.class, instances.reversed());
+  }
+
+  /** Empties JUnit's own instance, unless it is still needed, since a test may fill the heap. */
+  static void release(Object instance) throws IllegalAccessException {
+    Class<?> type = instance.getClass();
+    if (!type.isMemberClass() && findAnnotatedMethods(type, AfterEach.class, TOP_DOWN).isEmpty()) {
+      for (Field field : type.getDeclaredFields()) {
+        if (!field.getType().isPrimitive() && !Modifier.isStatic(field.getModifiers())) {
+          field.setAccessible(true);
+          field.set(instance, null);
+        }
+      }
+    }
   }
 
   private static void callAll(Class<? extends Annotation> mark, List<Object> instances) {
