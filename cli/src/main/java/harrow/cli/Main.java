@@ -6,6 +6,7 @@ import harrow.cli.inspect.NetcheckCommand;
 import harrow.cli.inspect.StatusCommand;
 import harrow.cli.lab.LabCommand;
 import harrow.cli.talk.ChatCommand;
+import harrow.cli.talk.LeaveCommand;
 import harrow.cli.talk.MqttCommand;
 import harrow.cli.talk.PubCommand;
 import harrow.cli.talk.SubCommand;
@@ -39,6 +40,7 @@ public final class Main {
           ChatCommand.class,
           PubCommand.class,
           SubCommand.class,
+          LeaveCommand.class,
           StatusCommand.class,
           NetcheckCommand.class,
           MqttCommand.class,

@@ -3,6 +3,7 @@ package harrow.client;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -94,12 +95,28 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Joins a group, unless this client is already in it.
+   * Joins a group, unless this client is already in it. The device then belongs to the group: the
+   * others miss it whenever it is away, until it {@linkplain #resign resigns}.
    *
    * @return the membership's first view, or a {@link HarrowException} if the node refuses
    */
   public CompletableFuture<Event.View> join(String group) {
-    return session.join(group);
+    return session.join(group, false);
+  }
+
+  /** Joins like {@link #join}, but only in passing, which does not make the device belong. */
+  public CompletableFuture<Event.View> visit(String group) {
+    return session.join(group, true);
+  }
+
+  /**
+   * Ends the device's belonging to a group, and puts the node's clients out of it unless all are
+   * visitors. It may be called again, to learn who has noted it since.
+   *
+   * @return once it is on the node's disk, some members that have noted it so far
+   */
+  public CompletableFuture<List<String>> resign(String group) {
+    return session.resign(group);
   }
 
   /** Leaves a group politely. The node itself stays a member while any of its clients is one. */

@@ -2,6 +2,7 @@ package harrow.client;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -12,6 +13,7 @@ final class Positions {
   private record Position(String view, long seq) {}
 
   private final Map<String, Position> byGroup = new ConcurrentHashMap<>();
+  private final Set<String> passing = ConcurrentHashMap.newKeySet();
 
   void note(Event event) {
     if (event instanceof Event.Message message) {
@@ -28,9 +30,17 @@ final class Positions {
     byGroup.remove(group);
   }
 
+  /** Says whether the joins of that group are only visits, including those after a reconnection. */
+  void setPassing(String group, boolean isPassing) {
+    var _ = isPassing ? passing.add(group) : passing.remove(group);
+  }
+
   /** Returns the request to join a group. */
   ObjectNode join(String group) {
     ObjectNode request = Wire.request("join").put("group", group);
+    if (passing.contains(group)) {
+      request.put("passing", true);
+    }
     Position heard = byGroup.get(group);
     return heard == null
         ? request

@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,8 @@ final class Session {
   private final Map<String, Membership> memberships = new LinkedHashMap<>();
   private final Map<String, Open> sends = new LinkedHashMap<>();
   private final Queue<CompletableFuture<Status>> statuses = new ArrayDeque<>();
+  private final Map<String, CompletableFuture<List<String>>> resignations =
+      new ConcurrentHashMap<>();
   private final Store store;
   private final StoreCalls calls = new StoreCalls();
   private long lastRef;
@@ -67,6 +70,25 @@ final class Session {
 
   String node() {
     return connection.node();
+  }
+
+  /** A client that is in the group already stays as it came. */
+  synchronized CompletableFuture<Event.View> join(String group, boolean passing) {
+    if (!memberships.containsKey(group)) {
+      positions.setPassing(group, passing);
+    }
+    return join(group);
+  }
+
+  synchronized CompletableFuture<List<String>> resign(String group) {
+    if (ended) {
+      return failure(GONE);
+    }
+    String ref = Long.toString(++lastRef);
+    CompletableFuture<List<String>> notedBy = new CompletableFuture<>();
+    resignations.put(ref, notedBy);
+    connection.write(Wire.request("resign").put("group", group).put("ref", ref));
+    return notedBy;
   }
 
   synchronized CompletableFuture<Event.View> join(String group) {
@@ -184,6 +206,8 @@ final class Session {
       case "left" -> onLeft(Wire.left(json));
       case "outcome" -> onOutcome(json);
       case "status" -> complete(takeStatus(), Wire.status(json));
+      case "resigned" ->
+          complete(resignations.remove(Wire.text(json, "ref")), Wire.texts(json, "noted_by"));
       case "error" -> onError(json);
       default -> StoreWire.event(json).ifPresent(e -> store.tell(Wire.text(json, "group"), e));
     }
@@ -225,6 +249,10 @@ final class Session {
 
   private void onError(JsonNode json) {
     String reason = Wire.text(json, "reason");
+    if (resignations.remove(Wire.text(json, "ref")) instanceof CompletableFuture<?> resignation) {
+      resignation.completeExceptionally(new HarrowException(reason));
+      return;
+    }
     if (json.has("ref")) {
       calls.fail(Wire.text(json, "ref"), reason);
       Open send = takeSend(json);
@@ -262,6 +290,7 @@ final class Session {
     }
     listener.accept(new Event.Disconnected());
     calls.failAll(GONE);
+    resignations.values().forEach(each -> each.completeExceptionally(new HarrowException(GONE)));
     open.forEach(send -> send.complete(new Outcome.Unknown()));
     asked.forEach(status -> status.completeExceptionally(new HarrowException(GONE)));
     lost.forEach((group, membership) -> {

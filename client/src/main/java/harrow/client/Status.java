@@ -51,7 +51,10 @@ public record Status(
    * One of the node's memberships.
    *
    * @param phase {@code joining}, {@code open}, {@code rekeying} or {@code leaving}
-   * @param missing names that were in an earlier view and did not leave politely
+   * @param missing the devices that belong to the group, and are not in the view
+   * @param missingComplete whether the node has caught up with what the other members know. Until
+   *     it has, more may be missing.
+   * @param passing the devices that are in the view, and do not belong to the group
    * @param heldBecause what is holding sends back, in words; empty if none is held
    * @param waitingFor names whose answer a rekey is waiting for
    * @param unlisted names that keep taking part in the group without coming into a view, and so may
@@ -65,6 +68,8 @@ public record Status(
       String keyId,
       List<Member> members,
       List<String> missing,
+      boolean missingComplete,
+      List<String> passing,
       int heldSends,
       String heldBecause,
       List<String> waitingFor,

@@ -159,6 +159,8 @@ final class Wire {
         text(json, "key_id"),
         members(json, "members"),
         texts(json, "missing"),
+        json.path("missing_complete").asBoolean(),
+        texts(json, "passing"),
         json.path("held_sends").asInt(),
         text(json, "held_because"),
         texts(json, "waiting_for"),
@@ -181,7 +183,7 @@ final class Wire {
     return json.path(field).asText("");
   }
 
-  private static List<String> texts(JsonNode json, String field) {
+  static List<String> texts(JsonNode json, String field) {
     return list(json, field, JsonNode::asText);
   }
 

@@ -106,7 +106,8 @@ public final class Engine implements Protocol {
     bulk = dispatcher.add(new BulkLinks(station, links, groups::find));
     CredentialExchange credentials = dispatcher.add(new CredentialExchange(station));
     registrar =
-        dispatcher.add(new Registrar(station, credentials, memory.tables(), persistence::keep));
+        dispatcher.add(
+            new Registrar(station, links, credentials, memory.tables(), persistence::keep));
   }
 
   @Override
@@ -122,6 +123,29 @@ public final class Engine implements Protocol {
 
   @Override
   public void join(long nowUs, String name) {
+    visit(nowUs, name);
+    belong(nowUs, name);
+  }
+
+  @Override
+  public void belong(long nowUs, String name) {
+    moveTo(nowUs);
+    registrar.join(name);
+    station.agenda.soon();
+  }
+
+  @Override
+  public List<String> resign(long nowUs, String name) {
+    moveTo(nowUs);
+    groups.requireGranted(name);
+    List<String> notedBy = registrar.leave(name);
+    registrar.save();
+    station.agenda.soon();
+    return notedBy;
+  }
+
+  @Override
+  public void visit(long nowUs, String name) {
     moveTo(nowUs);
     boolean signed = settings.signedGroups.stream().anyMatch(glob -> Names.matches(glob, name));
     boolean hasPeers = knowsPeers || !links.all().isEmpty();
@@ -225,6 +249,7 @@ public final class Engine implements Protocol {
       hurried |= groups.poll(directory);
       bulk.fillLinks();
       probes.poll();
+      registrar.save();
       if (persistence.isDue()) {
         remember();
       }

@@ -54,8 +54,7 @@ final class Groups {
     return null;
   }
 
-  /** Throws {@link IllegalArgumentException}, with the reason, if the node may not join. */
-  void join(String name, Supplier<Group> membership) {
+  void requireGranted(String name) {
     Credential credential = station.identity.credential();
     if (!credential.grants(Names.checkGroup(name))) {
       throw new IllegalArgumentException(
@@ -64,6 +63,11 @@ final class Groups {
               + "; its credential grants "
               + credential.grants());
     }
+  }
+
+  /** Throws {@link IllegalArgumentException}, with the reason, if the node may not join. */
+  void join(String name, Supplier<Group> membership) {
+    requireGranted(name);
     if (find(name) != null || groups.size() >= MAX_GROUPS) {
       throw new IllegalArgumentException(
           "this node is in " + (find(name) != null ? name + " already" : "too many groups"));

@@ -48,6 +48,8 @@ class NetcheckTest {
                   "k",
                   VIEW.keySet().stream().map(Member::parse).toList(),
                   missing,
+                  true,
+                  List.of(),
                   0,
                   "",
                   List.of(),

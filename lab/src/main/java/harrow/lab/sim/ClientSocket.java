@@ -116,7 +116,7 @@ final class ClientSocket implements Connection, Outlet {
         case Notice.Report report ->
             application.status(report.status().counters(), report.status().peers().size());
         case Notice.Rejected rejected -> application.error(nowUs, rejected.reason());
-        case Notice.Hello _, Notice.Gap _, Notice.Revoked _ -> {}
+        case Notice.Hello _, Notice.Gap _, Notice.Revoked _, Notice.Resigned _ -> {}
       }
     }
   }

@@ -47,6 +47,9 @@ public sealed interface Notice {
 
   record Revoked() implements Notice {}
 
+  /** The answer to {@link Request.Resign}, with some members that have noted it so far. */
+  record Resigned(String group, @Nullable String ref, List<String> notedBy) implements Notice {}
+
   /** A request was not carried out. The connection stays usable. */
   record Rejected(String reason, @Nullable String group, @Nullable String ref) implements Notice {}
 }

@@ -5,17 +5,24 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** What a client asks of its node. */
 public sealed interface Request {
-  /** A client that has heard the group before says how far, and is told of any gap since. */
-  record Join(String group, Optional<Position> after) implements Request {
+  /**
+   * A client that has heard the group before says how far, and is told of any gap since. One that
+   * is only passing does not make the device belong to the group.
+   */
+  record Join(String group, Optional<Position> after, boolean passing) implements Request {
     public Join(String group) {
-      this(group, Optional.empty());
+      this(group, Optional.empty(), false);
     }
   }
 
   record Leave(String group) implements Request {}
+
+  /** Ends the device's belonging to the group. */
+  record Resign(String group, @Nullable String ref) implements Request {}
 
   /** An empty view stands for any. */
   record Send(

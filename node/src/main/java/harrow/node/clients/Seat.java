@@ -4,7 +4,9 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Send;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * This node's place in one group. The first client to join takes it, and the last to go gives it
@@ -32,6 +34,13 @@ final class Seat {
   private final Parked parked;
   private Phase phase = Phase.VACANT;
   private boolean standing;
+
+  /** Of those that wait, the clients that are only passing. */
+  private final Set<Session> passing = new HashSet<>();
+
+  /** Whether this membership has made the device belong to the group. */
+  private boolean belongs;
+
   private boolean throttled;
 
   Seat(String group, Protocol protocol, Sends sends) {
@@ -45,7 +54,7 @@ final class Seat {
   /** Takes the seat, and keeps it while no client is attached. */
   void stand(long nowUs) {
     if (phase == Phase.VACANT) {
-      take(nowUs);
+      take(nowUs, true);
     }
     standing = true;
   }
@@ -65,9 +74,13 @@ final class Seat {
     return phase == Phase.VACANT && waiting.isEmpty();
   }
 
-  void join(long nowUs, Session session) {
+  void join(long nowUs, Session session, boolean isPassing) {
     withdrawPutOut(nowUs);
     if (phase == Phase.TAKEN) {
+      if (!isPassing && !belongs) {
+        belongs = true;
+        protocol.belong(nowUs, group);
+      }
       audience.attach(session);
       return;
     }
@@ -76,6 +89,9 @@ final class Seat {
       return;
     }
     waiting.add(session);
+    if (isPassing) {
+      passing.add(session);
+    }
     if (phase == Phase.VACANT) {
       admitWaiting(nowUs);
     }
@@ -94,6 +110,7 @@ final class Seat {
   /** Does nothing for a client that does not hold this seat. */
   void leave(long nowUs, Session session, String reason) {
     if (waiting.remove(session)) {
+      passing.remove(session);
       parked.refuseAllOf(session, "left the group before it had a view");
       Notice.Left left = new Notice.Left(group, reason, false);
       if (audience.has(session)) {
@@ -109,6 +126,14 @@ final class Seat {
       } else {
         giveUp(nowUs, reason);
       }
+    }
+  }
+
+  /** The device no longer belongs, so a membership that is more than a visit ends. */
+  void resign(long nowUs) {
+    if (belongs || !passing.containsAll(waiting)) {
+      belongs = false;
+      vacate(nowUs, "resigned");
     }
   }
 
@@ -170,9 +195,11 @@ final class Seat {
 
   private void admitWaiting(long nowUs) {
     List<Session> admitted = List.copyOf(waiting);
+    boolean toBelong = !passing.containsAll(admitted);
     waiting.clear();
+    passing.clear();
     try {
-      take(nowUs);
+      take(nowUs, toBelong);
     } catch (IllegalArgumentException refusal) {
       String reason = String.valueOf(refusal.getMessage());
       for (Session session : admitted) {
@@ -187,8 +214,13 @@ final class Seat {
     }
   }
 
-  private void take(long nowUs) {
-    protocol.join(nowUs, group);
+  private void take(long nowUs, boolean toBelong) {
+    if (toBelong) {
+      protocol.join(nowUs, group);
+    } else {
+      protocol.visit(nowUs, group);
+    }
+    belongs = toBelong;
     phase = Phase.TAKEN;
   }
 

@@ -113,13 +113,14 @@ public final class Switchboard {
       case Request.Send send -> send(nowUs, session, send);
       case Request.Join join -> {
         join.after().ifPresent(heard -> session.positions.put(join.group(), heard));
-        join(nowUs, session, join.group());
+        join(nowUs, session, join.group(), join.passing());
       }
       case Request.Leave leave -> leave(nowUs, session, leave.group());
       case Request.ForStore(StoreRequest asked) when store != null ->
           store.handle(nowUs, session, asked);
       case Request.ForStore _ ->
           session.tell(new Notice.Rejected("this node has no store", null, null));
+      case Request.Resign resign -> resign(nowUs, session, resign);
       case Request.Status _ -> session.tell(new Notice.Report(protocol.status(nowUs)));
       case Request.Revoke revoke -> revoke(nowUs, session, revoke.statement());
       case Request.Probe probe -> probe(nowUs, session, probe);
@@ -170,14 +171,14 @@ public final class Switchboard {
     return leaving && seats.values().stream().allMatch(Seat::isIdle);
   }
 
-  private void join(long nowUs, Session session, String group) {
+  private void join(long nowUs, Session session, String group, boolean passing) {
     reviewStore(nowUs);
     Seat seat = seat(group);
     if (stopping || seat.holds(session)) {
       String reason = stopping ? STOPPING : "this client has already joined " + group;
       session.tell(new Notice.Rejected(reason, group, null));
     } else {
-      seat.join(nowUs, session);
+      seat.join(nowUs, session, passing);
     }
     tendSoon();
   }
@@ -237,6 +238,33 @@ public final class Switchboard {
     }
   }
 
+  private void resign(long nowUs, Session session, Request.Resign request) {
+    String group = request.group();
+    if (hasStopped()) {
+      session.tell(new Notice.Rejected(STOPPING, group, request.ref()));
+      return;
+    }
+    try {
+      Notice resigned = new Notice.Resigned(group, request.ref(), protocol.resign(nowUs, group));
+      if (seats.get(group) instanceof Seat seat) {
+        seat.resign(nowUs);
+        tendSoon();
+      }
+      String unsaved = "the leave is spreading, but this node's disk could not save it";
+      tellOnceSaved(session, resigned, new Notice.Rejected(unsaved, group, request.ref()));
+    } catch (IllegalArgumentException refusal) {
+      session.tell(new Notice.Rejected(String.valueOf(refusal.getMessage()), group, request.ref()));
+    }
+  }
+
+  private void tellOnceSaved(Session session, Notice success, Notice failure) {
+    session.awaitsDisk = true;
+    disk.whenSaved(saved -> {
+      session.awaitsDisk = false;
+      session.tell(saved ? success : failure);
+    });
+  }
+
   private void revoke(long nowUs, Session session, byte[] statement) {
     if (hasStopped()) {
       // It could be neither saved nor passed on.
@@ -246,11 +274,7 @@ public final class Switchboard {
     try {
       protocol.revoke(nowUs, statement);
       String unsaved = "it is in force and spreading, but this node's disk could not save it";
-      session.awaitsDisk = true;
-      disk.whenSaved(saved -> {
-        session.awaitsDisk = false;
-        session.tell(saved ? new Notice.Revoked() : new Notice.Rejected(unsaved, null, null));
-      });
+      tellOnceSaved(session, new Notice.Revoked(), new Notice.Rejected(unsaved, null, null));
     } catch (IllegalArgumentException refusal) {
       session.tell(new Notice.Rejected(String.valueOf(refusal.getMessage()), null, null));
     }

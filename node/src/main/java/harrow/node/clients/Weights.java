@@ -26,6 +26,7 @@ final class Weights {
                   + (long) REFERENCE_BYTES * view.movedWith().size();
           case Notice.Outcome(String group, String ref, Result result) ->
               of(group) + of(ref) + of(result);
+          case Notice.Resigned done -> of(done.ref()) + (long) NAME_BYTES * done.notedBy().size();
           case Notice.Gap gap -> (long) NAME_BYTES * gap.devices().size();
           case Notice.FromStore store -> store.notice().weight();
           case Notice.Forgery _ -> 2 * NAME_BYTES;

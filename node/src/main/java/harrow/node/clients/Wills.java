@@ -285,7 +285,7 @@ final class Wills implements Outlet {
   private Session join() {
     if (session == null) {
       session = desk.connect(this);
-      desk.ask(session, new Request.Join(group));
+      desk.ask(session, new Request.Join(group, Optional.empty(), true));
     }
     return session;
   }

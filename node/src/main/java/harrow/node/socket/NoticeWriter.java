@@ -46,10 +46,20 @@ public final class NoticeWriter {
         begin(StoreWriter.eventOf(store.notice()), store.group());
         StoreWriter.fields(json, store.notice());
       }
+      case Notice.Resigned resigned -> resigned(resigned);
       case Notice.Revoked _ -> begin("revoked");
       case Notice.Rejected rejected -> error(rejected);
     }
     end();
+  }
+
+  private void resigned(Notice.Resigned resigned) throws IOException {
+    begin("resigned");
+    json.writeStringField("group", resigned.group());
+    if (resigned.ref() != null) {
+      json.writeStringField("ref", resigned.ref());
+    }
+    strings("noted_by", resigned.notedBy());
   }
 
   private void hello(Notice.Hello hello) throws IOException {
@@ -204,6 +214,8 @@ public final class NoticeWriter {
     json.writeStringField("key_id", group.keyId());
     strings("members", group.members());
     strings("missing", group.missing());
+    json.writeBooleanField("missing_complete", group.absence().complete());
+    strings("passing", group.absence().passing());
     json.writeNumberField("held_sends", group.heldSends());
     json.writeStringField("held_because", group.heldBecause());
     strings("waiting_for", group.waitingFor());

@@ -46,6 +46,7 @@ public final class RequestParser {
           "group",
           "after_view",
           "after_seq",
+          "passing",
           "ref",
           "text",
           "data",
@@ -122,7 +123,8 @@ public final class RequestParser {
   private Request request() {
     return switch (string("op")) {
       case "send" -> send();
-      case "join" -> new Request.Join(group(), after());
+      case "join" -> new Request.Join(group(), after(), flag("passing"));
+      case "resign" -> new Request.Resign(group(), fields.containsKey("ref") ? ref() : null);
       case "leave" -> new Request.Leave(group());
       case "put" -> new Request.ForStore(new StoreParser(this).put());
       case "watch" -> new Request.ForStore(new StoreRequest.Watch(group()));
@@ -133,7 +135,7 @@ public final class RequestParser {
       case "probe" -> new Request.Probe(Addresses.parse(string("address")));
       default ->
           throw new IllegalArgumentException(
-              "'op' must be join, leave, send, put, watch, claim, release, status, revoke or probe");
+              "'op' must be join, leave, send, put, watch, claim, release, resign, status, revoke or probe");
     };
   }
 
@@ -147,6 +149,14 @@ public final class RequestParser {
       return Optional.of(new Position(view, (long) seq.doubleValue()));
     }
     throw new IllegalArgumentException("'after_seq' must be a whole number, 0 or more");
+  }
+
+  boolean flag(String name) {
+    return switch (fields.get(name)) {
+      case null -> false;
+      case JsonToken token when token.isBoolean() -> token == JsonToken.VALUE_TRUE;
+      default -> throw new IllegalArgumentException("'" + name + "' must be true or false");
+    };
   }
 
   String ref() {

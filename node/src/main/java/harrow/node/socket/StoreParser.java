@@ -3,7 +3,6 @@ package harrow.node.socket;
 import static harrow.node.socket.RequestParser.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonToken;
 import harrow.node.clients.Request;
 import harrow.node.clients.StoreRequest;
 import harrow.protocol.api.Payload;
@@ -38,18 +37,18 @@ record StoreParser(RequestParser line) {
     String ref = line.ref();
     String name = label("name", Draft.MAX_NAME_BYTES);
     String key =
-        line.field("key") == null && !flag("clear") ? "" : label("key", Draft.MAX_KEY_BYTES);
+        line.field("key") == null && !line.flag("clear") ? "" : label("key", Draft.MAX_KEY_BYTES);
     Will will = hasPayload() || !key.isEmpty() ? new Will(draft(key, name), line.priority()) : null;
     return new StoreRequest.Claim(line.group(), ref, name, will);
   }
 
   StoreRequest release() {
     return new StoreRequest.Release(
-        line.group(), line.ref(), label("name", Draft.MAX_NAME_BYTES), flag("fire"));
+        line.group(), line.ref(), label("name", Draft.MAX_NAME_BYTES), line.flag("fire"));
   }
 
   private Draft draft(String key, String claim) {
-    boolean clear = flag("clear");
+    boolean clear = line.flag("clear");
     require(clear || hasPayload(), "a value has either 'text' or 'data'");
     Payload payload = hasPayload() ? line.payload() : new Payload(new byte[0], true);
     int bytes = key.getBytes(UTF_8).length + claim.getBytes(UTF_8).length + payload.bytes().length;
@@ -78,13 +77,5 @@ record StoreParser(RequestParser line) {
         bytes.length > 0 && bytes.length <= maxBytes,
         "'" + name + "' has 1 to " + maxBytes + " bytes");
     return new String(bytes, UTF_8);
-  }
-
-  private boolean flag(String name) {
-    return switch (line.field(name)) {
-      case null -> false;
-      case JsonToken token when token.isBoolean() -> token == JsonToken.VALUE_TRUE;
-      default -> throw new IllegalArgumentException("'" + name + "' must be true or false");
-    };
   }
 }

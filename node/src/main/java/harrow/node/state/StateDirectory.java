@@ -194,18 +194,13 @@ public final class StateDirectory implements Closeable {
   /** Returns at once, and later gives the result of a {@link #flush}, on another thread. */
   public void whenSaved(Consumer<Boolean> saved) {
     writer.execute(() -> {
-      boolean ok = flushFile();
+      boolean ok = flushFile() && register.flush();
       if (spare == null) {
         saved.accept(ok);
       } else {
         spare.whenTried(() -> saved.accept(ok));
       }
     });
-  }
-
-  /** Returns at once, and later says on another thread whether the register is on the disk. */
-  public void whenRegisterSaved(Consumer<Boolean> saved) {
-    writer.execute(() -> saved.accept(register.flush()));
   }
 
   /** Waits for the disk, and returns whether all that was given to {@link #save} is on it. */

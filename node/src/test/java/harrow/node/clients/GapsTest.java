@@ -111,7 +111,7 @@ class GapsTest {
   }
 
   private Client resume(Position heard) {
-    return pair.new Client(pair.ana).ask(new Request.Join(GROUP, Optional.of(heard)));
+    return pair.new Client(pair.ana).ask(new Request.Join(GROUP, Optional.of(heard), false));
   }
 
   private void cutUntilAlone(Client one, Client other) {

@@ -1,5 +1,7 @@
 package harrow.protocol.api;
 
+import java.util.List;
+
 /**
  * One node's whole protocol, without sockets, threads or clocks. One thread drives it: any number
  * of inputs, then {@link #advance}. Times are microseconds on any clock that never runs backwards.
@@ -15,14 +17,33 @@ public interface Protocol {
   void receive(long nowUs, Address from, byte[] datagram, int length);
 
   /**
-   * Becomes a new member of a group. After {@link #leave}, wait for {@link Event.Left} first.
+   * Becomes a new member of a group, to which this device then belongs. After {@link #leave}, wait
+   * for {@link Event.Left} first.
    *
    * @throws IllegalArgumentException with a reason for a person, if it is not granted or joined
    *     already
    */
   void join(long nowUs, String group);
 
-  /** Leaves politely. Ends with {@link Event.Left}, which repeats the reason. */
+  /** The same as {@link #join}, for a device that is only passing and need not belong. */
+  default void visit(long nowUs, String group) {
+    join(nowUs, group);
+  }
+
+  /** From now on this device belongs to the group that it is visiting. */
+  default void belong(long nowUs, String group) {}
+
+  /**
+   * Ends this device's belonging to a group, though not its membership. It may be called again.
+   *
+   * @return some members that have noted it so far
+   * @throws IllegalArgumentException with a reason for a person, if the group is not granted
+   */
+  default List<String> resign(long nowUs, String group) {
+    return List.of();
+  }
+
+  /** Leaves politely, and still belongs. Ends with {@link Event.Left}, which repeats the reason. */
   void leave(long nowUs, String group, String reason);
 
   /** The leaves that are under way end by then, unconfirmed if need be. */

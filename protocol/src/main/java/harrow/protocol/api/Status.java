@@ -38,7 +38,6 @@ public record Status(
    *
    * @param view empty until the first is installed, like the key id
    * @param phase joining, open, rekeying or leaving
-   * @param missing names that were in an earlier view and did not leave politely
    * @param heldBecause what is holding sends back, in words; empty if none is held
    * @param waitingFor names whose answer a rekey is waiting for at this node
    * @param unlisted names that keep taking part here without coming into a view (V13)
@@ -50,12 +49,27 @@ public record Status(
       String view,
       String keyId,
       List<String> members,
-      List<String> missing,
+      Absence absence,
       int heldSends,
       String heldBecause,
       List<String> waitingFor,
       List<String> unlisted,
-      Map<String, Address> addresses) {}
+      Map<String, Address> addresses) {
+    public List<String> missing() {
+      return absence.missing();
+    }
+  }
+
+  /**
+   * How a view differs from those who belong to its group (G6).
+   *
+   * @param missing the devices that belong, and are not in the view
+   * @param complete whether no member of the view knows of any more
+   * @param passing the devices that are in the view, and do not belong
+   */
+  public record Absence(List<String> missing, boolean complete, List<String> passing) {
+    public static final Absence UNKNOWN = new Absence(List.of(), false, List.of());
+  }
 
   /**
    * Another node. Its name and site label are empty until it has proved them.

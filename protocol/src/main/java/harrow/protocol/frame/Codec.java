@@ -26,7 +26,7 @@ public final class Codec {
     family(0x60, 0x6f, RollCallFrame.kinds());
     family(0x70, 0x7f, LeaveFrame.kinds());
 
-    // 0x80 to 0x87 are kept for the register.
+    family(0x80, 0x87, RegisterFrame.kinds());
     family(0x88, 0x8f, DeviceFrame.kinds());
 
     family(0x90, 0x9f, StoreFrame.kinds());

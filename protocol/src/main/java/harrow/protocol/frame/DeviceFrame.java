@@ -11,7 +11,9 @@ public sealed interface DeviceFrame extends Frame {
   static List<Kind> kinds() {
     return List.of(
         new Kind(0, Ask.class, in -> new Ask(in.list(Ask.MOST, CredentialName::read))),
-        new Kind(1, Give.class, in -> new Give(in.list(Give.MOST, Reader::blob))));
+        new Kind(1, Give.class, in -> new Give(in.list(Give.MOST, Reader::blob))),
+        new Kind(2, Resign.class, in -> new Resign(in.text(), in.blob())),
+        new Kind(3, Noted.class, in -> new Noted(in.text(), in.blob())));
   }
 
   @Override
@@ -26,6 +28,22 @@ public sealed interface DeviceFrame extends Frame {
     @Override
     public void write(Writer out) {
       out.list(credentials, CredentialName::write);
+    }
+  }
+
+  /** The sender no longer belongs to that group, and this is its signed leave (G8). */
+  record Resign(String group, byte[] registration) implements DeviceFrame {
+    @Override
+    public void write(Writer out) {
+      out.text(group).blob(registration);
+    }
+  }
+
+  /** A member's answer to that: the receiver's registration, as it now stands there. */
+  record Noted(String group, byte[] registration) implements DeviceFrame {
+    @Override
+    public void write(Writer out) {
+      out.text(group).blob(registration);
     }
   }
 

@@ -8,7 +8,8 @@ import harrow.protocol.wire.Writer;
 public sealed interface Frame
     permits Frame.ForGroup, DeviceFrame, StreamFrame, NodeFrame, StoreFrame {
   /** A frame that names a group, and is heard only from a peer that was granted it. */
-  sealed interface ForGroup extends Frame permits TreeFrame, RollCallFrame, LeaveFrame {
+  sealed interface ForGroup extends Frame
+      permits TreeFrame, RollCallFrame, RegisterFrame, LeaveFrame {
     String group();
   }
 

@@ -4,7 +4,6 @@ import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Urgency;
-import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Contact;
@@ -29,9 +28,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
         new Kind(7, Report.class, in -> Report.read(in.text(), in)),
         new Kind(8, Alarm.class, in -> Alarm.read(in.text(), in)),
         new Kind(9, Check.class, in -> new Check(in.text())),
-        new Kind(11, Twin.class, in -> Twin.read(in.text(), in)),
-        new Kind(12, Missing.class, in -> Missing.read(in.text(), in)),
-        new Kind(13, Ended.class, in -> Ended.read(in.text(), in)));
+        new Kind(11, Twin.class, in -> Twin.read(in.text(), in)));
   }
 
   @Override
@@ -310,43 +307,6 @@ public sealed interface TreeFrame extends Frame.ForGroup {
 
     static Twin read(String group, Reader in) {
       return new Twin(group, Contact.readName(in), in.id(), in.id(), in.upTo(Place.MAX_DEPTH));
-    }
-  }
-
-  /**
-   * To a neighbour that has joined during a split: earlier views have lost these (T12). With none,
-   * it asks for them.
-   *
-   * @param revocations the digest of the sender's, since a revocation may void what was said before
-   * @param tellers those through whom the sender has heard of any of them
-   */
-  record Missing(String group, byte[] revocations, List<Member> members, List<Teller> tellers)
-      implements TreeFrame {
-    @Override
-    public void write(Writer out) {
-      out.blob(revocations).list(members, Member::write).list(tellers, Teller::write);
-    }
-
-    static Missing read(String group, Reader in) {
-      return new Missing(
-          group,
-          in.blob(),
-          in.list(Roster.MAX_MEMBERS, each -> Member.read(group, each)),
-          in.list(Teller.MAX_IN_FRAME, Teller::read));
-    }
-  }
-
-  /** To a neighbour that has been away: these incarnations are over, and so not missing (T12). */
-  record Ended(String group, List<Long> incarnations) implements TreeFrame {
-    public static final int MOST = 256;
-
-    @Override
-    public void write(Writer out) {
-      out.list(incarnations, (incarnation, to) -> to.id(incarnation));
-    }
-
-    static Ended read(String group, Reader in) {
-      return new Ended(group, in.list(MOST, Reader::id));
     }
   }
 

@@ -1,7 +1,5 @@
 package harrow.protocol.membership;
 
-import static java.util.stream.Collectors.toSet;
-
 import harrow.crypto.Credential;
 import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
@@ -128,10 +126,6 @@ final class Farewells {
 
   List<Roster> pastRosters() {
     return recent.values().stream().map(Past::roster).toList();
-  }
-
-  Set<Member> pastLeavers() {
-    return recent.values().stream().flatMap(past -> past.departed().stream()).collect(toSet());
   }
 
   /** O9. A leave of one of these views is then not confirmed. Those with leavers are kept (V14). */

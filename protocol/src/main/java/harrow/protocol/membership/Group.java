@@ -360,7 +360,7 @@ public final class Group {
         view == null ? "" : view.label(),
         view == null ? "" : view.keyId(),
         view == null ? List.of() : Roster.labels(view.roster().members()),
-        seat.missing(),
+        seat.absence(),
         outbox.size(),
         outbox.obstacle(),
         seat.waitingFor(),

@@ -1,98 +1,83 @@
 package harrow.protocol.membership;
 
-import harrow.protocol.frame.TreeFrame;
-import harrow.protocol.link.Link;
 import harrow.protocol.ordering.View;
-import harrow.protocol.overlay.Absentees;
-import harrow.protocol.overlay.Obituaries;
-import harrow.protocol.overlay.Overlay;
-import harrow.protocol.overlay.Tree;
+import harrow.protocol.overlay.Scout;
+import harrow.protocol.register.RegisterExchange;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.roster.Shape;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
-/** What is kept of the members of earlier views (T12), within a bound on its memory (O9). */
+/**
+ * Tells the scout whom to look for (T8, T12), and bounds what is kept of the members of earlier
+ * views (O9).
+ */
 final class PastMembers {
   private final Station station;
-  private final Overlay overlay;
+  private final Scout scout;
+  private final RegisterExchange register;
   private final Views views;
   private final Farewells farewells;
   private final Twins twins;
-  private final Tree tree;
-  private final Absentees absentees;
-  private final Obituaries obituaries;
+
+  /** They still belong, but were seen to go. If they join again, they will look for the group. */
+  private final Set<String> wentPolitely = new HashSet<>();
+
+  private boolean registerHasNews;
 
   /** Of the rosters that are kept, and whether any has come since the last were given up (O9). */
   private long rostersWeight;
 
   private boolean hasHistory;
 
-  PastMembers(Station station, Overlay overlay, Views views, Farewells farewells, Twins twins) {
+  PastMembers(
+      Station station,
+      Scout scout,
+      RegisterExchange register,
+      Views views,
+      Farewells farewells,
+      Twins twins) {
     this.station = station;
-    this.overlay = overlay;
+    this.scout = scout;
+    this.register = register;
     this.views = views;
     this.farewells = farewells;
     this.twins = twins;
-    tree = overlay.tree;
-    absentees = new Absentees(station, tree, overlay.scout);
-    obituaries = new Obituaries(tree, overlay.scout);
-  }
-
-  void onMissing(Link from, TreeFrame.Missing news, @Nullable View view) {
-    long weight = Member.weightOf(news.members());
-    Set<Member> leavers = farewells.pastLeavers();
-    if (view != null
-        && view.lists(from)
-        && station.rosters.grants(weight, weight)
-        && absentees.onMissing(
-            from,
-            news,
-            view.roster(),
-            member -> obituaries.refutes(from, member) || leavers.contains(member))) {
-      onGrown();
-    }
-  }
-
-  void onEnded(Link from, TreeFrame.Ended news, @Nullable View view) {
-    if (view != null && view.lists(from) && obituaries.onEnded(from, news, view.roster())) {
-      absentees.onCorrection();
-    }
-  }
-
-  void onReset(Link link) {
-    absentees.onReset(link);
-  }
-
-  void onRevocation() {
-    absentees.onRevocation();
   }
 
   /** Returns those of the old view whom the new one lacks, though they did not leave. */
   List<Member> onInstalled(Views.Succession succession, Shape shape) {
-    View view = succession.next();
+    Roster roster = succession.next().roster();
     List<Member> lost = List.of();
-    if (succession.old() != null) {
-      BitSet silent = succession.old().roster().everyone();
+    if (succession.old() instanceof View old) {
+      BitSet silent = old.roster().everyone();
       silent.andNot(succession.departed());
-      lost = succession.old().roster().select(silent);
-      lost.removeIf(member -> view.roster().indexOf(member.name()) >= 0);
+      lost = old.roster().select(silent);
+      lost.removeIf(member -> roster.indexOf(member.name()) >= 0);
+      old.roster().select(succession.departed()).forEach(each -> wentPolitely.add(each.name()));
     }
-    Roster before = succession.old() instanceof View old ? old.roster() : Roster.EMPTY;
-    obituaries.onInstalled(before, view.roster(), lost);
-    absentees.onInstalled(before, view.roster());
-    overlay.scout.update(view.roster(), shape, lost);
+    wentPolitely.removeIf(name -> roster.indexOf(name) >= 0 || !register.belongs(name));
+    scout.update(roster, shape, lost);
     return lost;
   }
 
-  void poll(View newest) {
-    obituaries.poll(newest.roster());
-    absentees.poll(newest.roster(), newest.isSettled() && newest == views.open());
+  void poll() {
+    View calm = views.open() instanceof View open && open.isSettled() ? open : null;
+    registerHasNews |= register.poll(calm != null);
+    // A joiner's registration runs ahead of its view, and it should not be looked for meanwhile.
+    if (registerHasNews && calm != null) {
+      registerHasNews = false;
+      List<Member> others =
+          register.worthSeeking(name -> scout.seeks(name) || wentPolitely.contains(name));
+      if (scout.revise(others, register::hasLeftSince)) {
+        onGrown();
+      }
+    }
   }
 
   /** More of the past is kept than before. */
@@ -110,7 +95,7 @@ final class PastMembers {
       views.forgetWidest();
       farewells.forgetPast();
       twins.forgetPast();
-      overlay.scout.forgetMissing();
+      scout.forgetMissing();
       weighRosters();
     }
   }
@@ -118,7 +103,7 @@ final class PastMembers {
   private void weighRosters() {
     List<Roster> kept = new ArrayList<>(views.bases());
     kept.addAll(farewells.pastRosters());
-    List<Member> others = new ArrayList<>(overlay.scout.missing());
+    List<Member> others = new ArrayList<>(scout.missing());
     others.addAll(twins.past());
     rostersWeight = Roster.weightOf(kept, others);
   }

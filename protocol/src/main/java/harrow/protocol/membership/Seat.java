@@ -1,8 +1,10 @@
 package harrow.protocol.membership;
 
 import harrow.protocol.api.Counter;
+import harrow.protocol.api.Status;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame;
+import harrow.protocol.frame.RegisterFrame;
 import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.StreamFrame;
@@ -15,6 +17,7 @@ import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Offers;
 import harrow.protocol.overlay.Overlay;
 import harrow.protocol.overlay.Tree;
+import harrow.protocol.register.RegisterExchange;
 import harrow.protocol.register.Registrar;
 import harrow.protocol.register.ViewCredentials;
 import harrow.protocol.roster.Incarnation;
@@ -55,6 +58,7 @@ final class Seat implements Rekey.Host {
   private final Losses losses;
   private final Attendance attendance;
   private final PastMembers past;
+  private final RegisterExchange register;
   private final ViewCredentials credentials;
   private final TreeReceiver receiver;
 
@@ -90,15 +94,19 @@ final class Seat implements Rekey.Host {
     losses = new Losses(group, overlay, views, rekey, traffic, reporter, alarms);
     attendance = new Attendance(overlay, views, rekey, coordinator, alarms);
     credentials = new ViewCredentials(station, links, tree, registrar.exchange);
-    past = new PastMembers(station, overlay, views, farewells, twins);
-    receiver = new TreeReceiver(group, overlay, views, rekey, traffic, twins, losses, past);
+    register = new RegisterExchange(station, registrar, group, tree);
+    past = new PastMembers(station, overlay.scout, register, views, farewells, twins);
+    receiver = new TreeReceiver(group, overlay, views, rekey, traffic, twins, losses);
   }
 
   /** A node may learn its address or its site after it has joined. */
   @Override
   public Member me(Contact contact) {
-    if (me == null || !me.contact().equals(contact)) {
-      me = new Member(group, contact, incarnation, station.identity.credential(), wantsSignatures);
+    int serial = register.serial();
+    if (me == null || !me.contact().equals(contact) || me.serial() != serial) {
+      me =
+          new Member(group, contact, incarnation, station.identity.credential(), wantsSignatures)
+              .withSerial(serial);
     }
     return me;
   }
@@ -113,6 +121,7 @@ final class Seat implements Rekey.Host {
     switch (frame) {
       case TreeFrame treeFrame -> receiver.receive(from, treeFrame);
       case RollCallFrame rollCallFrame -> rekey.receive(from, rollCallFrame);
+      case RegisterFrame registerFrame -> register.receive(from, registerFrame);
       case LeaveFrame.Gone gone -> {
         // Its last acknowledgement may have come in the same packet, and still counts.
         pass();
@@ -137,7 +146,7 @@ final class Seat implements Rekey.Host {
 
   void onReset(Link link) {
     unlisted.onReset(link);
-    past.onReset(link);
+    register.onReset(link);
     probation.onReset(link, tree.isParent(link));
     traffic.onReset(link);
     losses.onReset(link);
@@ -166,7 +175,6 @@ final class Seat implements Rekey.Host {
   /** R2: a revoked member has departed from the moment that we learn of it. */
   void onRevocation() {
     twins.onRevocation();
-    past.onRevocation();
     View view = views.current();
     View coming = rekey.coming();
     if (coming != null && RollCall.listsRevoked(station, coming.roster())) {
@@ -224,6 +232,7 @@ final class Seat implements Rekey.Host {
   @Override
   public void onDecided(Roster roster, RollCall attempt) {
     credentials.onDecided(roster, attempt::branchesByName);
+    register.onDecided(roster);
   }
 
   @Override
@@ -322,9 +331,7 @@ final class Seat implements Rekey.Host {
     if (view != null && rerouted) {
       view.resubmit();
     }
-    if (losses.newest() instanceof View newest) {
-      past.poll(newest);
-    }
+    past.poll();
     traffic.pass();
 
     reporter.poll(rekey.isUnderWay());
@@ -355,6 +362,7 @@ final class Seat implements Rekey.Host {
   List<Link> vacate() {
     rekey.quit();
     unlisted.close();
+    register.close();
     Set<Link> told = new LinkedHashSet<>(tree.neighbours());
     told.addAll(farewells.unanswered());
     return List.copyOf(told);
@@ -383,8 +391,10 @@ final class Seat implements Rekey.Host {
     return rekey.isUnderWay();
   }
 
-  List<String> missing() {
-    return overlay.scout.missingNames();
+  Status.Absence absence() {
+    return views.current() instanceof View view
+        ? register.absenceFrom(view.roster())
+        : Status.Absence.UNKNOWN;
   }
 
   List<String> waitingFor() {

@@ -19,7 +19,6 @@ final class TreeReceiver {
 
   private final Twins twins;
   private final Losses losses;
-  private final PastMembers past;
   private final Tree tree;
 
   TreeReceiver(
@@ -29,8 +28,7 @@ final class TreeReceiver {
       Rekey rekey,
       Traffic traffic,
       Twins twins,
-      Losses losses,
-      PastMembers past) {
+      Losses losses) {
     this.group = group;
     this.overlay = overlay;
     this.views = views;
@@ -39,7 +37,6 @@ final class TreeReceiver {
 
     this.twins = twins;
     this.losses = losses;
-    this.past = past;
     tree = overlay.tree;
   }
 
@@ -94,8 +91,6 @@ final class TreeReceiver {
           bar(twin);
         }
       }
-      case TreeFrame.Missing news -> past.onMissing(from, news, losses.newest());
-      case TreeFrame.Ended news -> past.onEnded(from, news, losses.newest());
       case Report report -> traffic.onReport(from, report);
       case Alarm alarm -> losses.onAlarm(from, alarm);
     }

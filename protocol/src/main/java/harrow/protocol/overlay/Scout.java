@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,8 +65,8 @@ public final class Scout {
   private Roster roster = Roster.EMPTY;
   private @Nullable Shape shape;
 
-  /** Of the missing, those that others have named. They do not look for this member. */
-  private final List<Member> hearsay = new ArrayList<>();
+  /** Of the missing, those known only from the register. They do not look for this member. */
+  private final List<Member> neverMet = new ArrayList<>();
 
   private List<Member> targets = List.of();
   private long root;
@@ -88,7 +89,7 @@ public final class Scout {
   /** A view was installed, without the members that were lost. */
   public void update(Roster roster, Shape shape, List<Member> lost) {
     Set<String> lostNames = lost.stream().map(Member::name).collect(toSet());
-    hearsay.removeIf(member -> lostNames.contains(member.name()));
+    neverMet.removeIf(member -> lostNames.contains(member.name()));
     for (Member member : lost) {
       missing.put(member.name(), member);
       absent.remove(member.name());
@@ -102,61 +103,32 @@ public final class Scout {
       missing.pollFirstEntry();
     }
     absent.retainAll(missing.keySet());
-    hearsay.removeIf(member -> !missing.containsKey(member.name()));
+    neverMet.removeIf(member -> !missing.containsKey(member.name()));
     this.roster = roster;
     this.shape = shape;
     plan(shape);
   }
 
   /**
-   * Takes another member's word on who is missing from that roster. Returns whether it was news.
+   * Follows the register: looks for those as well, whom this member never saw go, and no longer for
+   * any that has left the group for good. Returns whether anything changed.
    */
-  boolean learn(List<Member> members, Roster present) {
-    int before = missing.size();
-    for (Member member : members) {
+  public boolean revise(List<Member> others, Predicate<Member> hasLeft) {
+    boolean changed = missing.values().removeIf(hasLeft);
+    for (Member member : others) {
       if (missing.size() < MAX_MISSING - 1
-          && present.indexOf(member.name()) < 0
-          && !station.revocations.covers(member.name(), member.generation())
+          && roster.indexOf(member.name()) < 0
           && missing.putIfAbsent(member.name(), member) == null) {
-        hearsay.add(member);
+        neverMet.add(member);
+        changed = true;
       }
     }
-    if (missing.size() == before) {
-      return false;
-    }
-    if (shape != null) {
+    if (changed && shape != null) {
+      neverMet.removeIf(member -> !missing.containsKey(member.name()));
+      absent.retainAll(missing.keySet());
       plan(shape);
     }
-    return true;
-  }
-
-  List<Member> hearsay() {
-    return hearsay;
-  }
-
-  void forgetHearsay() {
-    if (hearsay.isEmpty()) {
-      return;
-    }
-    hearsay.forEach(member -> missing.remove(member.name()));
-    hearsay.clear();
-    absent.retainAll(missing.keySet());
-    if (shape != null) {
-      plan(shape);
-    }
-  }
-
-  /** Returns whether any of those incarnations was missed. */
-  boolean forgetEnded(Set<Long> incarnations) {
-    if (!missing.values().removeIf(member -> incarnations.contains(member.incarnation()))) {
-      return false;
-    }
-    hearsay.removeIf(member -> !missing.containsKey(member.name()));
-    absent.retainAll(missing.keySet());
-    if (shape != null) {
-      plan(shape);
-    }
-    return true;
+    return changed;
   }
 
   /** The missing that are not known to be out of the group, best first. */
@@ -167,16 +139,11 @@ public final class Scout {
         .toList();
   }
 
-  boolean misses(Member member) {
-    return missing.get(member.name()) instanceof Member lost
-        && lost.incarnation() == member.incarnation();
-  }
-
   private void plan(Shape shape) {
     root = shape.root().rank();
     List<Member> sought = sought();
     targets = sought.isEmpty() ? List.of() : chooseTargets(roster, shape, sought);
-    canvass.update(roster, shape.me(), sought, !hearsay.isEmpty());
+    canvass.update(roster, shape.me(), sought, !neverMet.isEmpty());
     inRound = targets.size();
     turn = 0;
     asked.clear();
@@ -276,7 +243,7 @@ public final class Scout {
     return links.to(member.contact());
   }
 
-  boolean seeks(String name) {
+  public boolean seeks(String name) {
     return missing.containsKey(name);
   }
 
@@ -287,7 +254,7 @@ public final class Scout {
   /** O9. The directory can still find them. */
   public void forgetMissing() {
     missing.clear();
-    hearsay.clear();
+    neverMet.clear();
     absent.clear();
     asked.clear();
     targets = List.of();
@@ -297,12 +264,5 @@ public final class Scout {
   /** How many members may yet come back. */
   public int expected() {
     return missing.size() - absent.size();
-  }
-
-  public List<String> missingNames() {
-    return missing.values().stream()
-        .filter(member -> !station.revocations.covers(member.name(), member.generation()))
-        .map(Member::name)
-        .toList();
   }
 }

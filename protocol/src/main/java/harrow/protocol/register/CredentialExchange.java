@@ -83,6 +83,10 @@ public final class CredentialExchange implements Service {
     return false;
   }
 
+  boolean hasAsked(Link peer, CredentialName credential) {
+    return requests.get(peer) instanceof Request request && request.open.contains(credential);
+  }
+
   void fetch(CredentialName credential, Link from) {
     Request request = requests.computeIfAbsent(from, _ -> new Request());
     if (request.open.isEmpty()) {

@@ -1,6 +1,14 @@
 package harrow.protocol.register;
 
+import static harrow.protocol.wire.MalformedException.require;
+
+import harrow.protocol.frame.DeviceFrame.Noted;
+import harrow.protocol.frame.DeviceFrame.Resign;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
 import harrow.protocol.service.Service;
+import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import java.util.LinkedHashMap;
@@ -8,30 +16,76 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Keeps the credentials that a node has learned from one run to the next. */
+/** Holds a node's registers, and keeps them and its credentials from one run to the next (G7). */
 public final class Registrar implements Service {
+  /** Twice as many as a node can be in. Overflow forgets the one that it left longest ago. */
+  private static final int MAX_REGISTERS = 2048;
+
+  private static final long ANNOUNCE_GAP_US = 250 * Agenda.MS;
   private static final String CREDENTIALS = "credentials";
+  private static final String SIGNED = "signed";
+  private static final String SIGHTED = "sighted";
+
+  /** One group's register, and the version of it that the disk has been given. */
+  private static final class Kept {
+    final Register register;
+    final OwnRegistration own;
+    long savedVersion;
+
+    Kept(Station station, String group) {
+      register = new Register(station, group);
+      own = new OwnRegistration(station, register);
+    }
+  }
 
   public final CredentialExchange exchange;
+  final Pacer pacer;
   private final Station station;
+  private final Links links;
+  private final String authority;
+  private final LinkedHashMap<String, Kept> byGroup = new LinkedHashMap<>();
   private final Map<String, List<byte[]>> tables;
   private final Consumer<Map<String, List<byte[]>>> disk;
   private long arrivalsSaved;
+  private long announcedUs = Agenda.LONG_AGO;
 
   public Registrar(
       Station station,
+      Links links,
       CredentialExchange exchange,
       Map<String, List<byte[]>> saved,
       Consumer<Map<String, List<byte[]>>> disk) {
     this.station = station;
+    this.links = links;
     this.exchange = exchange;
     this.disk = disk;
+    pacer = new Pacer(station.agenda, links);
+    authority = station.identity.authority().fingerprint().substring(0, 8);
     tables = new LinkedHashMap<>(saved);
-    restore(saved.getOrDefault(CREDENTIALS, List.of()), station.credentials::restore);
+    restore(CREDENTIALS, station.credentials::restore);
+    for (String table : saved.keySet()) {
+      String group = table.substring(table.lastIndexOf('/') + 1);
+      if (table.equals(table(SIGNED, group)) || table.equals(table(SIGHTED, group))) {
+        byGroup.computeIfAbsent(group, this::restored);
+      }
+    }
   }
 
-  private static void restore(List<byte[]> records, Consumer<byte[]> reader) {
-    for (byte[] record : records) {
+  /** Another authority's groups may have the same names, and the node may go back to it. */
+  private String table(String kind, String group) {
+    return kind + "/" + authority + "/" + group;
+  }
+
+  private Kept restored(String group) {
+    Kept kept = new Kept(station, group);
+    restore(table(SIGHTED, group), record -> kept.register.put(Sighting.parse(record)));
+    restore(table(SIGNED, group), record -> kept.register.put(new Registration(record)));
+    var _ = kept.register.dropRevoked();
+    return kept;
+  }
+
+  private void restore(String table, Consumer<byte[]> reader) {
+    for (byte[] record : tables.getOrDefault(table, List.of())) {
       try {
         reader.accept(record);
       } catch (MalformedException _) {
@@ -40,11 +94,109 @@ public final class Registrar implements Service {
     }
   }
 
+  /** From now on this device belongs to the group. */
+  public void join(String group) {
+    open(group).join();
+  }
+
+  /** It no longer does. Returns some members of the group that have noted that so far. */
+  public List<String> leave(String group) {
+    announcedUs = Agenda.LONG_AGO;
+    return open(group).leave();
+  }
+
+  OwnRegistration open(String group) {
+    Kept kept = byGroup.remove(group);
+    if (byGroup.size() >= MAX_REGISTERS) {
+      forgetOldest();
+    }
+    kept = kept != null ? kept : new Kept(station, group);
+    byGroup.put(group, kept);
+    return kept.own;
+  }
+
+  private void forgetOldest() {
+    for (Kept kept : byGroup.values()) {
+      if (!kept.register.hasMembership()) {
+        String group = kept.register.group;
+        byGroup.remove(group);
+        tables.remove(table(SIGNED, group));
+        tables.remove(table(SIGHTED, group));
+        return;
+      }
+    }
+  }
+
+  int memberships() {
+    return (int) byGroup.values().stream().filter(kept -> kept.register.hasMembership()).count();
+  }
+
+  @Override
+  public void onFrame(Link from, Frame frame) {
+    if (frame instanceof Resign resign) {
+      onResign(from, resign);
+    } else if (frame instanceof Noted noted && byGroup.get(noted.group()) instanceof Kept kept) {
+      kept.own.onNoted(from, new Registration(noted.registration()));
+    }
+  }
+
+  private void onResign(Link from, Resign resign) {
+    Registration leave = new Registration(resign.registration());
+    require(from.mayJoin(resign.group()) && leave.device().equals(from.name()), "another's leave");
+    if (byGroup.get(resign.group()) instanceof Kept kept) {
+      require(kept.register.offer(leave) != Register.Verdict.FORGED, "a false leave");
+      if (kept.register.hasMembership()
+          && kept.register.find(from.name()) instanceof Registration held
+          && !from.isFlooded()) {
+        new Noted(resign.group(), held.encoded()).sendTo(from);
+      }
+    }
+  }
+
+  @Override
+  public void onRevocation() {
+    byGroup.values().forEach(kept -> kept.register.onRevocation());
+  }
+
+  @Override
+  public void onReset(Link link) {
+    byGroup.values().forEach(kept -> kept.own.onReset(link));
+  }
+
   @Override
   public void poll() {
-    if (arrivalsSaved != station.credentials.arrivals()) {
+    if (station.nowUs() - announcedUs >= ANNOUNCE_GAP_US) {
+      announcedUs = station.nowUs();
+      for (Kept kept : byGroup.values()) {
+        if (kept.own.hasLeft()) {
+          kept.own.review();
+          kept.own.announceLeave(links);
+        }
+      }
+    }
+  }
+
+  /** Hands the disk whatever has changed. It runs at the end of every poll. */
+  public void save() {
+    boolean changed = arrivalsSaved != station.credentials.arrivals();
+    if (changed) {
       arrivalsSaved = station.credentials.arrivals();
       tables.put(CREDENTIALS, station.credentials.records());
+    }
+    for (Kept kept : byGroup.values()) {
+      Register register = kept.register;
+      if (kept.savedVersion != register.version()) {
+        kept.savedVersion = register.version();
+        changed = true;
+        tables.put(
+            table(SIGNED, register.group),
+            register.registrations().stream().map(Registration::encoded).toList());
+        tables.put(
+            table(SIGHTED, register.group),
+            register.sightings().stream().map(Sighting::encoded).toList());
+      }
+    }
+    if (changed) {
       disk.accept(new LinkedHashMap<>(tables));
     }
   }

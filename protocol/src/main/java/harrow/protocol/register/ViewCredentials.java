@@ -144,7 +144,13 @@ public final class ViewCredentials {
         lack.branch != null && tree.child(lack.branch) != null ? lack.branch : tree.parentLink();
     Link choice =
         switch (round % 3) {
-          case 1 -> alongTree;
+          // Within a site the fault is more likely further up, and its head deals with that.
+          case 1 ->
+              alongTree != null
+                      && alongTree.isFar()
+                      && exchange.hasAsked(alongTree, lack.member.credential())
+                  ? linkTo(alongTree.name().equals(lack.head.name()) ? lack.member : lack.head)
+                  : alongTree;
           case 2 -> fellow;
           default -> null;
         };

@@ -12,7 +12,7 @@ import java.util.Set;
  * is XORed, with a checksum, into three cells. If two sets are put into one table, what they share
  * cancels, and the rest can be read back as long as it is well below the number of cells.
  */
-final class Sketch {
+public final class Sketch {
   private static final int CELLS_A_NUMBER = 3;
   private static final int CELL_BYTES = Long.BYTES + Integer.BYTES;
 
@@ -23,26 +23,26 @@ final class Sketch {
   private final ByteBuffer table;
 
   /** A fresh salt keeps numbers that once fell into the same cells from doing so again. */
-  Sketch(long salt, byte[] table) {
+  public Sketch(long salt, byte[] table) {
     require(table.length > 0 && table.length % (CELLS_A_NUMBER * CELL_BYTES) == 0, "not a sketch");
     this.salt = salt;
     this.table = ByteBuffer.wrap(table);
   }
 
-  static Sketch empty(long salt, int cells) {
+  public static Sketch empty(long salt, int cells) {
     return new Sketch(salt, new byte[cells * CELL_BYTES]);
   }
 
-  int cells() {
+  public int cells() {
     return table.capacity() / CELL_BYTES;
   }
 
-  byte[] bytes() {
+  public byte[] bytes() {
     return table.array();
   }
 
   /** Puts a number in, or takes it out if it is in. */
-  void toggle(long number) {
+  public void toggle(long number) {
     int third = cells() / CELLS_A_NUMBER;
     for (int i = 0; i < CELLS_A_NUMBER; i++) {
       int cell = i * third + Math.floorMod(hash(number, i), third);
@@ -52,7 +52,7 @@ final class Sketch {
   }
 
   /** Takes out and returns all the numbers, or nothing if there are too many to tell apart. */
-  Optional<Set<Long>> drain() {
+  public Optional<Set<Long>> drain() {
     Set<Long> found = new LinkedHashSet<>();
     int before = -1;
     for (int pass = 0; pass < MAX_PASSES && found.size() > before; pass++) {

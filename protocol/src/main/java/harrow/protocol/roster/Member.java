@@ -11,6 +11,9 @@ import java.util.HexFormat;
 
 /** One incarnation of a node in one group. Members sort by rank. */
 public final class Member implements Comparable<Member> {
+  /** The highest serial number of a registration. It is odd, so a join can follow every leave. */
+  public static final int MAX_SERIAL = (1 << 27) - 1;
+
   private static final int OVERHEAD_BYTES = 288;
 
   private final Contact contact;
@@ -18,6 +21,7 @@ public final class Member implements Comparable<Member> {
   private final int generation;
   private final long credentialId;
   private final boolean wantsSignatures;
+  private final int serial;
   private final long rank;
   private final String label;
   private final byte[] encoded;
@@ -39,12 +43,24 @@ public final class Member implements Comparable<Member> {
       int generation,
       long credentialId,
       boolean wantsSignatures) {
+    this(Rank.of(group, contact), contact, origin, generation, credentialId, 0, wantsSignatures);
+  }
+
+  private Member(
+      long rank,
+      Contact contact,
+      Incarnation origin,
+      int generation,
+      long credentialId,
+      int serial,
+      boolean wantsSignatures) {
+    this.serial = serial;
     this.credentialId = credentialId;
     this.contact = contact;
     this.origin = origin;
     this.generation = generation;
     this.wantsSignatures = wantsSignatures;
-    rank = Rank.of(group, contact);
+    this.rank = rank;
     label = contact.name() + "/" + HexFormat.of().toHexDigits(origin.id());
     Writer out = new Writer(48);
     contact.write(out);
@@ -52,18 +68,33 @@ public final class Member implements Comparable<Member> {
     encoded =
         out.number(generation)
             .fixed(credentialId, Credential.SHORT_ID_BYTES)
-            .flag(wantsSignatures)
+            .number(2L * serial + (wantsSignatures ? 1 : 0))
             .toBytes();
   }
 
   public static Member read(String group, Reader in) {
+    Contact contact = Contact.read(in);
+    Incarnation origin = Incarnation.read(in);
+    int generation = in.upTo(Integer.MAX_VALUE);
+    long credentialId = in.fixed(Credential.SHORT_ID_BYTES);
+    int both = in.upTo(2 * MAX_SERIAL + 1);
     return new Member(
-        group,
-        Contact.read(in),
-        Incarnation.read(in),
-        in.upTo(Integer.MAX_VALUE),
-        in.fixed(Credential.SHORT_ID_BYTES),
-        in.flag());
+        Rank.of(group, contact),
+        contact,
+        origin,
+        generation,
+        credentialId,
+        both / 2,
+        both % 2 == 1);
+  }
+
+  public Member withSerial(int other) {
+    return new Member(rank, contact, origin, generation, credentialId, other, wantsSignatures);
+  }
+
+  /** The serial number of its device's latest registration (G4), or 0 if that has none. */
+  public int serial() {
+    return serial;
   }
 
   public void write(Writer out) {

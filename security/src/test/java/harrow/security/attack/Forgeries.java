@@ -3,6 +3,7 @@ package harrow.security.attack;
 import static harrow.security.mesh.Mesh.GROUP;
 
 import harrow.crypto.Secret;
+import harrow.protocol.frame.DeviceFrame;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame.Gone;
@@ -19,6 +20,7 @@ import harrow.protocol.frame.NodeFrame.SiteName;
 import harrow.protocol.frame.NodeFrame.UplinkNews;
 import harrow.protocol.frame.ReceiptFrame;
 import harrow.protocol.frame.ReceiptFrame.Ack;
+import harrow.protocol.frame.RegisterFrame;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Decline;
@@ -37,10 +39,8 @@ import harrow.protocol.frame.TreeFrame.Alarm;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Check;
 import harrow.protocol.frame.TreeFrame.Detach;
-import harrow.protocol.frame.TreeFrame.Ended;
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Lead;
-import harrow.protocol.frame.TreeFrame.Missing;
 import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
@@ -50,6 +50,7 @@ import harrow.protocol.frame.TreeFrame.Twin;
 import harrow.protocol.keytree.Step;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Contact;
+import harrow.protocol.station.CredentialName;
 import harrow.security.mesh.Fields;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -118,8 +119,15 @@ final class Forgeries {
             new Attach(GROUP),
             new Report(GROUP, view, 0, all, all, new BitSet(), 1, Need.FROZEN),
             new Twin(GROUP, "ana", 1, 2, 0),
-            new Missing(GROUP, new byte[0], List.of(), List.of()),
-            new Ended(GROUP, List.of(1L)),
+            new DeviceFrame.Ask(List.of(new CredentialName("nobody", 0, 0))),
+            new DeviceFrame.Give(List.of(new byte[150])),
+            new DeviceFrame.Resign(GROUP, new byte[100]),
+            new DeviceFrame.Noted(GROUP, new byte[100]),
+            new RegisterFrame.Digest(GROUP, true, 9, new byte[16]),
+            new RegisterFrame.Summary(GROUP, new byte[36]),
+            new RegisterFrame.Listing(GROUP, true, List.of()),
+            new RegisterFrame.Want(GROUP, false, List.of(1L)),
+            new RegisterFrame.Updates(GROUP, false, List.of()),
             new Alarm(GROUP, view, all),
             new Submit(view, forged),
             run,

@@ -55,6 +55,13 @@ public final class Host extends Node {
     return this;
   }
 
+  /** Leaves for good, and returns the members that have noted that so far. */
+  public List<String> resign(String group) {
+    List<String> notedBy = engine().resign(mesh.nowUs(), group);
+    leave(group);
+    return notedBy;
+  }
+
   public boolean isIn(String group) {
     return groups.contains(group);
   }

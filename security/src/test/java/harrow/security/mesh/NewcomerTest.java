@@ -5,16 +5,13 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RegisterFrame.Updates;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.StreamFrame.Ordered;
-import harrow.protocol.frame.TreeFrame.Missing;
 import harrow.protocol.frame.TreeFrame.Report;
-import harrow.protocol.roster.Incarnation;
-import harrow.protocol.roster.Member;
-import harrow.protocol.station.Contact;
+import harrow.protocol.register.Registration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -60,7 +57,7 @@ class NewcomerTest {
     Implant hand = new Implant(newcomer);
     hand.record(
         new ArrayList<>(),
-        frame -> !((andTheInstall && frame instanceof Install) || frame instanceof Missing));
+        frame -> !((andTheInstall && frame instanceof Install) || frame instanceof Updates));
     newcomer.join(GROUP);
     Host root = hosts.getFirst();
     mesh.await(
@@ -79,33 +76,6 @@ class NewcomerTest {
   }
 
   @Test
-  void madeUpNamesGoWithTheRevocationAndTrueOnesStay() {
-    Mesh mesh = new Mesh(1, 20 * MS);
-    List<Host> hosts = new ArrayList<>(mesh.sites(2, 3, 10 * SECOND));
-    Host lost = hosts.removeLast();
-    lost.freeze(true);
-    hosts.add(mesh.start(mesh.enrol("newcomer", GROUP), "site-1").join(GROUP));
-    mesh.awaitView(10 * SECOND, hosts);
-    mesh.runFor(SECOND);
-    Host thief = hosts.remove(2);
-    List<Frame> heard = new ArrayList<>();
-    new Implant(hosts.get(1)).record(heard, _ -> true);
-    for (String name : List.of("nobody", "no-one")) {
-      new Implant(thief).say(hosts.getFirst(), newsOf(name));
-      mesh.runFor(SECOND);
-    }
-    assertThat(heard)
-        .filteredOn(Missing.class::isInstance)
-        .as("only what is new is passed on")
-        .hasSize(2)
-        .allMatch(news -> ((Missing) news).members().size() == 1);
-
-    hosts.getFirst().revoke(mesh.ca.revoke(thief.name()).encode());
-    mesh.runFor(5 * SECOND);
-    assertThat(hosts).allMatch(host -> missingAt(host).equals(List.of(lost.name())));
-  }
-
-  @Test
   void aRevocationDoesNotMakeItForgetThoughItsTellerHasGone() {
     Mesh mesh = new Mesh(1, 20 * MS);
     List<Host> hosts = new ArrayList<>(mesh.sites(3, 1, 10 * SECOND));
@@ -119,7 +89,7 @@ class NewcomerTest {
     mesh.awaitView(10 * SECOND, hosts);
     mesh.heal();
     mesh.runFor(5 * SECOND);
-    hosts.removeFirst().leave(GROUP);
+    hosts.removeFirst().resign(GROUP);
     mesh.awaitView(10 * SECOND, hosts);
     revokeASpare(mesh, newcomer);
     mesh.runFor(5 * SECOND);
@@ -153,7 +123,7 @@ class NewcomerTest {
     mesh.split(hosts.subList(0, 2));
     mesh.runFor(5 * SECOND);
     Host leaver = hosts.removeLast();
-    leaver.leave(GROUP);
+    leaver.resign(GROUP);
     mesh.runFor(5 * SECOND);
     leaver.freeze(true);
     mesh.heal();
@@ -170,7 +140,7 @@ class NewcomerTest {
     mesh.split(hosts.subList(0, 2));
     mesh.runFor(5 * SECOND);
     Host leaver = hosts.removeLast();
-    leaver.leave(GROUP);
+    leaver.resign(GROUP);
     mesh.runFor(6 * SECOND);
     mesh.awaitView(10 * SECOND, List.of(hosts.getLast(), leaver.join(GROUP)));
     leaver.freeze(true);
@@ -207,7 +177,7 @@ class NewcomerTest {
     Implant hand = new Implant(newcomer);
     List<String> tellers = new ArrayList<>();
     hand.tamper((from, frame) ->
-        (frame instanceof Missing && tellers.add(from))
+        (frame instanceof Updates && tellers.add(from))
                 || frame instanceof Ordered
                 || frame instanceof Report
             ? List.of()
@@ -220,7 +190,7 @@ class NewcomerTest {
     hand.tamper((_, frame) -> List.of(frame));
     mesh.heal();
     hosts.stream()
-        .filter(host -> tellers.contains(host.name()))
+        .filter(host -> tellers.getLast().equals(host.name()))
         .forEach(teller -> mesh.sever(teller, newcomer));
     mesh.awaitView(10 * SECOND, hosts);
     mesh.runFor(SECOND);
@@ -245,7 +215,7 @@ class NewcomerTest {
     List<Host> hosts = new ArrayList<>(mesh.sites(3, 1, 10 * SECOND));
     Host lost = hosts.removeLast();
     Host newcomer = replace(mesh, lost, hosts);
-    hosts.getFirst().leave(GROUP);
+    hosts.getFirst().resign(GROUP);
     mesh.runFor(6 * SECOND);
     hosts.getFirst().join(GROUP);
     mesh.runFor(10 * SECOND);
@@ -261,7 +231,7 @@ class NewcomerTest {
   }
 
   @Test
-  void newsThatARevocationHasCrossedIsAskedForAgain() {
+  void newsThatARevocationHasCrossedStillCounts() {
     Mesh mesh = new Mesh(1, 20 * MS);
     List<Host> hosts = new ArrayList<>(mesh.sites(2, 1, 10 * SECOND));
     Host lost = hosts.removeLast();
@@ -271,13 +241,13 @@ class NewcomerTest {
     List<Frame> late = new ArrayList<>();
     Implant hand = new Implant(newcomer);
     hand.tamper(
-        (_, frame) -> frame instanceof Missing && late.add(frame) ? List.of() : List.of(frame));
+        (_, frame) -> frame instanceof Updates && late.add(frame) ? List.of() : List.of(frame));
     newcomer.join(GROUP);
     mesh.await(10 * SECOND, "the news", () -> !late.isEmpty());
     hand.tamper((_, frame) -> List.of(frame));
     revokeASpare(mesh, newcomer);
     mesh.runFor(MS);
-    hand.hear(hosts.getFirst(), late.getFirst());
+    late.forEach(frame -> hand.hear(hosts.getFirst(), frame));
     mesh.runFor(SECOND);
 
     assertThat(missingAt(newcomer)).containsExactly(lost.name());
@@ -289,12 +259,12 @@ class NewcomerTest {
     List<Host> hosts = new ArrayList<>(mesh.sites(2, 1, 10 * SECOND));
     Host witness = hosts.getFirst();
     Host leaver = hosts.removeLast();
-    Member listed = new Implant(leaver).view(GROUP).roster().get(1);
+    byte[] join = Registration.sign(leaver.identity(), GROUP, leaver.contact(), 1, 0).encoded();
     Host other = mesh.start(mesh.enrol("other", GROUP), "far").join(GROUP);
     hosts.add(other);
-    leaver.leave(GROUP);
+    leaver.resign(GROUP);
     mesh.awaitView(10 * SECOND, hosts);
-    new Implant(witness).hear(other, new Missing(GROUP, new byte[0], List.of(listed), List.of()));
+    new Implant(witness).hear(other, new Updates(GROUP, true, List.of(join)));
     mesh.runFor(SECOND);
 
     assertThat(missingAt(witness)).isEmpty();
@@ -306,7 +276,7 @@ class NewcomerTest {
     List<Host> hosts = new ArrayList<>(mesh.sites(2, 1, 10 * SECOND));
     Host lost = hosts.removeLast();
     Host newcomer = replace(mesh, lost, hosts);
-    hosts.removeFirst().leave(GROUP);
+    hosts.removeFirst().resign(GROUP);
     mesh.awaitView(10 * SECOND, hosts);
     assertThat(missingAt(newcomer)).containsExactly(lost.name());
     revokeASpare(mesh, newcomer);
@@ -315,27 +285,8 @@ class NewcomerTest {
     assertThat(missingAt(newcomer)).containsExactly(lost.name());
   }
 
-  /** The thief has left by then, so the newcomer never meets it. */
   @Test
-  void madeUpNamesGoAlsoWhereTheyCameAtSecondHand() {
-    Mesh mesh = new Mesh(1, 20 * MS);
-    List<Host> hosts = new ArrayList<>(mesh.sites(3, 1, 10 * SECOND));
-    Host thief = hosts.removeLast();
-    new Implant(thief).say(hosts.getFirst(), newsOf("nobody"));
-    thief.leave(GROUP);
-    mesh.awaitView(5 * SECOND, hosts);
-    hosts.add(mesh.start(mesh.enrol("newcomer", GROUP), "site-1").join(GROUP));
-    mesh.awaitView(10 * SECOND, hosts);
-    mesh.runFor(SECOND);
-    assertThat(missingAt(hosts.getLast())).containsExactly("nobody");
-    hosts.getFirst().revoke(mesh.ca.revoke(thief.name()).encode());
-    mesh.runFor(5 * SECOND);
-
-    assertThat(hosts).allMatch(host -> missingAt(host).isEmpty());
-  }
-
-  @Test
-  void oneThatForgetsForARevokedTellerWhileItIsAwayAsksAgain() {
+  void theRevocationOfItsTellerDoesNotMakeItForget() {
     Mesh mesh = new Mesh(1, 20 * MS);
     List<Host> hosts = new ArrayList<>(mesh.sites(3, 1, 10 * SECOND));
     Host lost = hosts.removeLast();
@@ -347,25 +298,19 @@ class NewcomerTest {
     hosts.add(newcomer.join(GROUP));
     mesh.awaitView(10 * SECOND, hosts);
     mesh.heal();
-    hosts.removeFirst().leave(GROUP);
+    hosts.removeFirst().resign(GROUP);
     mesh.awaitView(10 * SECOND, hosts);
     mesh.runFor(SECOND);
     mesh.split(List.of(newcomer));
     mesh.runFor(5 * SECOND);
     newcomer.revoke(mesh.ca.revoke(teller.name()).encode());
     mesh.runFor(SECOND);
-    assertThat(missingAt(newcomer)).doesNotContain(lost.name());
+    assertThat(missingAt(newcomer)).contains(lost.name());
     mesh.heal();
     mesh.awaitView(10 * SECOND, hosts);
     mesh.runFor(SECOND);
 
     assertThat(missingAt(newcomer)).containsExactly(lost.name());
-  }
-
-  private static Missing newsOf(String madeUpName) {
-    Contact nowhere = new Contact(madeUpName, "", Address.v4(0x0b000001, 1));
-    Member ghost = new Member(GROUP, nowhere, new Incarnation(1, 0), 0, 0, false);
-    return new Missing(GROUP, new byte[0], List.of(ghost), List.of());
   }
 
   /** That member is lost, and a newcomer joins the rest. */

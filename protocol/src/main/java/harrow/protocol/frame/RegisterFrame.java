@@ -1,0 +1,87 @@
+package harrow.protocol.frame;
+
+import harrow.protocol.link.Urgency;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.List;
+
+/**
+ * Frames by which neighbours in a tree bring their registers into line (G5). Each says whether its
+ * sender is <i>done</i>: it has passed on all that its side of the tree knows of absent devices.
+ */
+public sealed interface RegisterFrame extends Frame.ForGroup {
+  static List<Kind> kinds() {
+    return List.of(
+        new Kind(
+            0,
+            Digest.class,
+            in -> new Digest(in.text(), in.flag(), in.upTo(Integer.MAX_VALUE), in.blob())),
+        new Kind(1, Summary.class, in -> new Summary(in.text(), in.blob())),
+        new Kind(
+            2,
+            Listing.class,
+            in -> new Listing(in.text(), in.flag(), in.list(MAX_FINGERPRINTS, Reader::id))),
+        new Kind(
+            3,
+            Want.class,
+            in -> new Want(in.text(), in.flag(), in.list(MAX_FINGERPRINTS, Reader::id))),
+        new Kind(
+            4,
+            Updates.class,
+            in -> new Updates(in.text(), in.flag(), in.list(Updates.MOST, Reader::blob))));
+  }
+
+  /** Sixteen groups of the greatest size, and half a frame. */
+  int MAX_FINGERPRINTS = 65_536;
+
+  default boolean done() {
+    return false;
+  }
+
+  @Override
+  default Urgency urgency() {
+    return Urgency.ROUTINE;
+  }
+
+  /** Opens a comparison: I hold so many registrations, with that digest. */
+  record Digest(String group, boolean done, int count, byte[] digest) implements RegisterFrame {
+    @Override
+    public void write(Writer out) {
+      out.flag(done).number(count).blob(digest);
+    }
+  }
+
+  /** We differ. This is a sketch of my fingerprints. */
+  record Summary(String group, byte[] sketch) implements RegisterFrame {
+    @Override
+    public void write(Writer out) {
+      out.blob(sketch);
+    }
+  }
+
+  /** These are all my fingerprints, since a sketch would be no shorter. */
+  record Listing(String group, boolean done, List<Long> fingerprints) implements RegisterFrame {
+    @Override
+    public void write(Writer out) {
+      out.flag(done).list(fingerprints, (fingerprint, w) -> w.id(fingerprint));
+    }
+  }
+
+  /** Ends a comparison: send me these, and I will send what you lack. */
+  record Want(String group, boolean done, List<Long> fingerprints) implements RegisterFrame {
+    @Override
+    public void write(Writer out) {
+      out.flag(done).list(fingerprints, (fingerprint, w) -> w.id(fingerprint));
+    }
+  }
+
+  /** Registrations that the receiver lacks. With none, it says only whether the sender is done. */
+  record Updates(String group, boolean done, List<byte[]> registrations) implements RegisterFrame {
+    public static final int MOST = 16;
+
+    @Override
+    public void write(Writer out) {
+      out.flag(done).list(registrations, (registration, w) -> w.blob(registration));
+    }
+  }
+}

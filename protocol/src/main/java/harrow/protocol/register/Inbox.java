@@ -1,0 +1,95 @@
+package harrow.protocol.register;
+
+import harrow.protocol.api.Counter;
+import harrow.protocol.frame.RegisterFrame.Updates;
+import harrow.protocol.link.Link;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Station;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Registrations from one neighbour that wait to be checked, mostly for want of a credential. */
+final class Inbox {
+  /** For one neighbour, over all groups. Overflow is dropped, and found by a new comparison. */
+  private static final int MAX_WAITING = 2 * Roster.MAX_MEMBERS;
+
+  private final Station station;
+  private final Registrar registrar;
+  private final Register register;
+  private final Link from;
+  private final Map<String, Registration> waiting = new LinkedHashMap<>();
+  private boolean overflowed;
+
+  Inbox(Station station, Registrar registrar, Register register, Link from) {
+    this.station = station;
+    this.registrar = registrar;
+    this.register = register;
+    this.from = from;
+  }
+
+  void addAll(List<byte[]> registrations) {
+    int most = MAX_WAITING / Math.max(1, registrar.memberships());
+    for (byte[] encoded : registrations) {
+      Registration registration = new Registration(encoded);
+      if (waiting.size() < most) {
+        waiting.put(registration.device(), registration);
+      } else {
+        overflowed = true;
+      }
+    }
+  }
+
+  /** Offers the register what it can take now, and names each device that was news. */
+  void drain(Consumer<String> taken) {
+    for (Iterator<Registration> each = waiting.values().iterator(); each.hasNext(); ) {
+      Registration next = each.next();
+      switch (register.offer(next)) {
+        case KNOWN -> each.remove();
+        case TOO_SOON -> {}
+        case LACKS_CREDENTIAL -> {
+          if (!registrar.exchange.isOnItsWay(next.credential())) {
+            registrar.exchange.fetch(next.credential(), from);
+          }
+        }
+        case FORGED -> {
+          // An honest neighbour passes on only what it has checked, so the rest is worthless.
+          station.counters.count(Counter.FRAMES_REJECTED);
+          waiting.clear();
+          return;
+        }
+        case NEW -> {
+          each.remove();
+          taken.accept(next.device());
+          station.checks.spend();
+          if (station.checks.isSpent() && each.hasNext()) {
+            station.agenda.wakeAt(station.nowUs() + Agenda.TICK_US);
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  /** Offers the register one frame's worth, and asks for nothing. */
+  void salvage() {
+    waiting.values().stream().limit(Updates.MOST).forEach(register::offer);
+  }
+
+  /** Whether something may still be learned here of a device that is not in that view. */
+  boolean mayConcernAbsent(Roster roster) {
+    return overflowed
+        || (!waiting.isEmpty()
+            && waiting.keySet().stream().anyMatch(device -> roster.indexOf(device) < 0));
+  }
+
+  /** Whether it has dropped some, and now has room for them. It says so once. */
+  boolean takeOverflow() {
+    boolean due = overflowed && waiting.isEmpty();
+    overflowed &= !due;
+    return due;
+  }
+}

@@ -1,0 +1,251 @@
+package harrow.protocol.register;
+
+import harrow.protocol.frame.RegisterFrame;
+import harrow.protocol.frame.RegisterFrame.Digest;
+import harrow.protocol.frame.RegisterFrame.Listing;
+import harrow.protocol.frame.RegisterFrame.Summary;
+import harrow.protocol.frame.RegisterFrame.Updates;
+import harrow.protocol.frame.RegisterFrame.Want;
+import harrow.protocol.link.Link;
+import harrow.protocol.revocation.Sketch;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Station;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the register in line with one neighbour's (G5). The two compare once, when the edge is
+ * made, and from then on each sends the other what changes.
+ */
+final class Neighbour {
+  /** About a packet, so that a roll call that is queued behind it hardly waits. */
+  private static final int FAR_BATCH = 6;
+
+  /** The registrations of so few absent devices go without waiting for the pacer. */
+  private static final int FEW = 2;
+
+  final Link link;
+  private final Station station;
+  private final Register register;
+  private final Pacer pacer;
+  private final Inbox inbox;
+
+  /**
+   * The devices whose registrations it lacks. The view itself tells it of those who are present.
+   */
+  private final LinkedHashSet<String> owedOfAbsent = new LinkedHashSet<>();
+
+  private final LinkedHashSet<String> owedOfPresent = new LinkedHashSet<>();
+
+  /** It comes from outside the view, so it may know of devices that this side does not. */
+  private final boolean isStranger;
+
+  private Roster roster;
+  private @Nullable RegisterFrame unanswered;
+
+  /** What this node must ask for, to end the comparison. */
+  private @Nullable List<Long> wanted;
+
+  private boolean isAbove;
+  private boolean mustOpen;
+  private boolean hasSpoken;
+  private boolean isCompared;
+  private boolean saidDone;
+  private boolean wasToldDone;
+  private long sentUs = Agenda.LONG_AGO;
+
+  Neighbour(Station station, Registrar registrar, Register register, Link link, Roster roster) {
+    this.station = station;
+    this.register = register;
+    this.link = link;
+    this.roster = roster;
+    pacer = registrar.pacer;
+    inbox = new Inbox(station, registrar, register, link);
+    isStranger = roster.indexOf(link.name()) < 0;
+  }
+
+  /** The lower end of an edge begins the comparison. */
+  void open() {
+    isAbove = true;
+    mustOpen = true;
+  }
+
+  void onView(Roster next) {
+    roster = next;
+    List<String> owed = new ArrayList<>(owedOfAbsent);
+    owed.addAll(owedOfPresent);
+    oweOnly(owed);
+  }
+
+  void owe(String device) {
+    (roster.indexOf(device) < 0 ? owedOfAbsent : owedOfPresent).add(device);
+  }
+
+  private void oweOnly(List<String> devices) {
+    owedOfAbsent.clear();
+    owedOfPresent.clear();
+    devices.forEach(this::owe);
+  }
+
+  void receive(RegisterFrame frame) {
+    switch (frame) {
+      case Digest _, Listing _ -> onDescription(frame);
+      case Summary summary -> {
+        // It is refused now, if it is malformed, rather than when its turn comes.
+        var _ = new Sketch(0, summary.sketch());
+        onDescription(frame);
+      }
+      case Want want -> {
+        Set<Long> lacking = new HashSet<>(want.fingerprints());
+        if (!lacking.isEmpty()) {
+          // It does not count a "done" that came with a description of more than it holds.
+          wasToldDone = false;
+          register.registrations().stream()
+              .filter(each -> lacking.contains(each.fingerprint()))
+              .forEach(each -> owe(each.device()));
+        }
+        isCompared = true;
+        saidDone = want.done();
+      }
+      case Updates updates -> {
+        inbox.addAll(updates.registrations());
+        saidDone = updates.done();
+      }
+    }
+    hasSpoken = true;
+  }
+
+  private void onDescription(RegisterFrame theirs) {
+    unanswered = theirs;
+    isCompared = false;
+    saidDone = false;
+  }
+
+  /** The first half of a poll: takes in what it has sent. */
+  void absorb() {
+    inbox.drain(device -> {
+      owedOfAbsent.remove(device);
+      owedOfPresent.remove(device);
+    });
+    if (inbox.takeOverflow()) {
+      mustOpen = true;
+      isCompared = false;
+    }
+    if (unanswered instanceof RegisterFrame theirs && !link.isFlooded()) {
+      unanswered = null;
+      Comparison.resolve(register, theirs)
+          .ifPresentOrElse(
+              difference -> onResolved(theirs, difference),
+              () -> describe(Comparison.fuller(register, theirs)));
+    }
+  }
+
+  /** It is a neighbour no longer. What it sent last is taken, as far as that can be checked. */
+  void salvage() {
+    inbox.salvage();
+  }
+
+  private void onResolved(RegisterFrame theirs, Comparison.Difference difference) {
+    oweOnly(difference.theyLack());
+    wanted = difference.weLack();
+    isCompared = true;
+    saidDone = wanted.isEmpty() && theirs.done();
+  }
+
+  /** The description covers all that has changed so far. */
+  private void describe(RegisterFrame ours) {
+    oweOnly(List.of());
+    isCompared = false;
+    wasToldDone = ours.done();
+    ours.sendTo(link);
+  }
+
+  /**
+   * Whether its side of the tree may know of an absent device that this node has yet to hear of.
+   */
+  boolean mayKnowMore() {
+    return hasSpoken ? !isDone() : isStranger && roster.indexOf(link.name()) >= 0;
+  }
+
+  boolean isDone() {
+    return isCompared && saidDone && !inbox.mayConcernAbsent(roster);
+  }
+
+  /**
+   * The second half of a poll: sends what it lacks.
+   *
+   * @param sideIsDone whether this node holds all that its own side knows of absent devices
+   * @param isCalm whether no view is changing, so that there is time for bulk
+   */
+  void tell(boolean sideIsDone, boolean isCalm) {
+    if (link.isFlooded()) {
+      return;
+    }
+    if (mustOpen) {
+      mustOpen = false;
+      describe(Comparison.opening(register, sideIsDone));
+    }
+    List<byte[]> batch = isCompared ? nextBatch(isCalm) : List.of();
+    boolean done = sideIsDone && owedOfAbsent.isEmpty();
+    if (!batch.isEmpty() || (isCompared && wanted == null && done != wasToldDone)) {
+      new Updates(register.group, done, batch).sendTo(link);
+      wasToldDone = done;
+    }
+    if (wanted != null) {
+      new Want(register.group, done, wanted).sendTo(link);
+      wasToldDone = done;
+      wanted = null;
+    }
+  }
+
+  private List<byte[]> nextBatch(boolean isCalm) {
+    int most = allowance(isCalm);
+    List<byte[]> batch = new ArrayList<>();
+    // A joiner's own goes ahead of its first view, so that it can be missed however soon it is
+    // lost.
+    String me = station.identity.name();
+    if ((isAbove || isStranger)
+        && (owedOfAbsent.remove(me) || owedOfPresent.remove(me))
+        && register.find(me) instanceof Registration own) {
+      batch.add(own.encoded());
+    }
+    for (LinkedHashSet<String> owed : List.of(owedOfAbsent, owedOfPresent)) {
+      while (!owed.isEmpty() && batch.size() < most) {
+        if (register.find(owed.removeFirst()) instanceof Registration registration) {
+          batch.add(registration.encoded());
+        }
+      }
+    }
+    if (!batch.isEmpty()) {
+      sentUs = station.nowUs();
+      if (link.isFar()) {
+        pacer.onSent(link, batch.stream().mapToInt(each -> each.length).sum());
+      }
+      if (!owedOfAbsent.isEmpty() || !owedOfPresent.isEmpty()) {
+        station.agenda.wakeAt(sentUs + Agenda.TICK_US);
+      }
+    }
+    return batch;
+  }
+
+  /** How many registrations may go now. */
+  private int allowance(boolean isCalm) {
+    int owed = owedOfAbsent.size() + owedOfPresent.size();
+    if (owed == 0 || !station.agenda.due(sentUs + Agenda.TICK_US)) {
+      return 0;
+    }
+    if (!link.isFar()) {
+      return Updates.MOST;
+    }
+    if (isCalm && pacer.allows(link, !owedOfAbsent.isEmpty())) {
+      return FAR_BATCH;
+    }
+    // These follow the install, so a newcomer knows who is missing before its first outcome.
+    return owedOfAbsent.size() <= FEW && roster.indexOf(link.name()) >= 0 ? owedOfAbsent.size() : 0;
+  }
+}

@@ -1,0 +1,166 @@
+package harrow.protocol.register;
+
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Address;
+import harrow.protocol.frame.DeviceFrame.Resign;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.roster.Member;
+import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Station;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps this device's own registration in one group in line with what its users asked (G4, G8). */
+final class OwnRegistration {
+  private enum Wish {
+    NONE,
+    JOIN,
+    LEAVE
+  }
+
+  /** Two copies of one device that wish otherwise would outbid each other for ever. */
+  private static final long CORRECTION_GAP_US = SECOND;
+
+  /** While no member has noted a leave, peers are told again this often. One may have joined. */
+  private static final long RETELL_US = 30 * SECOND;
+
+  private static final int MAX_NOTED = 16;
+
+  final Register register;
+  private final Station station;
+  private final Set<Link> told = new HashSet<>();
+  private final Set<String> notedBy = new TreeSet<>();
+  private Wish wish = Wish.NONE;
+  private @Nullable Address reviewedAddress;
+  private long correctedUs = Agenda.LONG_AGO;
+  private long toldUs = Agenda.LONG_AGO;
+
+  OwnRegistration(Station station, Register register) {
+    this.station = station;
+    this.register = register;
+  }
+
+  void join() {
+    wish = Wish.JOIN;
+    if (isAtOdds()) {
+      sign();
+    }
+  }
+
+  /** Returns the members that have said that they hold the leave. */
+  List<String> leave() {
+    boolean isNew = wish != Wish.LEAVE;
+    wish = Wish.LEAVE;
+    if (isNew) {
+      sign();
+    } else if (notedBy.isEmpty()) {
+      told.clear();
+    }
+    return List.copyOf(notedBy);
+  }
+
+  /**
+   * Signs again if a peer has shown a higher serial number of its own, or if the node has moved.
+   */
+  void review() {
+    if (isAtOdds() && station.agenda.due(correctedUs + CORRECTION_GAP_US)) {
+      correctedUs = station.nowUs();
+      sign();
+    }
+    Address address = station.contact().address();
+    if (wish == Wish.JOIN && !address.isWildcard() && !address.equals(reviewedAddress)) {
+      reviewedAddress = address;
+      if (held() instanceof Registration held && !held.contact().address().equals(address)) {
+        sign();
+      }
+    }
+  }
+
+  private boolean isAtOdds() {
+    return wish != Wish.NONE
+        && !(held() instanceof Registration held && held.isJoin() == (wish == Wish.JOIN));
+  }
+
+  private void sign() {
+    int last = held() instanceof Registration held ? held.serial() : 0;
+    int serial = last + (Registration.isJoin(last) == (wish == Wish.JOIN) ? 2 : 1);
+    if (serial > Member.MAX_SERIAL) {
+      // Only a copy of this device's key could have used the numbers up.
+      return;
+    }
+    Registration next =
+        Registration.sign(
+            station.identity, register.group, station.contact(), serial, station.runKey.id());
+    // A later credential of this name has the last word.
+    if (!(register.find(next.device()) instanceof Registration latest
+        && latest.isLaterThan(next))) {
+      register.put(next);
+      told.clear();
+      notedBy.clear();
+    }
+  }
+
+  private @Nullable Registration held() {
+    return register.find(station.identity.name()) instanceof Registration latest
+            && latest.credential().generation() == station.identity.credential().generation()
+        ? latest
+        : null;
+  }
+
+  /** What a view should list this device with. It is odd if the device belongs. */
+  int serial() {
+    int last = held() instanceof Registration held ? held.serial() : 0;
+    return wish == Wish.JOIN ? last | 1 : last;
+  }
+
+  boolean hasLeft() {
+    return wish == Wish.LEAVE
+        || (wish == Wish.NONE && held() instanceof Registration held && !held.isJoin());
+  }
+
+  /** A device that has left is in no tree, so it tells each peer that it talks to anyway (G8). */
+  void announceLeave(Links links) {
+    if (!(held() instanceof Registration leave) || leave.isJoin()) {
+      return;
+    }
+    if (notedBy.isEmpty() && station.nowUs() - toldUs >= RETELL_US) {
+      told.clear();
+    }
+    told.removeIf(link -> !link.isInUse());
+    for (Link link : List.copyOf(links.all())) {
+      if (link.isInUse()
+          && link.mayJoin(register.group)
+          && !link.isDown()
+          && !link.isFlooded()
+          && told.add(link)) {
+        toldUs = station.nowUs();
+        new Resign(register.group, leave.encoded()).sendTo(link);
+      }
+    }
+  }
+
+  /** A member of the group holds that registration of this device. */
+  void onNoted(Link member, Registration theirs) {
+    if (!told.contains(member) || !theirs.device().equals(station.identity.name())) {
+      return;
+    }
+    var _ = register.offer(theirs);
+    review();
+    if (held() instanceof Registration leave && !leave.isJoin()) {
+      if (leave.isLaterThan(theirs)) {
+        told.remove(member);
+      } else if (notedBy.size() < MAX_NOTED) {
+        notedBy.add(member.name());
+      }
+    }
+  }
+
+  void onReset(Link link) {
+    told.remove(link);
+  }
+}

@@ -1,0 +1,270 @@
+package harrow.protocol.register;
+
+import harrow.crypto.Credential;
+import harrow.crypto.Hash;
+import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Agenda;
+import harrow.protocol.station.CredentialName;
+import harrow.protocol.station.Station;
+import harrow.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who belongs to one group, as far as this node knows: the latest registration of each device (G4),
+ * and the sightings that none covers yet (G6). Only enrolled devices can sign, so the authority
+ * bounds its size. It outlasts the node's memberships, and its runs.
+ */
+final class Register {
+  /** What came of offering a registration. */
+  enum Verdict {
+    NEW,
+    KNOWN,
+    FORGED,
+    LACKS_CREDENTIAL,
+    /** It may be offered again in a moment. */
+    TOO_SOON
+  }
+
+  /**
+   * Who belongs, and is not in some view.
+   *
+   * @param hasUnnamed a view listed others besides, but nothing shows that they exist
+   * @param hasUnsigned some of either kind are known only from a sighting, which no peer can be
+   *     sent
+   */
+  record Absent(List<String> names, boolean hasUnnamed, boolean hasUnsigned) {}
+
+  /** Sightings without a credential, which a member can invent. One is enough to raise a doubt. */
+  private static final int MAX_UNPROVED = 32;
+
+  /** Each change costs every member a frame, a signature check and a write to its disk. */
+  private static final int CHANGES_IN_PERIOD = 3;
+
+  private static final long PERIOD_US = 3 * Agenda.SECOND;
+
+  private static final int DIGEST_BYTES = 16;
+
+  final String group;
+  private final Station station;
+  private final Map<String, Registration> signed = new LinkedHashMap<>();
+  private final Map<String, Sighting> sighted = new LinkedHashMap<>();
+  private Map<String, Integer> changesInPeriod = new HashMap<>();
+  private long periodUs = Agenda.LONG_AGO;
+  private @Nullable Consumer<String> listener;
+  private byte @Nullable [] digest;
+  private long version;
+
+  Register(Station station, String group) {
+    this.station = station;
+    this.group = group;
+  }
+
+  /** A membership hears the name of each device whose registration changes. Null ends that. */
+  void listen(@Nullable Consumer<String> membership) {
+    listener = membership;
+  }
+
+  boolean hasMembership() {
+    return listener != null;
+  }
+
+  Verdict offer(Registration offered) {
+    Registration held = signed.get(offered.device());
+    if ((held != null && !offered.isLaterThan(held)) || isRevoked(offered.credential())) {
+      return Verdict.KNOWN;
+    }
+    Credential holder = station.credentials.find(offered.credential());
+    if (holder == null) {
+      return Verdict.LACKS_CREDENTIAL;
+    }
+    if (station.nowUs() - periodUs >= PERIOD_US) {
+      periodUs = station.nowUs();
+      changesInPeriod = new HashMap<>();
+    }
+    if (changesInPeriod.getOrDefault(offered.device(), 0) >= CHANGES_IN_PERIOD) {
+      return Verdict.TOO_SOON;
+    }
+    if (!offered.isSignedBy(holder, group)) {
+      return Verdict.FORGED;
+    }
+    if (held != null) {
+      changesInPeriod.merge(offered.device(), 1, Integer::sum);
+    }
+    put(offered);
+    return Verdict.NEW;
+  }
+
+  /** Takes one that has been checked, signed here, or read from this node's own disk. */
+  void put(Registration registration) {
+    String device = registration.device();
+    signed.put(device, registration);
+    sighted.computeIfPresent(device, (_, seen) -> seen.isCoveredBy(registration) ? null : seen);
+    digest = null;
+    version++;
+    if (listener != null) {
+      listener.accept(device);
+    }
+  }
+
+  void put(Sighting sighting) {
+    String device = sighting.credential().device();
+    if (!(sighted.get(device) instanceof Sighting held
+        && Arrays.equals(held.encoded(), sighting.encoded()))) {
+      sighted.put(device, sighting);
+      version++;
+    }
+  }
+
+  /** A view lists these. Returns those that must be offered again, for want of a credential. */
+  List<Member> witness(List<Member> members) {
+    return witness(members, MAX_UNPROVED);
+  }
+
+  /** This is the last chance for those that {@link #witness} returned, since they are now lost. */
+  void witnessLost(List<Member> members) {
+    var _ = witness(members, 2 * MAX_UNPROVED);
+  }
+
+  private List<Member> witness(List<Member> members, int mostUnproved) {
+    long room = mostUnproved - sighted.values().stream().filter(this::isUnproved).count();
+    List<Member> postponed = new ArrayList<>();
+    for (Member member : members) {
+      if (sightingOf(member) instanceof Sighting sighting && !isRevoked(sighting.credential())) {
+        if (station.credentials.find(sighting.credential()) != null
+            || (sighting.isJoin() && room-- > 0)) {
+          put(sighting);
+        } else {
+          postponed.add(member);
+        }
+      }
+    }
+    return postponed;
+  }
+
+  /** Null if it would add nothing. A listing is unsigned, so it can never end a belonging. */
+  private @Nullable Sighting sightingOf(Member member) {
+    Registration held = signed.get(member.name());
+    boolean seenBefore = sighted.containsKey(member.name());
+    if (!Registration.isJoin(member.serial())) {
+      return held == null && !seenBefore ? Sighting.of(member.credential(), 0) : null;
+    }
+    if (held != null
+        && !seenBefore
+        && held.serial() == member.serial()
+        && held.credential().generation() == member.generation()) {
+      return null;
+    }
+    if (seenBefore && station.credentials.find(member.credential()) == null) {
+      return null;
+    }
+    int serial = member.serial();
+    if (held != null
+        && !held.isJoin()
+        && held.credential().generation() == member.generation()
+        && !held.isLeaveBy(member.origin().run())) {
+      // It has joined again with an old disk, and has yet to learn how far its numbers had come.
+      serial = Math.max(serial, held.serial() + 1);
+    }
+    Sighting sighting = Sighting.of(member.credential(), serial);
+    return held == null || seenBefore || !sighting.isCoveredBy(held) ? sighting : null;
+  }
+
+  private boolean isUnproved(Sighting sighting) {
+    return sighting.isJoin() && station.credentials.find(sighting.credential()) == null;
+  }
+
+  /** If the revoked device was here, it may have invented those who are unproved. */
+  void onRevocation() {
+    if (dropRevoked()) {
+      // They are overwritten rather than removed, since the disk only ever adds records.
+      sighted.replaceAll((_, seen) -> isUnproved(seen) ? Sighting.of(seen.credential(), 0) : seen);
+    }
+  }
+
+  /** Returns whether there were any. */
+  boolean dropRevoked() {
+    boolean found = signed.values().removeIf(each -> isRevoked(each.credential()));
+    found |= sighted.values().removeIf(each -> isRevoked(each.credential()));
+    if (found) {
+      digest = null;
+      version++;
+    }
+    return found;
+  }
+
+  private boolean isRevoked(CredentialName credential) {
+    return station.revocations.covers(credential.device(), credential.generation());
+  }
+
+  Absent absentFrom(Roster roster) {
+    TreeSet<String> names = new TreeSet<>();
+    for (Registration each : signed.values()) {
+      if (each.isJoin() && roster.indexOf(each.device()) < 0) {
+        names.add(each.device());
+      }
+    }
+    boolean hasUnnamed = false;
+    boolean hasUnsigned = false;
+    for (Sighting each : sighted.values()) {
+      String device = each.credential().device();
+      if (roster.indexOf(device) < 0 && !names.contains(device) && belongs(device)) {
+        hasUnsigned = true;
+        if (isUnproved(each)) {
+          hasUnnamed = true;
+        } else {
+          names.add(device);
+        }
+      }
+    }
+    return new Absent(List.copyOf(names), hasUnnamed, hasUnsigned);
+  }
+
+  boolean belongs(String device) {
+    Registration held = signed.get(device);
+    return (held != null && held.isJoin())
+        || (sighted.get(device) instanceof Sighting seen
+            && seen.isJoin()
+            && (held == null || !seen.isCoveredBy(held)));
+  }
+
+  @Nullable Registration find(String device) {
+    return signed.get(device);
+  }
+
+  Collection<Registration> registrations() {
+    return signed.values();
+  }
+
+  Collection<Sighting> sightings() {
+    return sighted.values();
+  }
+
+  /** The same at any two nodes that hold the same registrations. */
+  byte[] digest() {
+    if (digest == null) {
+      digest = Arrays.copyOf(Hash.of("harrow register", fingerprints()), DIGEST_BYTES);
+    }
+    return digest;
+  }
+
+  byte[] fingerprints() {
+    Writer out = new Writer(signed.size() * Long.BYTES);
+    signed.values().stream().mapToLong(Registration::fingerprint).sorted().forEach(out::id);
+    return out.toBytes();
+  }
+
+  /** Grows with every change. */
+  long version() {
+    return version;
+  }
+}

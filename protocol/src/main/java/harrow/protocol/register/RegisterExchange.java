@@ -1,0 +1,204 @@
+package harrow.protocol.register;
+
+import harrow.protocol.api.Status;
+import harrow.protocol.frame.RegisterFrame;
+import harrow.protocol.link.Link;
+import harrow.protocol.overlay.Tree;
+import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Station;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One membership's use of its group's register. It keeps that in line with those of its neighbours
+ * in the tree (G5), and says who is missing from the view (G6).
+ */
+public final class RegisterExchange {
+  private final Station station;
+  private final Registrar registrar;
+  private final Tree tree;
+  private final Register register;
+  private final OwnRegistration own;
+  private final LinkedHashMap<Link, Neighbour> neighbours = new LinkedHashMap<>();
+
+  /** The edges over which a comparison has been begun. */
+  private Tree.@Nullable Edge parent;
+
+  private Tree.@Nullable Edge backup;
+
+  /** Of the view that was decided last, whether or not it is installed yet. */
+  private Roster roster = Roster.EMPTY;
+
+  /** Its members of whom the register could take no note, for want of their credentials. */
+  private List<Member> unwitnessed = List.of();
+
+  private Register.Absent absent = new Register.Absent(List.of(), false, false);
+  private long versionSeen = -1;
+  private long arrivalsSeen;
+
+  /** Whether another member has ever told this one all that it knows. */
+  private boolean hasCaughtUp;
+
+  public RegisterExchange(Station station, Registrar registrar, String group, Tree tree) {
+    this.station = station;
+    this.registrar = registrar;
+    this.tree = tree;
+    own = registrar.open(group);
+    register = own.register;
+    register.listen(device -> neighbours.values().forEach(each -> each.owe(device)));
+  }
+
+  /** The membership is over. */
+  public void close() {
+    register.listen(null);
+  }
+
+  /** The serial number with which a view should list this device. */
+  public int serial() {
+    own.review();
+    return own.serial();
+  }
+
+  public void onDecided(Roster decided) {
+    roster = decided;
+    register.witnessLost(
+        unwitnessed.stream().filter(each -> decided.indexOf(each.name()) < 0).toList());
+    unwitnessed = register.witness(decided.members());
+    neighbours.values().forEach(each -> each.onView(decided));
+    versionSeen = -1;
+  }
+
+  public void receive(Link from, RegisterFrame frame) {
+    if (tree.edge(from) != null || tree.child(from) != null) {
+      neighbour(from).receive(frame);
+    }
+  }
+
+  private Neighbour neighbour(Link link) {
+    return neighbours.computeIfAbsent(
+        link, _ -> new Neighbour(station, registrar, register, link, roster));
+  }
+
+  public void onReset(Link link) {
+    if (neighbours.remove(link) instanceof Neighbour lost) {
+      lost.salvage();
+    }
+  }
+
+  /** Returns whether those who are absent may have changed. */
+  public boolean poll(boolean isCalm) {
+    followTree();
+    neighbours.values().forEach(Neighbour::absorb);
+    registrar.exchange.flush();
+    own.review();
+    boolean changed = refresh();
+    if (!hasCaughtUp && neighbours.values().stream().noneMatch(Neighbour::mayKnowMore)) {
+      hasCaughtUp =
+          neighbours.values().stream()
+              .anyMatch(each -> each.isDone() && roster.indexOf(each.link.name()) >= 0);
+      changed |= hasCaughtUp;
+    }
+    tell(isCalm);
+    return changed;
+  }
+
+  /**
+   * What goes up the tree depends on the children alone. A backup closes a ring, in which the
+   * members would otherwise wait for each other for ever.
+   */
+  private void tell(boolean isCalm) {
+    int below = 0;
+    boolean above = false;
+    for (Neighbour each : neighbours.values()) {
+      if (each.mayKnowMore()) {
+        below += tree.edge(each.link) == null ? 1 : 0;
+        above |= tree.isParent(each.link);
+      }
+    }
+    for (Neighbour each : neighbours.values()) {
+      boolean waits =
+          tree.edge(each.link) != null ? below > 0 : above || below > (each.mayKnowMore() ? 1 : 0);
+      each.tell(!waits && !absent.hasUnsigned(), isCalm);
+    }
+    // Another is first next time, so that they share the pacer.
+    if (neighbours.pollFirstEntry() instanceof Map.Entry<Link, Neighbour> first) {
+      neighbours.put(first.getKey(), first.getValue());
+    }
+  }
+
+  private void followTree() {
+    List<Link> links = tree.neighbours();
+    links.forEach(this::neighbour);
+    for (Link link : List.copyOf(neighbours.keySet())) {
+      if (!links.contains(link)) {
+        onReset(link);
+      }
+    }
+    for (Tree.Edge edge : new Tree.Edge[] {tree.parent(), tree.backup()}) {
+      if (edge != null && edge != parent && edge != backup) {
+        neighbour(edge.link).open();
+      }
+    }
+    parent = tree.parent();
+    backup = tree.backup();
+  }
+
+  private boolean refresh() {
+    if (arrivalsSeen != station.credentials.arrivals()) {
+      arrivalsSeen = station.credentials.arrivals();
+      unwitnessed = unwitnessed.isEmpty() ? unwitnessed : register.witness(unwitnessed);
+      versionSeen = absent.hasUnnamed() ? -1 : versionSeen;
+    }
+    if (versionSeen == register.version()) {
+      return false;
+    }
+    versionSeen = register.version();
+    absent = register.absentFrom(roster);
+    return true;
+  }
+
+  /** Who belongs, and is not in that view. */
+  public Status.Absence absenceFrom(Roster view) {
+    Register.Absent now = register.absentFrom(view);
+    boolean complete =
+        hasCaughtUp
+            && !now.hasUnnamed()
+            && neighbours.values().stream().noneMatch(Neighbour::mayKnowMore);
+    List<String> passing =
+        view.members().stream()
+            .filter(each -> !Registration.isJoin(each.serial()) && !register.belongs(each.name()))
+            .map(Member::name)
+            .toList();
+    return new Status.Absence(now.names(), complete, passing);
+  }
+
+  /**
+   * The absent, at the addresses that they registered from. A node that has met no other member
+   * leaves the search to the directory, since all of a site may be starting at once.
+   */
+  public List<Member> worthSeeking(Predicate<String> isAccountedFor) {
+    return !hasCaughtUp
+        ? List.of()
+        : absent.names().stream()
+            .filter(isAccountedFor.negate())
+            .flatMap(device -> Stream.ofNullable(register.find(device)))
+            .map(each -> each.asMemberOf(register.group))
+            .toList();
+  }
+
+  public boolean belongs(String device) {
+    return register.belongs(device);
+  }
+
+  /** Whether that member's device has signed a leave since it was listed so. */
+  public boolean hasLeftSince(Member member) {
+    return register.find(member.name()) instanceof Registration latest
+        && !latest.isJoin()
+        && latest.serial() > member.serial();
+  }
+}

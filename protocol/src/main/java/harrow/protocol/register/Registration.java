@@ -1,0 +1,126 @@
+package harrow.protocol.register;
+
+import static harrow.protocol.wire.MalformedException.require;
+
+import harrow.crypto.Credential;
+import harrow.crypto.Hash;
+import harrow.crypto.Identity;
+import harrow.protocol.roster.Incarnation;
+import harrow.protocol.roster.Member;
+import harrow.protocol.station.Contact;
+import harrow.protocol.station.CredentialName;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.Arrays;
+import java.util.Comparator;
+
+/**
+ * A device's own signed word that it has joined a group, or left it (G4). Each has a serial number,
+ * which is odd for a join and even for a leave. Parsing one does not check its signature.
+ */
+public final class Registration {
+  private static final String LABEL = "harrow registration";
+  private static final int SIGNATURE_BYTES = 64;
+
+  /** The fingerprint settles a tie, as between two that a device signed before and after a wipe. */
+  private static final Comparator<Registration> ORDER =
+      Comparator.<Registration>comparingInt(each -> each.credential.generation())
+          .thenComparingInt(Registration::serial)
+          .thenComparingLong(Registration::fingerprint);
+
+  private final byte[] encoded;
+  private final CredentialName credential;
+  private final int serial;
+  private final long fingerprint;
+
+  /** Keeps the array. Throws {@link harrow.protocol.wire.MalformedException}. */
+  public Registration(byte[] encoded) {
+    this.encoded = encoded;
+    Reader in = new Reader(encoded);
+    String device = Contact.read(in).name();
+    credential =
+        new CredentialName(device, in.upTo(Integer.MAX_VALUE), in.fixed(Credential.SHORT_ID_BYTES));
+    serial = in.upTo(Member.MAX_SERIAL);
+    require(in.remaining() == (isJoin() ? 0 : Long.BYTES) + SIGNATURE_BYTES, "not a registration");
+    fingerprint = new Reader(Hash.of(LABEL, fields())).id();
+  }
+
+  /** A leave also names the run that signs it. */
+  public static Registration sign(
+      Identity device, String group, Contact contact, int serial, long run) {
+    Credential credential = device.credential();
+    Writer out = new Writer(128);
+    contact.write(out);
+    out.number(credential.generation())
+        .fixed(credential.shortId(), Credential.SHORT_ID_BYTES)
+        .number(serial);
+    if (!isJoin(serial)) {
+      out.id(run);
+    }
+    return new Registration(out.raw(device.sign(LABEL, statement(group, out.toBytes()))).toBytes());
+  }
+
+  boolean isSignedBy(Credential holder, String group) {
+    byte[] signature =
+        Arrays.copyOfRange(encoded, encoded.length - SIGNATURE_BYTES, encoded.length);
+    return holder.grants(group) && holder.verify(LABEL, statement(group, fields()), signature);
+  }
+
+  private static byte[] statement(String group, byte[] fields) {
+    return new Writer(128).text(group).raw(fields).toBytes();
+  }
+
+  private byte[] fields() {
+    return Arrays.copyOf(encoded, encoded.length - SIGNATURE_BYTES);
+  }
+
+  public String device() {
+    return credential.device();
+  }
+
+  CredentialName credential() {
+    return credential;
+  }
+
+  int serial() {
+    return serial;
+  }
+
+  boolean isJoin() {
+    return isJoin(serial);
+  }
+
+  static boolean isJoin(int serial) {
+    return serial % 2 == 1;
+  }
+
+  boolean isLeaveBy(long run) {
+    int at = encoded.length - SIGNATURE_BYTES - Long.BYTES;
+    return !isJoin() && new Reader(encoded, at, Long.BYTES).id() == run;
+  }
+
+  /** Where the device was when it signed, so that members that never met it can look for it. */
+  Contact contact() {
+    return Contact.read(new Reader(encoded));
+  }
+
+  /** Stands in for the device in a search. It is of no run that a link could prove. */
+  Member asMemberOf(String group) {
+    long id = Integer.toUnsignedLong(credential.id());
+    return new Member(group, contact(), new Incarnation(0, 0), credential.generation(), id, false)
+        .withSerial(serial);
+  }
+
+  long fingerprint() {
+    return fingerprint;
+  }
+
+  boolean isLaterThan(Registration other) {
+    return ORDER.compare(this, other) > 0;
+  }
+
+  /** The array is shared, and must not be changed. */
+  public byte[] encoded() {
+    return encoded;
+  }
+}

@@ -1,0 +1,34 @@
+package harrow.protocol.register;
+
+import harrow.protocol.roster.Member;
+import harrow.protocol.station.CredentialName;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+
+/**
+ * This node's own note that one of its views listed a device with that serial number. It stands in
+ * for the registration until that arrives, and is never sent to anybody (G6).
+ */
+record Sighting(CredentialName credential, int serial, byte[] encoded) {
+  static Sighting of(CredentialName credential, int serial) {
+    Writer out = new Writer(32);
+    credential.write(out);
+    return new Sighting(credential, serial, out.number(serial).toBytes());
+  }
+
+  static Sighting parse(byte[] encoded) {
+    Reader in = new Reader(encoded);
+    return new Sighting(CredentialName.read(in), in.upTo(Member.MAX_SERIAL), encoded);
+  }
+
+  boolean isJoin() {
+    return Registration.isJoin(serial);
+  }
+
+  boolean isCoveredBy(Registration signed) {
+    int generation = signed.credential().generation();
+    return generation == credential.generation()
+        ? signed.serial() >= serial
+        : generation > credential.generation();
+  }
+}

@@ -1,0 +1,298 @@
+package harrow.security.mesh;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.Identity;
+import harrow.protocol.api.Memory;
+import harrow.protocol.api.Status;
+import harrow.protocol.frame.Codec;
+import harrow.protocol.frame.DeviceFrame.Resign;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RegisterFrame;
+import harrow.protocol.frame.RegisterFrame.Updates;
+import harrow.protocol.register.Registration;
+import harrow.protocol.station.Contact;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** G4 to G8: who belongs is signed, is on disk, and reaches every member. */
+class RegisterTest {
+  private final Mesh mesh = new Mesh(1, 20 * MS);
+  private final List<Host> hosts = new ArrayList<>(mesh.sites(2, 2, 10 * SECOND));
+
+  @Test
+  void whoIsMissingOutlastsARestartOfAll() {
+    Host lost = loseOne();
+    restartAll();
+
+    assertAllMiss(lost.name());
+  }
+
+  /** Its registration never arrives, so the view is all that they have seen of it. */
+  @Test
+  void evenIfTheyAreKilledJustAfterItsFirstView() {
+    List<Host> all = new ArrayList<>(hosts);
+    hosts.forEach(RegisterTest::dropRegistrations);
+    Host late = mesh.start(mesh.enrol("late", GROUP), "far").join(GROUP);
+    all.add(late);
+    mesh.awaitView(10 * SECOND, all);
+    late.freeze(true);
+    restartAll();
+
+    assertThat(hosts).allMatch(host -> absenceAt(host).missing().equals(List.of("late")));
+    hosts.add(mesh.start(mesh.enrol("later", GROUP), "far").join(GROUP));
+    settle();
+    assertThat(absenceAt(hosts.getLast()).complete()).as("where only hearsay could tell").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anEmptiedDiskNeverSaysThatNobodyIsMissing(int place) {
+    Host lost = loseOne();
+    Host emptied = hosts.get(place).restart(Memory.EMPTY).join(GROUP);
+    mesh.await(10 * SECOND, "it has caught up", () -> absenceAt(emptied).complete());
+
+    assertThat(absenceAt(emptied).missing()).containsExactly(lost.name());
+  }
+
+  @Test
+  void norWhileItIsCutOff() {
+    Host emptied = hosts.getFirst();
+    mesh.split(List.of(emptied));
+    mesh.awaitView(20 * SECOND, List.of(emptied.restart(Memory.EMPTY).join(GROUP)));
+    mesh.runFor(5 * SECOND);
+
+    assertThat(absenceAt(emptied).complete()).isFalse();
+  }
+
+  @Test
+  void aPlainLeaveDoesNotEndBelongingAndASignedOneDoes() {
+    Host leaver = hosts.removeLast();
+    leaver.leave(GROUP);
+    settle();
+    assertAllMiss(leaver.name());
+
+    assertThat(leaver.resign(GROUP)).isEmpty();
+    mesh.runFor(SECOND);
+    assertThat(leaver.resign(GROUP)).isNotEmpty();
+    leaver.freeze(true);
+    assertAllMiss();
+    restartAll();
+    assertAllMiss();
+  }
+
+  @Test
+  void aLeaveThatNobodyHeardSpreadsAfterARestartAndAHeal() {
+    Host leaver = hosts.removeLast();
+    mesh.split(List.of(leaver));
+    settle();
+    leaver.resign(GROUP);
+    mesh.runFor(6 * SECOND);
+    leaver.restart(leaver.disk());
+    assertAllMiss(leaver.name());
+
+    mesh.heal();
+    mesh.runFor(10 * SECOND);
+    assertAllMiss();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJoinFromAnEmptiedDiskBeatsItsOwnEarlierLeave(boolean lostAtOnce) {
+    Host device = hosts.getLast();
+    device.resign(GROUP);
+    mesh.runFor(5 * SECOND);
+    if (lostAtOnce) {
+      hosts.forEach(RegisterTest::dropRegistrations);
+    }
+    device.restart(Memory.EMPTY).join(GROUP);
+    settle();
+    loseOne();
+
+    assertThat(hosts).allMatch(host -> absenceAt(host).missing().equals(List.of(device.name())));
+    assertThat(hosts).allMatch(host -> absenceAt(host).complete() != lostAtOnce);
+  }
+
+  @Test
+  void aLeaveFromAnEmptiedDiskBeatsItsOwnEarlierJoins() {
+    Host device = hosts.getLast();
+    device.resign(GROUP);
+    mesh.runFor(5 * SECOND);
+    device.join(GROUP);
+    settle();
+    loseOne().restart(Memory.EMPTY).resign(GROUP);
+    mesh.runFor(5 * SECOND);
+
+    assertAllMiss();
+  }
+
+  @Test
+  void aVisitorIsToldWhoIsMissingAndIsNotMissed() {
+    Host lost = loseOne();
+    Host visitor = mesh.start(mesh.enrol("visitor", GROUP), "far");
+    visitor.engine().visit(mesh.nowUs(), GROUP);
+    hosts.add(visitor);
+    settle();
+    assertAllMiss(lost.name());
+    assertThat(absenceAt(hosts.getFirst()).passing()).containsExactly("visitor");
+
+    loseOne();
+    assertAllMiss(lost.name());
+  }
+
+  @Test
+  void aRevocationEndsBelonging() {
+    hosts.getFirst().revoke(mesh.ca.revoke(loseOne().name()).encode());
+    settle();
+    assertAllMiss();
+    restartAll();
+    assertAllMiss();
+  }
+
+  /** B236. It replays the device's old leave, borrows one of another group, and forges one. */
+  @Test
+  void aMemberCannotMakeOthersForgetWhoIsMissing() {
+    Host lost = hosts.getLast();
+    lost.resign(GROUP);
+    mesh.runFor(5 * SECOND);
+    lost.join(GROUP);
+    settle();
+    loseOne();
+    Implant thief = new Implant(hosts.getLast());
+    for (byte[] leave :
+        List.of(
+            signed(lost.identity(), GROUP, 2),
+            signed(lost.identity(), "maps", 8),
+            forged(lost.identity(), 8))) {
+      for (Host victim : hosts.subList(0, 2)) {
+        thief.say(victim, new Updates(GROUP, true, List.of(leave)));
+        thief.say(victim, new Resign(GROUP, leave));
+      }
+      mesh.runFor(SECOND);
+      assertAllMiss(lost.name());
+    }
+
+    thief.say(
+        hosts.getFirst(), new Updates(GROUP, true, List.of(signed(lost.identity(), GROUP, 8))));
+    mesh.runFor(SECOND);
+    assertThat(absenceAt(hosts.getFirst()).missing()).as("after a true leave").isEmpty();
+  }
+
+  @Test
+  void norInventNames() {
+    Identity stranger =
+        CertificateAuthority.create(mesh.entropy).issue("nobody", List.of(GROUP), mesh.entropy);
+    for (byte[] join :
+        List.of(
+            forged(mesh.start(mesh.enrol("idle", GROUP), "far").identity(), 1),
+            signed(mesh.start(mesh.enrol("outsider", "maps"), "far").identity(), GROUP, 1),
+            signed(stranger, GROUP, 1))) {
+      mesh.runFor(SECOND);
+      new Implant(hosts.get(1)).say(hosts.getFirst(), new Updates(GROUP, true, List.of(join)));
+    }
+    mesh.runFor(SECOND);
+
+    assertThat(hosts).allMatch(host -> absenceAt(host).missing().isEmpty());
+  }
+
+  @Test
+  void aMemberThatKeepsSigningCostsTheOthersOneFrameASecond() {
+    List<Frame> heard = new ArrayList<>();
+    new Implant(hosts.getLast()).record(heard, _ -> true);
+    Implant thief = new Implant(hosts.get(1));
+    for (int serial = 2; serial < 302; serial++) {
+      thief.say(
+          hosts.getFirst(),
+          new Updates(GROUP, true, List.of(signed(hosts.get(1).identity(), GROUP, serial))));
+      mesh.runFor(30 * MS);
+    }
+
+    assertThat(heard)
+        .filteredOn(frame -> frame instanceof Updates updates && !updates.registrations().isEmpty())
+        .hasSizeBetween(3, 12);
+  }
+
+  @Test
+  void comparingCostsInProportionToWhatDiffers() {
+    for (int i = 0; i < 300; i++) {
+      Identity absent = mesh.enrol("absent-" + i, GROUP);
+      hosts.getFirst().internals().station().credentials.add(absent.credential());
+      new Implant(hosts.get(1))
+          .say(hosts.getFirst(), new Updates(GROUP, true, List.of(signed(absent, GROUP, 2))));
+    }
+    mesh.runFor(30 * SECOND);
+    Host returning = loseOne();
+    assertThat(returning.disk().tables().values()).anyMatch(table -> table.size() == 304);
+    Host leaver = hosts.remove(1);
+    leaver.resign(GROUP);
+    settle();
+    hosts.add(returning.restart(returning.disk()));
+    List<Frame> heard = new ArrayList<>();
+    hosts.forEach(host -> new Implant(host).record(heard, _ -> true));
+    returning.join(GROUP);
+    leaver.freeze(true);
+    settle();
+
+    assertAllMiss();
+    assertThat(
+            heard.stream()
+                .filter(RegisterFrame.class::isInstance)
+                .mapToInt(frame -> Codec.encode(frame).length)
+                .sum())
+        .as("bytes, where the fingerprints alone would take 2,432")
+        .isLessThan(1200);
+  }
+
+  private byte[] signed(Identity device, String group, int serial) {
+    Contact contact = new Contact(device.name(), "far", hosts.getFirst().address());
+    return Registration.sign(device, group, contact, serial, 1).encoded();
+  }
+
+  /** Its fields are the device's, and its signature another member's. */
+  private byte[] forged(Identity device, int serial) {
+    byte[] forged = signed(device, GROUP, serial);
+    byte[] other = signed(hosts.getFirst().identity(), GROUP, serial);
+    System.arraycopy(other, other.length - 64, forged, forged.length - 64, 64);
+    return forged;
+  }
+
+  private static void dropRegistrations(Host host) {
+    new Implant(host)
+        .rewrite(Updates.class, updates -> new Updates(GROUP, updates.done(), List.of()));
+  }
+
+  private Host loseOne() {
+    Host lost = hosts.removeLast();
+    lost.freeze(true);
+    settle();
+    return lost;
+  }
+
+  private void restartAll() {
+    hosts.forEach(host -> host.restart(host.disk()).join(GROUP));
+    settle();
+  }
+
+  private void settle() {
+    mesh.awaitView(15 * SECOND, hosts);
+    mesh.runFor(2 * SECOND);
+  }
+
+  private void assertAllMiss(String... names) {
+    for (Host host : hosts) {
+      assertThat(absenceAt(host).missing()).as("missing at %s", host).containsExactly(names);
+      assertThat(absenceAt(host).complete()).as("complete at %s", host).isTrue();
+    }
+  }
+
+  private static Status.Absence absenceAt(Host host) {
+    return host.status().groups().getFirst().absence();
+  }
+}
