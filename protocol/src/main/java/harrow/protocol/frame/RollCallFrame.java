@@ -5,7 +5,6 @@ import harrow.protocol.keytree.Step;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.roster.Delta;
 import harrow.protocol.roster.Roster;
-import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.BitSet;
@@ -20,11 +19,14 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
         new Kind(2, Answer.class, in -> Answer.read(in.text(), in)),
         new Kind(3, Install.class, in -> Install.read(in.text(), in)),
         new Kind(4, Fetch.class, in -> new Fetch(in.text(), in.id(), in.id(), in.number())),
-        new Kind(5, Tail.class, in -> Tail.read(in.text(), in)));
+        new Kind(5, Tail.class, in -> Tail.read(in.text(), in)),
+        new Kind(
+            6,
+            Vouch.class,
+            in -> new Vouch(in.text(), in.id(), in.list(Vouch.MOST, Voucher::read))));
   }
 
   int MAX_BASES = 3;
-  int MAX_DISPUTED = 24;
 
   /**
    * How many leavers the holdings of one answer or install may name together: as many as if four
@@ -55,7 +57,8 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
    *
    * @param height of the whole tree, as its root knows it
    * @param bases the rosters that the sender holds
-   * @param disputed the names that no answer may list without a voucher (V20)
+   * @param audit whether each member must sign its answer (V20)
+   * @param exempt those who need not, by their places in the view that {@code heard} names
    * @param heard those that the root has a sound way to, and for whom nobody else need wait (T9)
    */
   record Call(
@@ -65,12 +68,13 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
       int depth,
       int height,
       List<Long> bases,
-      List<String> disputed,
+      boolean audit,
+      BitSet exempt,
       Heard heard)
       implements RollCallFrame {
     /** Of a tree that is shallow. */
     public Call(String group, long attempt, Cause cause, int depth, List<Long> bases) {
-      this(group, attempt, cause, depth, 0, bases, List.of(), new Heard(0, new BitSet()));
+      this(group, attempt, cause, depth, 0, bases, false, new BitSet(), new Heard(0, new BitSet()));
     }
 
     @Override
@@ -80,7 +84,8 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           .number(depth)
           .number(height)
           .list(bases, (base, w) -> w.id(base))
-          .list(disputed, (name, w) -> w.text(name))
+          .flag(audit)
+          .bits(exempt)
           .id(heard.view())
           .bits(heard.places());
     }
@@ -93,7 +98,8 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           in.upTo(TreeFrame.Place.MAX_DEPTH),
           in.upTo(TreeFrame.Place.MAX_DEPTH),
           in.list(MAX_BASES, Reader::id),
-          in.list(MAX_DISPUTED, Contact::readName),
+          in.flag(),
+          in.bits(Roster.MAX_MEMBERS),
           new Heard(in.id(), in.bits(Roster.MAX_MEMBERS)));
     }
   }
@@ -177,13 +183,12 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
       List<Party> parties,
       List<Long> bases,
       List<Proof> proofs,
-      List<Receipts> receipts,
-      List<Voucher> vouchers)
+      List<Receipts> receipts)
       implements RollCallFrame {
     /** Of members that come from no view. */
     public Answer(
         String group, long attempt, byte[] blinded, List<Party> parties, List<Long> bases) {
-      this(group, attempt, blinded, parties, bases, List.of(), List.of(), List.of());
+      this(group, attempt, blinded, parties, bases, List.of(), List.of());
     }
 
     @Override
@@ -193,8 +198,7 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           .list(parties, Party::write)
           .list(bases, (base, w) -> w.id(base))
           .list(proofs, Proof::write)
-          .list(receipts, Receipts::write)
-          .list(vouchers, Voucher::write);
+          .list(receipts, Receipts::write);
     }
 
     static Answer read(String group, Reader in) {
@@ -205,8 +209,17 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           in.list(Roster.MAX_MEMBERS, r -> new Party(Holding.read(r), Delta.read(group, r))),
           in.list(MAX_BASES, Reader::id),
           Proof.readAll(in),
-          Receipts.readAll(in),
-          Voucher.readAll(in));
+          Receipts.readAll(in));
+    }
+  }
+
+  /** Ahead of an answer to an audit: the signatures of some of those that it will list (V20). */
+  record Vouch(String group, long attempt, List<Voucher> vouchers) implements RollCallFrame {
+    public static final int MOST = 64;
+
+    @Override
+    public void write(Writer out) {
+      out.id(attempt).list(vouchers, Voucher::write);
     }
   }
 

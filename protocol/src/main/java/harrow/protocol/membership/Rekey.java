@@ -13,6 +13,7 @@ import harrow.protocol.frame.RollCallFrame.Heard;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.frame.RollCallFrame.Tail;
+import harrow.protocol.frame.RollCallFrame.Vouch;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Channel;
@@ -33,6 +34,8 @@ import harrow.protocol.wire.MalformedException;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -66,8 +69,11 @@ final class Rekey {
     /** Whether the way to the root may be gone. */
     boolean doubtsItsWay();
 
-    /** At the root: these have answered. Some may share a name, and those named have vouched. */
-    void onAnswered(List<Member> members, List<String> vouched);
+    /** At the root: these have answered. Some may share a name, and may have vouched for it. */
+    void onAnswered(List<Member> members, Predicate<String> vouched);
+
+    /** Whether the view lists a member whose credential nobody will give. */
+    boolean credentialsAreOverdue();
 
     /** The attempt has led to a view, which is installed once its flush is done. */
     void onDecided(Roster roster, RollCall attempt);
@@ -80,7 +86,8 @@ final class Rekey {
   private final Tree tree;
   private final Views views;
   private final Probation probation;
-  private final Disputes disputes;
+  private final Spoilers spoilers;
+  private final Auditor auditor;
   private final Host host;
 
   /** A site that is renamed during a roll call is listed as it ranked when the tree was built. */
@@ -107,7 +114,8 @@ final class Rekey {
 
   Rekey(Station station, String group, Tree tree, Views views, Probation probation, Host host) {
     this.probation = probation;
-    disputes = new Disputes(station, group, probation);
+    auditor = new Auditor(station);
+    spoilers = new Spoilers(station, group, probation);
     this.station = station;
     calledAs = station.contact();
     this.group = group;
@@ -123,6 +131,8 @@ final class Rekey {
             ? view.followers().coveredBy(link -> !link.isSuspect())
             : new BitSet();
     Heard heard = new Heard(views.id(), places);
+    BitSet exempt =
+        auditor.exemptions(views.current(), cause, places, host.credentialsAreOverdue());
     begin(
         new Call(
             group,
@@ -131,7 +141,8 @@ final class Rekey {
             0,
             height,
             List.of(),
-            disputes.names(),
+            exempt != null,
+            exempt == null ? new BitSet() : exempt,
             heard),
         null);
   }
@@ -144,13 +155,14 @@ final class Rekey {
       case Call call -> onCall(from, call);
       case Decline _ when current != null && current.caller() == from -> abandonRollCall();
       case Decline _ when current != null -> onDecline(current, from);
+      case Vouch vouch when current != null -> current.onVouch(from, vouch);
       case Answer answer -> onAnswer(current, from, answer);
       case Install install when current != null && current.caller() == from ->
           onInstall(from, install);
       case Decline _ when flushing != null -> flushing.onDecline(from);
       case Fetch fetch when flushing != null -> flushing.onFetch(from, fetch);
       case Tail tail when flushing != null && !sated -> flushing.onTail(from, tail);
-      case Decline _, Install _, Fetch _, Tail _ -> {}
+      case Decline _, Vouch _, Install _, Fetch _, Tail _ -> {}
     }
     // At once, because the new view's frames may be next in the same packet.
     advance();
@@ -183,7 +195,7 @@ final class Rekey {
   }
 
   private void onAnswer(@Nullable RollCall current, Channel from, Answer answer) {
-    if (current == null || !current.onAnswer(from, answer, disputes)) {
+    if (current == null || !current.onAnswer(from, answer, spoilers)) {
       // No install will come, and it should not wait for one.
       new Decline(group, answer.attempt()).sendTo(from);
     } else if (tree.child(from) instanceof Tree.Child child) {
@@ -224,7 +236,7 @@ final class Rekey {
   private void reviewFlush() {
     if (!flushReviewed) {
       flushReviewed = true;
-      disputes.review(flush, tree.place().path().size() - 1, views.current());
+      spoilers.review(flush, tree.place().path().size() - 1, views.current());
     }
   }
 
@@ -303,8 +315,10 @@ final class Rekey {
       Member me = host.me(calledAs);
       drain();
       if (caller == null) {
-        host.onAnswered(current.answerers(), disputes.names());
-        disputes.onAnswers(current, current.offendingNames(me));
+        host.onAnswered(current.answerers(), current::isVouchedFor);
+        Set<String> offending = current.offendingNames(me);
+        auditor.onAnswers(current, offending);
+        spoilers.onAnswers(current, offending);
         answeredSinceInstall = true;
         conclude(current, me, () -> current.decide(me, views.pause()));
         finishFlush();

@@ -14,6 +14,7 @@ import harrow.protocol.frame.RollCallFrame.Heard;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Party;
+import harrow.protocol.frame.RollCallFrame.Vouch;
 import harrow.protocol.keytree.Fold;
 import harrow.protocol.keytree.Step;
 import harrow.protocol.keytree.ViewKey;
@@ -111,7 +112,13 @@ final class RollCall {
     this.caller = caller;
     this.views = views;
     this.bases = bases;
-    vouchers = new Vouchers(station, call);
+    vouchers =
+        new Vouchers(
+            station,
+            call,
+            views.current() instanceof View view && view.id() == call.heard().view()
+                ? view.roster()
+                : Roster.EMPTY);
     startUs = station.nowUs();
     for (Channel child : children) {
       include(child, true);
@@ -144,7 +151,8 @@ final class RollCall {
                 call.depth() + 1,
                 call.height(),
                 bases.offered(),
-                call.disputed(),
+                call.audit(),
+                vouchers.exemptions(),
                 call.heard())
             .sendTo(child);
       }
@@ -180,8 +188,14 @@ final class RollCall {
     }
   }
 
+  void onVouch(Channel child, Vouch frame) {
+    if (awaited.contains(child)) {
+      vouchers.onVouch(child, frame);
+    }
+  }
+
   /** Returns whether the child was folded in. Throws if its answer cannot be right. */
-  boolean onAnswer(Channel child, Answer answer, Disputes disputes) {
+  boolean onAnswer(Channel child, Answer answer, Spoilers spoilers) {
     if (!awaited.remove(child)) {
       return false;
     }
@@ -206,10 +220,9 @@ final class RollCall {
             .flatMap(List::stream)
             .filter(each -> each.name().equals(child.name()))
             .count();
-    boolean doubled = asItself > 1 && call.disputed().contains(child.name());
-    if (disputes.keepsDoubling(child, doubled)
-        || !vouchers.take(holdings, members, answer.vouchers())) {
-      disputes.convict(child);
+    boolean doubled = asItself > 1 && call.audit();
+    if (spoilers.keepsDoubling(child, doubled) || !vouchers.cover(child, holdings, members)) {
+      spoilers.convict(child);
       return false;
     }
     OptionalInt slot = fold.add(answer.blinded());
@@ -257,6 +270,7 @@ final class RollCall {
   void answer(Channel parent, Member me, Holding mine) {
     close(me, mine);
     Evidence evidence = evidence();
+    vouchers.sendTo(parent, me, mine);
     new Answer(
             call.group(),
             call.attempt(),
@@ -264,8 +278,7 @@ final class RollCall {
             tally.parties(bases.among(call.bases())),
             bases.offered(),
             views.condense(evidence.proofs()),
-            evidence.receipts(),
-            vouchers.with(me, mine))
+            evidence.receipts())
         .sendTo(parent);
   }
 
@@ -320,7 +333,7 @@ final class RollCall {
 
   /** Of the members that were spelled out in this attempt. */
   long newWeight() {
-    return newWeight;
+    return newWeight + vouchers.weight();
   }
 
   /** V6: everyone with whom we made an exchange must be listed, and nobody revoked may be. */
@@ -414,10 +427,12 @@ final class RollCall {
     return offending;
   }
 
-  Stream<Channel> childrenListing(Set<String> names) {
-    return listedBy.entrySet().stream()
-        .filter(each -> each.getValue().stream().map(Member::name).anyMatch(names::contains))
-        .map(Map.Entry::getKey);
+  boolean isAudit() {
+    return call.audit();
+  }
+
+  boolean isVouchedFor(String name) {
+    return vouchers.isVouchedFor(name);
   }
 
   /** For each name below this member, the child by which it has answered. */

@@ -30,6 +30,7 @@ import harrow.protocol.station.Station;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -138,9 +139,9 @@ final class Seat implements Rekey.Host {
   }
 
   @Override
-  public void onAnswered(List<Member> members, List<String> vouched) {
+  public void onAnswered(List<Member> members, Predicate<String> vouched) {
     twins.findAmong(members).stream()
-        .filter(twin -> vouched.contains(twin.name()))
+        .filter(twin -> vouched.test(twin.name()))
         .forEach(receiver::bar);
   }
 
@@ -198,6 +199,11 @@ final class Seat implements Rekey.Host {
             : mayCallAgain
                 ? overlay.muster.isPendingButForLatecomers()
                 : overlay.muster.isPending());
+  }
+
+  @Override
+  public boolean credentialsAreOverdue() {
+    return credentials.areOverdue();
   }
 
   @Override
@@ -289,6 +295,10 @@ final class Seat implements Rekey.Host {
     if (tree.isRoot() && !rekey.isUnderWay()) {
       Report summary = reporter.summary();
       Cause cause = coordinator.poll(views.current(), summary, overlay.scout.expected());
+      if (cause == null && views.open() != null && credentials.areOverdue()) {
+        // V20: the audit brings the credential, or shows who invented its holder.
+        cause = Cause.RETRY;
+      }
       if (cause != null) {
         station.counters.add(Counter.VIEWS_STALLED, cause == Cause.STALL ? 1 : 0);
         attendance.onCall(summary.covered());

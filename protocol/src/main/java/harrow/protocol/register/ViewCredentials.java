@@ -28,6 +28,9 @@ public final class ViewCredentials {
 
   private static final int MAX_DOUBLINGS = 4;
 
+  /** By then every kind of source has been asked. */
+  private static final int OVERDUE_ROUNDS = 4;
+
   /** In one round. A view may list thousands who do not exist. */
   private static final int MAX_DIALS = 8;
 
@@ -48,6 +51,7 @@ public final class ViewCredentials {
   private int round;
   private final Set<Member> dialled = new HashSet<>();
   private long roundUs;
+  private int fruitlessRounds;
 
   public ViewCredentials(Station station, Links links, Tree tree, CredentialExchange exchange) {
     this.station = station;
@@ -59,6 +63,10 @@ public final class ViewCredentials {
   /** A view has been decided. The branches say through which child each name has answered. */
   public void onDecided(Roster decided, Supplier<Map<String, Channel>> branches) {
     roster = decided;
+    // An audit has had its chance. Otherwise the count goes on, as a liar may invent a new name.
+    if (areOverdue() || lacks.stream().anyMatch(lack -> holds(lack.member))) {
+      fruitlessRounds = 0;
+    }
     lacks.clear();
     Map<String, Channel> branchOf = null;
     Member head = roster.get(0);
@@ -76,7 +84,7 @@ public final class ViewCredentials {
       }
     }
     if (lacks.isEmpty()) {
-      round = 0;
+      round = fruitlessRounds = 0;
       return;
     }
     Map<Member, Integer> lackingBySite = new HashMap<>();
@@ -116,9 +124,9 @@ public final class ViewCredentials {
     if (round == 0 || !station.agenda.due(roundUs)) {
       return;
     }
-    lacks.removeIf(lack -> holds(lack.member));
+    fruitlessRounds = lacks.removeIf(lack -> holds(lack.member)) ? 0 : fruitlessRounds + 1;
     if (lacks.isEmpty()) {
-      round = 0;
+      round = fruitlessRounds = 0;
       return;
     }
     dialled.clear();
@@ -169,6 +177,11 @@ public final class ViewCredentials {
 
   private boolean mayDial(Member member) {
     return dialled.contains(member) || (dialled.size() < MAX_DIALS && dialled.add(member));
+  }
+
+  /** Whether some have been asked for in every way, and none of them has come. */
+  public boolean areOverdue() {
+    return fruitlessRounds >= OVERDUE_ROUNDS;
   }
 
   private void beginRound() {

@@ -3,7 +3,6 @@ package harrow.protocol.frame;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import harrow.crypto.Credential;
 import harrow.crypto.Hash;
 import harrow.protocol.api.Address;
 import harrow.protocol.frame.RollCallFrame.Answer;
@@ -68,16 +67,7 @@ class LongestFramesTest {
 
     assertFits(
         new Answer(
-            LONG_NAME,
-            1,
-            new byte[Step.KEY_BYTES],
-            parties,
-            List.of(1L, 2L),
-            proofs,
-            receipts,
-            Collections.nCopies(
-                Voucher.MAX_IN_FRAME,
-                new Voucher(1, new byte[Credential.MAX_BYTES], new byte[64]))));
+            LONG_NAME, 1, new byte[Step.KEY_BYTES], parties, List.of(1L, 2L), proofs, receipts));
   }
 
   @Test

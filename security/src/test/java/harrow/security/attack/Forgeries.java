@@ -27,6 +27,7 @@ import harrow.protocol.frame.RollCallFrame.Decline;
 import harrow.protocol.frame.RollCallFrame.Fetch;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Tail;
+import harrow.protocol.frame.RollCallFrame.Vouch;
 import harrow.protocol.frame.Signers;
 import harrow.protocol.frame.StoreFrame;
 import harrow.protocol.frame.StreamFrame.Ordered;
@@ -47,6 +48,7 @@ import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.frame.TreeFrame.Seek;
 import harrow.protocol.frame.TreeFrame.Sighted;
 import harrow.protocol.frame.TreeFrame.Twin;
+import harrow.protocol.frame.Voucher;
 import harrow.protocol.keytree.Step;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Contact;
@@ -123,6 +125,7 @@ final class Forgeries {
             new DeviceFrame.Give(List.of(new byte[150])),
             new DeviceFrame.Resign(GROUP, new byte[100]),
             new DeviceFrame.Noted(GROUP, new byte[100]),
+            new Vouch(GROUP, attempt, List.of(new Voucher(1, new byte[150], new byte[64]))),
             new RegisterFrame.Digest(GROUP, true, 9, new byte[16]),
             new RegisterFrame.Summary(GROUP, new byte[36]),
             new RegisterFrame.Listing(GROUP, true, List.of()),

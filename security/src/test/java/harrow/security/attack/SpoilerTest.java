@@ -6,13 +6,16 @@ import static harrow.security.attack.Stowaway.party;
 import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.crypto.Credential;
 import harrow.crypto.Hash;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
+import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Party;
+import harrow.protocol.frame.RollCallFrame.Vouch;
 import harrow.protocol.frame.Voucher;
 import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
@@ -23,7 +26,6 @@ import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
-import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -44,6 +46,9 @@ class SpoilerTest {
     A_MESSAGE_THAT_IT_NEVER_SERVES,
     ANOTHER_STRANGER_EACH_TIME,
     A_JOINER_THAT_IS_NOT_THERE,
+    ANOTHER_JOINER_EACH_TIME,
+    A_KNOWN_DEVICE_THAT_IS_NOT_THERE,
+    ANOTHER_MEMBER_EACH_TIME,
     ITSELF_AS_ITS_PARENTS_RUN,
     ITSELF_TWICE,
     MANY_OF_ITSELF,
@@ -51,7 +56,7 @@ class SpoilerTest {
   }
 
   @ParameterizedTest
-  @EnumSource(from = "THE_ROOT_AGAIN", to = "A_MESSAGE_THAT_IT_NEVER_SERVES")
+  @EnumSource(from = "THE_ROOT_AGAIN", to = "ANOTHER_MEMBER_EACH_TIME")
   void theOthersGoOnAndOnlyTheThiefIsNamed(Lie lie) {
     for (boolean belowTheRoot : new boolean[] {false, true}) {
       Theft theft = new Theft(lie, belowTheRoot);
@@ -110,24 +115,6 @@ class SpoilerTest {
     assertThat(theft.named()).containsOnly(theft.thief.name());
   }
 
-  @Test
-  void aLieThatIsNewEachTimeIsTracedToTheBranch() {
-    Theft theft = new Theft(Lie.ANOTHER_STRANGER_EACH_TIME, true);
-    assertThat(theft.named()).contains(theft.thief.name());
-  }
-
-  @Test
-  @OpenBug(id = "B50", failsWith = "stable sends of 60")
-  void andDoesNotStopTheGroup() {
-    new Theft(Lie.ANOTHER_STRANGER_EACH_TIME, false).assertThatTheOthersGoOn();
-  }
-
-  @Test
-  @OpenBug(id = "B50", failsWith = "stable sends of 60")
-  void norDoesAListedJoinerThatIsNotThere() {
-    new Theft(Lie.A_JOINER_THAT_IS_NOT_THERE, false).assertThatTheOthersGoOn();
-  }
-
   /** The harness changes frames as they arrive, so the thief's answers are spoilt at its parent. */
   @Test
   void aMemberThatSpoilsItsAnswersDoesNotStopTheGroup() {
@@ -168,7 +155,9 @@ class SpoilerTest {
     final List<Host> honest;
     final Host thief;
     final Roster roster;
-    List<String> disputed = List.of();
+    final Credential idle;
+    final List<Frame> ahead = new ArrayList<>();
+    boolean audit;
     int lies;
 
     Theft(Lie lie, boolean belowTheRoot) {
@@ -185,9 +174,11 @@ class SpoilerTest {
           .rewrite(
               Call.class,
               call -> {
-                disputed = call.disputed();
+                audit = call.audit();
                 return call;
               });
+      idle = mesh.enrol("idle", GROUP).credential();
+      all.forEach(host -> host.internals().station().credentials.add(idle));
       mesh.enrol("lost", GROUP);
       all.getFirst().revoke(mesh.ca.revoke("lost").encode());
       mesh.runFor(2 * SECOND);
@@ -195,10 +186,9 @@ class SpoilerTest {
       for (Host host : honest) {
         new Implant(host)
             .tamper((from, frame) ->
-                List.of(
-                    from.equals(thief.name()) && frame instanceof Answer answer
-                        ? spoil(answer, lie)
-                        : frame));
+                from.equals(thief.name()) && frame instanceof Answer answer
+                    ? framesFor(answer, lie)
+                    : List.of(frame));
       }
       honest.getLast().join(GROUP);
       mesh.runFor(60 * SECOND);
@@ -223,6 +213,12 @@ class SpoilerTest {
           .toList();
     }
 
+    private List<Frame> framesFor(Answer answer, Lie lie) {
+      ahead.clear();
+      Answer spoilt = spoil(answer, lie);
+      return Stream.concat(ahead.stream(), Stream.of(spoilt)).toList();
+    }
+
     private Answer spoil(Answer answer, Lie lie) {
       List<Party> parties = new ArrayList<>(answer.parties());
       Holding own = parties.getFirst().holding();
@@ -238,6 +234,15 @@ class SpoilerTest {
         case A_MESSAGE_THAT_IT_NEVER_SERVES -> parties = withFalseCut(answer).parties();
         case ANOTHER_STRANGER_EACH_TIME -> parties.add(party(own, ghost("nobody" + lies++)));
         case A_JOINER_THAT_IS_NOT_THERE -> parties.add(party(none, ghost("nobody")));
+        case ANOTHER_JOINER_EACH_TIME -> parties.add(party(none, ghost("nobody" + lies++)));
+        case A_KNOWN_DEVICE_THAT_IS_NOT_THERE ->
+            parties.add(
+                party(
+                    none,
+                    new Member(
+                        GROUP, ghost("idle").contact(), new Incarnation(1, 0), idle, false)));
+        case ANOTHER_MEMBER_EACH_TIME ->
+            parties.add(party(own, entryOf(all.get(lies++ % 2))));
         case STRANGERS_AND_THEN_A_MEMBER -> {
           if (++lies < 5) {
             parties.add(party(own, ghost("nobody" + lies)));
@@ -265,10 +270,10 @@ class SpoilerTest {
       return roster.get(roster.indexOf(host.name()));
     }
 
-    /** It lists its parent too, until that name is in dispute. */
+    /** It lists its parent too, except in an audit. */
     private Answer alsoAs(Answer answer, List<Incarnation> origins) {
       List<Party> parties = new ArrayList<>(answer.parties());
-      List<Voucher> vouchers = new ArrayList<>(answer.vouchers());
+      List<Voucher> vouchers = new ArrayList<>();
       Holding none = new Holding(0, 0, 0, new BitSet());
       Member me = entryOf(thief);
       for (Incarnation origin : origins) {
@@ -283,10 +288,12 @@ class SpoilerTest {
                 thief.identity().credential().encode(),
                 thief.identity().sign("harrow answer", out.toBytes())));
       }
-      if (!disputed.contains(all.get(3).name())) {
+      if (audit) {
+        ahead.add(new Vouch(GROUP, answer.attempt(), vouchers));
+      } else {
         parties.add(party(none, entryOf(all.get(3))));
       }
-      return Fields.with(Fields.with(answer, "parties", parties), "vouchers", vouchers);
+      return Fields.with(answer, "parties", parties);
     }
   }
 }

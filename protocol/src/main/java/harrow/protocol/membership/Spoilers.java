@@ -1,6 +1,5 @@
 package harrow.protocol.membership;
 
-import static harrow.protocol.frame.RollCallFrame.MAX_DISPUTED;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.link.Channel;
@@ -9,7 +8,6 @@ import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Station;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Finds out who keeps attempts failing by what it answers, so that the next can go on without it,
  * and the operator is not told only of the honest joiners that it keeps out (V20).
  */
-final class Disputes {
+final class Spoilers {
   /** Honest twins cost two failures, and a restart under the call one more. */
   private static final int FAILURES_TO_NAME = 5;
 
@@ -37,9 +35,7 @@ final class Disputes {
   private final Station station;
   private final String group;
   private final Probation probation;
-  private final LinkedHashSet<String> names = new LinkedHashSet<>();
   private int failures;
-  private List<Channel> suspects = List.of();
 
   /** For each child, how many flushes in a row have waited in vain for its tail. */
   private Map<Channel, Integer> defaults = Map.of();
@@ -48,33 +44,18 @@ final class Disputes {
   private final Set<String> named = new HashSet<>();
   private long namedUs = Agenda.LONG_AGO;
 
-  Disputes(Station station, String group, Probation probation) {
+  Spoilers(Station station, String group, Probation probation) {
     this.station = station;
     this.group = group;
     this.probation = probation;
   }
 
-  /** At the root: those who must vouch for their entries in the next attempt. */
-  List<String> names() {
-    return List.copyOf(names);
-  }
-
   /** At the root: an attempt has all its answers, and those names keep them from making a view. */
   void onAnswers(RollCall attempt, Set<String> offending) {
     failures = offending.isEmpty() ? 0 : failures + 1;
-    if (failures == 0) {
-      names.clear();
-    }
-    offending.stream().limit(MAX_DISPUTED).forEach(names::addLast);
-    while (names.size() > MAX_DISPUTED) {
-      names.removeFirst();
-    }
-    // An honest branch lists the true bearer of one name or another, and the liar's lists them all.
-    List<Channel> listing = attempt.childrenListing(offending).toList();
-    suspects = failures == 1 ? listing : suspects.stream().filter(listing::contains).toList();
     if (failures >= FAILURES_TO_NAME) {
-      // A liar that picks a new name each time is never asked for its voucher.
-      suspects.forEach(this::name);
+      // These have signed their own false answers.
+      offending.stream().filter(attempt::isVouchedFor).forEach(this::name);
     }
   }
 
@@ -96,33 +77,31 @@ final class Disputes {
       }
       if (guilty) {
         probation.shun(child, false);
-        name(child);
+        name(child.name());
       }
     }
     defaults = counts;
   }
 
-  /**
-   * Whether that child has listed its own disputed name twice for longer than a true twin lasts.
-   */
+  /** Whether that child has listed its own name twice for longer than a true twin lasts. */
   boolean keepsDoubling(Channel child, boolean doubled) {
     doublings.keySet().removeIf(link -> link.isDown() || (link == child && !doubled));
     return doubled && doublings.merge(child, 1, Integer::sum) >= DOUBLINGS_TO_CONVICT;
   }
 
-  /** It has listed a name in dispute without a true voucher, or keeps doubling its own. */
+  /** It has listed somebody in an audit without a true voucher, or keeps doubling its own. */
   void convict(Channel child) {
     probation.shun(child, true);
-    name(child);
+    name(child.name());
   }
 
-  private void name(Channel child) {
+  private void name(String device) {
     if (station.nowUs() - namedUs >= NAMING_GAP_US) {
       namedUs = station.nowUs();
       named.clear();
     }
-    if (named.add(child.name())) {
-      station.effects.spoiler(group, child.name());
+    if (named.add(device)) {
+      station.effects.spoiler(group, device);
     }
   }
 }
