@@ -122,7 +122,7 @@ public final class PubCommand implements Callable<Integer> {
         search = Collections.min(List.of(Quorum.SEARCH, hold()));
       }
       try (Client client = node.connect(this::hear)) {
-        NodeOption.await(client.join(group));
+        NodeOption.await(client.visit(group));
         try {
           stay.during(() -> sendAll(client));
         } finally {
