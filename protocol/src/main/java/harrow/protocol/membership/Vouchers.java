@@ -90,6 +90,9 @@ final class Vouchers {
           exempt.add(member.name());
           continue;
         }
+        if (member.name().equals(child.name()) && isStranger(member, holdings.get(i))) {
+          return false;
+        }
         byte[] statement = statement(member, holdings.get(i));
         Voucher voucher = byEntry.get(idOf(statement));
         if (voucher == null || !isTrue(voucher, member, statement)) {
@@ -137,6 +140,11 @@ final class Vouchers {
         && call.exempt().get(place)
         && holding.view() == call.heard().view()
         && trusted.get(place).credential().equals(member.credential());
+  }
+
+  /** Whether it is said to come from a view that did not list it. */
+  private boolean isStranger(Member member, Holding holding) {
+    return trusted.size() > 0 && holding.view() == call.heard().view() && trusted.indexOf(member) < 0;
   }
 
   private boolean isTrue(Voucher voucher, Member member, byte[] statement) {

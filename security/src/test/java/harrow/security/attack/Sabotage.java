@@ -1,5 +1,9 @@
 package harrow.security.attack;
 
+import harrow.protocol.frame.RollCallFrame.Vouch;
+import harrow.protocol.roster.Incarnation;
+import harrow.protocol.roster.Member;
+import harrow.crypto.Identity;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.security.mesh.Mesh.GROUP;
 
@@ -41,7 +45,7 @@ final class Sabotage {
     NEED_AND_NO_ANSWER,
     NEED_AND_DECLINE,
     NEED_AND_DETACH,
-    /** Each answer lists a new stranger as from the view, so that the root can make no other. */
+    /** Each answer lists a new stranger as from the view, so that the root can make no other. The thief has that device's key too, so an audit does not stop it. */
     SPOILT_ANSWER,
     /** It asks for nothing, and others' roll calls wait for it. */
     MUTE_CHILD,
@@ -125,8 +129,16 @@ final class Sabotage {
     } else if (way == Way.SPOILT_ANSWER) {
       byte[] key = Secret.random(mesh.entropy).blind();
       Answer honest = Stowaway.answer(call.attempt(), key, Usurper.entryOf(device));
-      Party lie =
-          Stowaway.party(new Holding(view, 0, 0, new BitSet()), Stowaway.ghost("nobody" + lies++));
+      Holding old = new Holding(view, 0, 0, new BitSet());
+      Identity other = mesh.enrol("accomplice" + lies++, GROUP);
+      Member stranger = new Member(GROUP, Stowaway.ghost(other.name()).contact(), new Incarnation(1, 0), other.credential(), false);
+      Party lie = Stowaway.party(old, stranger);
+      if (call.audit()) {
+        Holding none = honest.parties().getFirst().holding();
+        say(new Vouch(GROUP, call.attempt(), List.of(
+            Stowaway.voucher(device.identity(), call.attempt(), none, Usurper.entryOf(device)),
+            Stowaway.voucher(other, call.attempt(), old, stranger))));
+      }
       say(Fields.with(honest, "parties", List.of(honest.parties().getFirst(), lie)));
     }
   }

@@ -47,6 +47,7 @@ class SpoilerTest {
     ANOTHER_STRANGER_EACH_TIME,
     A_JOINER_THAT_IS_NOT_THERE,
     ANOTHER_JOINER_EACH_TIME,
+    ITSELF_AS_A_STRANGER_FROM_THE_OLD_VIEW,
     A_KNOWN_DEVICE_THAT_IS_NOT_THERE,
     ANOTHER_MEMBER_EACH_TIME,
     ITSELF_AS_ITS_PARENTS_RUN,
@@ -243,6 +244,12 @@ class SpoilerTest {
                         GROUP, ghost("idle").contact(), new Incarnation(1, 0), idle, false)));
         case ANOTHER_MEMBER_EACH_TIME ->
             parties.add(party(own, entryOf(all.get(lies++ % 2))));
+        case ITSELF_AS_A_STRANGER_FROM_THE_OLD_VIEW -> {
+          Member stranger = Usurper.entryOf(thief);
+          parties = List.of(party(own, stranger));
+          Voucher signed = Stowaway.voucher(thief.identity(), answer.attempt(), own, stranger);
+          ahead.add(new Vouch(GROUP, answer.attempt(), List.of(signed)));
+        }
         case STRANGERS_AND_THEN_A_MEMBER -> {
           if (++lies < 5) {
             parties.add(party(own, ghost("nobody" + lies)));
@@ -280,13 +287,7 @@ class SpoilerTest {
         Member copy =
             new Member(GROUP, me.contact(), origin, me.generation(), me.credentialId(), false);
         parties.add(party(none, copy));
-        Writer out = new Writer(96).text(GROUP).id(answer.attempt()).id(none.view());
-        copy.write(out);
-        vouchers.add(
-            new Voucher(
-                new Reader(Hash.of("harrow answer", out.toBytes())).id(),
-                thief.identity().credential().encode(),
-                thief.identity().sign("harrow answer", out.toBytes())));
+vouchers.add(Stowaway.voucher(thief.identity(), answer.attempt(), none, copy));
       }
       if (audit) {
         ahead.add(new Vouch(GROUP, answer.attempt(), vouchers));

@@ -1,5 +1,10 @@
 package harrow.security.attack;
 
+import harrow.protocol.wire.Writer;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.frame.Voucher;
+import harrow.crypto.Hash;
+import harrow.crypto.Identity;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
@@ -62,6 +67,16 @@ final class Stowaway {
 
   static Party party(Holding holding, Member member) {
     return new Party(holding, new Delta(0, new BitSet(), List.of(member)));
+  }
+
+  /** That device's signature on an entry in an answer. */
+  static Voucher voucher(Identity device, long attempt, Holding holding, Member entry) {
+    Writer out = new Writer(96).text(GROUP).id(attempt).id(holding.view());
+    entry.write(out);
+    return new Voucher(
+        new Reader(Hash.of("harrow answer", out.toBytes())).id(),
+        device.credential().encode(),
+        device.sign("harrow answer", out.toBytes()));
   }
 
   static Member ghost(String name) {
