@@ -144,7 +144,9 @@ final class Vouchers {
 
   /** Whether it is said to come from a view that did not list it. */
   private boolean isStranger(Member member, Holding holding) {
-    return trusted.size() > 0 && holding.view() == call.heard().view() && trusted.indexOf(member) < 0;
+    return trusted.size() > 0
+        && holding.view() == call.heard().view()
+        && trusted.indexOf(member) < 0;
   }
 
   private boolean isTrue(Voucher voucher, Member member, byte[] statement) {

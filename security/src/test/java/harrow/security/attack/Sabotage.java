@@ -1,12 +1,9 @@
 package harrow.security.attack;
 
-import harrow.protocol.frame.RollCallFrame.Vouch;
-import harrow.protocol.roster.Incarnation;
-import harrow.protocol.roster.Member;
-import harrow.crypto.Identity;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.security.mesh.Mesh.GROUP;
 
+import harrow.crypto.Identity;
 import harrow.crypto.Secret;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame.Gone;
@@ -16,6 +13,7 @@ import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Decline;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Party;
+import harrow.protocol.frame.RollCallFrame.Vouch;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Detach;
 import harrow.protocol.frame.TreeFrame.Hello;
@@ -24,6 +22,8 @@ import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.ordering.View;
+import harrow.protocol.roster.Incarnation;
+import harrow.protocol.roster.Member;
 import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
@@ -45,7 +45,10 @@ final class Sabotage {
     NEED_AND_NO_ANSWER,
     NEED_AND_DECLINE,
     NEED_AND_DETACH,
-    /** Each answer lists a new stranger as from the view, so that the root can make no other. The thief has that device's key too, so an audit does not stop it. */
+    /**
+     * Each answer lists a new stranger as from the view, so that the root can make no other. The
+     * thief has that device's key too, so an audit does not stop it.
+     */
     SPOILT_ANSWER,
     /** It asks for nothing, and others' roll calls wait for it. */
     MUTE_CHILD,
@@ -131,13 +134,24 @@ final class Sabotage {
       Answer honest = Stowaway.answer(call.attempt(), key, Usurper.entryOf(device));
       Holding old = new Holding(view, 0, 0, new BitSet());
       Identity other = mesh.enrol("accomplice" + lies++, GROUP);
-      Member stranger = new Member(GROUP, Stowaway.ghost(other.name()).contact(), new Incarnation(1, 0), other.credential(), false);
+      Member stranger =
+          new Member(
+              GROUP,
+              Stowaway.ghost(other.name()).contact(),
+              new Incarnation(1, 0),
+              other.credential(),
+              false);
       Party lie = Stowaway.party(old, stranger);
       if (call.audit()) {
         Holding none = honest.parties().getFirst().holding();
-        say(new Vouch(GROUP, call.attempt(), List.of(
-            Stowaway.voucher(device.identity(), call.attempt(), none, Usurper.entryOf(device)),
-            Stowaway.voucher(other, call.attempt(), old, stranger))));
+        say(
+            new Vouch(
+                GROUP,
+                call.attempt(),
+                List.of(
+                    Stowaway.voucher(
+                        device.identity(), call.attempt(), none, Usurper.entryOf(device)),
+                    Stowaway.voucher(other, call.attempt(), old, stranger))));
       }
       say(Fields.with(honest, "parties", List.of(honest.parties().getFirst(), lie)));
     }

@@ -7,7 +7,6 @@ import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.Credential;
-import harrow.crypto.Hash;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
 import harrow.protocol.frame.Frame;
@@ -20,8 +19,6 @@ import harrow.protocol.frame.Voucher;
 import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
-import harrow.protocol.wire.Reader;
-import harrow.protocol.wire.Writer;
 import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
@@ -242,8 +239,7 @@ class SpoilerTest {
                     none,
                     new Member(
                         GROUP, ghost("idle").contact(), new Incarnation(1, 0), idle, false)));
-        case ANOTHER_MEMBER_EACH_TIME ->
-            parties.add(party(own, entryOf(all.get(lies++ % 2))));
+        case ANOTHER_MEMBER_EACH_TIME -> parties.add(party(own, entryOf(all.get(lies++ % 2))));
         case ITSELF_AS_A_STRANGER_FROM_THE_OLD_VIEW -> {
           Member stranger = Usurper.entryOf(thief);
           parties = List.of(party(own, stranger));
@@ -287,7 +283,7 @@ class SpoilerTest {
         Member copy =
             new Member(GROUP, me.contact(), origin, me.generation(), me.credentialId(), false);
         parties.add(party(none, copy));
-vouchers.add(Stowaway.voucher(thief.identity(), answer.attempt(), none, copy));
+        vouchers.add(Stowaway.voucher(thief.identity(), answer.attempt(), none, copy));
       }
       if (audit) {
         ahead.add(new Vouch(GROUP, answer.attempt(), vouchers));

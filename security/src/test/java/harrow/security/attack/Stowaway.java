@@ -1,14 +1,11 @@
 package harrow.security.attack;
 
-import harrow.protocol.wire.Writer;
-import harrow.protocol.wire.Reader;
-import harrow.protocol.frame.Voucher;
-import harrow.crypto.Hash;
-import harrow.crypto.Identity;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
 
+import harrow.crypto.Hash;
+import harrow.crypto.Identity;
 import harrow.crypto.Secret;
 import harrow.protocol.api.Address;
 import harrow.protocol.frame.Frame;
@@ -17,10 +14,13 @@ import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Party;
 import harrow.protocol.frame.TreeFrame.Attach;
+import harrow.protocol.frame.Voucher;
 import harrow.protocol.roster.Delta;
 import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Contact;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
