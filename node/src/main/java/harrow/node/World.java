@@ -24,6 +24,9 @@ record World(
     Predicate<String> room,
     Log log)
     implements Effects {
+  /** A usual site fits. */
+  private static final int MOST_SUSPECTS_NAMED = 32;
+
   @Override
   public void transmit(Address to, byte[] datagram, int length) {
     udp.send(to, datagram, length);
@@ -69,10 +72,12 @@ record World(
 
   @Override
   public void falseReceipts(String group, List<String> devices) {
+    List<String> named = devices.subList(0, Math.min(devices.size(), MOST_SUSPECTS_NAMED));
     log.warn(
-        ("false_receipts group=" + group + " devices=" + String.join(",", devices))
-            + ": sends cannot be confirmed, because a false receipt came from here."
-            + " If two devices are named, each blames the other. Revoke one that you cannot account for.");
+        ("false_receipts group=" + group + " devices=" + String.join(",", named))
+            + (named.size() < devices.size() ? " others=" + (devices.size() - named.size()) : "")
+            + ": sends cannot be confirmed, because one of these gave a false receipt."
+            + " The rest may be honest. Revoke only one that you cannot account for.");
   }
 
   @Override

@@ -41,7 +41,10 @@ public interface Effects {
    */
   default void spoiler(String group, String device) {}
 
-  /** For the operator: false receipts came from that device, or from one of those two (A8). */
+  /**
+   * For the operator: false receipts came from one of those devices, of which the likeliest are
+   * first (A8).
+   */
   default void falseReceipts(String group, List<String> devices) {}
 
   /** For the operator: two devices of that name are running, and one is kept out (L1, V18). */

@@ -45,6 +45,10 @@ public record Signers(List<BitSet> planes) {
       other.addPlane(k, digit, carry);
       sum.add(digit);
     }
+    // A count that wrapped to nought would hide its member from a trace (A8).
+    for (BitSet digit : sum) {
+      digit.or(carry);
+    }
     return new Signers(sum);
   }
 
@@ -63,6 +67,16 @@ public record Signers(List<BitSet> planes) {
       count |= planes.get(k).get(place) ? 1 << k : 0;
     }
     return count;
+  }
+
+  /** Whether all have places in a view of that size. */
+  public boolean areAmong(int members) {
+    for (BitSet plane : planes) {
+      if (plane.length() > members) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Those who are counted at all. */

@@ -21,7 +21,6 @@ final class Delivery {
   private final BitSet dissenters = new BitSet();
   private long delivered;
   private long seq;
-  private boolean forged;
 
   Delivery(View.Context context, View.Parts view) {
     station = context.station();
@@ -69,7 +68,7 @@ final class Delivery {
       view.hold().onMarkerOrdered(entry.counter(), delivered);
     }
     boolean opening = entry.sender() == view.me() && delivered <= view.openingMarkers();
-    view.stability().onDelivered(entry, own || opening, !objections.isEmpty());
+    view.stability().onDelivered(entry, own || opening, objections.withholdsTags());
   }
 
   /** Returns false if it is skipped, as it then is by every member that has this order. */
@@ -81,8 +80,8 @@ final class Delivery {
       } else if (opened != null) {
         emit(entry.sender(), opened);
         if (entry.sender() == view.me() && !own) {
-          objections.raise(view.label(), seq);
-          forged = true;
+          objections.raise(view.label(), view.roster(), seq);
+          view.pending().onImpersonated();
         }
       }
       return true;
@@ -114,13 +113,16 @@ final class Delivery {
 
   private void hear(int sender, List<Objections.Objection> heard) {
     if (sender == view.me()) {
-      objections.onHeard(heard);
+      objections.onHeard(heard, delivered);
     }
     for (Objections.Objection objection : heard) {
       dissenters.set(sender, dissenters.get(sender) || objection.seq() == 0);
-      station.counters.count(Counter.FORGERIES);
-      station.effects.emit(
-          new Event.Forgery(group, objection.view(), objection.seq(), nameOf(sender)));
+      Event.Forgery forgery =
+          new Event.Forgery(group, objection.view(), objection.seq(), nameOf(sender));
+      if (objections.isNews(forgery)) {
+        station.counters.count(Counter.FORGERIES);
+        station.effects.emit(forgery);
+      }
     }
   }
 
@@ -130,11 +132,6 @@ final class Delivery {
 
   long delivered() {
     return delivered;
-  }
-
-  /** Whether a message has borne this member's name falsely. */
-  boolean hasSeenForgery() {
-    return forged;
   }
 
   /** The members who have said here that they had another order of some earlier view. */

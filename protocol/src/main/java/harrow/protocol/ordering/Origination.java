@@ -3,7 +3,6 @@ package harrow.protocol.ordering;
 import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.api.Counter;
-import harrow.protocol.api.Priority;
 import harrow.protocol.api.Send;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.stability.Stability;
@@ -24,6 +23,11 @@ final class Origination {
   private long lastProgress;
 
   private long waitingUs = NEVER;
+
+  /** Each marker that brings no proof doubles the wait, since each is remembered until one does. */
+  private int vainMarkers;
+
+  private long proved;
 
   Origination(View.Context context, View.Parts view, Consumer<Entry> submit) {
     station = context.station();
@@ -64,11 +68,12 @@ final class Origination {
       view.hold().onMarkerSent(marker.counter(), station.nowUs());
       add(marker);
     }
-    if (!objections.isEmpty() && !view.pending().hasUnordered(Priority.URGENT)) {
-      add(view.envelopes().sealObjection(objections.encode()));
+    if (objections.hasUnsent()) {
+      add(view.envelopes().sealObjection(objections.takeUnsent()));
     }
     if (isStranded(owesEarlier, roundTripUs)) {
       waitingUs = NEVER;
+      vainMarkers++;
       add(view.envelopes().marker());
     }
   }
@@ -76,6 +81,10 @@ final class Origination {
   /** A6: whether a proof is wanted that only a new entry will bring. */
   private boolean isStranded(boolean owesEarlier, long roundTripUs) {
     Stability stability = view.stability();
+    if (stability.proved() > proved) {
+      proved = stability.proved();
+      vainMarkers = 0;
+    }
     boolean wantsProof = owesEarlier || !view.pending().isEmpty() || view.hold().sinceUs() != NEVER;
     if (!wantsProof || view.pending().hasUnordered() || stability.awaitsKeys()) {
       waitingUs = NEVER;
@@ -85,11 +94,9 @@ final class Origination {
     waitingUs = progress == lastProgress ? Math.min(waitingUs, station.nowUs()) : station.nowUs();
     lastProgress = progress;
     // A total that is following this member to a new parent needs no more than the shorter time.
-    return station.agenda.due(
-        waitingUs
-            + (stability.isPastOwnEntries()
-                ? Promised.FADE_US + 2 * roundTripUs
-                : Promised.SPLIT_US));
+    long patienceUs =
+        stability.isPastOwnEntries() ? Promised.FADE_US + 2 * roundTripUs : Promised.SPLIT_US;
+    return station.agenda.due(waitingUs + (patienceUs << vainMarkers));
   }
 
   private void add(Entry entry) {

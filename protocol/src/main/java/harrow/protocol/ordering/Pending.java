@@ -57,6 +57,7 @@ public final class Pending {
   private int weight;
   private int unorderedWeight;
   private int messages;
+  private boolean impersonated;
 
   /** What is stable, and when that last grew or began to be waited for. */
   private long stable;
@@ -81,7 +82,9 @@ public final class Pending {
     int earned = log.weight() < ROOMY_LOG ? weight - unorderedWeight : 0;
     int passed = priority == Priority.BULK ? 0 : lane(Priority.BULK).weight;
     return (weight - passed < MAX_WINDOW && unorderedWeight - passed < window + earned)
-        || (priority == Priority.URGENT && lane(priority).weight < MIN_WINDOW);
+        || (priority == Priority.URGENT
+            && lane(priority).weight < MIN_WINDOW
+            && weight - unorderedWeight < Sequencer.MAX_UNSTABLE_WEIGHT);
   }
 
   private Lane lane(Priority priority) {
@@ -206,10 +209,23 @@ public final class Pending {
     }
   }
 
+  /**
+   * A message has been delivered in our name that was not the next that we sent. It may be a later
+   * one of ours, or a copy of one, so none is any longer known to be undelivered.
+   */
+  void onImpersonated() {
+    impersonated = true;
+  }
+
+  boolean wasImpersonated() {
+    return impersonated;
+  }
+
   /** The view is over here, and what has not come back never will. */
   public void abandonUnordered(boolean proved) {
     for (Lane lane : lanes.values()) {
-      lane.unordered.forEach(lost -> end(lost.token, new Result.Unknown(view, proved)));
+      lane.unordered.forEach(
+          lost -> end(lost.token, new Result.Unknown(view, proved && !impersonated)));
     }
     lanes.clear();
     weight -= unorderedWeight;
@@ -224,10 +240,6 @@ public final class Pending {
   /** Whether any entry has yet to come back in the order. */
   boolean hasUnordered() {
     return unorderedWeight > 0;
-  }
-
-  boolean hasUnordered(Priority priority) {
-    return lane(priority).weight > 0;
   }
 
   /** Whether any send has yet to be given its outcome. */

@@ -64,6 +64,7 @@ final class Signatures {
   }
 
   void onIntroduced(int sender, byte[] encoded) {
+    station.checks.spend();
     Credential known = held(sender);
     Optional<Credential> checked =
         known != null && Arrays.equals(known.encode(), encoded)

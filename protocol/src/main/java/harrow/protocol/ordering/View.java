@@ -264,7 +264,7 @@ public final class View {
    * counters.
    */
   public boolean isSpoilt() {
-    return dropped || delivery.hasSeenForgery();
+    return dropped || pending.wasImpersonated();
   }
 
   /** V16: throws unless a member of this view has served them. They are then as good as any. */
@@ -338,7 +338,7 @@ public final class View {
     if (congested) {
       traffic.onCongestion();
     }
-    stability.poll(parent, congested);
+    stability.poll(congested);
   }
 
   /** Feeds the children. It goes on after the view has ended, until they have reached its cut. */
@@ -417,6 +417,7 @@ public final class View {
     if (hold.onProved(proved)) {
       station.agenda.soon();
     }
+    objections.onProved(roster, proved);
     pending.settleUpTo(proved, List.of());
     return proved > 0;
   }
@@ -439,7 +440,7 @@ public final class View {
   public boolean agreesWith(Digest history) {
     boolean agrees = stability.digest().equals(history);
     if (!agrees) {
-      objections.raise(label, 0);
+      objections.raise(label, roster, 0);
     }
     return agrees;
   }
@@ -490,6 +491,8 @@ public final class View {
   public void resume() {
     if (stage == Stage.ANSWERED) {
       origination.repeatAll();
+    } else if (stage == Stage.COMING) {
+      objections.onInstalled(roster);
     }
     stage = Stage.DELIVERING;
     deliver();

@@ -1,5 +1,7 @@
 package harrow.protocol.stability;
 
+import static harrow.protocol.wire.MalformedException.require;
+
 import harrow.protocol.frame.ReceiptFrame.Ack;
 import harrow.protocol.frame.Signers;
 import harrow.protocol.link.Channel;
@@ -15,9 +17,6 @@ public final class Branch {
    * More entries than a log can hold. Only a liar sends sums beyond these, and they are dropped.
    */
   private static final int MAX_SUMS = 1 << 18;
-
-  /** So many sums are kept after they are stable, for a trace (A8). */
-  static final int KEPT = 128;
 
   /** What an early acknowledgement takes in memory, counted in sums. */
   private static final int ACK_OVERHEAD = 12;
@@ -50,6 +49,7 @@ public final class Branch {
       return false;
     }
     boolean restarted = ack.serial() > serial;
+    require(restarted || signers.equals(ack.signers()), "other signers under the same serial");
     if (restarted) {
       serial = ack.serial();
       signers = ack.signers();
@@ -84,9 +84,9 @@ public final class Branch {
     }
   }
 
-  /** Every member has delivered that many, so nobody waits for their sums. */
-  void onStable(long position) {
-    sums.dropUpTo(position > sums.end() ? position : position - KEPT);
+  /** Every member has delivered that many, so only the last few of their sums are kept. */
+  void onStable(long position, int kept) {
+    sums.dropUpTo(position > sums.end() ? position : position - kept);
     takeEarly();
   }
 

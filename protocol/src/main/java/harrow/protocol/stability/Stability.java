@@ -1,5 +1,7 @@
 package harrow.protocol.stability;
 
+import static harrow.protocol.wire.MalformedException.require;
+
 import harrow.protocol.frame.Digest;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.ReceiptFrame;
@@ -14,7 +16,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongToIntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Who has delivered what in one view, as one member knows it (O4, A1 to A4).
@@ -80,9 +81,14 @@ public final class Stability {
   /** Takes a frame from the member at that place. */
   public void receive(Channel from, int place, ReceiptFrame frame, boolean fromParent) {
     switch (frame) {
-      case ReceiptFrame.Ack ack -> subtree.onAck(from, ack);
+      case ReceiptFrame.Ack ack -> {
+        require(
+            ack.signers().areAmong(scope.roster.size()) && ack.signers().countOf(place) > 0,
+            "signers must be members, and include their sender");
+        subtree.onAck(from, ack);
+      }
       case ReceiptFrame.Totals totals
-          when fromParent && totals.signers().places().length() <= scope.roster.size() -> {
+          when fromParent && totals.signers().areAmong(scope.roster.size()) -> {
         totals.sums().forEach(sum -> route(totals.signers(), sum));
         onStable(totals.stable());
       }
@@ -136,14 +142,18 @@ public final class Stability {
     return verifier.proved();
   }
 
+  /** The same without checking anything new. */
+  public long proved() {
+    return verifier.proved();
+  }
+
   /** Sends the totals on, with word of any congestion. */
-  public void poll(@Nullable Channel parent, boolean congestedNow) {
+  public void poll(boolean congestedNow) {
     congested = congestedNow;
     if (router.poll(stable, congested)) {
-
       scope.station.agenda.soon();
     }
-    tracer.poll(parent);
+    tracer.poll();
     if (isSettled()) {
       keys.prepare();
     }

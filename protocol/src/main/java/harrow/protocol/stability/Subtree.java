@@ -13,12 +13,21 @@ import org.jspecify.annotations.Nullable;
 
 /** This member and its branches together: whom they speak for, and the sums of their tags (A2). */
 public final class Subtree {
+  /** So many sums are kept after they are stable, for a trace (A8). */
+  private static final int KEPT = 128;
+
+  /**
+   * And so many once one has come: a busy group's entries during three of the longest round trips.
+   */
+  private static final int KEPT_WHEN_TRACED = 4096;
+
   private final int me;
   private final SumWindow own;
   private final List<Branch> branches = new ArrayList<>();
   private long acknowledgedByMe;
   private long stable;
   private long serial;
+  private int kept = KEPT;
   private @Nullable Signers signers;
   private @Nullable BitSet covered;
 
@@ -40,7 +49,7 @@ public final class Subtree {
     arrived.andNot(branch.covered);
     branch.owed.or(arrived);
     branch.covered = places;
-    branch.onStable(stable);
+    branch.onStable(stable, kept);
     onChanged();
   }
 
@@ -52,7 +61,7 @@ public final class Subtree {
   void onAck(Channel child, ReceiptFrame.Ack ack) {
     for (Branch branch : branches) {
       if (branch.link == child && branch.take(ack)) {
-        branch.onStable(stable);
+        branch.onStable(stable, kept);
         signers = null;
       }
     }
@@ -72,8 +81,8 @@ public final class Subtree {
       Invariant.check(
           position <= acknowledgedByMe, "nothing is stable before this member has acknowledged it");
       stable = position;
-      own.dropUpTo(position - Branch.KEPT);
-      branches.forEach(branch -> branch.onStable(position));
+      own.dropUpTo(position - kept);
+      branches.forEach(branch -> branch.onStable(position, kept));
     }
   }
 
@@ -138,8 +147,9 @@ public final class Subtree {
     return sum;
   }
 
-  /** What is still held of the terms of one sum. */
-  List<ReceiptFrame.Part> partsAt(long position) {
+  /** What is still held of the terms of one sum. More are kept for the next trace. */
+  List<ReceiptFrame.Part> trace(long position) {
+    kept = KEPT_WHEN_TRACED;
     List<ReceiptFrame.Part> parts = new ArrayList<>();
     if (own.holds(position)) {
       parts.add(new ReceiptFrame.Part(me, Signers.of(me), own.get(position)));

@@ -8,19 +8,19 @@ import harrow.protocol.link.Channel;
 import harrow.protocol.station.Promised;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * Finds where a false total came from (A8). From the root down, it asks each member what went into
- * its sum, and follows the false part. It ends at an edge whose two ends disagree. Either may be
- * the liar, so the operator is told both.
+ * its sum, and follows the false part. It ends at a member that shows no false part. That one may
+ * lie, or the one that pointed to it, or it may no longer hold what one of its sum's signers gave
+ * it. So the operator is told all of those.
  */
 final class Tracer {
-  /** A member that has not answered by then is one end of the edge. */
+  /** The trace ends at a member that has not answered by then. */
   private static final long PATIENCE_US = Promised.SPLIT_US;
 
-  /** So that a liar cannot fill the log. */
+  /** So that a liar cannot fill the log. A trace that has got further than the last needs none. */
   private static final long GAP_US = Promised.HEAL_US;
 
   private sealed interface State {}
@@ -29,9 +29,11 @@ final class Tracer {
 
   private record Starting(long position, byte[] history) implements State {}
 
-  /** The accuser has said that the false part came from the member that is asked. */
-  private record Asking(long position, byte[] history, int asked, String accuser, long untilUs)
+  private record Asking(long position, byte[] history, Accusation accusation, long untilUs)
       implements State {}
+
+  /** The accuser has said that a false sum of those signers came from the accused. */
+  private record Accusation(int accuser, int accused, BitSet signers) {}
 
   private final Stability.Scope scope;
   private final Keyring keys;
@@ -41,6 +43,7 @@ final class Tracer {
   private final BitSet passed = new BitSet();
 
   private State state = new Idle(LONG_AGO);
+  private int fewestSuspects = Integer.MAX_VALUE;
 
   Tracer(Stability.Scope scope, Keyring keys, Subtree subtree) {
     this.scope = scope;
@@ -54,35 +57,35 @@ final class Tracer {
     }
   }
 
-  void poll(@Nullable Channel parent) {
+  void poll() {
     if (state instanceof Starting(long position, byte[] history)) {
-      // If the root's parts are all true, the total was spoilt between it and our parent.
       ask(
           position,
           history,
-          scope.sequencer(),
-          parent == null ? nameOf(scope.sequencer()) : parent.name());
+          new Accusation(scope.me(), scope.sequencer(), scope.roster().everyone()));
     } else if (state instanceof Asking asking && scope.station().agenda.due(asking.untilUs)) {
-      blame(asking.accuser, nameOf(asking.asked));
+      end(asking.accusation);
     }
   }
 
-  private void ask(long position, byte[] history, int place, String accuser) {
-    state = new Asking(position, history, place, accuser, scope.station().nowUs() + PATIENCE_US);
-    if (place == scope.me()) {
-      onParts(place, position, subtree.partsAt(position));
+  private void ask(long position, byte[] history, Accusation accusation) {
+    state = new Asking(position, history, accusation, scope.station().nowUs() + PATIENCE_US);
+    if (accusation.accused == scope.me()) {
+      onParts(scope.me(), position, subtree.trace(position));
     } else {
       new ReceiptFrame.Trace(scope.view(), position)
-          .sendTo(scope.links().to(scope.roster().get(place).contact()));
+          .sendTo(scope.links().to(scope.roster().get(accusation.accused).contact()));
     }
   }
 
   void onTrace(Channel from, long position) {
-    new ReceiptFrame.Parts(scope.view(), position, subtree.partsAt(position)).postTo(from);
+    new ReceiptFrame.Parts(scope.view(), position, subtree.trace(position)).postTo(from);
   }
 
   void onParts(int from, long position, List<Part> parts) {
-    if (!(state instanceof Asking asking) || asking.asked != from || asking.position != position) {
+    if (!(state instanceof Asking asking)
+        || asking.accusation.accused != from
+        || asking.position != position) {
       return;
     }
     Part wrong =
@@ -93,29 +96,31 @@ final class Tracer {
             .findFirst()
             .orElse(null);
     if (wrong == null) {
-      blame(asking.accuser, nameOf(from));
+      end(asking.accusation);
     } else if (wrong.from() == from) {
-      blame(nameOf(from), nameOf(from));
+      end(new Accusation(from, from, new BitSet()));
     } else if (passed.get(wrong.from())) {
-      blame(asking.accuser, nameOf(from));
+      end(new Accusation(from, wrong.from(), passed));
     } else {
       passed.set(from);
-      ask(position, asking.history, wrong.from(), nameOf(from));
+      BitSet signers = wrong.signers().places().get(0, scope.roster().size());
+      ask(position, asking.history, new Accusation(from, wrong.from(), signers));
     }
   }
 
-  private void blame(String one, String other) {
-    state = new Idle(scope.station().nowUs());
-    passed.clear();
-    String me = nameOf(scope.me());
+  private void end(Accusation last) {
     List<String> suspects =
-        Stream.of(one, other).filter(name -> !name.equals(me)).distinct().toList();
+        IntStream.concat(IntStream.of(last.accuser, last.accused), last.signers.stream())
+            .filter(place -> place != scope.me())
+            .distinct()
+            .mapToObj(place -> scope.roster().get(place).name())
+            .toList();
+    boolean closesIn = suspects.size() > 2 && suspects.size() < fewestSuspects;
+    fewestSuspects = Math.min(fewestSuspects, suspects.size());
+    state = new Idle(closesIn ? LONG_AGO : scope.station().nowUs());
+    passed.clear();
     if (!suspects.isEmpty()) {
       scope.station().effects.falseReceipts(scope.group(), suspects);
     }
-  }
-
-  private String nameOf(int place) {
-    return scope.roster().get(place).name();
   }
 }

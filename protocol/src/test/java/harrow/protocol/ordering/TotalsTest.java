@@ -54,7 +54,7 @@ class TotalsTest {
                 .subtree()
                 .onReport(stability.subtree().add(link, child), Signers.of(child).places());
           }
-          stability.poll(null, false);
+          stability.poll(false);
         };
     family.network.run(SECOND);
     assertThat(family.child.heard).containsExactly(totals);

@@ -6,6 +6,7 @@ import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Counter;
+import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.ReceiptFrame.Ack;
@@ -13,13 +14,20 @@ import harrow.protocol.frame.ReceiptFrame.Totals;
 import harrow.protocol.frame.Signers;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.TagSum;
+import harrow.protocol.frame.TreeFrame.Pace;
+import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.ordering.View;
+import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Promised;
+import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** B51: a listed member lies about who has delivered. Each site's first member is its head. */
@@ -115,6 +123,77 @@ class FalseReceiptsTest {
     mesh.await(30 * SECOND, "an outcome", () -> !sender.results().isEmpty());
 
     Outcomes.assertTrue(sender, "evacuate", hosts);
+  }
+
+  /** Its parent then holds only true terms, and the root a false sum from that parent. */
+  @Test
+  void aLeafThatTakesItsLieBackCannotPutTheBlameOnTwoOthers() {
+    List<Ack> truths = new ArrayList<>();
+    Implant inHead = new Implant(liar);
+    inHead.rewrite(Ack.class, ack -> truths.add(ack) ? spoilt(ack) : ack);
+    sender.send(GROUP, "evacuate");
+    mesh.await(SECOND, "a false total", () -> sender.count(Counter.RECEIPTS_FALSE) > 0);
+    inHead.tamper((_, frame) -> List.of(frame));
+    inHead.hear(belowTheLiar, Fields.with(truths.getLast(), "serial", 99L));
+    mesh.runFor(3 * SECOND);
+
+    assertThat(sender.accused())
+        .isNotEmpty()
+        .allMatch(named -> named.contains(belowTheLiar.name()));
+  }
+
+  /** Its members have dropped the terms of a sum by the time that they are asked for them. */
+  @Test
+  void inABusyGroupTheTraceClosesInOnTheLiar() {
+    new Implant(liar).rewrite(Ack.class, ack -> ack.after() > 4000 ? spoilt(ack) : ack);
+    for (int i = 0; i < 10_000; i++) {
+      sender.send(GROUP, "report");
+      mesh.runFor(MS / 4);
+    }
+
+    assertThat(sender.accused())
+        .allMatch(named -> named.contains(belowTheLiar.name()))
+        .endsWith(List.of(liar.name(), belowTheLiar.name()));
+  }
+
+  /**
+   * A parent would repeat them in each of its own acknowledgements, on an uplink that all share.
+   */
+  @Test
+  void signersWhoAreNotInTheViewAreNotPassedOn() {
+    BitSet comb = new BitSet();
+    IntStream.range(0, Roster.MAX_MEMBERS / 2).forEach(i -> comb.set(2 * i + 1));
+    Signers padded = new Signers(Collections.nCopies(8, comb));
+    new Implant(liar).rewrite(Ack.class, ack -> Fields.with(ack, "signers", padded));
+    List<Frame> atRoot = new ArrayList<>();
+    new Implant(root).record(atRoot, _ -> true);
+    sender.send(GROUP, "evacuate");
+    mesh.runFor(3 * SECOND);
+
+    assertThat(atRoot)
+        .noneMatch(frame -> frame instanceof Ack ack && ack.signers().places().length() > 6);
+    assertThat(liar.count(Counter.FRAMES_REJECTED)).isPositive();
+  }
+
+  /** A root that says that all is stable, gives no totals, and never ends the view. */
+  @Test
+  void whatWaitsForProofIsBounded() {
+    Implant inRoot = new Implant(root);
+    inRoot.rewrite(Report.class, report -> Fields.with(report, "pace", Pace.FINE));
+    new Implant(sender).tamper((_, frame) -> frame instanceof Totals ? List.of() : List.of(frame));
+    sender.send(GROUP, "evacuate");
+    mesh.runFor(120 * SECOND);
+    assertThat(inRoot.view(GROUP).delivered()).as("markers").isLessThan(10);
+
+    for (int i = 0; i < 100; i++) {
+      sender.send(GROUP, "x".repeat(64 << 10), Priority.URGENT);
+      mesh.runFor(300 * MS);
+    }
+    assertThat(sender.count(Counter.MESSAGES_SENT)).isBetween(16L, 66L);
+  }
+
+  private static Ack spoilt(Ack ack) {
+    return Fields.with(ack, "sums", new long[ack.sums().length]);
   }
 
   /** A6. */

@@ -9,14 +9,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
+import harrow.protocol.frame.Digest;
 import harrow.protocol.frame.Entry;
+import harrow.protocol.frame.RollCallFrame.Answer;
+import harrow.protocol.frame.RollCallFrame.Party;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Submit;
 import harrow.protocol.ordering.View;
+import harrow.protocol.wire.Writer;
+import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** O7, A7: with default settings, no name is vouched for falsely, and a forgery comes to light. */
@@ -98,6 +106,128 @@ class ForgeryTest {
     assertThat(forgeriesBeforeTheOutcome())
         .isNotEmpty()
         .allMatch(forgery -> forgery.view().equals(view.label()) && forgery.seq() == 0);
+  }
+
+  /** The victim has meanwhile objected in a view without the reader. */
+  @Test
+  void aReaderThatWasCutOffHearsTheObjectionWhenItIsBack() {
+    new Implant(reader)
+        .rewrite(
+            Ordered.class,
+            run -> {
+              if (run.view() == view.id()) {
+                mesh.split(List.of(reader));
+              }
+              return run;
+            });
+    hand.say(root, new Submit(view.id(), List.of(forged)));
+    mesh.awaitView(10 * SECOND, List.of(root, victim, liar));
+    mesh.awaitView(10 * SECOND, List.of(reader));
+    mesh.runFor(SECOND);
+    mesh.heal();
+    mesh.awaitView(10 * SECOND, members);
+    reader.send(GROUP, "retreating");
+    mesh.runFor(2 * SECOND);
+
+    Event.Forgery objection = new Event.Forgery(GROUP, view.label(), 1, victim.view(GROUP).me());
+    assertThat(reader.heard()).startsWith(victim + ": retreat");
+    assertThat(reader.results()).singleElement().isInstanceOf(Result.Stable.class);
+    assertThat(forgeriesBeforeTheOutcome()).containsExactly(objection);
+    assertThat(root.all(Event.Forgery.class)).containsExactly(objection);
+  }
+
+  /** The root hides a message from the victim, and then the victim's objection from its sender. */
+  @Test
+  void anObjectionThatOnlyItsMakerHearsDoesNotLetItVouchForWhatItMissed() {
+    mesh.safety.checkOnlyKeys();
+    Implant inRoot = new Implant(root);
+    inRoot.rewrite(
+        Answer.class, answer -> withHistory(answer, inRoot.view(GROUP).stability().digest()));
+    hideFrom(victim, run -> run.view() == view.id());
+    hideFrom(reader, run -> run.view() != view.id() && root.view(GROUP).members().size() == 5);
+    reader.send(GROUP, "evacuate");
+
+    List<Host> all = new ArrayList<>(members);
+    for (int i = 0; i < 2; i++) {
+      mesh.runFor(200 * MS);
+      String name = ImpersonationTest.nameRankedAfter(root, "new" + i);
+      all.add(mesh.start(mesh.enrol(name, GROUP), "").join(GROUP));
+      mesh.awaitView(10 * SECOND, all);
+    }
+    mesh.await(60 * SECOND, "an outcome", () -> !reader.results().isEmpty());
+
+    assertThat(victim.heard()).isEmpty();
+    Outcomes.assertTrue(reader, "evacuate", members);
+  }
+
+  /** The sequencer drops the first for its used counter, and numbers the second. */
+  @Test
+  void aMessageThatOvertakesItsPredecessorIsNotProvedToBeLost() {
+    Entry junk = forged.with(new byte[] {1});
+    hand.say(root, new Submit(view.id(), List.of(junk)));
+    mesh.runFor(SECOND);
+    victim.send(GROUP, "first");
+    victim.send(GROUP, "second");
+    mesh.await(60 * SECOND, "both outcomes", () -> victim.results().size() == 2);
+
+    assertThat(reader.heard()).containsExactly(victim + ": second");
+    assertThat(victim.results().getLast()).isEqualTo(new Result.Unknown(view.label(), false));
+  }
+
+  @Test
+  void aVictimsOwnUrgentMessagesDoNotKeepItsObjectionBack() {
+    new Implant(root)
+        .tamper((from, frame) ->
+            from.equals(victim.name()) && frame instanceof Submit its && its.view() == view.id()
+                ? List.of()
+                : List.of(frame));
+    hand.say(root, new Submit(view.id(), List.of(forged)));
+    for (int i = 0; i < 500; i++) {
+      victim.send(GROUP, "mayday", Priority.URGENT);
+      mesh.runFor(2 * MS);
+    }
+
+    assertThat(reader.all(Event.Forgery.class))
+        .containsExactly(new Event.Forgery(GROUP, view.label(), 1, victim.view(GROUP).me()));
+  }
+
+  /** O11: each takes as long to check as a signature does. */
+  @Test
+  void falseCredentialsInMessagesAreCheckedOnlySoManyAtATime() {
+    mesh.safety.checkOnlyKeys();
+    int introduced = 64;
+    byte[] plain =
+        new Writer(256).number(introduced).blob(victim.identity().credential().encode()).toBytes();
+    List<Entry> flood =
+        IntStream.rangeClosed(1, 300)
+            .mapToObj(counter -> Implant.seal(view, view.me(), counter, plain))
+            .toList();
+
+    new Implant(reader).hear(liar, new Ordered(view.id(), 1, -1, flood));
+
+    assertThat(reader.heard()).hasSizeBetween(1, 128);
+  }
+
+  private static void hideFrom(Host member, Predicate<Ordered> hidden) {
+    new Implant(member)
+        .rewrite(
+            Ordered.class,
+            run ->
+                hidden.test(run)
+                    ? Fields.with(
+                        run,
+                        "entries",
+                        run.entries().stream().map(entry -> entry.with(new byte[0])).toList())
+                    : run);
+  }
+
+  private static Answer withHistory(Answer answer, Digest history) {
+    List<Party> parties =
+        answer.parties().stream()
+            .map(party ->
+                new Party(Fields.with(party.holding(), "history", history), party.members()))
+            .toList();
+    return Fields.with(answer, "parties", parties);
   }
 
   private List<Event.Forgery> forgeriesBeforeTheOutcome() {

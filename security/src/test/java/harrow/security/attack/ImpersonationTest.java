@@ -128,7 +128,7 @@ class ImpersonationTest {
 
   @Test
   void aParentCannotStrikeOutAWishForSignatures() {
-    Host wary = mesh.start(mesh.enrol(nameRankedAfter(root), GROUP), "", GROUP).join(GROUP);
+    Host wary = mesh.start(mesh.enrol(nameRankedAfter(root, "wary"), GROUP), "", GROUP).join(GROUP);
     Implant.Tamperer strikeOut =
         (from, frame) -> {
           if (from.equals(wary.name()) && frame instanceof Answer answer) {
@@ -164,13 +164,14 @@ class ImpersonationTest {
   }
 
   private void admitOneThatAsksForSignatures() {
-    members.add(mesh.start(mesh.enrol(nameRankedAfter(root), GROUP), "", GROUP).join(GROUP));
+    members.add(
+        mesh.start(mesh.enrol(nameRankedAfter(root, "wary"), GROUP), "", GROUP).join(GROUP));
     mesh.awaitView(10 * SECOND, members);
   }
 
-  private static String nameRankedAfter(Host host) {
+  static String nameRankedAfter(Host host, String stem) {
     return IntStream.range(0, 100)
-        .mapToObj(i -> "wary-" + i)
+        .mapToObj(i -> stem + "-" + i)
         .filter(name -> Rank.of(GROUP, new Contact(name, "", host.address())) > host.rank())
         .findFirst()
         .orElseThrow();
