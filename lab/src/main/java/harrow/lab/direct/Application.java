@@ -206,6 +206,10 @@ public final class Application {
     return seats.values().stream().mapToInt(seat -> seat.recorder.openSends()).sum();
   }
 
+  synchronized boolean hasSendOpenSince(long timeUs) {
+    return seats.values().stream().anyMatch(seat -> seat.recorder.hasSendOpenSince(timeUs));
+  }
+
   synchronized void ignoreOutcomes() {
     takesOutcomes = false;
   }

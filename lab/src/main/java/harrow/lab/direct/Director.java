@@ -40,6 +40,9 @@ public final class Director {
   /** After the traffic stops, the run goes on for at most this long. */
   public static final long DRAIN_US = 15_000_000;
 
+  /** After the end, a stage waits this long for the next outcome. A send is held for up to 30 s. */
+  public static final long SETTLING_US = 40_000_000;
+
   private static final long TICK_US = 100_000;
 
   /** Lets the last deliveries and counters be read. */
@@ -157,6 +160,12 @@ public final class Director {
   /** How many outcomes are owed to clients that are reading. */
   public int openSends() {
     return reading().mapToInt(Application::openSends).sum();
+  }
+
+  /** Whether any of those has been owed for so long that the checker may object. */
+  public boolean hasOverdueSend(long nowUs) {
+    return reading()
+        .anyMatch(application -> application.hasSendOpenSince(nowUs - History.QUIET_US));
   }
 
   /** An outcome speaks of all members, so the last must be taken before any record is closed. */

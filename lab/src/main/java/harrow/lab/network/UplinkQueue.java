@@ -46,6 +46,7 @@ public final class UplinkQueue {
   public synchronized Optional<Measurements.Uplink> measured(String site) {
     return packets == 0
         ? Optional.empty()
-        : Optional.of(new Measurements.Uplink(site, lastKbitS, bytesEachSecond, packets, dropped));
+        : Optional.of(
+            new Measurements.Uplink(site, lastKbitS, bytesEachSecond.clone(), packets, dropped));
   }
 }

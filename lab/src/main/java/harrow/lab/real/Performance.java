@@ -33,9 +33,6 @@ public final class Performance implements AutoCloseable {
   /** Longer than a delivery has been seen to lie unread, and than machines' clocks differ. */
   private static final long LAST_READING_US = SECOND_US;
 
-  /** A send may be held for 30 s, and then be caught in a heal. */
-  private static final long SETTLING_US = 40 * SECOND_US;
-
   private static final long SETTLING_POLL_US = 20_000;
 
   private final Setting setting;
@@ -168,7 +165,8 @@ public final class Performance implements AutoCloseable {
   /** Waits for as long as the count keeps falling. */
   private static void awaitNone(IntSupplier count) {
     long fellUs = RunClock.nowUs();
-    for (int left = count.getAsInt(); left > 0 && RunClock.nowUs() < fellUs + SETTLING_US; ) {
+    for (int left = count.getAsInt();
+        left > 0 && RunClock.nowUs() < fellUs + Director.SETTLING_US; ) {
       RunClock.sleepUntil(RunClock.nowUs() + SETTLING_POLL_US);
       int before = left;
       left = count.getAsInt();

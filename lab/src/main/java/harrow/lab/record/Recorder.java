@@ -51,6 +51,16 @@ public final class Recorder {
     return openSends;
   }
 
+  /** Whether a send of the present membership has been without an outcome since that time. */
+  public boolean hasSendOpenSince(long timeUs) {
+    return openSends > 0
+        && sends.stream()
+            .anyMatch(sent ->
+                sent.outcome() == null
+                    && sent.membership() == memberships.size()
+                    && sent.submittedUs() <= timeUs);
+  }
+
   public Optional<Current> current() {
     return Optional.ofNullable(folding)
         .map(f -> new Current(f.view, f.roster, f.installedUs, f.rekeyingUs != SeatRecord.NEVER));

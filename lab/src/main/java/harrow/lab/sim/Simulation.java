@@ -36,6 +36,7 @@ public final class Simulation {
   private final ForkJoinPool pool;
   private final Progress progress;
   private final long leadUs;
+  private long zeroUs;
   private long nowUs;
 
   private Simulation(Plan plan, Rig rig, ForkJoinPool pool, Progress progress) {
@@ -62,9 +63,30 @@ public final class Simulation {
     if (form()) {
       play();
     }
-    Recording recording = director.finish(nowUs);
-    return new Run(
-        recording.withFreezes(Machine.longStalls(recording.plan(), nowUs)), stage.measured());
+    long endUs = nowUs;
+    Measurements measured = stage.measured();
+    if (director.hasOverdueSend(endUs)) {
+      settle();
+    }
+    Recording recording = director.finish(endUs);
+    return new Run(recording.withFreezes(Machine.longStalls(recording.plan(), nowUs)), measured);
+  }
+
+  /**
+   * Runs on while outcomes keep coming, to tell a send that is late from one that is never
+   * answered.
+   */
+  private void settle() {
+    director.callTime();
+    long fellUs = nowUs;
+    int open = director.openSends();
+    while (open > 0 && nowUs < fellUs + Director.SETTLING_US && !stage.failed()) {
+      window(nowUs + stage.lookaheadUs);
+      int before = open;
+      open = director.openSends();
+      fellUs = open < before ? nowUs : fellUs;
+      progress.reached(false, nowUs - zeroUs);
+    }
   }
 
   private boolean form() {
@@ -82,7 +104,7 @@ public final class Simulation {
   }
 
   private void play() {
-    long zeroUs = nowUs;
+    zeroUs = nowUs;
     director.begin(zeroUs);
     while (!director.over(nowUs) && !stage.failed()) {
       director.advance(nowUs);

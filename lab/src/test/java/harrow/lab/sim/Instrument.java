@@ -2,7 +2,10 @@ package harrow.lab.sim;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Effects;
+import harrow.protocol.api.Event;
 import harrow.protocol.api.Protocol;
+import harrow.protocol.api.Result;
+import harrow.protocol.api.Send;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +20,13 @@ final class Instrument {
   final List<Long> heldUpUs = new ArrayList<>();
   final List<Long> waitedUs = new ArrayList<>();
   private final TreeMap<Long, Consumer<Effects>> script = new TreeMap<>();
+
+  private double holdS;
+
+  Instrument refusingAfter(double seconds) {
+    holdS = seconds;
+    return this;
+  }
 
   void at(double seconds, Consumer<Effects> action) {
     script.put(Math.round(seconds * 1e6), action);
@@ -34,10 +44,17 @@ final class Instrument {
                   case "advance" -> advance((long) given[0], effects);
                   case "receive" ->
                       heard.add(new Heard((long) given[0], (Address) given[1], (int) given[3]));
+                  case "send" -> refuseLater((long) given[0], (String) given[1], (Send) given[2]);
                   case "heldUp" -> heldUpUs.add((long) given[1]);
                   case "waited" -> waitedUs.add((long) given[1]);
                   default -> method.invoke(idle, given);
                 });
+  }
+
+  private boolean refuseLater(long nowUs, String group, Send send) {
+    Event refusal = new Event.Outcome(group, send.token(), new Result.Refused("held too long"));
+    at(nowUs / 1e6 + holdS, effects -> effects.emit(refusal));
+    return true;
   }
 
   private long advance(long nowUs, Effects effects) {
