@@ -29,7 +29,8 @@ public final class Hunt {
   }
 
   public Failure shrink(Failure failure) {
-    return Shrinker.shrink(failure, this::trial);
+    return Shrinker.shrink(
+        failure, draft -> Roaming.isFair(draft.plan()) ? trial(draft) : Optional.empty());
   }
 
   private Optional<Failure> trial(Draft draft) {

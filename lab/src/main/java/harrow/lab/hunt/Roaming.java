@@ -2,6 +2,7 @@ package harrow.lab.hunt;
 
 import harrow.lab.hunt.Draft.Entry;
 import harrow.lab.plan.Plan;
+import harrow.lab.schedule.Chronicle;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -34,6 +35,14 @@ final class Roaming {
       }
     }
     behindNat = nats.stream().mapToObj(sites::get).toList();
+  }
+
+  /** Whether a shrunk plan still has a public first site, and a way for each group to form. */
+  static boolean isFair(Plan plan) {
+    Chronicle start = new Chronicle(plan);
+    return !plan.sites().getFirst().nat()
+        && plan.groups().stream()
+            .allMatch(group -> start.of(group.index()).latest().sides().size() == 1);
   }
 
   /** All that it adds is done and undone by that time. */
