@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.crypto.Credential;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
+import harrow.protocol.api.Status.Absence;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
@@ -111,6 +112,20 @@ class SpoilerTest {
   void theTrueBearerOfANameIsNotNamed() {
     Theft theft = new Theft(Lie.STRANGERS_AND_THEN_A_MEMBER, true);
     assertThat(theft.named()).containsOnly(theft.thief.name());
+  }
+
+  @Test
+  void anInventedNameIsNeverMissedAndItsDoubtEndsWithTheRevocation() {
+    Theft theft = new Theft(Lie.A_JOINER_THAT_IS_NOT_THERE, false);
+    Host root = theft.all.getFirst();
+    assertThat(root.status().groups().getFirst().absence())
+        .isEqualTo(new Absence(List.of(theft.thief.name()), false, List.of()));
+
+    root.revoke(theft.mesh.ca.revoke(theft.thief.name()).encode());
+    theft.mesh.runFor(5 * SECOND);
+    assertThat(theft.honest)
+        .map(host -> host.status().groups().getFirst().absence())
+        .containsOnly(new Absence(List.of(), true, List.of()));
   }
 
   /** The harness changes frames as they arrive, so the thief's answers are spoilt at its parent. */
@@ -231,7 +246,7 @@ class SpoilerTest {
             parties.add(party(own, ghost("nobody" + lies++ % 2)));
         case A_MESSAGE_THAT_IT_NEVER_SERVES -> parties = withFalseCut(answer).parties();
         case ANOTHER_STRANGER_EACH_TIME -> parties.add(party(own, ghost("nobody" + lies++)));
-        case A_JOINER_THAT_IS_NOT_THERE -> parties.add(party(none, ghost("nobody")));
+        case A_JOINER_THAT_IS_NOT_THERE -> parties.add(party(none, ghost("nobody").withSerial(1)));
         case ANOTHER_JOINER_EACH_TIME -> parties.add(party(none, ghost("nobody" + lies++)));
         case A_KNOWN_DEVICE_THAT_IS_NOT_THERE ->
             parties.add(

@@ -9,6 +9,7 @@ import harrow.crypto.Identity;
 import harrow.protocol.frame.DeviceFrame.Ask;
 import harrow.protocol.frame.DeviceFrame.Give;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RollCallFrame.Vouch;
 import harrow.protocol.station.CredentialName;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
@@ -76,6 +77,32 @@ class CredentialSpreadTest {
 
     mesh.runFor(15 * SECOND);
     assertThat(hosts).allMatch(this::holdsAll);
+  }
+
+  /** V20. The view stands, so nothing else would make the root doubt its members. */
+  @Test
+  void aRootThatIsGivenNoneCallsAnAudit() {
+    start(false);
+    form();
+    mesh.runFor(5 * SECOND);
+    Host root = hosts.stream().min(Comparator.comparingLong(Host::rank)).orElseThrow();
+    Host leaf = hosts.stream().max(Comparator.comparingLong(Host::rank)).orElseThrow();
+    List<Frame> heard = new ArrayList<>();
+    new Implant(root).record(heard, frame -> !(frame instanceof Give));
+    Host late =
+        mesh.start(mesh.enrol("late", GROUP), leaf.contact().site(), List.of(leaf.address()));
+    mesh.sever(root, late);
+    hosts.add(late.join(GROUP));
+    mesh.awaitView(10 * SECOND, hosts);
+    assertThat(holdsAll(root)).isFalse();
+
+    mesh.runFor(30 * SECOND);
+    assertThat(holdsAll(root)).isTrue();
+    assertThat(heard)
+        .filteredOn(Vouch.class::isInstance)
+        .flatMap(each -> ((Vouch) each).vouchers())
+        .hasSize(1);
+    mesh.awaitView(0, hosts);
   }
 
   private void start(boolean preload) {
