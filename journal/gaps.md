@@ -22,6 +22,7 @@ A leaver names its last view, so whoever does not know that view now flags its a
 
 Holding every message at the node until two members are there would refuse it after 30 s, and clients of the same node would lose it too. So `pub` itself waits, for the 10 s in which a heal is promised, then sends, and exits with 1 if too few hold it.
 It waits once for each spell alone, so a stream is not held up at every line. That also rides out short faults: across a receiver's 5 s pause, 45 of 45 orders arrived in both runs.
+Only devices that belong to the group are counted. With three listeners and three passing publishers at 600 ms and 3% loss, 0 of 47 that exited with 0 had reached no listener, in one run of three minutes; before, it was 11 of 148 in three runs.
 
 ## Answering from the address that was dialled
 

@@ -289,6 +289,11 @@ public final class Engine implements Protocol {
   }
 
   @Override
+  public Status.Absence absence(String group) {
+    return groups.find(group) instanceof Group joined ? joined.absence() : Status.Absence.UNKNOWN;
+  }
+
+  @Override
   public Status status(long nowUs) {
     moveTo(nowUs);
     return new StatusReport(station, links, groups, directory, probes, persistence)

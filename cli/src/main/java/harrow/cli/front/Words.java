@@ -56,10 +56,13 @@ public final class Words {
     return DIGIT_GROUP.matcher(digits).replaceAll("$1-");
   }
 
-  /** Takes the names that the node misses from the group, who were in no position to get it. */
-  public static String outcome(Outcome outcome, List<String> away) {
+  /**
+   * Takes the names that the node misses from the group, who were in no position to get it, and
+   * whether it knows them all.
+   */
+  public static String outcome(Outcome outcome, List<String> away, boolean complete) {
     return switch (outcome) {
-      case Outcome.Confirmed confirmed -> confirmed(confirmed, away);
+      case Outcome.Confirmed confirmed -> confirmed(confirmed, away, complete);
       case Outcome.Unknown(boolean proved) ->
           Ink.BAD.on(
               proved
@@ -69,7 +72,7 @@ public final class Words {
     };
   }
 
-  private static String confirmed(Outcome.Confirmed outcome, List<String> away) {
+  private static String confirmed(Outcome.Confirmed outcome, List<String> away, boolean complete) {
     List<String> reached = names(outcome.reached());
     List<String> missing =
         Stream.concat(
@@ -83,7 +86,9 @@ public final class Words {
       String who = missing.isEmpty() ? "" : "; missing " + list(missing);
       return Ink.WARN.on("stable, but you are alone: no one else heard it" + who);
     } else if (stable && missing.isEmpty()) {
-      return Ink.GOOD.on("stable: reached all " + reached.size() + " members");
+      return complete
+          ? Ink.GOOD.on("stable: reached all " + reached.size() + " members")
+          : Ink.WARN.on("stable: reached " + reached.size() + " members; others may be missing");
     }
     return Ink.WARN.on(
         "%s: reached %d of %d members; missing %s"
@@ -91,7 +96,7 @@ public final class Words {
                 stable ? "stable" : "partial",
                 reached.size(),
                 reached.size() + missing.size(),
-                list(missing)));
+                list(missing) + (complete || outcome.alone() ? "" : ", and perhaps others")));
   }
 
   /** Returns a name, a label or a reason with nothing in it that a terminal would act on. */

@@ -70,7 +70,8 @@ final class ChatRoom {
     open.remove(line);
     allConfirmed &= outcome instanceof Outcome.Confirmed;
     redraw();
-    String ending = Words.outcome(outcome, narrator.away(group, outcome));
+    boolean complete = narrator.knowsAllAway(group, outcome);
+    String ending = Words.outcome(outcome, narrator.away(group, outcome), complete);
     print(Ink.BOLD.on(name + ":") + " " + line.text + "  [" + ending + "]");
   }
 

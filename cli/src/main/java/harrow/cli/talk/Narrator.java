@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -31,23 +32,28 @@ final class Narrator {
   /** The view in which each group's missing were last asked for at an outcome. */
   private final Map<String, String> askedIn = new ConcurrentHashMap<>();
 
-  /** Takes a way to learn which names are gone from a group without having left it. */
-  Narrator(Function<String, List<String>> missingFrom) {
+  private final Predicate<String> knowsAllMissing;
+
+  /** The latest view of each group in which the node was found to know all who are missing. */
+  private final Map<String, String> completeIn = new ConcurrentHashMap<>();
+
+  /** Takes ways to learn who belongs to a group and is away, and whether those are all. */
+  Narrator(Function<String, List<String>> missingFrom, Predicate<String> knowsAllMissing) {
     this.missingFrom = missingFrom;
+    this.knowsAllMissing = knowsAllMissing;
   }
 
-  /** Asks through a client of its own, since a listener cannot wait for its own client. */
   static Narrator asking(Client aside) {
-    return new Narrator(group ->
-        aside
-            .status()
-            .thenApply(status ->
-                status.groups().stream()
-                    .filter(g -> g.group().equals(group))
-                    .flatMap(g -> g.missing().stream())
-                    .toList())
-            .exceptionally(_ -> List.of())
-            .join());
+    GroupLookup lookup = new GroupLookup(aside);
+    Set<String> awaited = ConcurrentHashMap.newKeySet();
+    return new Narrator(
+        lookup::missing,
+        group -> {
+          if (awaited.add(group)) {
+            lookup.awaitAllMissing(group);
+          }
+          return lookup.knowsAllMissing(group);
+        });
   }
 
   Optional<String> tell(Event event) {
@@ -84,6 +90,8 @@ final class Narrator {
     String what = forgery.seq() == 0 ? "the order of earlier messages" : "an earlier message";
     return unproved.stream()
         .filter(message -> message.view().equals(forgery.view()) && message.seq() == forgery.seq())
+        // A member can object to any number, but can disown only what bore its own name.
+        .filter(message -> message.from().equals(forgery.from()))
         .map(message -> Words.payload(message.payload()))
         .map(words -> who + " did not send this in " + forgery.group() + ": " + words)
         .findFirst()
@@ -94,13 +102,25 @@ final class Narrator {
     String who = Words.list(gap.devices());
     return switch (gap.reason()) {
       case Event.Gap.SPLIT ->
-          "Gap: you may be missing messages in %s while apart from %s.".formatted(gap.group(), who);
+          "Split: lost touch with %s. You may be missing messages in %s."
+              .formatted(who, gap.group());
       case Event.Gap.MERGE ->
-          "Gap: you may have missed messages in %s while apart from %s."
-              .formatted(gap.group(), who);
-      default ->
-          "Gap: you may have missed messages in %s while disconnected.".formatted(gap.group());
+          "Merged: back in touch with %s. You may have missed messages in %s."
+              .formatted(who, gap.group());
+      default -> "Reconnected. You may have missed messages in %s.".formatted(gap.group());
     };
+  }
+
+  /** Whether {@link #away}, if it is asked next, leaves nobody out. A lone node cannot know. */
+  boolean knowsAllAway(String group, Outcome outcome) {
+    if (!(outcome instanceof Outcome.Confirmed sent) || sent.alone()) {
+      return false;
+    }
+    if (!sent.view().equals(completeIn.get(group)) && knowsAllMissing.test(group)) {
+      completeIn.put(group, sent.view());
+      askedIn.remove(group);
+    }
+    return sent.view().equals(completeIn.get(group));
   }
 
   /**
@@ -142,9 +162,9 @@ final class Narrator {
     List<String> gone = names(before.members(), member -> !here.contains(member.name()));
     List<String> came = names(view.members(), member -> !before.members().contains(member));
     List<String> parts = new ArrayList<>();
-    add(parts, "Split: lost touch with %s.", gone, missing::contains);
+    add(parts, "Away: %s.", gone, missing::contains);
     add(parts, "%s left.", gone, name -> !missing.contains(name));
-    add(parts, "Merged: back in touch with %s.", came, wasLost::contains);
+    add(parts, "Back: %s.", came, wasLost::contains);
     add(parts, "%s joined.", came, name -> !wasLost.contains(name));
     parts.add(
         here.size() == 1

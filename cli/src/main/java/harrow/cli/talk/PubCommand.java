@@ -95,7 +95,7 @@ public final class PubCommand implements Callable<Integer> {
 
   private final Phaser open = new Phaser(1);
   private final Stay stay = new Stay();
-  private Narrator narrator = new Narrator(_ -> List.of());
+  private Narrator narrator = new Narrator(_ -> List.of(), _ -> false);
   private Quorum quorum = new Quorum(1);
   private Duration search = Duration.ZERO;
   private final AtomicLong fellShort = new AtomicLong();
@@ -121,7 +121,7 @@ public final class PubCommand implements Callable<Integer> {
       if (view == null && !NodeOption.await(aside.status()).peers().isEmpty()) {
         search = Collections.min(List.of(Quorum.SEARCH, hold()));
       }
-      try (Client client = node.connect(this::hear)) {
+      try (Client client = node.connect(event -> hear(event, new GroupLookup(aside)))) {
         NodeOption.await(client.visit(group));
         try {
           stay.during(() -> sendAll(client));
@@ -144,10 +144,10 @@ public final class PubCommand implements Callable<Integer> {
     return Duration.ofMillis(Math.round(holdS * 1000));
   }
 
-  private void hear(Event event) {
+  private void hear(Event event, GroupLookup lookup) {
     var _ = narrator.tell(event);
     if (event instanceof Event.View next) {
-      quorum.on(next);
+      quorum.on(next, lookup.belonging(group));
     }
     stay.on(event);
   }
@@ -211,13 +211,16 @@ public final class PubCommand implements Callable<Integer> {
     if (outcome instanceof Outcome.Confirmed sent && !quorum.holds(sent)) {
       fellShort.incrementAndGet();
     }
+    boolean complete = narrator.knowsAllAway(group, outcome);
     List<String> away = narrator.away(group, outcome);
     if (json) {
       var result = Json.outcome(outcome).put("group", group);
       away.forEach(result.putArray("away")::add);
+      result.put("away_complete", complete);
       System.out.println(Json.line(line == 0 ? result : result.put("line", line)));
     } else {
-      (confirmed ? System.out : System.err).println(label(line) + Words.outcome(outcome, away));
+      (confirmed ? System.out : System.err)
+          .println(label(line) + Words.outcome(outcome, away, complete));
     }
     open.arriveAndDeregister();
   }

@@ -4,15 +4,21 @@ import harrow.client.Event;
 import harrow.client.Member;
 import harrow.client.Outcome;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** How many must hold each of {@code pub}'s messages, and the wait for them to be there. */
+/**
+ * How many must hold each of {@code pub}'s messages, and the wait for them to be there. Others that
+ * are only passing, as it is itself, do not count.
+ */
 final class Quorum {
   /** Members that can reach each other are promised one view within this time. */
   static final Duration SEARCH = Duration.ofSeconds(10);
 
   private final int size;
+  private final Set<String> counted = new HashSet<>();
   private boolean present;
 
   /** For how long it has waited since enough were last there. */
@@ -23,7 +29,10 @@ final class Quorum {
     this.size = size;
   }
 
-  synchronized void on(Event.View view) {
+  synchronized void on(Event.View view, Set<String> belonging) {
+    view.members().forEach(member -> counted.remove(member.name()));
+    counted.addAll(belonging);
+    counted.add(view.me().name());
     present = suffice(view.members());
     if (present) {
       waitedNs = 0;
@@ -52,6 +61,6 @@ final class Quorum {
   }
 
   private boolean suffice(List<Member> members) {
-    return members.size() >= size;
+    return members.stream().map(Member::name).filter(counted::contains).limit(size).count() == size;
   }
 }

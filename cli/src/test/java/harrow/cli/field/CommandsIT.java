@@ -124,13 +124,13 @@ class CommandsIT {
     Job sub = field.cho.start("harrow sub ops").shows("You are in ops with ana and ben");
     Job json = field.cho.start("harrow sub ops --json").shows("\"event\":\"view\"");
     Job chat = field.cho.start("harrow chat ops").shows("You are in ops");
-    assertThat(sub.err()).doesNotContain("Gap");
+    assertThat(sub.err()).doesNotContain("You may");
     long node = field.cho.node.process().pid();
     field.cho.run("kill -STOP " + node);
     field.ana.sees(2);
     field.cho.run("kill -CONT " + node);
-    sub.shows("Gap: you may have missed messages in ops while apart from ana and ben").kill();
-    chat.shows("Gap: you may have missed messages in ops while apart from ana and ben").kill();
+    sub.shows("in touch with ana and ben. You may have missed messages in ops").kill();
+    chat.shows("in touch with ana and ben. You may have missed messages in ops").kill();
     json.shows("\"event\":\"gap\".*\"reason\":\"merge\",\"devices\":\\[\"ana\",\"ben\"]").kill();
   }
 

@@ -183,6 +183,11 @@ class ScriptsIT {
   }
 
   @Test
+  void aNodeThatHasMetNoMemberDoesNotClaimToKnowWhoIsMissing() throws Exception {
+    assertThat(shell("harrow status").output()).contains("others may be missing");
+  }
+
+  @Test
   void statusSaysWhereEachMemberIs() throws Exception {
     assertThat(shell("harrow status --json").output())
         .contains("\"addresses\":{\"ana\":\"" + ana.listen + "\"}");

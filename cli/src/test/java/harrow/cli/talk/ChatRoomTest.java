@@ -18,7 +18,7 @@ class ChatRoomTest implements ChatScreen {
   private static final Member BEN = Member.parse("ben/1");
 
   private final List<String> lines = new ArrayList<>();
-  private final ChatRoom room = new ChatRoom("g", this, new Narrator(_ -> List.of()));
+  private final ChatRoom room = new ChatRoom("g", this, new Narrator(_ -> List.of(), _ -> true));
 
   @Test
   void aNameThatIsNotProvedIsMarked() {
@@ -36,6 +36,14 @@ class ChatRoomTest implements ChatScreen {
     room.on(new Event.Forgery("g", "v", 2, BEN));
     assertThat(lines.getLast())
         .isEqualTo("Forgery: ben disowns an earlier message in g. Trust no unproved name.");
+  }
+
+  @Test
+  void nobodyCanHaveAnothersWordsShownAsForged() {
+    room.on(message(false));
+    room.on(new Event.Forgery("g", "v", 1, Member.parse("mallory/1")));
+    assertThat(lines.getLast())
+        .isEqualTo("Forgery: mallory disowns an earlier message in g. Trust no unproved name.");
   }
 
   @Test

@@ -2,6 +2,7 @@ package harrow.cli.talk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.cli.front.Words;
 import harrow.client.Event;
 import harrow.client.Member;
 import harrow.client.Outcome;
@@ -11,17 +12,20 @@ import org.junit.jupiter.api.Test;
 
 class NarratorTest {
   private List<String> missing = List.of();
-  private final Narrator narrator = new Narrator(_ -> missing);
+  private boolean complete;
+  private final Narrator narrator = new Narrator(_ -> missing, _ -> complete);
 
   @Test
   void tellsALeaveFromASplitAndAJoinFromAMerge() {
     assertThat(view("a/1", "b/1", "c/1")).isEqualTo("You are in g with b and c. Key k.");
     missing = List.of("c");
-    assertThat(view("a/1"))
-        .isEqualTo("Split: lost touch with c. b left. You are alone in g. New key k.");
+    assertThat(view("a/1")).isEqualTo("Away: c. b left. You are alone in g. New key k.");
+    assertThat(narrator.tell(new Event.Gap("g", "v", Event.Gap.SPLIT, List.of("c"))))
+        .hasValue("Split: lost touch with c. You may be missing messages in g.");
     missing = List.of();
-    assertThat(view("a/1", "b/2", "c/1"))
-        .isEqualTo("Merged: back in touch with c. b joined. 3 in g. New key k.");
+    assertThat(view("a/1", "b/2", "c/1")).isEqualTo("Back: c. b joined. 3 in g. New key k.");
+    assertThat(narrator.tell(new Event.Gap("g", "v", Event.Gap.MERGE, List.of("c"))))
+        .hasValue("Merged: back in touch with c. You may have missed messages in g.");
   }
 
   @Test
@@ -42,6 +46,21 @@ class NarratorTest {
     missing = List.of("c");
     Outcome outcome = new Outcome.Stable("v", 1, List.of(Member.parse("a/1"), Member.parse("b/1")));
     assertThat(narrator.away("g", outcome)).containsExactly("c");
+  }
+
+  @Test
+  void nobodyIsToldThatAllWereReachedUntilTheNodeKnowsWhoBelongs() {
+    view("a/1", "b/1");
+    Outcome outcome = new Outcome.Stable("v", 1, List.of(Member.parse("a/1"), Member.parse("b/1")));
+    assertThat(said(outcome)).isEqualTo("stable: reached 2 members; others may be missing");
+    missing = List.of("c");
+    complete = true;
+    assertThat(said(outcome)).isEqualTo("stable: reached 2 of 3 members; missing c");
+  }
+
+  private String said(Outcome outcome) {
+    boolean all = narrator.knowsAllAway("g", outcome);
+    return Words.outcome(outcome, narrator.away("g", outcome), all);
   }
 
   private String view(String... names) {

@@ -1,8 +1,14 @@
 package harrow.node.clients;
 
 import harrow.protocol.api.Event;
+import harrow.protocol.api.Status;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The clients that hear one membership, and what a latecomer must be told to catch up. */
@@ -12,6 +18,10 @@ final class Audience {
   private final String group;
   private final List<Session> sessions = new ArrayList<>();
   private final List<Session> putOut = new ArrayList<>();
+
+  /** Those that have yet to hear who was already away when they came, and whom each has seen go. */
+  private final Map<Session, Set<String>> newcomers = new LinkedHashMap<>();
+
   private Event.@Nullable View view;
   private long nextSeq;
   private boolean rekeying;
@@ -44,6 +54,7 @@ final class Audience {
 
   void attach(Session session) {
     sessions.add(session);
+    newcomers.put(session, new HashSet<>());
     if (view != null) {
       session.tell(new Notice.View(view, nextSeq));
       tellOfAbsence(session, view);
@@ -62,6 +73,10 @@ final class Audience {
   /** Returns whether a client had to be put out instead. */
   boolean install(Event.View next) {
     List<Notice.Gap> gaps = view == null ? List.of() : Gaps.between(view, next);
+    if (view != null && !newcomers.isEmpty()) {
+      List<String> gone = Gaps.gone(view, next);
+      newcomers.values().forEach(seenToGo -> seenToGo.addAll(gone));
+    }
     view = next;
     nextSeq = 1;
     rekeying = false;
@@ -69,6 +84,26 @@ final class Audience {
     sessions.forEach(session -> tellOfAbsence(session, next));
     gaps.forEach(this::tellAll);
     return anyPutOut;
+  }
+
+  boolean hasNewcomers() {
+    return view != null && !newcomers.isEmpty();
+  }
+
+  /** Tells the newcomers who is away. Returns whether other members may yet name some. */
+  boolean brief(Status.Absence absence) {
+    if (!(view instanceof Event.View current)) {
+      return false;
+    }
+    newcomers
+        .entrySet()
+        .removeIf(newcomer -> {
+          Optional<Notice.Gap> gap =
+              Gaps.onArrival(absence.missing(), newcomer.getValue(), current);
+          gap.ifPresent(newcomer.getKey()::tell);
+          return gap.isPresent() || absence.complete();
+        });
+    return !newcomers.isEmpty() && current.members().size() > 1;
   }
 
   void warn(Event.Forgery forgery) {
@@ -101,6 +136,7 @@ final class Audience {
   }
 
   private void seeOut(Session session, Notice.Left left) {
+    newcomers.remove(session);
     if (left.reason().equals(SLOW)) {
       session.positions.put(group, Position.LOST);
     }

@@ -35,6 +35,16 @@ final class Gaps {
         : Optional.of(gap(view, Gap.Reason.REJOIN, List.of()));
   }
 
+  /** The gap for a client that came during a split. It knows of those that it has seen go. */
+  static Optional<Gap> onArrival(List<String> missing, Set<String> seenToGo, Event.View view) {
+    List<String> away = missing.stream().filter(name -> !seenToGo.contains(name)).toList();
+    return away.isEmpty() ? Optional.empty() : Optional.of(gap(view, Gap.Reason.SPLIT, away));
+  }
+
+  static List<String> gone(Event.View old, Event.View next) {
+    return devices(old.members(), next.members(), List.of());
+  }
+
   private static Gap gap(Event.View view, Gap.Reason reason, List<String> devices) {
     return new Gap(view.group(), view.view(), reason, devices);
   }

@@ -25,6 +25,9 @@ final class Seat {
   /** Beyond it, a client that joins and leaves again and again during its own leave is refused. */
   private static final int MAX_DEFERRED = 64;
 
+  /** How often it asks who is away, for the few round trips in which a joiner learns that. */
+  private static final long CATCH_UP_POLL_US = 250_000;
+
   private final String group;
   private final Protocol protocol;
   private final Sends sends;
@@ -156,7 +159,7 @@ final class Seat {
       }
       case Event.Outcome outcome -> sends.close(outcome);
       case Event.View view -> {
-        return audience.install(view);
+        return audience.install(view) || audience.hasNewcomers();
       }
       case Event.Rekeying _ -> audience.rekey();
       case Event.Forgery forgery -> audience.warn(forgery);
@@ -184,7 +187,8 @@ final class Seat {
     if (phase == Phase.TAKEN) {
       throttle(nowUs, audience.holdingUp());
     }
-    return parked.expire(nowUs);
+    boolean catchingUp = audience.hasNewcomers() && audience.brief(protocol.absence(group));
+    return Math.min(parked.expire(nowUs), catchingUp ? nowUs + CATCH_UP_POLL_US : Long.MAX_VALUE);
   }
 
   private void withdrawPutOut(long nowUs) {

@@ -41,6 +41,16 @@ class GapsTest {
   }
 
   @Test
+  void aClientThatComesDuringASplitIsToldOfIt() {
+    Client bo = both();
+    pair.runFor(1_000_000);
+    cutUntilAlone(ana, bo);
+    Client late = pair.join(pair.ana);
+    late.await(Gap.class);
+    assertThat(gaps(late)).containsExactly("SPLIT [bo]");
+  }
+
+  @Test
   void aFirstViewAloneEndsInAGap() {
     cutUntilAlone(ana, pair.join(pair.bo));
     ana.awaitMembers(2);

@@ -108,5 +108,10 @@ public interface Protocol {
   /** The way for the store's exchange. */
   Bulk bulk();
 
+  /** Who is missing from a group's view, without the cost of a whole {@link #status}. */
+  default Status.Absence absence(String group) {
+    return Status.Absence.UNKNOWN;
+  }
+
   Status status(long nowUs);
 }

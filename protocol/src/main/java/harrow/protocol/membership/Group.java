@@ -346,6 +346,10 @@ public final class Group {
     return views.current() instanceof View view ? view.roster().members() : List.of();
   }
 
+  public Status.Absence absence() {
+    return seat.absence();
+  }
+
   public Status.Group status() {
     View view = views.current();
     String phase =
