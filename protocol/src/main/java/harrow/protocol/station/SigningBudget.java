@@ -18,15 +18,10 @@ public final class SigningBudget {
   private static final double ALLOWANCE = CHECKS_A_SECOND * MEMORY_US / SECOND;
 
   /**
-   * On a congested path the bytes cost more than the checks. These take 4% of the thinnest uplink.
+   * On a congested path a signature's bytes cost more than its check: they add a quarter to a small
+   * message. There only a message that follows this long a silence in its group is signed.
    */
-  private static final double CONGESTED_ALLOWANCE = 5 * MEMORY_US / SECOND;
-
-  /**
-   * A message that follows a second's silence in its group is signed, however many groups there
-   * are.
-   */
-  private static final double LONE_MESSAGE = 1.2;
+  private static final long SILENCE_US = 10 * SECOND;
 
   /** Congestion that has ended because signing has must not bring signing back at once. */
   private static final long CONGESTION_US = 60 * SECOND;
@@ -66,6 +61,8 @@ public final class SigningBudget {
     private final Average ofGroup = new Average();
 
     private long congestedUs = LONG_AGO;
+    private long countedUs = LONG_AGO;
+    private boolean followsSilence;
 
     /** Some link of the group's tree is congested. */
     public void onCongestion() {
@@ -74,13 +71,15 @@ public final class SigningBudget {
 
     /** Counts a message that was sent or received. */
     public void count() {
+      followsSilence = agenda.nowUs() - countedUs >= SILENCE_US;
+      countedUs = agenda.nowUs();
       ofNode.count = ofNode.at(agenda.nowUs()) + 1;
       ofGroup.count = ofGroup.at(agenda.nowUs()) + 1;
     }
 
     public boolean affordsSigning() {
-      return isWithin(
-          agenda.nowUs() - congestedUs < CONGESTION_US ? CONGESTED_ALLOWANCE : ALLOWANCE);
+      return isWithin(ALLOWANCE)
+          && (followsSilence || agenda.nowUs() - congestedUs >= CONGESTION_US);
     }
 
     /** Messages bunch on their way, so a receiver allows twice what their senders do. */
@@ -90,7 +89,8 @@ public final class SigningBudget {
 
     private boolean isWithin(double allowance) {
       return ofNode.at(agenda.nowUs()) <= allowance
-          || ofGroup.at(agenda.nowUs()) <= Math.max(allowance / groups, LONE_MESSAGE);
+          || ofGroup.at(agenda.nowUs()) <= allowance / groups
+          || followsSilence;
     }
   }
 }
