@@ -52,9 +52,14 @@ public record Entry(int sender, Priority priority, long counter, byte[] sealed) 
     return sealed.length == 0;
   }
 
+  /** One of the markers that a view's terms put at its beginning (A5). No frame carries those. */
+  private boolean isImplied() {
+    return counter == 0 && isMarker();
+  }
+
   /** What it counts for against windows and bounds. */
   public int weight() {
-    return sealed.length + OVERHEAD_BYTES;
+    return isImplied() ? 0 : sealed.length + OVERHEAD_BYTES;
   }
 
   public static int weightOf(List<Entry> entries) {
@@ -83,6 +88,7 @@ public record Entry(int sender, Priority priority, long counter, byte[] sealed) 
     Entry entry =
         new Entry(lane / LANES_EACH, PRIORITIES[lane % LANES_EACH], in.number(), in.blob());
     MalformedException.require(entry.sealed.length <= maxBytes, "message too long");
+    MalformedException.require(!entry.isImplied(), "a marker without a counter");
     return entry;
   }
 }

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * What the members who answer from one view have tagged of its last entries (A4). Adding needs no
  * key, so a parent that was never in that view sums them too.
  *
- * @param sums in the order of their positions
  * @param needs of the signers who still wait for outcomes
  */
 public record Receipts(long view, Signers signers, List<TagSum> sums, List<Need> needs) {
@@ -73,6 +72,11 @@ public record Receipts(long view, Signers signers, List<TagSum> sums, List<Need>
     List<Need> allNeeds = new ArrayList<>(needs);
     allNeeds.addAll(other.needs);
     return new Receipts(view, signers.plus(other.signers), common, allNeeds);
+  }
+
+  /** Without the sums up to that position. */
+  public Receipts after(long position) {
+    return with(sums.stream().filter(each -> each.position() > position).toList(), needs);
   }
 
   /** At the root: each sender's last sum, and the needs that none of those meets. */

@@ -10,12 +10,4 @@ import java.util.List;
  * @param proofs of who has stopped sending in them (V17)
  * @param receipts of who has delivered what in them (A4)
  */
-record Evidence(List<Proof> proofs, List<Receipts> receipts) {
-  static final Evidence NONE = new Evidence(List.of(), List.of());
-
-  static Evidence of(List<Evidence> parts) {
-    return new Evidence(
-        parts.stream().flatMap(part -> part.proofs.stream()).toList(),
-        Receipts.sum(parts.stream().flatMap(part -> part.receipts.stream()).toList()));
-  }
-}
+record Evidence(List<Proof> proofs, List<Receipts> receipts) {}

@@ -323,7 +323,7 @@ final class Rekey {
         conclude(current, me, () -> current.decide(me, views.pause()));
         finishFlush();
       } else if (!caller.isFlooded()) {
-        current.answer(caller, me, views.pause());
+        current.answer(caller, edge == null ? null : edge.acks, me, views.pause());
         phase = new Answered(attempt, me);
         answeredSinceInstall = true;
       }

@@ -23,6 +23,7 @@ import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Delta;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
+import harrow.protocol.stability.AckSender;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
@@ -267,10 +268,9 @@ final class RollCall {
     return station.agenda.due(startUs + patienceUs(0) + Promised.HEAL_US);
   }
 
-  void answer(Channel parent, Member me, Holding mine) {
+  void answer(Channel parent, @Nullable AckSender acks, Member me, Holding mine) {
     close(me, mine);
-    Evidence evidence = evidence();
-    vouchers.sendTo(parent, me, mine);
+Evidence evidence = views.evidenceWith(branches); vouchers.sendTo(parent, me, mine);
     new Answer(
             call.group(),
             call.attempt(),
@@ -278,14 +278,14 @@ final class RollCall {
             tally.parties(bases.among(call.bases())),
             bases.offered(),
             views.condense(evidence.proofs()),
-            evidence.receipts())
+acks == null ? evidence.receipts() : evidence.receipts().stream().map(acks::abridge).toList())
         .sendTo(parent);
   }
 
   /** At the root: the view is whoever has answered. Throws if they cannot make one. */
   Decision decide(Member me, Holding mine) {
     close(me, mine);
-    Evidence all = evidence();
+    Evidence all = views.evidenceWith(branches);
     List<Receipts> totals = all.receipts().stream().map(Receipts::matched).toList();
     Terms terms = tally.terms(me, totals);
     check(terms, me);
@@ -315,12 +315,6 @@ final class RollCall {
         new Evidence(views.condenseFor(terms.roster(), install.proofs()), install.receipts());
     relay(terms, install.commitment(), install.steps(), evidence);
     return new Decision(terms, key, evidence);
-  }
-
-  private Evidence evidence() {
-    List<Evidence> all = new ArrayList<>(List.of(views.evidenceForAnswer()));
-    branches.forEach(branch -> all.add(branch.evidence));
-    return Evidence.of(all);
   }
 
   /** O9: those that a list spells out take memory, and nothing shows that they exist. */

@@ -158,13 +158,25 @@ final class Views {
         !strayed.isEmpty());
   }
 
-  /** What this member adds to its answer, once it has paused. */
-  Evidence evidenceForAnswer() {
-    return current == null
-        ? Evidence.NONE
-        : new Evidence(
-            List.of(Testimony.ofAnswers(current).by(current.me(), departed)),
-            List.of(current.receipts()));
+  /** What this member's subtree adds to its answer, once it has paused. */
+  Evidence evidenceWith(List<RollCall.Branch> branches) {
+    List<Proof> proofs = new ArrayList<>();
+    List<Receipts> receipts = new ArrayList<>();
+    View view = current;
+    if (view != null) {
+      proofs.add(Testimony.ofAnswers(view).by(view.me(), departed));
+      receipts.add(view.receipts());
+    }
+    for (RollCall.Branch branch : branches) {
+      proofs.addAll(branch.evidence().proofs());
+      for (Receipts part : branch.evidence().receipts()) {
+        receipts.add(
+            view == null
+                ? part
+                : view.stability().complete(branch.link(), part, receipts.getFirst()));
+      }
+    }
+    return new Evidence(proofs, Receipts.sum(receipts));
   }
 
   /** Sums those that this member can check, and keeps as many as fit a frame. */

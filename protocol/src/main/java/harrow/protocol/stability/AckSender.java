@@ -1,6 +1,7 @@
 package harrow.protocol.stability;
 
 import harrow.protocol.frame.ReceiptFrame.Ack;
+import harrow.protocol.frame.Receipts;
 import harrow.protocol.frame.Signers;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.link.Channel;
@@ -54,6 +55,13 @@ public final class AckSender {
       StreamFrame.post(parent, view, Ack.class, this::take);
     }
     return posted < acknowledged;
+  }
+
+  /** A4: those receipts, less the sums that the parent has had from here already. */
+  public Receipts abridge(Receipts receipts) {
+    return receipts.view() == view && receipts.signers().equals(signers)
+        ? receipts.after(taken)
+        : receipts;
   }
 
   private Ack take() {

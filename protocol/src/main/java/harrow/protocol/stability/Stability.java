@@ -203,6 +203,23 @@ public final class Stability {
     return tags.reversed();
   }
 
+  /** A4: a child's receipts, with the sums that it left out because it had sent them already. */
+  public Receipts complete(Channel child, Receipts abridged, Receipts own) {
+    List<TagSum> sums = new ArrayList<>(abridged.sums());
+    for (Branch branch : subtree.branches()) {
+      if (branch.link == child
+          && abridged.view() == scope.view
+          && branch.signers().equals(abridged.signers())) {
+        own.sums().stream()
+            .filter(tag -> branch.sums().holds(tag.position()))
+            .forEach(tag ->
+                sums.add(
+                    new TagSum(tag.sender(), tag.position(), branch.sums().get(tag.position()))));
+      }
+    }
+    return new Receipts(abridged.view(), abridged.signers(), sums, abridged.needs());
+  }
+
   /** A4: how far the install's receipts prove that those members have delivered, or 0. */
   public long provedBy(List<Receipts> installed, BitSet movers) {
     if (Receipts.of(installed, scope.view) instanceof Receipts receipts) {
