@@ -270,7 +270,8 @@ final class RollCall {
 
   void answer(Channel parent, @Nullable AckSender acks, Member me, Holding mine) {
     close(me, mine);
-Evidence evidence = views.evidenceWith(branches); vouchers.sendTo(parent, me, mine);
+    Evidence evidence = views.evidenceWith(branches);
+    vouchers.sendTo(parent, me, mine);
     new Answer(
             call.group(),
             call.attempt(),
@@ -278,7 +279,9 @@ Evidence evidence = views.evidenceWith(branches); vouchers.sendTo(parent, me, mi
             tally.parties(bases.among(call.bases())),
             bases.offered(),
             views.condense(evidence.proofs()),
-acks == null ? evidence.receipts() : evidence.receipts().stream().map(acks::abridge).toList())
+            acks == null
+                ? evidence.receipts()
+                : evidence.receipts().stream().map(acks::abridge).toList())
         .sendTo(parent);
   }
 

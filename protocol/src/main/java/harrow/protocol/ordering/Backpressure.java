@@ -1,19 +1,22 @@
 package harrow.protocol.ordering;
 
 import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the links to a view's children say of how fast its messages should be numbered (O8, O14).
  */
-record Backpressure(Followers followers) {
+record Backpressure(Links links, Followers followers) {
   boolean isCongested() {
     return followers.anyLink(Link::isCongested);
   }
 
-  /** The same, counting the link to the parent too. */
+  /** The same, counting the link to the parent and the site's uplink too. */
   boolean isCongestedWith(@Nullable Link parent) {
-    return (parent != null && parent.isCongested()) || isCongested();
+    return (parent != null && parent.isCongested())
+        || isCongested()
+        || links.budget().controller.isLimited();
   }
 
   /** Whether bulk must leave the room that there is to something that ranks above it. */

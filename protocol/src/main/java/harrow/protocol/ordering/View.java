@@ -113,7 +113,7 @@ public final class View {
   private final Gaps gaps = new Gaps(log);
   private final Admission admission;
   private final Objections objections;
-  private final SigningBudget.Meter traffic;
+
   private final Stability stability;
   private final Followers followers;
   private final Spreader spreader;
@@ -154,7 +154,7 @@ public final class View {
     station = context.station;
     admission = context.admission;
     objections = context.objections;
-    traffic = context.traffic;
+
     this.roster = roster;
     this.me = me;
     this.sequencer = sequencer;
@@ -172,7 +172,7 @@ public final class View {
             position -> log.get(position).sender());
     followers = new Followers(station.agenda, roster, stability.subtree(), log.end());
     spreader = new Spreader(station.agenda, context.links, id, log, followers);
-    backpressure = new Backpressure(followers);
+    backpressure = new Backpressure(context.links, followers);
     courier = new Courier(station.agenda, context.links, id, roster, me);
     pending = new Pending(context, label, log, roster.size());
     Parts parts =
@@ -336,7 +336,7 @@ public final class View {
     spread();
     boolean congested = congestedAbove || backpressure.isCongestedWith(parent);
     if (congested) {
-      traffic.onCongestion();
+      station.signing.onCongestion();
     }
     stability.poll(congested);
   }

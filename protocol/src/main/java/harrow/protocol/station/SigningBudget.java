@@ -19,7 +19,8 @@ public final class SigningBudget {
 
   /**
    * On a congested path a signature's bytes cost more than its check: they add a quarter to a small
-   * message. There only a message that follows this long a silence in its group is signed.
+   * message. There a message is signed only if its group is a small part of the node's traffic, or
+   * has been silent for this long.
    */
   private static final long SILENCE_US = 10 * SECOND;
 
@@ -43,6 +44,7 @@ public final class SigningBudget {
   private final Agenda agenda;
   private final Average ofNode = new Average();
   private int groups = 1;
+  private long congestedUs = LONG_AGO;
 
   SigningBudget(Agenda agenda) {
     this.agenda = agenda;
@@ -50,6 +52,11 @@ public final class SigningBudget {
 
   public void shareAmong(int count) {
     groups = Math.max(1, count);
+  }
+
+  /** This node's uplink, or some link of one of its trees, is congested. */
+  public void onCongestion() {
+    congestedUs = agenda.nowUs();
   }
 
   public Meter newMeter() {
@@ -60,14 +67,8 @@ public final class SigningBudget {
   public final class Meter {
     private final Average ofGroup = new Average();
 
-    private long congestedUs = LONG_AGO;
     private long countedUs = LONG_AGO;
     private boolean followsSilence;
-
-    /** Some link of the group's tree is congested. */
-    public void onCongestion() {
-      congestedUs = agenda.nowUs();
-    }
 
     /** Counts a message that was sent or received. */
     public void count() {
@@ -79,7 +80,12 @@ public final class SigningBudget {
 
     public boolean affordsSigning() {
       return isWithin(ALLOWANCE)
-          && (followsSilence || agenda.nowUs() - congestedUs >= CONGESTION_US);
+          && (agenda.nowUs() - congestedUs >= CONGESTION_US || followsSilence || isMinor());
+    }
+
+    /** The signatures of all such groups together add a few percent to the traffic at most. */
+    private boolean isMinor() {
+      return ofGroup.at(agenda.nowUs()) * 4 * Math.max(4, groups) <= ofNode.at(agenda.nowUs());
     }
 
     /** Messages bunch on their way, so a receiver allows twice what their senders do. */
