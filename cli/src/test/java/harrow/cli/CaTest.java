@@ -53,7 +53,7 @@ class CaTest {
 
     succeed("sign ~/ca --groups medics --out ~/signed ~/carried");
     assertThat(home.resolve("signed/cleo").toFile().list())
-        .containsExactlyInAnyOrder("credential", "authority");
+        .containsExactlyInAnyOrder("credential", "authority", "peers");
     for (String file : List.of("credential", "authority")) {
       Files.copy(home.resolve("signed/cleo/" + file), home.resolve("device/cleo/" + file));
     }
