@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * is for simulations only.
  */
 public final class CurveCache {
+  private static final Suite JAVA = new JavaSuite();
   private static final byte[] NO = {};
   private static final byte[] YES = {1};
 
@@ -32,6 +33,14 @@ public final class CurveCache {
     slots = new AtomicReferenceArray<>(entries);
   }
 
+  /**
+   * In a JVM that runs for long, the JDK's hash uses the processor's SHA instructions. Libsodium's
+   * does not.
+   */
+  static byte[] sha256(byte[] message) {
+    return JAVA.sha256(message);
+  }
+
   byte[] x25519Base(Suite suite, byte[] scalar) {
     return recall(scalar.clone(), () -> suite.x25519Base(scalar)).clone();
   }
@@ -48,7 +57,7 @@ public final class CurveCache {
   boolean ed25519Verify(Suite suite, byte[] publicKey, byte[] message, byte[] signature) {
     byte[] verdict =
         recall(
-            joined(joined(publicKey, signature), suite.sha256(message)),
+            joined(joined(publicKey, signature), sha256(message)),
             () -> suite.ed25519Verify(publicKey, message, signature) ? YES : NO);
     return verdict.length > 0;
   }

@@ -13,7 +13,7 @@ record MeteredSuite(Suite suite) implements Suite {
 
   @Override
   public byte[] sha256(byte[] message) {
-    return suite.sha256(message);
+    return CURRENT.isBound() ? CurveCache.sha256(message) : suite.sha256(message);
   }
 
   @Override
