@@ -36,7 +36,7 @@ Three further pairs, on a machine that was by then overloaded, **did not show th
 Fifty seeds of the hunt took 82, 97 and 102 s before, and 90, 96 and 112 s after.
 
 All that was before receipts. With them every member checks the same signatures, which is what the cache is for. Then 12% of the hunt's samples were in libsodium's SHA-256, which is plain C,
-so a simulation now hashes with the JDK's.
+so a simulation now hashes with the JDK's. That gain was not timed.
 
 ## What would help
 
