@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harrow.cli.node.Machine.Device;
+import harrow.client.Event;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Put;
@@ -150,7 +151,7 @@ class StoreIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"client", "stop", "kill"})
+  @ValueSource(strings = {"client", "resign", "stop", "kill"})
   void aWillFiresHoweverItsOwnerEnds(String end) throws Exception {
     Mirror owner = at(ana.start());
     Mirror witness = at(bo.start()).withMembers(2);
@@ -162,6 +163,7 @@ class StoreIT {
 
     switch (end) {
       case "client" -> owner.close();
+      case "resign" -> owner.client.resign("ops").join();
       case "stop" -> ana.process.destroy();
       default -> {
         ana.kill();
@@ -171,6 +173,36 @@ class StoreIT {
     }
     witness.comesToHold(Map.of("truck", "offline")).withMembers(1);
     assertThat(witness.delivered()).containsExactlyInAnyOrder("online", "offline", "radio lost");
+  }
+
+  @Test
+  void aPutThatWasStoredIsNeverCalledRefused() throws Exception {
+    Mirror writer = at(ana.start());
+    writer.put(Mirror.of("first", "v"));
+    var puts =
+        IntStream.range(0, 200).mapToObj(i -> writer.store.put(Mirror.of("k" + i, "v"))).toList();
+    writer.client.resign("ops").join();
+    for (var put : puts) {
+      if (put.exceptionally(_ -> null).join() instanceof Stored stored) {
+        assertThat(stored.outcome().join()).isNotInstanceOf(Outcome.Refused.class);
+      }
+    }
+  }
+
+  /** The dead member keeps the node's leave open while the next client joins. */
+  @Test
+  void aWatcherIsNotCaughtUpByAMembershipThatIsEnding() throws Exception {
+    Mirror first = at(ana.start());
+    at(bo.start()).withMembers(2).put(Mirror.of("k", "v"));
+    first.withMembers(2).caughtUp();
+    bo.kill();
+    var _ = first.client.leave("ops");
+    first.client.status().join();
+
+    assertThat(List.copyOf(at(ana).caughtUp().heard))
+        .filteredOn(each -> each instanceof Event.View || each instanceof StoreEvent.CaughtUp)
+        .first()
+        .isInstanceOf(Event.View.class);
   }
 
   @Test

@@ -70,8 +70,12 @@ final class Audience {
     seeOut(session, new Notice.Left(group, reason, false));
   }
 
-  /** Returns whether a client had to be put out instead. */
-  boolean install(Event.View next) {
+  /**
+   * Returns whether a client had to be put out instead.
+   *
+   * @param rejoining clients that have joined again, whose positions are for the next membership
+   */
+  boolean install(Event.View next, List<Session> rejoining) {
     List<Notice.Gap> gaps = view == null ? List.of() : Gaps.between(view, next);
     if (view != null && !newcomers.isEmpty()) {
       List<String> gone = Gaps.gone(view, next);
@@ -81,7 +85,9 @@ final class Audience {
     nextSeq = 1;
     rekeying = false;
     boolean anyPutOut = offer(new Notice.View(next, nextSeq));
-    sessions.forEach(session -> tellOfAbsence(session, next));
+    sessions.stream()
+        .filter(session -> !rejoining.contains(session))
+        .forEach(session -> tellOfAbsence(session, next));
     gaps.forEach(this::tellAll);
     return anyPutOut;
   }

@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Neighbour;
 import harrow.protocol.api.Priority;
@@ -68,14 +69,14 @@ final class GroupStore {
     wills = new Wills(desk, group);
   }
 
-  void onNeighbours(List<Neighbour> neighbours) {
+  void onNeighbours(Bulk.View view, List<Neighbour> neighbours) {
     if (membership == 0) {
       long number = desk.nextMembership();
       membership = number;
       clocksDueUs = desk.nowUs() + AWAIT_CLOCKS_US;
       desk.tell(group, replica -> replica.beginMembership(number));
     }
-    desk.tell(group, replica -> replica.onNeighbours(neighbours));
+    desk.tell(group, replica -> replica.onNeighbours(view, neighbours));
   }
 
   void onClocks(long ofMembership) {

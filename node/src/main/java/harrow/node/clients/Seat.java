@@ -73,6 +73,10 @@ final class Seat {
     return phase != Phase.TAKEN || audience.hasRoom();
   }
 
+  boolean isAwaitedBy(Session session) {
+    return waiting.contains(session);
+  }
+
   boolean isIdle() {
     return phase == Phase.VACANT && waiting.isEmpty();
   }
@@ -159,7 +163,7 @@ final class Seat {
       }
       case Event.Outcome outcome -> sends.close(outcome);
       case Event.View view -> {
-        return audience.install(view) || audience.hasNewcomers();
+        return audience.install(view, waiting) || audience.hasNewcomers();
       }
       case Event.Rekeying _ -> audience.rekey();
       case Event.Forgery forgery -> audience.warn(forgery);

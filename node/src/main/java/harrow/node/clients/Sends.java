@@ -6,6 +6,7 @@ import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** Gives every send exactly one outcome, and takes it to the client that asked. */
 final class Sends {
@@ -18,10 +19,16 @@ final class Sends {
   private record Open(Session session, String ref, long outcomeBytes, long payloadBytes) {}
 
   private final Map<Long, Open> open = new HashMap<>();
+  private final UnaryOperator<Event.Outcome> review;
 
   private long lastToken;
   private long owedBytes;
   private long payloadBytes;
+
+  /** Every outcome passes through {@code review} on its way to the client. */
+  Sends(UnaryOperator<Event.Outcome> review) {
+    this.review = review;
+  }
 
   /** An outcome is queued however full the client's buffer is, so only so many may be owed. */
   boolean hasRoomFor(Session session, Priority priority) {
@@ -64,7 +71,8 @@ final class Sends {
       throw new IllegalStateException("a second outcome for one send: " + outcome);
     }
     count(send, -1);
-    send.session.tell(new Notice.Outcome(outcome.group(), send.ref, outcome.result()));
+    send.session.tell(
+        new Notice.Outcome(outcome.group(), send.ref, review.apply(outcome).result()));
   }
 
   private void count(Open send, int sign) {

@@ -162,6 +162,11 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
     return groups.get(group) instanceof GroupStore at && at.delays(session, send);
   }
 
+  /** Returns the outcome as its client is to hear it, whichever part of the node decided it. */
+  Event.Outcome onOutcome(Event.Outcome outcome) {
+    return groups.get(outcome.group()) instanceof GroupStore at ? at.onOutcome(outcome) : outcome;
+  }
+
   /** Returns the event as clients are to hear it. The protocol may not be called from here. */
   Event hear(Event event) {
     String group = event.group();
@@ -170,9 +175,6 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
     }
     GroupStore at = groups.get(group);
     switch (event) {
-      case Event.Outcome outcome when at != null -> {
-        return at.onOutcome(outcome);
-      }
       case Event.View _ when at != null || stocked.contains(group) -> {
         engage(group).onView();
         wake();
@@ -276,8 +278,8 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
   }
 
   @Override
-  public void onNeighbours(String group, List<Neighbour> neighbours) {
-    engage(group).onNeighbours(neighbours);
+  public void onNeighbours(String group, Bulk.View view, List<Neighbour> neighbours) {
+    engage(group).onNeighbours(view, neighbours);
     wake();
   }
 
@@ -401,6 +403,10 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
 
   boolean holds(Session session, String group) {
     return switchboard.holds(session, group);
+  }
+
+  boolean awaitsMembership(Session session, String group) {
+    return switchboard.awaitsMembership(session, group);
   }
 
   /** Sends what has waited for the store. */

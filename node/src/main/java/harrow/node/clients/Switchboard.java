@@ -47,7 +47,7 @@ public final class Switchboard {
 
   private final Map<String, Seat> seats = new LinkedHashMap<>();
   private final List<Session> sessions = new ArrayList<>();
-  private final Sends sends = new Sends();
+  private final Sends sends = new Sends(this::review);
   private final Protocol protocol;
   private final Disk disk;
   private long lastSessionId;
@@ -230,6 +230,15 @@ public final class Switchboard {
 
   boolean holds(Session session, String group) {
     return seats.get(group) instanceof Seat seat && seat.holds(session);
+  }
+
+  /** Whether the client has joined, and must wait for the node's last membership to end. */
+  boolean awaitsMembership(Session session, String group) {
+    return seats.get(group) instanceof Seat seat && seat.isAwaitedBy(session);
+  }
+
+  private Event.Outcome review(Event.Outcome outcome) {
+    return store == null ? outcome : store.onOutcome(outcome);
   }
 
   private void reviewStore(long nowUs) {

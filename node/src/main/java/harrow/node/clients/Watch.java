@@ -62,6 +62,8 @@ final class Watch {
     behind = false;
     reading = true;
     long after = cursor;
+    // That an earlier membership had caught up says nothing of the one that this client will have.
+    boolean isOwnMembership = !desk.awaitsMembership(session, group);
     long pageBytes = Math.clamp(roomBytes, 1, MAX_PAGE_BYTES);
     desk.store.read(
         replicas -> replicas.of(group).read(after, pageBytes),
@@ -69,7 +71,7 @@ final class Watch {
           reading = false;
           desk.wake();
           answer.match(
-              this::onPage,
+              page -> onPage(page, isOwnMembership),
               reason -> {
                 behind = true;
                 retryUs = desk.nowUs() + RETRY_US;
@@ -79,7 +81,7 @@ final class Watch {
     return NEVER;
   }
 
-  private void onPage(Replica.Page page) {
+  private void onPage(Replica.Page page, boolean isOwnMembership) {
     page.values().forEach(value -> tell(new StoreNotice.Value(value)));
     cursor = page.cursor();
     if (!page.last()) {
@@ -92,7 +94,7 @@ final class Watch {
     }
     if (page.failure() instanceof String reason) {
       onFailure(reason);
-    } else if (page.caughtUp() && !caughtUp) {
+    } else if (isOwnMembership && page.caughtUp() && !caughtUp) {
       caughtUp = true;
       failed = false;
       tell(Mark.CAUGHT_UP);

@@ -82,6 +82,7 @@ final class Wills implements Outlet {
   private @Nullable Session session;
   private boolean hasCompany;
   private boolean barred;
+  private boolean joined;
 
   Wills(StoreDesk desk, String group) {
     this.desk = desk;
@@ -248,6 +249,7 @@ final class Wills implements Outlet {
     } else if (session != null && endings.isEmpty() && nowUs >= lingerUntilUs) {
       desk.disconnect(session);
       session = null;
+      joined = false;
       hasCompany = false;
       barred = false;
     }
@@ -285,6 +287,9 @@ final class Wills implements Outlet {
   private Session join() {
     if (session == null) {
       session = desk.connect(this);
+    }
+    if (!joined) {
+      joined = true;
       desk.ask(session, new Request.Join(group, Optional.empty(), true));
     }
     return session;
@@ -308,6 +313,8 @@ final class Wills implements Outlet {
     switch (notice) {
       case Notice.Outcome outcome -> outcomes.add(outcome);
       case Notice.View view -> hasCompany = view.view().members().size() > 1;
+      // A resignation puts every client out, so the wills that it fires need a new visit.
+      case Notice.Left _ -> joined = false;
       // The node has lost its grant, so the wills can never be sent.
       case Notice.Rejected _ -> barred = !desk.isStopping();
       default -> {

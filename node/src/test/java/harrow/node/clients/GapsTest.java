@@ -104,6 +104,19 @@ class GapsTest {
   }
 
   @Test
+  void aLastViewOfTheOldMembershipDoesNotUseUpThatGap() {
+    Event.View old = ana.awaitMembers(1);
+    pair.join(pair.bo);
+    ana.await(Notice.Rekeying.class);
+    ana.leave().ask(new Request.Join(GROUP, Optional.of(new Position(old.view(), 0)), false));
+    ana.await(Notice.Left.class);
+    assertThat(ana.all(Notice.View.class)).hasSize(2);
+    assertThat(gaps(ana)).doesNotContain("REJOIN []");
+    pair.runUntil(() -> ana.all(Notice.View.class).size() == 3);
+    assertThat(gaps(ana)).containsOnlyOnce("REJOIN []");
+  }
+
+  @Test
   void aSlowClientIsToldWhenItJoinsAgain() {
     both();
     ana.backlogBytes = Pace.LIMIT_BYTES;

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
+import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Neighbour;
 import harrow.protocol.api.Payload;
 import harrow.protocol.store.Draft;
@@ -52,6 +53,7 @@ final class Camp implements AutoCloseable {
   Limits limits = Limits.DEFAULT;
   double loss;
   long nowUs;
+  Bulk.View view = new Bulk.View(1, List.of());
 
   private final Path directory;
   private final List<Node> nodes = new ArrayList<>();
@@ -168,7 +170,7 @@ final class Camp implements AutoCloseable {
     }
 
     private void report() {
-      tell(replica -> replica.onNeighbours(List.copyOf(links.keySet())));
+      tell(replica -> replica.onNeighbours(view, List.copyOf(links.keySet())));
     }
 
     @Override
@@ -277,6 +279,14 @@ final class Camp implements AutoCloseable {
         other.report();
       }
     }
+  }
+
+  /** All running nodes move to a new view, with the links that they have. */
+  void nextView() {
+    List<Node> running = nodes.stream().filter(node -> node.running).toList();
+    view =
+        new Bulk.View(view.id() + 1, running.stream().map(node -> node.identity.name()).toList());
+    running.forEach(Node::report);
   }
 
   void cut(Node one, Node other) {

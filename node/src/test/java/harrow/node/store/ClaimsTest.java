@@ -10,6 +10,8 @@ import harrow.protocol.store.LiveRecord;
 import harrow.protocol.store.RecordKind;
 import harrow.protocol.store.Stamp;
 import harrow.protocol.store.Will;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +77,25 @@ class ClaimsTest {
     first.put("truck", "towed");
     assertThat(fire(first)).isEmpty();
     assertThat(first.values()).isEqualTo(Map.of("truck", "towed"));
+  }
+
+  @Test
+  void anOldDiskDoesNotBringBackAWillThatWasDiscarded() throws IOException {
+    first.kill();
+    byte[] backup = Files.readAllBytes(first.file());
+    first.start();
+    first.tell(replica -> replica.claims().discard(ID));
+    camp.link(first, second);
+    camp.settle();
+
+    first.kill();
+    Files.write(first.file(), backup);
+    first.start();
+    assertThat(first.replicas.claimsByGroup()).isEqualTo(Map.of(Camp.GROUP, List.of(ID)));
+    camp.link(first, second);
+    camp.settle();
+    assertThat(fire(first)).isEmpty();
+    assertThat(first.values()).isEqualTo(Map.of("truck", "online"));
   }
 
   @Test

@@ -87,7 +87,7 @@ class ExchangeTest {
     for (Node node : List.of(bo, cy)) {
       node.tell(replica -> {
         replica.beginMembership(1);
-        replica.onNeighbours(List.copyOf(node.links.keySet()));
+        replica.onNeighbours(camp.view, List.copyOf(node.links.keySet()));
       });
     }
     for (int i = 0; i < 200 && !cy.page().caughtUp(); i++) {
@@ -95,6 +95,43 @@ class ExchangeTest {
     }
     assertThat(cy.page().caughtUp()).isTrue();
     assertThat(cy.values()).hasSize(50);
+  }
+
+  /** Views go on changing faster than an echo returns, which must not put it off. */
+  @Test
+  void norBeforeItHasWhatANewcomerBroughtBeyondMembersThatHadCaughtUp() {
+    Node ana = camp.node("ana");
+    Node bo = camp.node("bo");
+    camp.link(ana, bo);
+    camp.runFor(70 * SECOND);
+    camp.nextView();
+    Node convoy = camp.node("convoy");
+    Node cy = camp.node("cy");
+    camp.link(convoy, ana, bo, cy);
+    convoy.putMany("road/", 50, "open");
+    for (int i = 0; i < 200 && !cy.page().caughtUp(); i++) {
+      camp.runFor(1);
+      if (i % 2 == 0) {
+        camp.nextView();
+      }
+    }
+    assertThat(cy.page().caughtUp()).isTrue();
+    assertThat(cy.values()).hasSize(50);
+  }
+
+  @Test
+  void norWhileAMemberOfItsViewIsOutOfTheTree() {
+    Node[] nodes = {camp.node("ana"), camp.node("bo"), camp.node("cy")};
+    nodes[2].put("k", "v");
+    camp.link(nodes[0], nodes[1]);
+    Arrays.stream(nodes).forEach(node -> node.tell(replica -> replica.beginMembership(1)));
+    camp.nextView();
+    camp.settle();
+    assertThat(nodes[0].page().caughtUp()).isFalse();
+    camp.link(nodes);
+    camp.settle();
+    assertThat(nodes[0].page().caughtUp()).isTrue();
+    assertThat(nodes[0].values()).isEqualTo(Map.of("k", "v"));
   }
 
   @Test
@@ -161,10 +198,10 @@ class ExchangeTest {
     bo.tamper = piece -> piece[0] == 0 ? piece : new byte[0];
     camp.link(ana, bo);
     camp.settle();
-    bo.tell(replica -> replica.onNeighbours(List.of()));
+    bo.tell(replica -> replica.onNeighbours(camp.view, List.of()));
     camp.settle();
     bo.tamper = piece -> piece;
-    bo.tell(replica -> replica.onNeighbours(List.copyOf(bo.links.keySet())));
+    bo.tell(replica -> replica.onNeighbours(camp.view, List.copyOf(bo.links.keySet())));
     camp.settle();
     assertThat(bo.values()).isEqualTo(Map.of("k", "v"));
   }

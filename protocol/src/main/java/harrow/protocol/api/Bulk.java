@@ -12,10 +12,13 @@ public interface Bulk {
   /** A piece fits one packet, so an urgent message never waits behind more. */
   int MAX_PIECE_BYTES = 1200;
 
+  /** A view, with the names of its members in the order that all of them have. */
+  record View(long id, List<String> members) {}
+
   /** What is heard of the groups that have been opened. No method may call the protocol. */
   interface Listener {
-    /** These are now all of the group's neighbours. */
-    void onNeighbours(String group, List<Neighbour> neighbours);
+    /** The group is now in that view, and these are all of its neighbours. */
+    void onNeighbours(String group, View view, List<Neighbour> neighbours);
 
     void onPiece(String group, long neighbour, byte[] piece);
   }

@@ -350,6 +350,11 @@ public final class Group {
     return seat.absence();
   }
 
+  /** The id of its latest view, or 0 before the first. */
+  public long viewId() {
+    return views.current() instanceof View view ? view.id() : 0;
+  }
+
   public Status.Group status() {
     View view = views.current();
     String phase =

@@ -65,6 +65,7 @@ public final class BulkLinks implements Service, Bulk {
     final Map<Link, Lane> lanes = new LinkedHashMap<>();
     Set<String> detours = Set.of();
     @Nullable List<Neighbour> reported;
+    long reportedView;
     long reviewUs;
     boolean hasQueued;
 
@@ -269,13 +270,18 @@ public final class BulkLinks implements Service, Bulk {
     List<Neighbour> neighbours = open.lanes.values().stream().map(lane -> lane.neighbour).toList();
     // An orphan in a view of several has yet to find its place, and must not seem to be alone.
     boolean orphaned = neighbours.isEmpty() && open.group.members().size() > 1;
-    if (listener != null && !orphaned && !neighbours.equals(open.reported)) {
+    long view = open.group.viewId();
+    if (listener != null
+        && !orphaned
+        && (view != open.reportedView || !neighbours.equals(open.reported))) {
+      open.reportedView = view;
       open.reported = neighbours;
       paces
           .keySet()
           .removeIf(
               link -> opened.values().stream().noneMatch(each -> each.lanes.containsKey(link)));
-      listener.onNeighbours(open.group.name(), neighbours);
+      List<String> members = open.group.members().stream().map(Member::name).toList();
+      listener.onNeighbours(open.group.name(), new View(view, members), neighbours);
     }
   }
 

@@ -141,7 +141,19 @@ public final class Claims {
         new Firing(fired.toLive(records.nowUs()).toPayload(), will.priority(), draft.expires()));
   }
 
+  /**
+   * Ends a claim for good. One with a will is followed by a claim that is just later, so that the
+   * group voids that will if an old copy of this disk brings its note back.
+   */
   public void discard(long id) {
+    if (note(id) instanceof Note note && note.will != null && !isSuperseded(note)) {
+      long timeUs = justAfter(note, records.get(RecordKind.CLAIM, note.name));
+      long endUs = note.stamp.timeUs() + 1;
+      records.merge(
+          records.sign(
+              new Content(RecordKind.CLAIM, timeUs, draftOf(note.name), note.name, endUs)));
+      announce.run();
+    }
     records.shelf.removeNote(NOTE_KIND, id);
   }
 

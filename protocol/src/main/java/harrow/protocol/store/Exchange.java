@@ -4,12 +4,15 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Neighbour;
 import harrow.protocol.store.Offer.Gathered;
 import harrow.protocol.store.Piece.Topic;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -27,6 +30,14 @@ final class Exchange {
   /** Near ones come first, so that what the site already holds does not cross its uplink. */
   private final List<Partner> partners = new ArrayList<>();
 
+  private final Echo echo;
+
+  /**
+   * What each is offered. A sum takes as long as the view is large, so it is kept for its terms.
+   */
+  private final Map<Partner, Echo.Sources> sums = new HashMap<>();
+
+  private List<Echo.Sources> terms = List.of();
   private Set<String> detours = Set.of();
   private long echoEndsUs = NEVER;
   private Gathered gathered = Gathered.NOTHING;
@@ -35,6 +46,7 @@ final class Exchange {
   Exchange(Replicas.Context context, Records records) {
     this.context = context;
     this.records = records;
+    echo = new Echo(context.identity().name());
   }
 
   /** How much this membership has had from all the others. It never goes back. */
@@ -42,7 +54,9 @@ final class Exchange {
     return gathered;
   }
 
-  void onNeighbours(List<Neighbour> neighbours) {
+  void onNeighbours(Bulk.View view, List<Neighbour> neighbours) {
+    echo.onView(view);
+    sums.clear();
     echoEndsUs = Math.min(echoEndsUs, records.nowUs() + ECHO_US);
     if (partners.removeIf(partner -> !neighbours.contains(partner.neighbour))) {
       // A reply that was cut short may have brought something.
@@ -58,6 +72,8 @@ final class Exchange {
 
   void onLeft() {
     partners.clear();
+    echo.onLeft();
+    sums.clear();
     detours = Set.of();
     echoEndsUs = NEVER;
     gathered = Gathered.NOTHING;
@@ -108,15 +124,24 @@ final class Exchange {
       }
     }
     takeDetours(failing);
-    gathered = gatheredFrom(partners.stream());
+    if (gathered != Gathered.RECORDS) {
+      gathered = higher(gathered, gatheredHere());
+    }
     for (Partner partner : partners) {
       Topic topic = detours.contains(partner.neighbour.name()) ? Topic.DETOUR : Topic.OFFER;
       nextUs =
           Math.min(
               nextUs,
               failing
-                  ? partner.offer(topic, Gathered.RECORDS, true, detoursFor(partner), ours)
-                  : partner.offer(topic, gatheredFrom(others(partner)), false, List.of(), ours));
+                  ? partner.offer(
+                      topic, Gathered.RECORDS, echo.sum(List.of()), true, detoursFor(partner), ours)
+                  : partner.offer(
+                      topic,
+                      gatheredBeyond(partner),
+                      sourcesBeyond(partner),
+                      false,
+                      List.of(),
+                      ours));
     }
     boolean echoing = gathered != Gathered.RECORDS && records.nowUs() < echoEndsUs;
     return Math.min(nextUs, echoing ? echoEndsUs : NEVER);
@@ -162,7 +187,7 @@ final class Exchange {
    * Whether all has been gathered from the present neighbours, and not merely from earlier ones.
    */
   boolean isInStep() {
-    return leastOf(partners.stream()) == Gathered.RECORDS
+    return gatheredHere() == Gathered.RECORDS
         && partners.stream().allMatch(Partner::hasNoMoreToGive);
   }
 
@@ -170,15 +195,43 @@ final class Exchange {
     return !partners.isEmpty();
   }
 
-  private Gathered gatheredFrom(Stream<Partner> sources) {
-    Gathered least = leastOf(sources);
-    return least.compareTo(gathered) > 0 ? least : gathered;
+  /** What this node has by the echo, or from its neighbours alone once that is overdue. */
+  private Gathered gatheredHere() {
+    if (records.nowUs() < echoEndsUs) {
+      Gathered least = leastOf(partners.stream());
+      return least != Gathered.RECORDS
+              || echo.isComplete(partners.stream().map(Partner::sources).toList())
+          ? least
+          : Gathered.CLOCKS;
+    }
+    return partners.stream().allMatch(Partner::hasNoMoreToGive)
+        ? Gathered.RECORDS
+        : Gathered.CLOCKS;
+  }
+
+  /** The group's clock is had once for all, but each view may bring members with other records. */
+  private Gathered gatheredBeyond(Partner receiver) {
+    return higher(
+        leastOf(others(receiver)), gathered == Gathered.RECORDS ? Gathered.CLOCKS : gathered);
+  }
+
+  private Echo.Sources sourcesBeyond(Partner receiver) {
+    List<Echo.Sources> latest = partners.stream().map(Partner::sources).toList();
+    if (!latest.equals(terms)) {
+      terms = latest;
+      sums.clear();
+    }
+    List<Echo.Sources> parts = others(receiver).map(Partner::sources).toList();
+    return parts.stream().allMatch(echo::counts)
+        ? sums.computeIfAbsent(receiver, _ -> echo.sum(parts))
+        : Echo.Sources.NONE;
+  }
+
+  private static Gathered higher(Gathered one, Gathered other) {
+    return one.compareTo(other) > 0 ? one : other;
   }
 
   private Gathered leastOf(Stream<Partner> sources) {
-    if (records.nowUs() >= echoEndsUs) {
-      return sources.allMatch(Partner::hasNoMoreToGive) ? Gathered.RECORDS : Gathered.CLOCKS;
-    }
     boolean knowsAll =
         echoEndsUs != NEVER
             && partners.stream()
@@ -186,7 +239,10 @@ final class Exchange {
                 .toList()
                 .containsAll(detours);
     return knowsAll
-        ? sources.map(Partner::gathered).min(Comparator.naturalOrder()).orElse(Gathered.RECORDS)
+        ? sources
+            .map(each -> each.gathered(echo))
+            .min(Comparator.naturalOrder())
+            .orElse(Gathered.RECORDS)
         : Gathered.NOTHING;
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param session changes when the sender has forgotten all that the receiver told it
  * @param gathered how much the sender has from the members beyond it
+ * @param sources with {@link Gathered#RECORDS}, whose records those are
  * @param fingerprints one for each kind of record, or none if the sender's disk cannot be read
  * @param failing whether the sender cannot store, and so passes nothing on
  * @param detours whom to exchange with in its place
@@ -17,6 +18,7 @@ import java.util.List;
 record Offer(
     long session,
     Gathered gathered,
+    Echo.Sources sources,
     long clockUs,
     List<Long> fingerprints,
     boolean failing,
@@ -33,7 +35,9 @@ record Offer(
 
   @SuppressWarnings("EnumOrdinal")
   byte[] encode() {
-    Writer out = new Writer(64).number(session).number(gathered.ordinal()).id(clockUs);
+    Writer out = new Writer(64).number(session).number(gathered.ordinal());
+    sources.write(out);
+    out.id(clockUs);
     out.list(fingerprints, (each, to) -> to.id(each));
     return out.flag(failing).list(detours, (each, to) -> to.text(each)).toBytes();
   }
@@ -42,6 +46,7 @@ record Offer(
     return new Offer(
         in.number(),
         in.oneOf(Gathered.values()),
+        Echo.Sources.read(in),
         in.id(),
         in.list(MAX_KINDS, Reader::id),
         in.flag(),

@@ -58,10 +58,11 @@ final class Partner {
   private long theirSession;
   private boolean owesComparison;
 
-  /** What the offer said that the running pull began with. */
-  private Gathered pulling = Gathered.NOTHING;
+  /** The offer that the running pull began with. */
+  private @Nullable Offer pulling;
 
   private Gathered gathered = Gathered.NOTHING;
+  private Echo.Sources sources = Echo.Sources.NONE;
 
   private long askSerial;
   private Reassembly ask = new Reassembly();
@@ -76,9 +77,14 @@ final class Partner {
     session = context.serials().getAsLong();
   }
 
-  /** How much this node has from that neighbour and all beyond it. It never goes back. */
-  Gathered gathered() {
-    return gathered;
+  /** How much this node has from that neighbour and all beyond it, as of a view that counts. */
+  Gathered gathered(Echo echo) {
+    return gathered == Gathered.RECORDS && !echo.counts(sources) ? Gathered.CLOCKS : gathered;
+  }
+
+  /** Whose records this node has had through that neighbour. */
+  Echo.Sources sources() {
+    return sources;
   }
 
   /** Whether all that it offered has come, or it has stopped answering. */
@@ -132,7 +138,7 @@ final class Partner {
   }
 
   private void abandonPull() {
-    pulling = Gathered.NOTHING;
+    pulling = null;
     pull.abandon();
   }
 
@@ -204,13 +210,14 @@ final class Partner {
         }
       }
       owesComparison = false;
-      pulling = heard.gathered();
+      pulling = heard;
       noteEndOfPull();
     }
   }
 
   private void noteEndOfPull() {
-    if (pull.isDone() && pulling == Gathered.RECORDS) {
+    if (pull.isDone() && pulling != null && pulling.gathered() == Gathered.RECORDS) {
+      sources = pulling.sources();
       gathered = Gathered.RECORDS;
     }
   }
@@ -223,6 +230,7 @@ final class Partner {
   long offer(
       Topic topic,
       Gathered beyond,
+      Echo.Sources from,
       boolean failing,
       List<String> detours,
       Supplier<List<Long>> ours) {
@@ -230,6 +238,7 @@ final class Partner {
     boolean news =
         sent == null
             || beyond.compareTo(sent.gathered()) > 0
+            || (beyond == Gathered.RECORDS && !from.equals(sent.sources()))
             || topic != sentTopic
             || failing != sent.failing()
             || !detours.equals(sent.detours());
@@ -238,7 +247,7 @@ final class Partner {
       mayLackRecords = false;
     }
     if (news) {
-      sent = new Offer(session, beyond, records.clock.nowUs(), ours.get(), failing, detours);
+      sent = new Offer(session, beyond, from, records.clock.nowUs(), ours.get(), failing, detours);
       sentTopic = topic;
       sentSerial = context.serials().getAsLong();
       nextOfferUs = nowUs + (neighbour.far() ? FAR_GAP_US : NEAR_GAP_US);

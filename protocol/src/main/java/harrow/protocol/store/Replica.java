@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
+import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Neighbour;
 import harrow.protocol.store.Offer.Gathered;
 import harrow.protocol.wire.MalformedException;
@@ -132,8 +133,8 @@ public final class Replica {
     exchange.onLeft();
   }
 
-  public void onNeighbours(List<Neighbour> neighbours) {
-    exchange.onNeighbours(neighbours);
+  public void onNeighbours(Bulk.View view, List<Neighbour> neighbours) {
+    exchange.onNeighbours(view, neighbours);
   }
 
   /** Takes any bytes at all, and returns whether they made sense. */

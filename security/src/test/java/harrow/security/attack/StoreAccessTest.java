@@ -33,7 +33,7 @@ class StoreAccessTest {
           .listen(
               new Bulk.Listener() {
                 @Override
-                public void onNeighbours(String group, List<Neighbour> all) {
+                public void onNeighbours(String group, Bulk.View view, List<Neighbour> all) {
                   all.forEach(neighbour -> neighbours.add(neighbour.name()));
                 }
 

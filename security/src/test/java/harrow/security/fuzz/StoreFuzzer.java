@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
+import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Neighbour;
 import harrow.protocol.api.Payload;
 import harrow.protocol.store.Draft;
@@ -134,7 +135,9 @@ public final class StoreFuzzer {
     IN_FLIGHT.clear();
     SIDES.forEach(side ->
         side.tell(replica ->
-            replica.onNeighbours(List.of(new Neighbour(link, "n" + (1 - side.index), false)))));
+            replica.onNeighbours(
+                new Bulk.View(1, List.of("n0", "n1")),
+                List.of(new Neighbour(link, "n" + (1 - side.index), false)))));
     SIDES.forEach(side -> side.replicas.advance());
     for (int honest = 0;
         IN_FLIGHT.poll() instanceof Sent sent;

@@ -1,0 +1,100 @@
+package harrow.protocol.store;
+
+import harrow.protocol.api.Bulk;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Adds up whose records an echo has brought (X6). The tree alone cannot show that: each view may
+ * bring members with other records, and a branch may be out of the tree just as the echo passes.
+ */
+final class Echo {
+  /** An echo that is more views behind than this does not count, and the next one is awaited. */
+  private static final int MAX_VIEWS = 32;
+
+  /**
+   * Some members of a view, by their places in it, who gave their records in that view or later.
+   */
+  record Sources(long view, BitSet members) {
+    static final Sources NONE = new Sources(0, new BitSet());
+
+    /** A plain bitmap always fits an offer's one piece, as runs might not. */
+    void write(Writer out) {
+      out.id(view).blob(members.toByteArray());
+    }
+
+    static Sources read(Reader in) {
+      return new Sources(in.id(), BitSet.valueOf(in.blob()));
+    }
+  }
+
+  private final String self;
+
+  /** This membership's views, the latest last. */
+  private final List<Bulk.View> views = new ArrayList<>();
+
+  Echo(String self) {
+    this.self = self;
+  }
+
+  void onView(Bulk.View view) {
+    if (rankOf(view.id()) < 0) {
+      views.add(view);
+    }
+    if (views.size() > MAX_VIEWS) {
+      views.removeFirst();
+    }
+  }
+
+  void onLeft() {
+    views.clear();
+  }
+
+  /** Whether they are as of a view of this membership. */
+  boolean counts(Sources sources) {
+    return rankOf(sources.view()) >= 0;
+  }
+
+  /** This node and all of those, which must count, as of the oldest of their views. */
+  Sources sum(List<Sources> parts) {
+    int oldest =
+        parts.stream().mapToInt(part -> rankOf(part.view())).reduce(views.size() - 1, Math::min);
+    Bulk.View view = views.get(oldest);
+    Set<String> names = namesIn(parts);
+    BitSet places = new BitSet();
+    IntStream.range(0, view.members().size())
+        .filter(place -> names.contains(view.members().get(place)))
+        .forEach(places::set);
+    return new Sources(view.id(), places);
+  }
+
+  /** Whether those, which must count, have all of the first view that are still members. */
+  boolean isComplete(List<Sources> parts) {
+    Set<String> awaited = new HashSet<>(views.getFirst().members());
+    awaited.removeAll(namesIn(parts));
+    return views.getLast().members().stream().noneMatch(awaited::contains);
+  }
+
+  private Set<String> namesIn(List<Sources> parts) {
+    Set<String> names = new HashSet<>(Set.of(self));
+    for (Sources part : parts) {
+      List<String> members = views.get(rankOf(part.view())).members();
+      part.members().get(0, members.size()).stream().mapToObj(members::get).forEach(names::add);
+    }
+    return names;
+  }
+
+  private int rankOf(long view) {
+    int rank = views.size() - 1;
+    while (rank >= 0 && views.get(rank).id() != view) {
+      rank--;
+    }
+    return rank;
+  }
+}
