@@ -5,7 +5,9 @@ from dataclasses import dataclass, field
 from sys import intern
 from typing import Any
 
-Delivery = namedtuple("Delivery", "line t view seq sender id payload")
+from .keepers import Keepers
+
+Delivery = namedtuple("Delivery", "line t view seq sender id payload proved")
 Violation = namedtuple("Violation", "text lines")
 
 ABSENT: Any = None  # where a line has the field, it holds any JSON value
@@ -21,6 +23,8 @@ class Entry:
     ended: float  # of a view, once deadlines.installs has looked at it
     client = op = event = group = view = missing = reason = confirmed = hold_ms = min_members = ABSENT
     node = protocol = audit = unlisted = priority = site = sites = held_because = ABSENT
+    proved = after_view = false_receipts = id = payload = ref = result = me = members = disk = clients = ABSENT
+    key = stamp = author = clear = cleared = claim = name = fire = rolls = revoked = noted_by = began = code = ABSENT
 
     def __init__(self, number, line):
         body = line.pop("body", {})
@@ -51,6 +55,7 @@ class Stay:
     rekeying: Entry | None = None
     left: Entry | None = None
     deliveries: list = field(default_factory=list)
+    gaps: list = field(default_factory=list)
 
     @property
     def last_seq(self):
@@ -79,6 +84,7 @@ class History:
         self.sends = {}
         self.strays = []  # events that belong to no membership or send
         self.events = []  # everything but sends, messages, outcomes and status
+        self.keepers = Keepers()
         self._lives = defaultdict(int)
         for number, line in enumerate(lines, 1):
             self._take(Entry(number, line))
@@ -107,6 +113,9 @@ class History:
     def _take(self, entry):
         if self.events and self.events[-1].kind == "end":
             return
+        self.keepers.take(entry)
+        if entry.kind.startswith("keeper_"):
+            return
         if entry.kind == "start":
             self._lives[entry.node] += 1
         elif entry.kind == "open":
@@ -128,8 +137,8 @@ class History:
     def _hear(self, client, entry):
         stay = client.current.get(entry.group)
         if entry.event == "message" and stay:
-            texts = map(intern, (entry.sender, entry.id, entry.payload))
-            delivery = Delivery(entry.line, entry.t, intern(entry.view), entry.seq, *texts)
+            sender, ref, payload = map(intern, (entry.sender, entry.id, entry.payload))
+            delivery = Delivery(entry.line, entry.t, intern(entry.view), entry.seq, sender, ref, payload, entry.proved)
             stay.deliveries.append(delivery)
             if send := self.sends.get(entry.id):
                 send.delivery = send.delivery or delivery
@@ -143,6 +152,8 @@ class History:
                 self._install(Stay(client, entry, before=stay))
             elif entry.event == "rekeying" and stay:
                 stay.rekeying = stay.rekeying or entry
+            elif entry.event == "gap" and stay:
+                stay.gaps.append(entry)
             elif entry.event == "left" and stay:
                 client.current.pop(entry.group).left = entry
 

@@ -6,14 +6,18 @@ from collections import Counter
 
 from . import (
     audits,
+    belonging,
     conduct,
     deadlines,
+    gaps,
     holding,
     naming,
     order,
     outcomes,
     overload,
     places,
+    proofs,
+    values,
     views,
 )
 from .history import History
@@ -31,11 +35,18 @@ RULES = (
     *(overload.overload_is_refused, overload.priority_goes_first),
     *(deadlines.deadlines, deadlines.steady, deadlines.leaves_end, deadlines.stall_is_brief),
     *(conduct.socket_manners, conduct.ends_have_causes, conduct.away_is_not_slow, conduct.leaves_no_trace),
+    *(gaps.gaps_are_told, gaps.arrival_is_told, gaps.rejoining_is_told),
+    *(belonging.missing_is_remembered, belonging.missing_has_causes),
+    *(proofs.senders_are_proved, proofs.quiet_is_proved, proofs.unknown_is_proved),
+    *(proofs.nobody_is_accused, proofs.pub_is_true),
+    *(values.values_are_genuine, values.values_converge, values.stored_survives, values.later_put_wins),
+    *(values.caught_up_is_true, values.wills_fire),
 )
 # What is left goes by the order of the record's lines alone, so a slow machine cannot break it.
 TIMED = (
     *(naming.names_have_causes, outcomes.no_false_witness, holding.hold_ms, places.sites_are_found),
     *(overload.overload_is_refused, overload.priority_goes_first, conduct.away_is_not_slow),
+    *(gaps.arrival_is_told, proofs.quiet_is_proved),
     *(deadlines.deadlines, deadlines.steady, deadlines.leaves_end, deadlines.stall_is_brief),
 )
 UNTIMED = tuple(rule for rule in RULES if rule not in TIMED)

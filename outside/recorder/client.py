@@ -12,7 +12,7 @@ OpenView = namedtuple("OpenView", "id names")
 class Client(asyncio.Protocol):
     _transport: asyncio.Transport  # once it is connected
 
-    def __init__(self, record, name, node, groups):
+    def __init__(self, record, name, node, groups, positions):
         self.name = name
         self.node = node
         self.groups = groups
@@ -25,6 +25,7 @@ class Client(asyncio.Protocol):
         self.stalled = False
         self.closed = False
         self._record = record
+        self._positions = positions  # how far its node's clients have heard each group
         self._rest = b""
         self._serial = 0
 
@@ -43,7 +44,7 @@ class Client(asyncio.Protocol):
         for line in lines:
             event = condense(json.loads(line))
             if event["event"] == "status":
-                unlisted = {each["group"]: each["unlisted"] for each in event["groups"]}
+                unlisted = {each["group"]: each["unlisted"] for each in event["groups"] if each["group"] in self.groups}
                 held = {each["group"]: each["held_because"] for each in event["groups"] if each.get("held_because")}
                 kept = {field: event.get(field) for field in ("event", "revoked", "site", "uplink")}
                 event = kept | {"unlisted": unlisted, "held_because": held}
@@ -51,6 +52,9 @@ class Client(asyncio.Protocol):
             self._react(event)
 
     def _react(self, event):
+        if event["event"] in ("view", "message"):
+            seq = event["seq"] if "seq" in event else event["next_seq"] - 1
+            self._positions[event["group"]] = {"after_view": event["view"], "after_seq": seq}
         if event["event"] in ("outcome", "error"):
             self.open_sends.discard(event.get("ref"))
         elif event["event"] == "view":
@@ -77,7 +81,7 @@ class Client(asyncio.Protocol):
 
     def join(self, group):
         self.joined.add(group)
-        self.request("join", group=group)
+        self.request("join", group=group, **self._positions.get(group, {}))
 
     def leave(self, group):
         self.joined.discard(group)

@@ -26,11 +26,12 @@ class Node:
         self._state = home / f"{name}.state"
         self._old_state = home / f"{name}.old"
         self._spare = home / "keys" / name / "revocations"
-        self._socket = home / f"{name}.sock"
-        self._command = [*command, "--state", self._state, "--socket", self._socket]
+        self.socket = home / f"{name}.sock"
+        self._command = [*command, "--state", self._state, "--socket", self.socket]
         self._log = log
         self._client_count = client_count
         self._client_numbers = itertools.count()
+        self._positions = {}
         self._waited_ns = {}
 
     async def start(self, disk="kept"):
@@ -54,10 +55,11 @@ class Node:
         self._record.add("exit", node=self.name, code=await process.wait())
 
     async def attach(self):
-        client = Client(self._record, f"{self.name}.{next(self._client_numbers)}", self.name, self.groups)
+        name = f"{self.name}.{next(self._client_numbers)}"
+        client = Client(self._record, name, self.name, self.groups, self._positions)
         while not self._exit.done():
             try:
-                await asyncio.get_running_loop().create_unix_connection(lambda: client, self._socket)
+                await asyncio.get_running_loop().create_unix_connection(lambda: client, self.socket)
                 self.clients.append(client)
                 break
             except (FileNotFoundError, ConnectionRefusedError):
@@ -85,7 +87,8 @@ class Node:
     def search_disk(self):
         files = [self._log, *(path for path in self._state.rglob("*") if path.is_file())]
         found = [path.name for path in files if MARK.encode() in path.read_bytes()]
-        self._record.add("disk", node=self.name, with_payloads=found)
+        accusations = self._log.read_bytes().count(b"false_receipts")
+        self._record.add("disk", node=self.name, with_payloads=found, false_receipts=accusations)
 
     async def kill(self):
         self._signal("kill", signal.SIGKILL)

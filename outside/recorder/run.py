@@ -8,6 +8,8 @@ from random import Random
 
 from . import delay
 from .faults import HEAL_S, Faults
+from .keeper import GROUP
+from .keeping import Keeping
 from .network import PORT, Network
 from .node import Node
 from .overload import Overload
@@ -32,7 +34,7 @@ def enrol(harrow, grants, victim):
     authority("init", "ca")
     for granted in set(grants.values()):
         names = [name for name in grants if grants[name] == granted]
-        authority("issue", "ca", "--groups", ",".join(granted), "--out", "keys", *names)
+        authority("issue", "ca", "--groups", ",".join((*granted, GROUP)), "--out", "keys", *names)
     authority("revoke", "ca", victim)
     return (HOME / f"{victim}.revocation").read_text().split()[1]
 
@@ -99,7 +101,11 @@ async def play(harrow, given):
 
     traffic = Traffic(record, Random(random.random()), nodes, groups, given.rate, given.mixed)
     tour = Tour(record, random, nodes, network)
+    # It has draws of its own, so that it changes no seed's faults. The victim's values would go with it.
+    sockets = {name: node.socket for name, node in nodes.items() if name != victim}
+    keeping = Keeping(record, Random(f"keeping {given.seed}"), harrow, sockets)
     async with asyncio.TaskGroup() as running:
+        running.create_task(keeping.flow())
         background = [running.create_task(traffic.flow()), running.create_task(observe(record, nodes))]
         if given.untimed:
             await tour.play()
@@ -112,6 +118,7 @@ async def play(harrow, given):
             await faults.play(given.seconds, given.only)
         for task in background:
             task.cancel()
+        keeping.end()
     await (tour.read_to_the_end() if given.untimed else drain(record, nodes))
 
     for node in nodes.values():

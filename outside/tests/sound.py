@@ -2,6 +2,8 @@
 
 from checker.audits import NONE
 
+from . import sound_store
+
 
 class Script:
     def __init__(self):
@@ -33,12 +35,16 @@ class Script:
                 body["audit"] = audit(view, member(client), members)
                 self.hear(client, "view", f"{view} {client}", view=view, key_id=f"key {view}", next_seq=1, **body)
 
+    def gap(self, view, reason, clients):
+        for client in clients:
+            self.hear(client, "gap", f"gap {view} {client}", view=view, reason=reason)
+
     def send(self, client, ref, **options):
         self.say(client, "send", f"send {ref}", ref=ref, id=ref, payload=f"text:9:{ref}", **options)
 
     def deliver(self, sender, ref, view, seq, receivers):
         for client in receivers:
-            body = {"from": member(sender), "id": ref, "payload": f"text:9:{ref}"}
+            body = {"from": member(sender), "id": ref, "payload": f"text:9:{ref}", "proved": True}
             self.hear(client, "message", f"{ref} {client}", view=view, seq=seq, **body)
 
     def outcome(self, client, ref, result, **body):
@@ -87,14 +93,17 @@ def record():
     s.outcome("b", "m6", "refused", reason="rekeying")
     s.hear_view("v2", "ab")
     s.hear_view("v3", "c")
+    s.gap("v3", "split", "c")
     s.outcome("a", "m3", "partial", view="v1", seq=3, missing=["c/1"])
-    s.outcome("c", "m4", "unknown", view="v1")
+    s.outcome("c", "m4", "unknown", view="v1", proved=True)
     s.deliver("a", "m5", "v2", 1, "ab")
     s.outcome("a", "m5", "stable", view="v2", seq=1)
 
     s.t = 40
     s.add("cuts", "heal", pairs=[])
     s.hear_view("v4", "ab", "c")
+    s.gap("v4", "merge", "c")
+    s.hear("c", "status", revoked=[], unlisted={})
 
     s.t = 60
     s.add("kill", "kill", node="c")
@@ -138,4 +147,5 @@ def record():
     s.t = 160
     s.add("disk", "disk", node="a", with_payloads=[])
     s.add("end", "end", seen=100, oversized=0, other_port=0)
+    sound_store.add_to(s)
     return s.lines

@@ -23,6 +23,10 @@ def misstate(tag, **fields):
     return lambda lines: find(lines, tag)["body"]["audit"].update(fields)
 
 
+def misreport(tag, **fields):
+    return lambda lines: find(lines, tag)["body"]["rolls"]["values"].update(fields)
+
+
 def drop(*tags):
     return lambda lines: [lines.remove(find(lines, tag)) for tag in tags]
 
@@ -208,6 +212,44 @@ DOCTORED = {
     "one that read in the instant of the pause": ("away_is_not_slow", "away", PUT_OUT, change("read", t=151.002)),
     "a payload on disk": ("leaves_no_trace", "payload", change("disk", with_payloads=["memory"])),
     "a large packet": ("leaves_no_trace", "1,452", change("end", oversized=1)),
+    "a split without a gap": ("gaps_are_told", "not told", drop("gap v3 c")),
+    "a merge without a gap": ("gaps_are_told", "not told", drop("gap v4 c")),
+    "an arrival without a gap": ("arrival_is_told", "who is away", misreport("roll c2", view="v6")),
+    "a return without a gap": ("rejoining_is_told", "no gap", change("join C", after_view="v4", after_seq=0)),
+    "a gap at an exact return": (
+        "rejoining_is_told",
+        "for nothing",
+        change("join C", after_view="v6", after_seq=0),
+        repeat("v6 C", 81, event="gap", reason="rejoin"),
+    ),
+    "a device that was forgotten": ("missing_is_remembered", "a forgot that c", drop("resign")),
+    "an empty disk that did not relearn": ("missing_is_remembered", "c forgot that b", misreport("roll c2", missing=[])),
+    "an invented device": ("missing_has_causes", "without cause", misreport("roll a1", missing=["d"])),
+    "a device that is missed after its leave": ("missing_has_causes", "noted", misreport("roll a1", missing=["c"])),
+    "an urgent message that is not proved": (
+        "senders_are_proved",
+        "not proved",
+        change("send m1", priority="urgent"),
+        change("m1 b", proved=False),
+    ),
+    "a quiet group that is not proved": ("quiet_is_proved", "not proved", change("m1 b", proved=False)),
+    "an unknown that claims nothing": ("unknown_is_proved", "does not say", change("outcome m4", proved=None)),
+    "a forgery": ("nobody_is_accused", "honest", repeat("v1 b", 5, event="forgery")),
+    "a false receipt": ("nobody_is_accused", "honest", change("disk", false_receipts=1)),
+    "a pub that reached too few": ("pub_is_true", "at most 2", drop("pub c1")),
+    "a pub that reached nobody else": ("pub_is_true", "at most 1", change("pub", min_members=None), drop("pub b1", "pub c1")),
+    "an altered value": ("values_are_genuine", "not what was put", change("s1 b1", payload="other")),
+    "an invented value": ("values_are_genuine", "nobody put", change("s1 b1", id="other", stamp="s0")),
+    "a cleared key that came back": ("values_are_genuine", "went back", repeat("s1 a1", 45)),
+    "nodes that disagree in the end": ("values_converge", "b lacked", drop("s2 b2")),
+    "a snapshot without a stored value": ("stored_survives", "later snapshot", delay(1, "s6 b2")),
+    "a stored value that all lost": ("stored_survives", "in the end", drop("s8 a1", "s8 b1", "s8 b2", "s8 c2")),
+    "a put below what it had seen": ("later_put_wins", "loses", change("stored s6", stamp="s0")),
+    "catching up too soon": ("caught_up_is_true", "lacks this value of pump", delay(1, "s2 c2")),
+    "a will that never fired": ("wills_fire", "never", drop("s2 a1", "s2 b2", "s2 c2")),
+    "a will that fired too soon": ("wills_fire", "claim stood", delay(1, "hang up")),
+    "a discarded will that fired": ("wills_fire", "discarded", repeat("s2 a1", 45, id="s3", key="gauge")),
+    "a will over a later connection": ("wills_fire", "later connection", repeat("s8 a1", 45, id="s5", stamp="s9")),
 }
 
 
@@ -251,7 +293,7 @@ class RulesTest(unittest.TestCase):
         self.assertFalse({"overload_is_refused", "priority_goes_first"} & objections(flood()).keys())
 
     def test_deadlines_may_be_used_to_the_full(self):
-        self.assertEqual(objections(delay(4.9, "v3 c", "outcome m4"), delay(9.9, "v4 b")), {})
+        self.assertEqual(objections(delay(4.9, "v3 c", "gap v3 c", "outcome m4"), delay(9.9, "v4 b")), {})
 
     def test_leaves_that_are_open_together_may_be_read_in_either_order(self):
         self.assertEqual(objections(rival(confirmed=False)), {})
@@ -262,6 +304,9 @@ class RulesTest(unittest.TestCase):
 
     def test_a_device_that_was_kept_out_for_long_may_be_named(self):
         self.assertEqual(objections(named("c", 35)), {})
+
+    def test_an_empty_disk_may_say_that_it_does_not_know_who_is_missing(self):
+        self.assertEqual(objections(misreport("roll c2", missing=[], missing_complete=False)), {})
 
     def test_a_crash_excuses_a_member(self):
         stable = change("outcome m7", result="stable", missing=None)

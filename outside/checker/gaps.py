@@ -1,0 +1,77 @@
+"""Rules about telling a receiver that it has missed something."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from .history import History, Stay, Violation, name_of
+from .holding import TRANSIT_S
+
+
+def gaps_told(stay: Stay) -> set[str]:
+    return {each.reason for each in stay.gaps if each.view == stay.view.view}
+
+
+def was_cut_short(stay: Stay) -> bool:
+    """Whether the connection may have ended between the view and its gap."""
+    return bool(stay.client.closed) and not stay.deliveries and stay.client.heard[-1] is stay.view
+
+
+def gaps_are_told(history: History, seen: Counter[str]) -> Iterator[Violation]:
+    """A receiver gets a gap when a member goes off to deliver what it does not, and when one comes from doing so."""
+    revoked = {each.victim for each in history.of_kind("revoke")}
+    busy: dict[tuple[str, str], dict[str, Stay | None]] = defaultdict(dict)  # each member's views, in order
+    for stay in sorted(history.stays, key=lambda each: history.by_view[each.view.view][0].view.line):
+        path = busy[stay.view.group, stay.view.me]
+        path[stay.view.view] = stay if stay.deliveries else path.get(stay.view.view)
+    for stay in history.stays:
+        if not stay.before or was_cut_short(stay):
+            continue
+        old, new = stay.before.view, stay.view
+        members = [each for each in sorted({*old.members, *new.members}) if name_of(each) not in revoked]
+        missed = [each for member in members for each in detour(busy[new.group, member], old.view, new.view)]
+        seen["changes of view"] += 1
+        seen["that hid messages"] += bool(missed)
+        if missed and not gaps_told(stay):
+            text = f"{stay.client.name} was not told that it missed what {missed[0].view.me} delivered"
+            yield Violation(text, [old.line, new.line, missed[0].deliveries[0].line])
+
+
+def detour(path: dict[str, Stay | None], old: str, new: str) -> list[Stay]:
+    """Where a member delivered messages after the old view and before the new one, if it was in either."""
+    views = list(path)
+    if old not in path and new not in path:
+        return []
+    between = views[views.index(old) + 1 if old in path else 0 : views.index(new) if new in path else None]
+    return [stay for view in between if (stay := path[view])]
+
+
+def arrival_is_told(history: History, seen: Counter[str]) -> Iterator[Violation]:
+    """A client that joins while its node misses a device gets a gap, if it stays in that view to hear it."""
+    rolls = {
+        (keeper.node, roll["view"]): entry
+        for keeper, entry in reversed(history.keepers.lines)
+        for roll in (entry.rolls or {}).values()
+        if roll["missing"]
+    }
+    for stay in history.stays:
+        status = rolls.get((stay.client.node, stay.view.view))
+        if status and not stay.before and stay.deliveries and stay.deliveries[-1].t > max(status.t, stay.view.t) + TRANSIT_S:
+            seen["joins while some were away"] += 1
+            if "split" not in gaps_told(stay):
+                yield Violation(f"{stay.client.name} was not told who is away", [stay.view.line, status.line])
+
+
+def rejoining_is_told(history: History, seen: Counter[str]) -> Iterator[Violation]:
+    """A client that says how far it had heard gets a gap unless it goes on exactly there."""
+    for stay in history.stays:
+        if stay.before or was_cut_short(stay):
+            continue
+        view = stay.view
+        said = [each for each in stay.client.said if each.op == "join" and each.group == view.group]
+        lefts = sum(each.event == "left" and each.group == view.group and each.line < view.line for each in stay.client.heard)
+        for join in said[lefts : lefts + 1]:
+            if join.after_view:
+                seen["returns"] += 1
+                away = (join.after_view, join.after_seq) != (view.view, view.next_seq - 1)
+                if away != ("rejoin" in gaps_told(stay)):
+                    yield Violation("a return has no gap" if away else "a gap for nothing", [join.line, view.line])
