@@ -2,7 +2,7 @@
 
 *Superseded by [the second timing layer](timing-layer.md): merging no longer depends on the length of the round trip (T6, T9). The rule numbers below are those of ebea54a and before.*
 
-**The problem.** [The outside check](../docs/promises.md#runs), with a fresh seed, had a group in one view only 10.07 s after a cut. Round trips were 600 ms, the cut went
+**The problem.** [The outside check](promise-runs.md#runs), with a fresh seed, had a group in one view only 10.07 s after a cut. Round trips were 600 ms, the cut went
 through every site, and two members still reached both halves. [I had mended this once](cuts-through-sites.md#sides-that-meet-in-one-member), and saw no miss in 480 runs.
 With heavier traffic, 450 messages a second and a few of 64 KiB, the simulator missed in 27 of 2,000 such cuts. (The scenario format has no such cut; a scratch build made it.)
 

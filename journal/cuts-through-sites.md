@@ -2,7 +2,7 @@
 
 *Superseded by [the second timing layer](timing-layer.md): the search for parents and orphans was rewritten (T5, T7, T9). The rule numbers below are those of ebea54a and before.*
 
-**The problem.** [The outside check](../docs/promises.md#runs) missed the 5 s of a split with seed 7 at five commits running, lately in one or
+**The problem.** [The outside check](promise-runs.md#runs) missed the 5 s of a split with seed 7 at five commits running, lately in one or
 two splits of a hundred. I had taken it for one rare case, and mended it from the simulator, where 2 of 192 runs of such cuts were late.
 
 **How it was found.** A scratch build had real nodes note every control frame in memory, and the recorder ran on it ten times: seed 7 four times, and six

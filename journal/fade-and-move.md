@@ -2,7 +2,7 @@
 
 *Superseded by [the second timing layer](timing-layer.md): the early roll call that this mended is deleted. The rule numbers below are those of ebea54a and before.*
 
-**The problem.** In [the outside check](../docs/promises.md#runs), one of 130 cuts of 500 ms brought a new view of the same sixteen members. No link had been given up.
+**The problem.** In [the outside check](promise-runs.md#runs), one of 130 cuts of 500 ms brought a new view of the same sixteen members. No link had been given up.
 One member had ended its view, 150 ms after the cut was over.
 
 **How it was found.** I looked for violations in 8,000 simulated fades and saw none. That proved nothing: the lab counts such a view as *needless*, apart from the violations.
