@@ -20,7 +20,7 @@ def gaps_are_told(history: History, seen: Counter[str]) -> Iterator[Violation]:
     """A receiver gets a gap when a member goes off to deliver what it does not, and when one comes from doing so."""
     revoked = {each.victim for each in history.of_kind("revoke")}
     busy: dict[tuple[str, str], dict[str, Stay | None]] = defaultdict(dict)  # each member's views, in order
-    for stay in sorted(history.stays, key=lambda each: history.by_view[each.view.view][0].view.line):
+    for stay in history.stays:
         path = busy[stay.view.group, stay.view.me]
         path[stay.view.view] = stay if stay.deliveries else path.get(stay.view.view)
     for stay in history.stays:

@@ -5,10 +5,12 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from .history import History, Violation, name_of
+from .holding import TRANSIT_S
 from .outcomes import ended
 
 QUIET_PER_S = 180
-QUIET_FOR_S = 3
+QUIET_FOR_S = 3  # a group is surely quiet if it carries less in this long than its share of one second
+SILENCE_S = 10
 
 
 def senders_are_proved(history: History, seen: Counter[str]) -> Iterator[Violation]:
@@ -23,21 +25,26 @@ def senders_are_proved(history: History, seen: Counter[str]) -> Iterator[Violati
 
 
 def quiet_is_proved(history: History, seen: Counter[str]) -> Iterator[Violation]:
-    """A message is proved if its group was sent less, from 3 s before it, than its share of one second allows."""
+    """A message that ends a silence is proved. So is any of a quiet group, unless a path between sites is congested.
+
+    A client cannot see congestion, so the second part is judged only where there is no delay between sites.
+    """
     share = QUIET_PER_S / (max(map(len, history.grants.values())) + 1)  # the store's group counts too
-    offered = defaultdict(list)
+    is_local = not history.of_kind("plan")[0].round_trip_ms
+    carried = defaultdict(list)
     for send in history.sends.values():
-        if send.delivery:
-            offered[send.request.group].append(send.delivery.t)
-    for times in offered.values():
+        carried[send.request.group].append((send.delivery or send.request).t)
+    for times in carried.values():
         times.sort()
     for stay in history.stays:
-        times = offered[stay.view.group]
-        for delivery in stay.deliveries:
-            sent = history.sends.get(delivery.id)
-            if sent and bisect(times, delivery.t + 1) - bisect(times, sent.request.t - QUIET_FOR_S) < share:
-                seen["deliveries"] += 1
-                if not delivery.proved:
+        times = carried[stay.view.group]
+        for delivery in (each for each in stay.deliveries if each.id in history.sends):
+            sent, so_far = history.sends[delivery.id].request.t, bisect(times, delivery.t + TRANSIT_S)
+            ends_silence = so_far - bisect(times, sent - SILENCE_S - QUIET_FOR_S) == 1
+            if so_far - bisect(times, sent - QUIET_FOR_S) < share:
+                seen["proved" if delivery.proved else "not proved"] += 1
+                seen["after a silence"] += ends_silence
+                if not delivery.proved and (is_local or ends_silence):
                     yield Violation("a sender's name is not proved in a quiet group", [delivery.line])
 
 

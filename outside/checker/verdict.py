@@ -46,7 +46,7 @@ RULES = (
 TIMED = (
     *(naming.names_have_causes, outcomes.no_false_witness, holding.hold_ms, places.sites_are_found),
     *(overload.overload_is_refused, overload.priority_goes_first, conduct.away_is_not_slow),
-    *(gaps.arrival_is_told, proofs.quiet_is_proved),
+    *(gaps.arrival_is_told, proofs.quiet_is_proved, values.caught_up_is_true),
     *(deadlines.deadlines, deadlines.steady, deadlines.leaves_end, deadlines.stall_is_brief),
 )
 UNTIMED = tuple(rule for rule in RULES if rule not in TIMED)

@@ -17,6 +17,7 @@ class Keeper(asyncio.Protocol):
         self.name = name
         self.node = node
         self.stamps: dict[str, str] = {}  # the highest of each key that its node's disk has told
+        self.live: dict[str, str] = {}  # and the highest that came as a message
         self.members: set[str] = set()
         self.claims: list[str] = []
         self.unanswered: dict[str, str] = {}  # the op of each ref
@@ -55,12 +56,17 @@ class Keeper(asyncio.Protocol):
                 self.request("status")
             case "value":
                 self.stamps[event["key"]] = event["stamp"]
+            case "message" if "key" in event:
+                self.live[event["key"]] = max(event["stamp"], self.live.get(event["key"], ""))
             case "caught_up":
                 self.caught_up = True
             case "outcome":
                 self.unanswered.pop(event["ref"], None)
             case "stored" if self.unanswered.get(event["ref"]) != "put":
                 self.unanswered.pop(event["ref"], None)
+
+    def has_been_told_all(self) -> bool:
+        return self.caught_up and all(self.stamps.get(key, "") >= stamp for key, stamp in self.live.items())
 
     def request(self, op: str, **fields: Any) -> None:
         if not self.closed:

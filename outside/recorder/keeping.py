@@ -43,7 +43,8 @@ class Keeping:
 
     def _agree(self) -> bool:
         first, *_ = keepers = list(self.keepers.values())
-        return all(each.caught_up and each.members == set(self.keepers) and each.stamps == first.stamps for each in keepers)
+        together = all(each.members == set(self.keepers) and each.has_been_told_all() for each in keepers)
+        return together and all(each.stamps == first.stamps for each in keepers)
 
     async def _await(self, done: Callable[[], bool]) -> None:
         """It must hold twice in a row, a second apart, since a will may be about to fire."""

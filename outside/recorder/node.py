@@ -82,7 +82,10 @@ class Node:
             self._record.add("starved", node=self.name, ms=ms)
 
     def copy_disk(self):
+        """The node stands still meanwhile, so that the store's files fit together."""
+        self._process.send_signal(signal.SIGSTOP)
         shutil.copytree(self._state, self._old_state)
+        self._process.send_signal(signal.SIGCONT)
 
     def search_disk(self):
         files = [self._log, *(path for path in self._state.rglob("*") if path.is_file())]
