@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from .history import History, Stay, Violation, name_of
+from .history import Client, History, Stay, Violation, name_of
 from .holding import TRANSIT_S
 
 
@@ -19,30 +19,37 @@ def was_cut_short(stay: Stay) -> bool:
 def gaps_are_told(history: History, seen: Counter[str]) -> Iterator[Violation]:
     """A receiver gets a gap when a member goes off to deliver what it does not, and when one comes from doing so."""
     revoked = {each.victim for each in history.of_kind("revoke")}
-    busy: dict[tuple[str, str], dict[str, Stay | None]] = defaultdict(dict)  # each member's views, in order
+    paths: dict[tuple[str, str], dict[Client, list[Stay]]] = defaultdict(lambda: defaultdict(list))
     for stay in history.stays:
-        path = busy[stay.view.group, stay.view.me]
-        path[stay.view.view] = stay if stay.deliveries else path.get(stay.view.view)
+        paths[stay.view.group, stay.view.me][stay.client].append(stay)
     for stay in history.stays:
         if not stay.before or was_cut_short(stay):
             continue
         old, new = stay.before.view, stay.view
         members = [each for each in sorted({*old.members, *new.members}) if name_of(each) not in revoked]
-        missed = [each for member in members for each in detour(busy[new.group, member], old.view, new.view)]
+        theirs = (path for member in members for path in paths[new.group, member].values())
+        missed = [each for path in theirs for each in detour(path, old.view, new.view)]
         seen["changes of view"] += 1
         seen["that hid messages"] += bool(missed)
-        if missed and not gaps_told(stay):
+        if missed and not gaps_told(stay) and not is_told_next(history, stay, missed):
             text = f"{stay.client.name} was not told that it missed what {missed[0].view.me} delivered"
             yield Violation(text, [old.line, new.line, missed[0].deliveries[0].line])
 
 
-def detour(path: dict[str, Stay | None], old: str, new: str) -> list[Stay]:
-    """Where a member delivered messages after the old view and before the new one, if it was in either."""
-    views = list(path)
-    if old not in path and new not in path:
+def is_told_next(history: History, stay: Stay, missed: list[Stay]) -> bool:
+    """A view may list members that never install it. Only the next change of view can show that they went off."""
+    absent = {member for member in stay.view.members if not history.stays_of(member, stay.view.view)}
+    is_told = not stay.after or was_cut_short(stay.after) or bool(gaps_told(stay.after))
+    return is_told and all(each.view.me in absent for each in missed)
+
+
+def detour(path: list[Stay], old: str, new: str) -> list[Stay]:
+    """Where a member's client got messages after the old view and before the new one, if it was in either."""
+    views = [stay.view.view for stay in path]
+    if old not in views and new not in views:
         return []
-    between = views[views.index(old) + 1 if old in path else 0 : views.index(new) if new in path else None]
-    return [stay for view in between if (stay := path[view])]
+    between = path[views.index(old) + 1 if old in views else 0 : views.index(new) if new in views else None]
+    return [stay for stay in between if stay.deliveries and stay.view.view != old]
 
 
 def arrival_is_told(history: History, seen: Counter[str]) -> Iterator[Violation]:
