@@ -2,6 +2,7 @@ package harrow.protocol.ordering;
 
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame.Ordered;
@@ -160,6 +161,9 @@ final class Spreader {
     behind = false;
     for (Follower follower : followers.all()) {
       behind |= follower.sent < end;
+      if (lacksMoreThanBulk(follower)) {
+        follower.link.claimRoom();
+      }
       tell(follower);
       if (follower.acknowledged() < follower.sent) {
         follower.link.expect();
@@ -169,6 +173,15 @@ final class Spreader {
       }
     }
     return behind;
+  }
+
+  /** O14: a message that is numbered and waits for the link still goes before others' bulk. */
+  private boolean lacksMoreThanBulk(Follower follower) {
+    return follower.sent < end
+        && follower.link.isFar()
+        && !follower.link.isSuspect()
+        && log.batch(follower.sent, end, Sequencer.MIN_BACKLOG_WEIGHT).stream()
+            .anyMatch(entry -> entry.priority() != Priority.BULK);
   }
 
   private void reviewErrands(Follower follower) {
