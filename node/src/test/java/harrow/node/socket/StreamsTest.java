@@ -128,7 +128,7 @@ class StreamsTest {
     assertThat(out.toByteArray())
         .isEqualTo(
             """
-            {"event":"message","group":"g","view":"v","seq":1,"from":"bo/1","text":"\ufffd\\"\\n"}
+            {"event":"message","group":"g","view":"v","seq":1,"from":"bo/1","proved":false,"text":"\ufffd\\"\\n"}
             """
                 .getBytes(UTF_8));
   }

@@ -74,6 +74,13 @@ public final class Admission {
   }
 
   /**
+   * Whether the last message was numbered late, or one has been waiting too long since that time.
+   */
+  boolean isLate(Priority priority, long waitingSinceUs) {
+    return sampleOf(priority).isLate() || agenda.nowUs() - waitingSinceUs > targetUs;
+  }
+
+  /**
    * Whether a message may go out now.
    *
    * @param waitingSinceUs when the sender's oldest message that is not yet numbered went out
@@ -89,8 +96,7 @@ public final class Admission {
     if (priority != Priority.BULK) {
       // It takes a whole delay to tell a stall from overload. All that is held must not go
       // meanwhile.
-      boolean late = sample.isLate() || agenda.nowUs() - waitingSinceUs > targetUs;
-      return !late || unnumbered <= LEAST_WINDOW + earned;
+      return !isLate(priority, waitingSinceUs) || unnumbered <= LEAST_WINDOW + earned;
     }
     return unnumbered > 0
         ? unnumbered <= bulkWindow(sample) + earned

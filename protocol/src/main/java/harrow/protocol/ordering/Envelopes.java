@@ -60,9 +60,9 @@ final class Envelopes {
     return entry.sealed().length == 1 + PIECE_BYTES + Aead.TAG_BYTES;
   }
 
-  List<Entry> seal(Priority priority, Content content) {
+  List<Entry> seal(Priority priority, Content content, boolean behind) {
     int bits =
-        !signatures.shouldSign(priority)
+        !signatures.shouldSign(priority, behind)
             ? 0
             : signatures.shouldIntroduce(priority) ? SIGNED | INTRODUCED : SIGNED;
     return seal(priority, content, bits);

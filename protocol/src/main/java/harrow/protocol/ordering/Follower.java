@@ -19,6 +19,9 @@ final class Follower {
 
   final Branch branch;
 
+  /** The furthest that it has acknowledged. */
+  long claimed;
+
   /** When it last reported, or acknowledged more. */
   long acknowledgedUs = LONG_AGO;
 
@@ -54,8 +57,9 @@ final class Follower {
     this.sent = sent;
   }
 
+  /** How many entries its subtree has delivered, whether or not all their sums have come. */
   long acknowledged() {
-    return branch.acknowledged();
+    return Math.max(claimed, branch.acknowledged());
   }
 
   /** What it was to pass on to these is taken as not sent, unless they have acknowledged it. */

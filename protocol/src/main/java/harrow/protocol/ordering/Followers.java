@@ -43,6 +43,7 @@ public final class Followers {
 
   public void update(Link link, Report report) {
     Follower follower = find(link) instanceof Follower known ? known : add(link, report.held());
+    follower.claimed = 0;
     subtree.onReport(follower.branch, report.covered().get(0, roster.size()));
     follower.acknowledgedUs = agenda.nowUs();
   }
@@ -51,6 +52,7 @@ public final class Followers {
   void onAck(Link link, ReceiptFrame.Ack ack) {
     if (find(link) instanceof Follower follower
         && ack.after() + ack.sums().length > follower.acknowledged()) {
+      follower.claimed = ack.after() + ack.sums().length;
       follower.acknowledgedUs = agenda.nowUs();
     }
   }

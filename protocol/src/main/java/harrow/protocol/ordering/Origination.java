@@ -40,7 +40,11 @@ final class Origination {
     Dating.Ages ages =
         send.dateMs().isPresent() ? view.dating().agesOf(send.dateMs().getAsLong()) : null;
     List<Entry> entries =
-        view.envelopes().seal(send.priority(), new Envelopes.Content(send.payload(), ages));
+        view.envelopes()
+            .seal(
+                send.priority(),
+                new Envelopes.Content(send.payload(), ages),
+                view.pending().isLate(send.priority()));
     station.counters.count(Counter.MESSAGES_SENT);
     view.pending().add(send.token(), entries);
     entries.forEach(submit);

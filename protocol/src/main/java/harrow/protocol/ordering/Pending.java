@@ -42,6 +42,10 @@ public final class Pending {
     long progressUs;
     long repeatedUs = LONG_AGO;
     int repeats;
+
+    long sinceUs() {
+      return unordered.isEmpty() ? NEVER : unordered.element().sentUs;
+    }
   }
 
   private record Ordered(@Nullable Long token, int weight, long position, long seq) {}
@@ -94,8 +98,12 @@ public final class Pending {
   /** Whether admission lets one more out. */
   boolean isAdmitted(Priority priority) {
     Lane lane = lane(priority);
-    long sinceUs = lane.unordered.isEmpty() ? NEVER : lane.unordered.element().sentUs;
-    return admission.admits(priority, sinceUs, lane.weight, weight - unorderedWeight);
+    return admission.admits(priority, lane.sinceUs(), lane.weight, weight - unorderedWeight);
+  }
+
+  /** Whether the group is behind with our messages of that priority. */
+  boolean isLate(Priority priority) {
+    return admission.isLate(priority, lane(priority).sinceUs());
   }
 
   void add(long token, List<Entry> pieces) {

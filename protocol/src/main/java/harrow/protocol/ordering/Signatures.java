@@ -43,11 +43,15 @@ final class Signatures {
     return required;
   }
 
-  /** Counts a message that is about to be sent, and says whether to sign it. */
-  boolean shouldSign(Priority priority) {
+  /**
+   * Counts a message that is about to be sent, and says whether to sign it. A group that is behind
+   * delivers little, and only seems quiet.
+   */
+  boolean shouldSign(Priority priority, boolean behind) {
     traffic.count();
     return required
-        || (roster.size() > 1 && (priority == Priority.URGENT || traffic.affordsSigning()));
+        || (roster.size() > 1
+            && (priority == Priority.URGENT || (!behind && traffic.affordsSigning())));
   }
 
   /** True once for each lane whose receivers must not have to wait for the credential. */

@@ -132,6 +132,10 @@ final class Spreader {
     return Entry.weightOf(log.batch(after, log.end(), Sequencer.MIN_BACKLOG_WEIGHT));
   }
 
+  boolean isUplinkLimited() {
+    return links.budget().controller.isLimited();
+  }
+
   boolean isUplinkFull() {
     return links.budget().isFull();
   }

@@ -172,7 +172,8 @@ public final class View {
             position -> log.get(position).sender());
     followers = new Followers(station.agenda, roster, stability.subtree(), log.end());
     spreader = new Spreader(station.agenda, context.links, id, log, followers);
-    backpressure = new Backpressure(context.links, followers);
+
+    backpressure = new Backpressure(spreader, followers);
     courier = new Courier(station.agenda, context.links, id, roster, me);
     pending = new Pending(context, label, log, roster.size());
     Parts parts =

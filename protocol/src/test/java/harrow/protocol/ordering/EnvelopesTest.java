@@ -82,7 +82,10 @@ class EnvelopesTest {
 
   private List<Entry> seal(int bytes) {
     return envelopes()
-        .seal(Priority.NORMAL, new Envelopes.Content(new Payload(new byte[bytes], false), AGES));
+        .seal(
+            Priority.NORMAL,
+            new Envelopes.Content(new Payload(new byte[bytes], false), AGES),
+            false);
   }
 
   private Envelopes envelopes() {
