@@ -1,18 +1,122 @@
 # The journal
 
-One page for each bug: how it showed, its cause, its fix and what that cost, its test, and who found it.
-After them come the notes on how Harrow was designed and measured, which speak of the code of their own day.
+These pages tell why Harrow is as it is: each problem, the options with their numbers, and what failed. Each speaks of the code of its own day; [the manual](../README.md#the-manual) describes the present.
+Their authors, and the testers and reviewers that they mention, were all language models.
 
-## Bugs that are open, in whole or in part
+## Decisions
 
-The README's [known issues](../docs/defects.md#known-issues) say what to do meanwhile.
+### What users are told, and what is kept
+
+- [Receipts from end to end](receipts.md)
+- [Who sent it](who-sent-it.md)
+- [Telling a receiver of gaps, and what `pub`'s status means](gaps.md)
+- [One store for values and wills](store.md)
+- [The bridge on the node's store](bridge-on-the-store.md)
+- [How MQTT maps onto groups](mqtt-bridge.md)
+- [The client library takes a listener](client-library.md)
+- [When a client stops reading](slow-clients.md)
+- [netcheck watches for six seconds](netcheck.md)
+
+### Keys and trust
+
+- [The key tree: folded into the roll call, or built after it](key-tree.md)
+- [The link handshake](link-handshake.md)
+- [Keys in memory, and who holds a seat](keys-in-memory.md)
+- [Holding sends after a verdict](holding-after-a-verdict.md)
+- [Streams begin with a digest of the revocations](revocation-digests.md)
+- [Naming the devices that trouble a group without being listed](unlisted-devices.md)
+
+### The tree and the change of view
+
+- [One tree, mended before the verdict](one-tree.md)
+- [Between sites: a star, shared forwarding, or both](between-sites.md)
+- [A trunk, or direct links](trunk-or-direct-links.md)
+- [Couriers: share the copies, and leave the tree alone](couriers.md)
+- [Calling the roll before the verdict](head-start.md)
+- [One silent link speaks for a site, and what a storm is made of](lookout.md)
+- [Cuts through sites, at 600 ms](cuts-through-sites.md)
+- [Halves that meet in one member, again](bridges.md)
+- [Finding margin at 600 ms](long-ways.md)
+- [Riding out freezes](riding-out-freezes.md)
+- [A move as a fade ends](fade-and-move.md)
+
+### Links and congestion
+
+- [The second timing layer: the design](timing-layer.md)
+- [How long a tick is](tick.md)
+- [What gave way under load](sender-window.md)
+- [Far more than the machine can carry](overload.md)
+- [A jam that passed for a long way](collapse.md)
+- [Routes that look like queues, and jams that feed themselves](routes-and-jams.md)
+- [Thin uplinks that never caught up](thin-failovers.md)
+- [The first burst on a thin uplink](first-burst.md)
+- [Spare copies on far links](spare-copies.md)
+- [A late copy must not cost a newer message](late-copies.md)
+- [What idling and searching cost](idle-links.md)
+- [A starved processor looks like a full link](starvation.md)
+
+### The process
+
+- [How a node's JVM is set up](jvm.md)
+- [A drill at the start](warm-start.md)
+- [Native cryptography](native-crypto.md)
+- [Where a node's processor time goes](processor-time.md)
+
+### The lab and the tests
+
+- [Real processes: cuts, delay and many machines](real-process-lab.md)
+- [Checking every delivery without keeping it](condensed-checking.md)
+- [A stricter judge](stricter-judge.md)
+- [Telling worse from unlucky in the lab's tests](worse-or-unlucky.md)
+- [Draws for the tests of `protocol` and `security`](test-draws.md)
+- [Running the tests side by side](test-time.md)
+- [Making the simulator pay for work](simulated-machines.md)
+- [What a simulation costs](simulator-speed.md)
+- [Cold JVMs in the simulator](cold-jvms.md)
+- [NAT in the lab](lab-nat.md)
+- [The lab's heap, touched too late](lab-heap.md)
+- [The outside check](outside.md)
+- [Making the model small enough to check in the tests](model.md)
+- [An attacker that does not know the key schedule](attacker.md)
+- [Seeing faults in the key from outside](key-audit.md)
+
+## Attacks and checks
+
+- [Attacking the engine from inside its links](attacks.md)
+- [Attacks on the receipts](attacks-on-receipts.md)
+- [Getting round the fixes](getting-round-the-fixes.md)
+- [What the second hunt found](hunt.md)
+- [Past runs of the outside checks](promise-runs.md)
+- [A minute's flood](results/flood.md)
+- [A soak of 30 minutes](results/soak.md)
+
+## Measurements
+
+The reports of the large runs are in [results/](results).
+
+- [The baseline](baseline.md)
+- [Past runs on one machine](past-performance.md)
+- [From 300 machines to 1,000](many-machines.md)
+- [Past runs on many machines](past-scale.md)
+- [Giving JGroups its best shot](jgroups.md)
+- [Past runs against JGroups](past-jgroups.md)
+- [Why real splits were slower than simulated ones](span.md)
+- [What the measurements changed in the second timing layer](timing-measurements.md)
+- [The second timing layer on real machines](real-machines.md)
+- [What the fixes since 823493d cost](what-the-fixes-cost.md)
+
+## Bugs
+
+[bugs/](bugs) has a page for each: how it showed, its cause, its fix and what that cost, its test, and how it was found.
+
+### Open, in whole or in part
+
+[docs/defects.md](../docs/defects.md) says what to do meanwhile, and which of them no design can avoid.
 
 - [B3](bugs/B3-revoked-hub.md): revoking the device that others had as their only peer never reached them
-- [B19](bugs/B19-unknown-yet-delivered.md): an `unknown` message was delivered by a member that `moved_with` names
 - [B28](bugs/B28-thin-root.md): a large group whose root is on a thin uplink does not recover from ten restarts
 - [B49](bugs/B49-unfinished-joins.md): a device that never finishes joining ends views
 - [B50](bugs/B50-spoilt-answers.md): a member stalls every change of view, and the logs name honest nodes
-- [B51](bugs/B51-false-stable.md): a listed member makes `stable` false
 - [B52](bugs/B52-copied-key.md): a copied key confirms a leave, and one group delays others on a link
 - [B61](bugs/B61-heal-through-one-pair.md): a heal through one pair of members is found by chance
 - [B62](bugs/B62-left-out.md): reachable members were left out of a view
@@ -30,27 +134,36 @@ The README's [known issues](../docs/defects.md#known-issues) say what to do mean
 - [B104](bugs/B104-long-chain.md): the tail of a long chain of links never gets a key
 - [B117](bugs/B117-strangers-use-up-handshakes.md): a stranger uses up a node's handshakes, or its notices
 - [B118](bugs/B118-another-groups-device.md): a device of another group can stop a group that it was not granted
-- [B131](bugs/B131-first-stamp-read-late.md): a value that is read late is misdated if it bears its bridge's first stamp in the view
 - [B135](bugs/B135-one-generation-twice.md): of two credentials of one generation, the earlier keeps the later out
 - [B140](bugs/B140-forgotten-revocation.md): a node that restarts with an empty disk shares a key with a revoked device that it meets first
 - [B169](bugs/B169-late-more-often.md): two marginal splits are late more often than they were
 - [B176](bugs/B176-site-outrun.md): the sequencer runs a megabyte ahead of a thin site
-- [B185](bugs/B185-dated-when-read.md): a value that waited in the bridge's socket was dated when it was read
-- [B188](bugs/B188-dead-values-push-out-live-ones.md): values that had expired or been cleared pushed out the only live one
 - [B193](bugs/B193-flush-behind-bulk.md): other groups' bulk makes a key late at a thin site
-- [B198](bugs/B198-qos-0-value-repeated.md): a retained value is repeated after each older one that was left in a socket
 - [B205](bugs/B205-overshoot.md): near its uplinks' limit, a group's backlog drains too slowly
-- [B215](bugs/B215-wills-behind-a-backlog.md): a will that waited behind a backlog was lost
 - [B228](bugs/B228-cookies-fill-an-uplink.md): a stranger's junk draws replies that fill a thin uplink
 - [B233](bugs/B233-name-not-followed.md): a peer's name is not followed to its other addresses
 - [B235](bugs/B235-fade-before-full-queues.md): a fade that is followed at once by full queues ends a view
-- [B236](bugs/B236-leaver-missed-for-ever.md): a member that was away when another left missed it for ever
 - [B237](bugs/B237-expiry-stops-counting.md): a publication was heard long after its Message Expiry
+- [B252](bugs/B252-two-addresses-take-the-cookies.md): junk from two addresses takes all the cookies
+- [B300](bugs/B300-late-behind-nat.md): views are late behind NAT
+- [B301](bugs/B301-crawl-behind-nat.md): a group crawls behind NAT
+
+### Ended by receipts, the register or the store
+
+Their pages were written while they were open.
+
+- [B19](bugs/B19-unknown-yet-delivered.md): an `unknown` message was delivered by a member that `moved_with` names
+- [B51](bugs/B51-false-stable.md): a listed member makes `stable` false
+- [B131](bugs/B131-first-stamp-read-late.md): a value that is read late is misdated if it bears its bridge's first stamp in the view
+- [B185](bugs/B185-dated-when-read.md): a value that waited in the bridge's socket was dated when it was read
+- [B188](bugs/B188-dead-values-push-out-live-ones.md): values that had expired or been cleared pushed out the only live one
+- [B198](bugs/B198-qos-0-value-repeated.md): a retained value is repeated after each older one that was left in a socket
+- [B215](bugs/B215-wills-behind-a-backlog.md): a will that waited behind a backlog was lost
+- [B236](bugs/B236-leaver-missed-for-ever.md): a member that was away when another left missed it for ever
 - [B249](bugs/B249-value-gives-way-to-older-will.md): a client that has failed over can be left retained as `offline`
 - [B250](bugs/B250-killed-bridge-loses-wills.md): a killed bridge loses its wills
-- [B252](bugs/B252-two-addresses-take-the-cookies.md): junk from two addresses takes all the cookies
 
-## Fixed bugs
+### Fixed
 
 - [B1](bugs/B1-false-leave.md): a leave was confirmed, and a member then sealed under the leaver's key
 - [B2](bugs/B2-forgotten-leave.md): a member forgot a leave, and sealed in a view that listed the leaver
@@ -265,64 +378,3 @@ The README's [known issues](../docs/defects.md#known-issues) say what to do mean
 - [B251](bugs/B251-outrun-in-many-groups.md): groups that shared a link which had slowed each ran far ahead of it
 - [B253](bugs/B253-delivered-will-sent-again.md): a stop sent a delivered will again, after its client was back
 - [B254](bugs/B254-guessed-address-fails-netcheck.md): `netcheck` failed on an address that was dialled only for a supposed twin
-
-## Design and measurements
-
-- [A drill at the start](warm-start.md)
-- [A jam that passed for a long way](collapse.md)
-- [A late copy must not cost a newer message](late-copies.md)
-- [A move as a fade ends](fade-and-move.md)
-- [A starved processor looks like a full link](starvation.md)
-- [A stricter judge](stricter-judge.md)
-- [A trunk, or direct links](trunk-or-direct-links.md)
-- [An attacker that does not know the key schedule](attacker.md)
-- [Attacking the engine from inside its links](attacks.md)
-- [Between sites: a star, shared forwarding, or both](between-sites.md)
-- [Calling the roll before the verdict](head-start.md)
-- [Checking every delivery without keeping it](condensed-checking.md)
-- [Cold JVMs in the simulator](cold-jvms.md)
-- [Couriers: share the copies, and leave the tree alone](couriers.md)
-- [Cuts through sites, at 600 ms](cuts-through-sites.md)
-- [Far more than the machine can carry](overload.md)
-- [Finding margin at 600 ms](long-ways.md)
-- [From 300 machines to 1,000](many-machines.md)
-- [Getting round the fixes](getting-round-the-fixes.md)
-- [Giving JGroups its best shot](jgroups.md)
-- [Halves that meet in one member, again](bridges.md)
-- [Holding sends after a verdict](holding-after-a-verdict.md)
-- [How a node's JVM is set up](jvm.md)
-- [How long a tick is](tick.md)
-- [How MQTT maps onto groups](mqtt-bridge.md)
-- [Keys in memory, and who holds a seat](keys-in-memory.md)
-- [Making the model small enough to check in the tests](model.md)
-- [Naming the devices that trouble a group without being listed](unlisted-devices.md)
-- [Native cryptography](native-crypto.md)
-- [netcheck watches for six seconds](netcheck.md)
-- [One silent link speaks for a site, and what a storm is made of](lookout.md)
-- [One tree, mended before the verdict](one-tree.md)
-- [Real processes: cuts, delay and many machines](real-process-lab.md)
-- [Riding out freezes](riding-out-freezes.md)
-- [Routes that look like queues, and jams that feed themselves](routes-and-jams.md)
-- [Running the tests side by side](test-time.md)
-- [Seeing faults in the key from outside](key-audit.md)
-- [Spare copies on far links](spare-copies.md)
-- [Streams begin with a digest of the revocations](revocation-digests.md)
-- [The baseline](baseline.md)
-- [The client library takes a listener](client-library.md)
-- [The first burst on a thin uplink](first-burst.md)
-- [The key tree: folded into the roll call, or built after it](key-tree.md)
-- [The lab's heap, touched too late](lab-heap.md)
-- [The link handshake](link-handshake.md)
-- [The outside check](outside.md)
-- [The second timing layer on real machines](real-machines.md)
-- [The second timing layer: the design](timing-layer.md)
-- [Thin uplinks that never caught up](thin-failovers.md)
-- [What gave way under load](sender-window.md)
-- [What idling and searching cost](idle-links.md)
-- [What the fixes since 823493d cost](what-the-fixes-cost.md)
-- [What the measurements changed in the second timing layer](timing-measurements.md)
-- [What the second hunt found](hunt.md)
-- [When a client stops reading](slow-clients.md)
-- [Where a node's processor time goes](processor-time.md)
-- [Who sent it](who-sent-it.md)
-- [Why real splits were slower than simulated ones](span.md)

@@ -1,7 +1,7 @@
 # The baseline
 
 Commit 3eaf341: the first version that runs every scenario end to end, marked before any work on speed. Later
-versions are measured against it, in [docs/performance.md](../docs/performance.md).
+versions are measured against it, in [past-performance.md](past-performance.md).
 
 `relief-300` on simulated time, seed 2 (`./harrow lab run scenarios/relief-300.toml --on sim --out DIR`):
 

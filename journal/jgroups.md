@@ -1,6 +1,6 @@
 # Giving JGroups its best shot
 
-The figures are in [docs/jgroups.md](../docs/jgroups.md). This is what it took to make them fair.
+The figures are in [past-jgroups.md](past-jgroups.md). This is what it took to make them fair.
 
 **One port.** JGroups opens a port for each channel, and the lab cuts and counts one port for each node. `FORK` shares a port
 but also the view, so it cannot give groups of different members. The adapter has a small transport of its own instead.

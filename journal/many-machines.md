@@ -35,7 +35,7 @@ split took 8.4 s; with a limit on excuses, 1.6 s.
 Half of a slow machine went on its packets, outside any node. Once the core was full, a node's cycle grew to 500 or 800 ms, its peers
 doubted it and probed harder, and it was put out. These are single runs of `shared-cores` without its `[machines]`, one after another
 on one set of 75 machines, some of them slow. The set grew slower meanwhile. The reports are in
-[docs/results/shared-cores](../docs/results/shared-cores), but for the fifth run's, which was read and not kept. In the eleventh, a
+[results/shared-cores](results/shared-cores), but for the fifth run's, which was read and not kept. In the eleventh, a
 slip in merging these changes made every node under pressure throw.
 
 | | needless views | busiest machine | most packets a second from a node |
@@ -75,4 +75,4 @@ at the first doubt, and so has over a second for its first packets.
 
 ## The result
 
-[The full size](../docs/scale.md) met every bar at the first try. Its slowest probe inside a site took 1,174 ms, and nobody was put out.
+[The full size](past-scale.md) met every bar at the first try. Its slowest probe inside a site took 1,174 ms, and nobody was put out.

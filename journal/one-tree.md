@@ -35,4 +35,4 @@ Attempts need no total order either: a member has one parent, and installs only 
 **Wrong guess.** I took it that a cut follows the sites unless a link within ours has failed, and searched
 one member of each site. The outside check's splits ignore sites, and missed the 5 s in 11 of 99 sides at
 600 ms. Small groups now try everyone. `scattered-satellite` reproduces it; see
-[the figures](../docs/performance.md) for what is left.
+[the figures](past-performance.md) for what is left.

@@ -246,7 +246,7 @@ The project's tests in the last column were not run or examined for this table.
 | --- | --- | --- |
 | P38, only members compute the key | In part, with P39 and P40: a search of the nodes' memory found the keys of their present views, and none of an ended or foreign one. | [the attacker](../docs/attacker.md) |
 | P39, the view's key, and no nonce twice | Only the search in the row above. Nothing on nonces. | the attacker |
-| P40, erasure | That search, and that no state directory or log holds a device's key file. Nothing on an hour's limit. | `ErasureTest`, [the soak](../docs/results/soak.md) |
+| P40, erasure | That search, and that no state directory or log holds a device's key file. Nothing on an hour's limit. | `ErasureTest`, [the soak](results/soak.md) |
 | P41, the network's owner | In part: replayed, reflected, cut, altered and readdressed packets changed no view, broke no other promise and kept no dead node listed. Nothing on an enrolled attacker. | `IntrusionTest`, `FloodIT` |
 | P42, a hostile member | In part: a member's randomly damaged frames crashed nobody and disturbed no other group. B37 to B41 broke it at `823493d`. | [fuzzing](../docs/fuzzing.md), `ExhaustionTest` |
 | P43, signed groups | A member's lie under another's name passed in unsigned groups, and failed in signed ones. | `ImpersonationTest` |
@@ -259,7 +259,7 @@ The project's tests in the last column were not run or examined for this table.
 | P50, MQTT | In part, with 3.1.1: no acknowledged message was missed through a split and a pause. An old retained value won at `823493d`, and not at `7446bb9`. | `RetainedTest`, `BridgeFaultsIT` |
 | P51, the Java library | Every future completed, and no repeat was let through. It did not rejoin after SIGTERM at `823493d`, and did at `7446bb9`. | `ClientTest` |
 | P52, the commands | In part: nine cases of `pub`, `sub` and `netcheck`. One failed at `823493d`, and none at `7446bb9`. | `WalkThroughIT`, `CommandsIT` |
-| P53, hundreds of members, and speed | In part: 200 nodes under light load. Speed was not judged. | [runs on many machines](../docs/scale.md), on earlier code |
+| P53, hundreds of members, and speed | In part: 200 nodes under light load. Speed was not judged. | [runs on many machines](past-scale.md), on earlier code |
 
 ## The numbers of the frozen list
 

@@ -14,4 +14,4 @@ unconfirmed, 32 kB in a large group. The busiest sender of the busiest group nee
 and a sender may add as much as it has numbered and unconfirmed, while the whole view has less than 1 MB of that. Only the second was built.
 
 **Result.** At load 5, seed 501, every message was confirmed, with a wait p99 of 2.7 s. That run also had [the span](span.md) and [the drill](warm-start.md), and another
-machine, so the window's own part is not measured. [performance.md](../docs/performance.md#capacity) has the rest.
+machine, so the window's own part is not measured. [past-performance.md](past-performance.md#capacity) has the rest.

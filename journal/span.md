@@ -26,7 +26,7 @@ the verdict, even when no deciding probe was due.
 | the span falls | 817, 922, 941, 846 | 882 to 926 | 1,316 to 1,904 |
 | and pressure and lateness as above | 804, 818, 882, 799 | 853 to 914 | 1,132 to 1,320 |
 
-The rest of the gap was [cold code](warm-start.md). [performance.md](../docs/performance.md) has the full scenario.
+The rest of the gap was [cold code](warm-start.md). [past-performance.md](past-performance.md) has the full scenario.
 
 **Tried and dropped.** Spreading a heal's roll calls over 700 ms, so that they would not all need the processor at once: wait p99 958 to 1,054
 against 764 to 878, and slower heals.

@@ -1,6 +1,6 @@
-# Runs on many machines
+# Past runs on many machines
 
-**On one machine, at `a8a98cd`, `relief-600` broke no promise.** It plays `relief-4000`'s kinds of fault among 600 processes in 90 groups, at a quarter of its load ([the command](lab-netns.md)). It was run once.
+**On one machine, at `a8a98cd`, `relief-600` broke no promise.** It plays `relief-4000`'s kinds of fault among 600 processes in 90 groups, at a quarter of its load ([the command](../docs/lab-netns.md)). It was run once.
 Of 252,503 messages none was missed, and 99 in 100 were confirmed within 1.4 s. The slowest split took 3.4 s and the slowest heal 2.4 s; 18 splits and 36 heals overlapped others and were not timed. One reachable member was left out of a view.
 The 32 cores were over 90% busy for 110 of its 240 s, and the groups took 67 s to form.
 
@@ -11,7 +11,7 @@ depend on the size of the network, and a stream no longer begins with the whole 
 held on that commit and it had [kept every promise on the simulator](results/relief-4000-sim-2.json) with 1% of its traffic. The second was at `b7292d7`.
 
 Each machine had one core and 4 GB, four nodes and the lab, with real key exchanges, nftables cuts and an MTU of 1,500. The lab's
-delay line added 60 ms and 0.2% loss between sites. [lab-hosts.md](lab-hosts.md) has the command. Every delivery was checked.
+delay line added 60 ms and 0.2% loss between sites. [lab-hosts.md](../docs/lab-hosts.md) has the command. Every delivery was checked.
 
 | | bar | [relief-40](results/relief-40-2.json) | [relief-300-wide](results/relief-300-wide-3.json) | [relief-1200](results/relief-1200-4.json) | [relief-4000](results/relief-4000-1.json) | [again, at `b7292d7`](results/relief-4000.json) |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -29,7 +29,7 @@ delay line added 60 ms and 0.2% loss between sites. [lab-hosts.md](lab-hosts.md)
 | cold start until all groups formed, s | 120 | 8.3 | 11.3 | 11.7 | 12.0 | 21.9 |
 
 **The second full run was slower than the first** on every count of time. Its machines seem slower: the lab, which had also gained audits and a deputy, took 0.082 cores of each against 0.055, and 310 were over 90% busy in some second.
-The two commits never ran on the same machines, so how much is the code's is not known. It also checked the [key audits](key-audit.md) of 14,480 views.
+The two commits never ran on the same machines, so how much is the code's is not known. It also checked the [key audits](../docs/key-audit.md) of 14,480 views.
 
 The first full run had 7.2 million messages, and judged 3,734 splits and 1,436 heals. No live member was put out of a view. With its seed,
 the scenario makes 2.7 million deliveries a second while the network is whole, where 3.2 million had been estimated.
@@ -52,7 +52,7 @@ The mean node is nearly flat. The busiest is not: it grows with the size of site
 
 ## The runs before
 
-[The journal](../journal/many-machines.md) tells what went wrong in them, and what was changed. None broke a promise other than the
+[The journal](many-machines.md) tells what went wrong in them, and what was changed. None broke a promise other than the
 deadlines, or missed a message. Figures that miss their bar are bold.
 
 | | commit | violations | needless views | slowest split | calm wait p99 | machines busy, mean (most) |
@@ -86,8 +86,8 @@ The other copies and the simulated `relief-4000` were not repeated on that commi
 - The machines reach each other through tunnels that run on their own core. All that is neither node nor lab, mostly those tunnels
   and time taken by the hypervisor, was about half of the 46%. A real network would cost less, and may freeze less.
 - Clocks differed by up to 131 ms, and times are not corrected for it. The latest cut came into force 271 ms after it was due.
-- These runs came before the [key audit](key-audit.md), so of keys only the ids were checked. No whole machine failed or restarted in them;
-  that has been tried with namespaces as hosts, and [in the simulator](../journal/cold-jvms.md).
+- These runs came before the [key audit](../docs/key-audit.md), so of keys only the ids were checked. No whole machine failed or restarted in them;
+  that has been tried with namespaces as hosts, and [in the simulator](cold-jvms.md).
 - Time 0 was 120 s after the start in the full run, and 60 s in the three smaller ones.
 
 ## At 40,000 nodes, on paper

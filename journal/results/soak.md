@@ -13,7 +13,7 @@ Only whole secrets are looked for, not a cipher's expanded key. With the agent, 
 ## Raw memory, in two minutes
 
 At ebea54a this search found 9 to 37 old secrets in each node, of which about 6 were the drill's, which protect nothing and are now left out.
-With secrets [off the heap](../../journal/keys-in-memory.md) it found none. The full 30 minutes have not been run with it yet.
+With secrets [off the heap](../keys-in-memory.md) it found none. The full 30 minutes have not been run with it yet.
 
 | node | view keys made | tree secrets made | link keys erased | current keys found | other secrets found |
 | --- | --- | --- | --- | --- | --- |
@@ -32,7 +32,7 @@ The runs below searched only a dump of live objects, and so could not have found
 
 **It passed: no promise was broken, resources stayed flat, and no old secret remained.** Of 359,956 messages 0 were missed, and
 3,094,095 deliveries were checked, with 0 needless views. The slowest of 426 splits took 1,983 ms, and of 200 heals 1,707 ms.
-The secrets include those of [the drill](../../journal/warm-start.md). It also passed at b7292d7, 11ab415, c999e9b, 7d71b15 and 2124e6a, where the slowest split took up to 2,720 ms.
+The secrets include those of [the drill](../warm-start.md). It also passed at b7292d7, 11ab415, c999e9b, 7d71b15 and 2124e6a, where the slowest split took up to 2,720 ms.
 
 | node | live_kb, first and last third | rss_kb, first and last third | threads, first and last third | descriptors, first and last third |
 | --- | --- | --- | --- | --- |
