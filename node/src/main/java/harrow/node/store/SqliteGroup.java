@@ -182,8 +182,7 @@ final class SqliteGroup implements GroupStorage {
         row -> {
           Item item = item(row);
           return !wanted.test(item)
-              || database.list(HELD + "WHERE arrival = ?", this::held, row.getLong(4)).stream()
-                  .allMatch(held -> take.test(item, held));
+              || arrivedAs(row.getLong(4)).stream().allMatch(held -> take.test(item, held));
         },
         group,
         range.from(),
@@ -224,6 +223,22 @@ final class SqliteGroup implements GroupStorage {
         "SELECT DISTINCT author FROM shares WHERE grp = ? AND bytes > 0",
         row -> authors.find(row.getLong(1)),
         group);
+  }
+
+  @Override
+  public void valuesOf(Credential author, Predicate<Held> take) {
+    database.query(
+        "SELECT arrival FROM records " + IN_RANGE + "AND author = ? ORDER BY time_us, position",
+        row -> arrivedAs(row.getLong(1)).stream().allMatch(take),
+        group,
+        RecordKind.VALUE.range().from(),
+        RecordKind.VALUE.range().to(),
+        authors.idOf(author));
+  }
+
+  /** It is empty if the row is damaged. */
+  private List<Held> arrivedAs(long arrival) {
+    return database.list(HELD + "WHERE arrival = ?", this::held, arrival);
   }
 
   @Override

@@ -44,6 +44,9 @@ public interface GroupStorage {
   /** The authors that have records here. */
   List<Credential> authors();
 
+  /** Offers an author's values and clearings, oldest first, until {@code take} returns false. */
+  void valuesOf(Credential author, Predicate<Held> take);
+
   /** Removes an author's records. Until the node restarts, each is an arrival that says so. */
   void drop(Credential author);
 

@@ -2,6 +2,8 @@ package harrow.protocol.store;
 
 import harrow.crypto.Credential;
 import harrow.crypto.Identity;
+import harrow.protocol.api.Payload;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,14 @@ final class Records {
   /** Expiry gives way to other work after this much. */
   private static final int SWEEP_BYTES = 512 << 10;
 
+  /**
+   * The clearings for one revoked author weigh at most this fraction of a share. They are kept for
+   * good, so a thief that had invented keys would otherwise use up every honest member's room.
+   */
+  private static final int REVOKED_SHARE_DIVISOR = 4;
+
+  private static final Payload NOTHING = new Payload(new byte[0], true);
+
   final String group;
   final GroupStorage shelf;
   final Authors authors;
@@ -26,6 +36,7 @@ final class Records {
   private boolean clockIsLoaded;
   private long savedLeadUs = Long.MIN_VALUE;
   private boolean changed;
+  private boolean dropped;
   private boolean warned;
 
   Records(Replicas.Context context, String group) {
@@ -62,7 +73,11 @@ final class Records {
 
   private @Nullable Held get(Slot slot) {
     Held held = shelf.get(slot);
-    return held == null || authors.isRevoked(held.author()) ? null : held;
+    if (held == null || !authors.isRevoked(held.author())) {
+      return held;
+    }
+    drop(held.author());
+    return shelf.get(slot);
   }
 
   /** The time for a new record in place of that one. */
@@ -186,12 +201,54 @@ final class Records {
     return new Held(held.record().erase(), held.author(), held.bornUs());
   }
 
-  /** Removes the records of revoked authors, and returns whether there were any. */
+  /** Removes revoked authors' records, and returns whether any have gone since the last call. */
   boolean dropRevoked() {
-    List<Credential> revoked = shelf.authors().stream().filter(authors::isRevoked).toList();
-    revoked.forEach(shelf::drop);
-    changed |= !revoked.isEmpty();
-    return !revoked.isEmpty();
+    shelf.authors().stream().filter(authors::isRevoked).forEach(this::drop);
+    boolean any = dropped;
+    dropped = false;
+    return any;
+  }
+
+  /** X1: its keys are cleared, since a member that was away may hold what it had replaced. */
+  private void drop(Credential author) {
+    List<Held> clearings =
+        authors.isRevoked(context.identity().credential()) ? List.of() : clearingsFor(author);
+    shelf.drop(author);
+    clearings.forEach(this::merge);
+    changed = true;
+    dropped = true;
+  }
+
+  private List<Held> clearingsFor(Credential author) {
+    loadClock();
+    List<Held> clearings = new ArrayList<>();
+    long[] roomBytes = {context.limits().authorBytes() / REVOKED_SHARE_DIVISOR};
+    shelf.valuesOf(
+        author,
+        held -> {
+          Held clearing = clearingFor(held.record());
+          roomBytes[0] -= clearing.record().weight();
+          return roomBytes[0] >= 0 && clearings.add(clearing);
+        });
+    if (roomBytes[0] < 0) {
+      context
+          .warn()
+          .accept(
+              "the revoked device %s had too many keys in %s to clear; older values may return"
+                  .formatted(author.name(), group));
+    }
+    return clearings;
+  }
+
+  /**
+   * It has the record's own time, so that it beats and loses to the same values. A time that no
+   * clock follows is lowered, which frees the key.
+   */
+  private Held clearingFor(SignedRecord record) {
+    clock.follow(record.stamp().timeUs());
+    long timeUs = Math.min(record.stamp().timeUs(), clock.nowUs());
+    Draft draft = new Draft(record.draft().key(), NOTHING, true, Draft.FOR_EVER);
+    return sign(new Content(RecordKind.VALUE, timeUs, draft, "", 0));
   }
 
   /** One for each kind, by its code. */

@@ -182,8 +182,9 @@ public final class Replica {
 
   private void dropRevoked() {
     if (mayHoldRevoked && records.dropRevoked()) {
-      // A neighbour may still hold a value that one of them had replaced here.
+      // A neighbour may hold a record that lost to one of them, or for which there was no room.
       exchange.fetchAgain();
+      exchange.announce();
     }
     mayHoldRevoked = false;
   }

@@ -1,0 +1,100 @@
+package harrow.node.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.node.store.Camp.Node;
+import harrow.protocol.api.Priority;
+import harrow.protocol.store.Limits;
+import harrow.protocol.store.Will;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** X1: a revocation clears its device's keys, and takes no key back to an older value. */
+class RevokedAuthorTest {
+  @AutoClose private Camp camp;
+
+  @BeforeEach
+  void pitch(@TempDir Path directory) {
+    camp = new Camp(directory, 1);
+  }
+
+  @Test
+  void aMemberThatWasAwayBringsBackNothingThatTheDeviceHadReplacedOrCleared() {
+    Node hq = camp.node("hq");
+    Node convoy = camp.node("convoy");
+    Node radio = camp.node("radio");
+    camp.link(convoy, hq, radio);
+    List.of("road", "bridge", "ford").forEach(key -> hq.put(key, "open"));
+    camp.settle();
+    camp.cut(convoy, hq);
+    radio.put("road", "mined");
+    radio.put(Camp.clearing("bridge"));
+    camp.settle();
+    revoke(radio, hq, convoy);
+    camp.settle();
+
+    Node newcomer = camp.node("newcomer");
+    revoke(radio, newcomer);
+    camp.link(convoy, newcomer, hq);
+    camp.settle();
+    for (Node node : List.of(hq, convoy, newcomer)) {
+      assertThat(node.values()).isEqualTo(Map.of("ford", "open"));
+    }
+    camp.takeTraffic();
+    camp.settle();
+    assertThat(camp.takeTraffic()).isZero();
+  }
+
+  /** A will is stamped only a microsecond after the value that it replaces. */
+  @Test
+  void whatHasReplacedItsValuesOnAnotherSideStands() {
+    Node hq = camp.node("hq");
+    Node convoy = camp.node("convoy");
+    Node radio = camp.node("radio");
+    camp.link(convoy, hq, radio);
+    convoy.tell(replica -> {
+      for (int i = 0; i < 20; i++) {
+        Will will = new Will(Camp.draft("k" + i, "offline"), Priority.NORMAL);
+        replica.claims().claim(i + 1, "client" + i, will);
+      }
+    });
+    camp.settle();
+    radio.putMany("k", 20, "online");
+    camp.settle();
+    camp.cut(convoy, hq);
+    convoy.tell(replica -> replica.claims().ids().forEach(replica.claims()::fire));
+    revoke(radio, hq, convoy);
+    camp.settle();
+    camp.link(convoy, hq);
+    camp.settle();
+    assertThat(hq.values().values()).hasSize(20).containsOnly("offline");
+  }
+
+  @Test
+  void keysThatAThiefInventedLeaveTheOthersTheirRoom() {
+    camp.limits = new Limits(2 << 20, 1 << 20);
+    Node hq = camp.node("hq");
+    Node thief = camp.node("thief");
+    thief.putMany("k".repeat(4000), 250, "");
+    camp.link(hq, thief);
+    camp.settle();
+    assertThat(hq.values()).hasSize(250);
+    revoke(thief, hq);
+    hq.putMany("large", 15, "x".repeat(60_000));
+    assertThat(hq.values()).hasSize(15);
+    assertThat(hq.warnings).singleElement().asString().contains("thief had too many keys");
+  }
+
+  private static void revoke(Node device, Node... informed) {
+    device.kill();
+    for (Node node : informed) {
+      node.replicas.revoke(
+          Map.of(device.identity.name(), device.identity.credential().generation()));
+    }
+  }
+}
