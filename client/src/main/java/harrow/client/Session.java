@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Session {
   private static final String GONE = "the node is not running";
+  private static final String UNSAVED = "the node's disk is not answering; it may yet save this";
   private static final String STOPPING = "the node is stopping";
   private static final String NOT_JOINED = "this client has not joined ";
   private static final int VIEWS_REMEMBERED = 8;
@@ -240,7 +241,7 @@ final class Session {
   }
 
   private void onOutcome(JsonNode json) {
-    calls.fail(Wire.text(json, "ref"), Wire.text(json, "reason"));
+    calls.fail(Wire.text(json, "ref"), json.has("reason") ? Wire.text(json, "reason") : UNSAVED);
     Open send = takeSend(json);
     if (send != null) {
       send.outcome().complete(Wire.outcome(json, membersOf(Wire.text(json, "view"), send)));

@@ -7,14 +7,12 @@ import static harrow.protocol.station.Agenda.SECOND;
 import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Neighbour;
-import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.store.LiveRecord;
+import harrow.protocol.store.Refusal;
 import harrow.protocol.store.Replica;
 import harrow.protocol.store.Stamp;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -35,21 +34,12 @@ final class GroupStore {
    */
   private static final long AWAIT_CLOCKS_US = 5 * SECOND;
 
-  private record Waiting(Session session, Send send, long expiresUs, Runnable start) {}
-
-  private record Lane(long client, Priority priority) {}
-
   final Wills wills;
 
   private final StoreDesk desk;
   private final String group;
   private final Map<Session, Watch> watches = new LinkedHashMap<>();
-
-  /** {@link Sends} bounds these, since each is owed an answer. */
-  private final List<Waiting> waiting = new ArrayList<>();
-
-  /** How many requests each lane has under way. A send waits behind them. */
-  private final Map<Lane, Integer> underWay = new HashMap<>();
+  private final StoreQueue queue;
 
   /** The tokens of the puts that are stored, and await the outcomes of their messages. */
   private final Set<Long> live = new HashSet<>();
@@ -67,6 +57,7 @@ final class GroupStore {
     this.desk = desk;
     this.group = group;
     wills = new Wills(desk, group);
+    queue = new StoreQueue(desk, group);
   }
 
   void onNeighbours(Bulk.View view, List<Neighbour> neighbours) {
@@ -112,95 +103,130 @@ final class GroupStore {
   }
 
   void put(Session session, Send send, StoreRequest.Put put) {
-    long sinceUs = desk.nowUs();
+    // Whichever comes first takes it: the store's thread, or the end of the client's wait.
+    AtomicBoolean taken = new AtomicBoolean();
     enqueue(
         session,
         send,
-        () -> {
-          long claim = wills.idOf(session, put.claim());
-          long seen = seenUs;
-          desk.write(
-              group,
-              replica -> {
-                replica.onSeen(seen);
-                return put.again() instanceof Stamp stamp
-                    ? replica.repeat(put.draft(), claim, stamp)
-                    : replica.put(put.draft(), claim);
-              },
-              answer ->
-                  finish(
-                      send,
-                      answer,
-                      record -> {
-                        acknowledge(session, put.send().ref(), record.record().stamp());
-                        live.add(send.token());
-                        OptionalLong dateMs =
-                            put.draft().expires()
-                                ? OptionalLong.of(desk.nowUs() / MS)
-                                : OptionalLong.empty();
-                        dispatch(session, send.carrying(record.toPayload(), dateMs), sinceUs);
-                      }));
+        new StoreQueue.Write<LiveRecord>() {
+          @Override
+          public void start(Consumer<Store.Answer<LiveRecord>> done) {
+            long claim = wills.idOf(session, put.claim());
+            long seen = seenUs;
+            desk.write(
+                group,
+                replica -> {
+                  if (taken.getAndSet(true)) {
+                    throw new Refusal(StoreQueue.DISK_HANGS);
+                  }
+                  replica.onSeen(seen);
+                  return put.again() instanceof Stamp stamp
+                      ? replica.repeat(put.draft(), claim, stamp)
+                      : replica.put(put.draft(), claim);
+                },
+                done);
+          }
+
+          @Override
+          public void onStored(LiveRecord record, Send rest) {
+            acknowledge(session, put.send().ref(), record.record().stamp());
+            live.add(rest.token());
+            OptionalLong dateMs =
+                put.draft().expires() ? OptionalLong.of(desk.nowUs() / MS) : OptionalLong.empty();
+            desk.dispatch(session, group, rest.carrying(record.toPayload(), dateMs));
+          }
+
+          @Override
+          public boolean abandon(boolean started) {
+            return !taken.getAndSet(true);
+          }
         });
   }
 
-  /** Runs a claim or a release. The send only stands for the answer that is owed. */
-  void change(
-      Session session, Send send, String ref, Consumer<Consumer<Store.Answer<Stamp>>> start) {
+  void claim(Session session, Send send, StoreRequest.Claim claim) {
     enqueue(
         session,
         send,
-        () ->
-            start.accept(answer ->
-                finish(
-                    send,
-                    answer,
-                    stamp -> {
-                      desk.sends.forget(send);
-                      acknowledge(session, ref, stamp);
-                    })));
+        new Change(session, claim.ref()) {
+          private long id;
+
+          @Override
+          public void start(Consumer<Store.Answer<Stamp>> done) {
+            wills.claim(session, claim, done);
+            id = wills.idOf(session, claim.name());
+          }
+
+          /** Its client would never release it, so its will must not be left to fire. */
+          @Override
+          public boolean abandon(boolean started) {
+            if (started && id == wills.idOf(session, claim.name())) {
+              wills.release(
+                  session, new StoreRequest.Release(group, "", claim.name(), false), _ -> {});
+            }
+            return !started;
+          }
+        });
   }
 
-  /** Returns whether the send has been put behind its client's requests, lest it overtake them. */
+  void release(Session session, Send send, StoreRequest.Release release) {
+    enqueue(
+        session,
+        send,
+        new Change(session, release.ref()) {
+          @Override
+          public void start(Consumer<Store.Answer<Stamp>> done) {
+            wills.release(session, release, done);
+          }
+
+          /** It is done all the same, or a will that its client has withdrawn would fire. */
+          @Override
+          public boolean abandon(boolean started) {
+            if (started) {
+              return false;
+            }
+            boolean held = wills.idOf(session, release.name()) != 0;
+            start(_ -> {});
+            return !held;
+          }
+        });
+  }
+
+  /** A claim or a release. Its send only stands for the answer that is owed. */
+  private abstract class Change implements StoreQueue.Write<Stamp> {
+    private final Session client;
+    private final String ref;
+
+    Change(Session client, String ref) {
+      this.client = client;
+      this.ref = ref;
+    }
+
+    @Override
+    public void onStored(Stamp stamp, Send send) {
+      desk.sends.forget(send);
+      acknowledge(client, ref, stamp);
+    }
+  }
+
+  /** See {@link StoreQueue#delays}. */
   boolean delays(Session session, Send send) {
-    if (underWay.isEmpty() || !underWay.containsKey(laneOf(send))) {
-      return false;
-    }
-    long sinceUs = desk.nowUs();
-    enqueue(
-        session,
-        send,
-        () ->
-            desk.write(
-                group,
-                _ -> true,
-                _ -> {
-                  leaveLane(send);
-                  dispatch(session, send, sinceUs);
-                }));
-    return true;
+    return queue.delays(session, send);
   }
 
-  private void enqueue(Session session, Send send, Runnable start) {
-    underWay.merge(laneOf(send), 1, Integer::sum);
-    if (waiting.isEmpty() && desk.nowUs() >= clocksDueUs) {
-      start.run();
-    } else {
-      waiting.add(new Waiting(session, send, desk.nowUs() + send.holdMs() * MS, start));
+  private void enqueue(Session session, Send send, StoreQueue.Write<?> write) {
+    queue.add(session, send, write);
+    if (desk.nowUs() >= clocksDueUs) {
+      queue.startAll();
     }
-  }
-
-  private <T> void finish(Send send, Store.Answer<T> answer, Consumer<T> stored) {
-    leaveLane(send);
-    answer.match(stored, reason -> desk.sends.refuse(group, send, reason));
   }
 
   private void acknowledge(Session session, String ref, Stamp stamp) {
     session.tell(new Notice.FromStore(group, new StoreNotice.Stored(ref, stamp)));
   }
 
-  private void dispatch(Session session, Send send, long sinceUs) {
-    long holdMs = Math.max(0, send.holdMs() - (desk.nowUs() - sinceUs) / MS);
-    desk.dispatch(session, group, send.withHoldMs(holdMs));
+  void onDiskOverdue() {
+    watches.values().forEach(watch -> watch.onFailure(StoreQueue.DISK_HANGS));
+    onChanged();
   }
 
   /** A value that is stored will leave this node, so its message is never said to be refused. */
@@ -217,7 +243,7 @@ final class GroupStore {
 
   /** Ends all that belongs to clients which are no longer in the group. */
   void dismiss(Predicate<Session> gone, String reason) {
-    refuseWaiting(each -> gone.test(each.session), reason);
+    queue.dismiss(gone, reason);
     List.copyOf(watches.keySet()).stream()
         .filter(gone)
         .forEach(session -> Objects.requireNonNull(watches.remove(session)).end());
@@ -229,16 +255,12 @@ final class GroupStore {
     if (membership == 0) {
       desk.open(group);
     }
-    long nextUs = NEVER;
-    if (!waiting.isEmpty() && nowUs >= clocksDueUs) {
-      List<Waiting> released = List.copyOf(waiting);
-      waiting.clear();
-      released.forEach(each -> each.start.run());
-    } else if (!waiting.isEmpty()) {
-      refuseWaiting(
-          each -> each.expiresUs <= nowUs,
-          "hold_ms passed before the node had heard from the group");
-      nextUs = waiting.stream().mapToLong(Waiting::expiresUs).reduce(clocksDueUs, Math::min);
+    if (nowUs >= clocksDueUs) {
+      queue.startAll();
+    }
+    long nextUs = queue.expire(nowUs);
+    if (nowUs < clocksDueUs && !queue.isEmpty()) {
+      nextUs = Math.min(nextUs, clocksDueUs);
     }
     if (missedLive && desk.isKeepingUp(group)) {
       missedLive = false;
@@ -253,26 +275,9 @@ final class GroupStore {
   boolean isIdle() {
     return membership == 0
         && !missedLive
-        && underWay.isEmpty()
+        && queue.isEmpty()
         && live.isEmpty()
         && watches.isEmpty()
         && wills.isIdle();
-  }
-
-  private void refuseWaiting(Predicate<Waiting> which, String reason) {
-    List<Waiting> refused = waiting.stream().filter(which).toList();
-    waiting.removeIf(which);
-    for (Waiting each : refused) {
-      leaveLane(each.send);
-      desk.sends.refuse(group, each.send, reason);
-    }
-  }
-
-  private void leaveLane(Send send) {
-    underWay.computeIfPresent(laneOf(send), (_, count) -> count == 1 ? null : count - 1);
-  }
-
-  private static Lane laneOf(Send send) {
-    return new Lane(send.client(), send.priority());
   }
 }

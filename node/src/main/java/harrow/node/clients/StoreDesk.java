@@ -67,6 +67,7 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
   private long inboundBytes;
   private long claimBytes;
   private int openWrites;
+  private int overdueWrites;
   private long memberships;
   private long nowUs;
   private long dueUs = NEVER;
@@ -119,20 +120,13 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
         admit(
             session,
             new Request.Send(group, claim.ref(), payload),
-            (at, send) ->
-                at.change(
-                    session, send, claim.ref(), done -> at.wills.claim(session, claim, done)));
+            (at, send) -> at.claim(session, send, claim));
       }
       case StoreRequest.Release release ->
           admit(
               session,
               new Request.Send(group, release.ref(), NOTHING),
-              (at, send) ->
-                  at.change(
-                      session,
-                      send,
-                      release.ref(),
-                      done -> at.wills.release(session, release, done)));
+              (at, send) -> at.release(session, send, release));
       case StoreRequest.Watch _ -> {
         if (holds(session, group)) {
           engage(group).watch(session);
@@ -365,6 +359,19 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
           wake();
           done.accept(answer);
         });
+  }
+
+  /** Counts the writes that the disk still has, and whose clients have stopped waiting. */
+  void countOverdue(int change) {
+    if (!isDiskOverdue()) {
+      groups.values().forEach(GroupStore::onDiskOverdue);
+    }
+    overdueWrites += change;
+    wake();
+  }
+
+  boolean isDiskOverdue() {
+    return overdueWrites > 0;
   }
 
   boolean reserveForClaim(int bytes) {

@@ -101,7 +101,7 @@ final class Watch {
     }
   }
 
-  private void onFailure(String reason) {
+  void onFailure(String reason) {
     if (!failed) {
       tell(new StoreNotice.WatchFailed(reason));
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
 import harrow.protocol.Engine;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Effects;
@@ -12,7 +13,9 @@ import harrow.protocol.api.Memory;
 import harrow.protocol.api.Payload;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /** Two whole nodes, a millisecond apart, on a clock that the test turns. */
@@ -22,6 +25,7 @@ final class Pair {
   private final Entropy entropy = Entropy.seeded(1);
   private final CertificateAuthority ca = CertificateAuthority.create(entropy);
   private final List<Runnable> inFlight = new ArrayList<>();
+  final Map<String, Identity> identities = new HashMap<>();
   long nowUs;
   boolean anaPaused;
   final Switchboard ana = start("ana", 1, 2);
@@ -112,6 +116,7 @@ final class Pair {
 
   private Switchboard start(String name, int host, int peer) {
     var identity = ca.issue(name, List.of(GROUP + "*"), entropy);
+    identities.put(name, identity);
     var settings =
         new Engine.Settings(identity, address(host), "", List.of(address(peer)), List.of());
     return new Switchboard(

@@ -1,0 +1,190 @@
+package harrow.node.clients;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Priority;
+import harrow.protocol.api.Result;
+import harrow.protocol.api.Send;
+import harrow.protocol.store.Replica;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * One group's requests that wait for the store, and the sends that wait behind them. Each client's
+ * keep their order within a priority, and each is answered in time whatever the disk does. {@link
+ * Sends} bounds them, since each is owed an answer.
+ */
+final class StoreQueue {
+  static final String DISK_HANGS = "this node's disk is not answering";
+
+  /** The disk has this long however short the hold: ten times what opening the store takes. */
+  private static final long LEAST_DISK_US = 5 * SECOND;
+
+  /** A put, a claim or a release. */
+  interface Write<T> {
+    /** Hands it to the store. */
+    void start(Consumer<Store.Answer<T>> done);
+
+    /** It is on the disk in time. The send has what is left of its hold. */
+    void onStored(T value, Send send);
+
+    /** Its client waits no longer. Returns whether it is sure to take no effect. */
+    boolean abandon(boolean started);
+  }
+
+  private record Lane(long client, Priority priority) {}
+
+  private final class Entry {
+    final Session session;
+    final Send send;
+    final long heldUntilUs;
+    long expiresUs;
+    Runnable start = () -> {};
+    Predicate<Boolean> abandon = _ -> true;
+
+    Entry(Session session, Send send) {
+      this.session = session;
+      this.send = send;
+      heldUntilUs = desk.nowUs() + send.holdMs() * MS;
+      expiresUs = heldUntilUs;
+    }
+
+    Send rest() {
+      return send.withHoldMs(Math.max(0, (heldUntilUs - desk.nowUs()) / MS));
+    }
+  }
+
+  private final StoreDesk desk;
+  private final String group;
+  private final Map<Lane, SequencedSet<Entry>> lanes = new HashMap<>();
+
+  /** Each entry is in its lane, and in one of these three. */
+  private final SequencedSet<Entry> unstarted = new LinkedHashSet<>();
+
+  private final SequencedSet<Entry> atDisk = new LinkedHashSet<>();
+  private final SequencedSet<Entry> plainSends = new LinkedHashSet<>();
+  private long firstExpiryUs = NEVER;
+
+  StoreQueue(StoreDesk desk, String group) {
+    this.desk = desk;
+    this.group = group;
+  }
+
+  /** It waits until {@link #startAll}. */
+  <T> void add(Session session, Send send, Write<T> write) {
+    Entry entry = new Entry(session, send);
+    entry.start = () -> write.start(answer -> onAnswer(entry, write, answer));
+    entry.abandon = write::abandon;
+    enter(entry, unstarted);
+  }
+
+  /** Returns whether the send has been put behind its client's requests, lest it overtake them. */
+  boolean delays(Session session, Send send) {
+    if (lanes.isEmpty() || !lanes.containsKey(laneOf(send))) {
+      return false;
+    }
+    enter(new Entry(session, send), plainSends);
+    return true;
+  }
+
+  private void enter(Entry entry, SequencedSet<Entry> stage) {
+    stage.add(entry);
+    lanes.computeIfAbsent(laneOf(entry.send), _ -> new LinkedHashSet<>()).add(entry);
+    firstExpiryUs = Math.min(firstExpiryUs, entry.expiresUs);
+    desk.wake();
+  }
+
+  /** A disk that is overdue gets nothing more, since nothing else would bound its queue. */
+  void startAll() {
+    while (!unstarted.isEmpty() && !desk.isDiskOverdue()) {
+      Entry entry = unstarted.removeFirst();
+      atDisk.add(entry);
+      entry.expiresUs = Math.max(entry.expiresUs, desk.nowUs() + LEAST_DISK_US);
+      entry.start.run();
+    }
+  }
+
+  private <T> void onAnswer(Entry entry, Write<T> write, Store.Answer<T> answer) {
+    if (!atDisk.remove(entry)) {
+      desk.countOverdue(-1);
+      desk.tell(group, Replica::announce);
+      return;
+    }
+    answer.match(
+        value -> write.onStored(value, entry.rest()),
+        reason -> desk.sends.refuse(group, entry.send, reason));
+    leaveLane(entry);
+  }
+
+  /** Answers what has waited for too long, and returns when more may have. */
+  long expire(long nowUs) {
+    if (nowUs < firstExpiryUs) {
+      return firstExpiryUs;
+    }
+    Predicate<Entry> due = entry -> entry.expiresUs <= nowUs;
+    String hangs = "hold_ms passed, and " + DISK_HANGS;
+    String unheard = "hold_ms passed before the node had heard from the group";
+    // Sends go first, or giving up a put would let those behind it out after their time.
+    giveUp(plainSends, due, "hold_ms passed while an earlier request waited for the store");
+    giveUp(atDisk, due, hangs);
+    giveUp(unstarted, due, desk.isDiskOverdue() ? hangs : unheard);
+    firstExpiryUs =
+        lanes.values().stream()
+            .flatMap(SequencedSet::stream)
+            .mapToLong(entry -> entry.expiresUs)
+            .reduce(NEVER, Math::min);
+    return firstExpiryUs;
+  }
+
+  /** Refuses what those clients have asked for, unless the disk has it already. */
+  void dismiss(Predicate<Session> gone, String reason) {
+    giveUp(plainSends, entry -> gone.test(entry.session), reason);
+    giveUp(unstarted, entry -> gone.test(entry.session), reason);
+  }
+
+  private void giveUp(SequencedSet<Entry> stage, Predicate<Entry> which, String reason) {
+    for (Entry entry : stage.stream().filter(which).toList()) {
+      boolean started = atDisk.contains(entry);
+      if (stage.remove(entry)) {
+        if (started) {
+          desk.countOverdue(1);
+        }
+        Result result =
+            entry.abandon.test(started)
+                ? new Result.Refused(reason)
+                : new Result.Unknown("", false);
+        desk.sends.close(new Event.Outcome(group, entry.send.token(), result));
+        leaveLane(entry);
+      }
+    }
+  }
+
+  private void leaveLane(Entry entry) {
+    Lane key = laneOf(entry.send);
+    SequencedSet<Entry> lane = Objects.requireNonNull(lanes.get(key));
+    lane.remove(entry);
+    while (!lane.isEmpty() && plainSends.remove(lane.getFirst())) {
+      Entry next = lane.removeFirst();
+      desk.dispatch(next.session, group, next.rest());
+    }
+    if (lane.isEmpty()) {
+      lanes.remove(key);
+    }
+  }
+
+  boolean isEmpty() {
+    return lanes.isEmpty();
+  }
+
+  private static Lane laneOf(Send send) {
+    return new Lane(send.client(), send.priority());
+  }
+}

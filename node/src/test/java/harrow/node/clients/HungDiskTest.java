@@ -1,0 +1,193 @@
+package harrow.node.clients;
+
+import static harrow.node.clients.Pair.GROUP;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
+import harrow.node.clients.Pair.Client;
+import harrow.node.store.Deferred;
+import harrow.node.store.MachineTime;
+import harrow.node.store.SqliteStorage;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import harrow.protocol.store.Draft;
+import harrow.protocol.store.Limits;
+import harrow.protocol.store.Refusal;
+import harrow.protocol.store.Replicas;
+import harrow.protocol.store.Will;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A disk that hangs keeps no client waiting beyond its hold, and makes no answer untrue. */
+class HungDiskTest {
+  private final Pair pair = new Pair();
+  private final Queue<Runnable> jobs = new ArrayDeque<>();
+  private final Queue<Consumer<Replicas.Outputs>> answers = new ArrayDeque<>();
+  @AutoClose private SqliteStorage storage;
+  private Replicas replicas;
+  private Client ana;
+  private boolean hangs;
+
+  /** While it hangs, one job is stuck in its sync and the others have not begun. */
+  private final class HangingStore implements Store {
+    @Override
+    public boolean mayHoldRecords() {
+      return false;
+    }
+
+    @Override
+    public <T> void write(Function<Replicas, T> work, Consumer<Answer<T>> done) {
+      jobs.add(() -> {
+        try {
+          T value = work.apply(replicas);
+          answers.add(_ -> done.accept(new Answer<>(value, null, false)));
+        } catch (Refusal e) {
+          answers.add(_ -> done.accept(new Answer<>(null, e.getMessage(), true)));
+        }
+      });
+    }
+
+    @Override
+    public <T> void read(Function<Replicas, T> work, Consumer<Answer<T>> done) {
+      write(work, done);
+    }
+
+    @Override
+    public void poll(Replicas.Outputs outputs) {
+      while (!jobs.isEmpty() && (!hangs || answers.isEmpty())) {
+        replicas.transact(jobs.remove());
+      }
+      if (!hangs) {
+        replicas.advance();
+        while (!answers.isEmpty()) {
+          answers.remove().accept(outputs);
+        }
+      }
+    }
+  }
+
+  @BeforeEach
+  void hangOnceCaughtUp(@TempDir Path directory) {
+    Identity identity = pair.identities.get("ana");
+    MachineTime time = new MachineTime(() -> pair.nowUs, () -> pair.nowUs, "boot", 0);
+    storage = new SqliteStorage(directory, identity, Entropy.seeded(1), time, _ -> {});
+    replicas = new Replicas(identity, storage, Limits.DEFAULT, new Deferred(answers::add), _ -> {});
+    pair.ana.useStore(new HangingStore(), identity.authority(), Entropy.seeded(2));
+    ana = pair.join(pair.ana);
+    ask(new StoreRequest.Watch(GROUP));
+    claim("early");
+    pair.runUntil(() -> told().containsAll(List.of("early stored", "CAUGHT_UP")));
+    pair.runFor(SECOND);
+    ana.heard.clear();
+    hangs = true;
+  }
+
+  @Test
+  void eachRequestIsAnsweredWhenItsHoldEndsAndWhatWasRefusedNeverHappens() {
+    put("syncing", 6000);
+    put("queued", 6000);
+    send("hasty", 1000);
+    send("patient", 30_000);
+    pair.runFor(1002 * MS);
+    assertThat(told()).containsExactly("hasty Refused");
+    pair.runFor(5100 * MS);
+    assertThat(told())
+        .containsExactly(
+            "hasty Refused", "watch failed", "syncing Unknown", "queued Refused", "patient Stable");
+
+    ana.heard.clear();
+    int waiting = jobs.size();
+    put("meanwhile", 100);
+    put("afterwards", 30_000);
+    pair.runFor(SECOND);
+    assertThat(jobs).hasSize(waiting);
+    hangs = false;
+    pair.runFor(SECOND);
+    assertThat(told())
+        .containsExactlyInAnyOrder(
+            "meanwhile Refused",
+            "value syncing",
+            "CAUGHT_UP",
+            "afterwards stored",
+            "value afterwards",
+            "afterwards Stable");
+  }
+
+  @Test
+  void neitherAClaimNorAReleaseThatFailedLeavesAWillToFire() {
+    claim("late");
+    waitOutTheDefaultHold();
+    ask(new StoreRequest.Release(GROUP, "release", "early", false));
+    waitOutTheDefaultHold();
+    assertThat(told()).containsExactly("watch failed", "late Unknown", "release Unknown");
+
+    Client witness = pair.join(pair.ana);
+    hangs = false;
+    claim("kept");
+    pair.runFor(SECOND);
+    ana.leave();
+    pair.runFor(2 * SECOND);
+    assertThat(witness.all(Notice.Message.class))
+        .map(each -> new String(each.message().payload().bytes(), UTF_8))
+        .containsExactly("kept");
+  }
+
+  private void waitOutTheDefaultHold() {
+    for (long ms = 0; ms <= Request.Send.DEFAULT_HOLD_MS; ms += 1000) {
+      pair.runFor(SECOND);
+    }
+  }
+
+  private void put(String key, long holdMs) {
+    Draft draft = new Draft(key, text("v"), false, Draft.FOR_EVER);
+    ask(new StoreRequest.Put(new Request.Send(GROUP, key, text("v"), holdMs, 0), draft, "", null));
+  }
+
+  private void send(String ref, long holdMs) {
+    ana.ask(new Request.Send(GROUP, ref, text(ref), holdMs, 0));
+  }
+
+  private void claim(String name) {
+    Will will = new Will(new Draft("", text(name), false, Draft.FOR_EVER), Priority.NORMAL);
+    ask(new StoreRequest.Claim(GROUP, name, name, will));
+  }
+
+  private void ask(StoreRequest request) {
+    ana.ask(new Request.ForStore(request));
+  }
+
+  private static Payload text(String text) {
+    return new Payload(text.getBytes(UTF_8), true);
+  }
+
+  private List<String> told() {
+    List<String> told = new ArrayList<>();
+    for (Notice notice : ana.heard) {
+      if (notice instanceof Notice.Outcome outcome) {
+        told.add(outcome.ref() + " " + outcome.result().getClass().getSimpleName());
+      } else if (notice instanceof Notice.FromStore(String _, StoreNotice said)) {
+        told.add(
+            switch (said) {
+              case StoreNotice.Stored stored -> stored.ref() + " stored";
+              case StoreNotice.Value value -> "value " + value.value().record().draft().key();
+              case StoreNotice.Mark mark -> mark.name();
+              case StoreNotice.WatchFailed _ -> "watch failed";
+            });
+      }
+    }
+    return told;
+  }
+}
