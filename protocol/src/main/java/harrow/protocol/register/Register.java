@@ -176,6 +176,13 @@ final class Register {
       serial = Math.max(serial, held.serial() + 1);
     }
     Sighting sighting = Sighting.of(member.credential(), serial);
+    if (sighted.get(member.name()) instanceof Sighting seen
+        && seen.isJoin()
+        && !isUnproved(seen)
+        && seen.isLaterThan(sighting)) {
+      // An old leave could cover the lower number.
+      return null;
+    }
     return held == null || seenBefore || !sighting.isCoveredBy(held) ? sighting : null;
   }
 

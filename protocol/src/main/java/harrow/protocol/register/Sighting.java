@@ -25,6 +25,13 @@ record Sighting(CredentialName credential, int serial, byte[] encoded) {
     return Registration.isJoin(serial);
   }
 
+  boolean isLaterThan(Sighting other) {
+    int generation = other.credential.generation();
+    return generation == credential.generation()
+        ? serial > other.serial
+        : credential.generation() > generation;
+  }
+
   boolean isCoveredBy(Registration signed) {
     int generation = signed.credential().generation();
     return generation == credential.generation()

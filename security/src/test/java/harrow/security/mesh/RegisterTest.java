@@ -14,9 +14,16 @@ import harrow.protocol.frame.DeviceFrame.Resign;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RegisterFrame;
 import harrow.protocol.frame.RegisterFrame.Updates;
+import harrow.protocol.frame.RollCallFrame.Answer;
+import harrow.protocol.frame.RollCallFrame.Holding;
+import harrow.protocol.frame.RollCallFrame.Party;
+import harrow.protocol.ordering.View;
 import harrow.protocol.register.Registration;
+import harrow.protocol.roster.Delta;
+import harrow.protocol.roster.Member;
 import harrow.protocol.station.Contact;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +190,37 @@ class RegisterTest {
         hosts.getFirst(), new Updates(GROUP, true, List.of(signed(lost.identity(), GROUP, 8))));
     mesh.runFor(SECOND);
     assertThat(absenceAt(hosts.getFirst()).missing()).as("after a true leave").isEmpty();
+  }
+
+  /** It has kept the device's new join from them, so that they know of it only from their views. */
+  @Test
+  void norByListingItWithANumberFromBeforeItsLeave() {
+    Host lost = hosts.getLast();
+    lost.resign(GROUP);
+    mesh.runFor(5 * SECOND);
+    hosts.forEach(RegisterTest::dropRegistrations);
+    lost.join(GROUP);
+    settle();
+    View view = new Implant(lost).view(GROUP);
+    Member outdated = view.roster().get(view.me()).withSerial(1);
+    loseOne();
+    Host root = hosts.getFirst();
+    assertThat(absenceAt(root).missing()).containsExactly(lost.name());
+
+    new Implant(root).rewrite(Answer.class, answer -> withJoiner(answer, outdated));
+    hosts.removeLast().leave(GROUP);
+    mesh.await(5 * SECOND, "it is listed", () -> !absenceAt(root).missing().contains(lost.name()));
+    dropRegistrations(root);
+    hosts.removeLast().leave(GROUP);
+    settle();
+    assertThat(absenceAt(root).missing()).contains(lost.name());
+  }
+
+  private static Answer withJoiner(Answer answer, Member joiner) {
+    List<Party> parties = new ArrayList<>(answer.parties());
+    parties.add(
+        new Party(new Holding(0, 0, 0, new BitSet()), new Delta(0, new BitSet(), List.of(joiner))));
+    return new Answer(GROUP, answer.attempt(), answer.blinded(), parties, answer.bases());
   }
 
   @Test
