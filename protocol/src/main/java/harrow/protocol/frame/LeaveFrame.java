@@ -13,7 +13,13 @@ public sealed interface LeaveFrame extends Frame.ForGroup {
         new Kind(
             0,
             Gone.class,
-            in -> new Gone(in.text(), in.id(), in.id(), in.bits(Roster.MAX_MEMBERS))),
+            in ->
+                new Gone(
+                    in.text(),
+                    in.id(),
+                    in.id(),
+                    in.bits(Roster.MAX_MEMBERS),
+                    SignedLeave.readAll(in))),
         new Kind(
             1,
             Released.class,
@@ -31,16 +37,18 @@ public sealed interface LeaveFrame extends Frame.ForGroup {
    * This incarnation of the sender has left, and that was its last view.
    *
    * @param others members of that view who have left too, and whose nodes may since have stopped
+   * @param leaves the sender's signature first, and then any that it passes on
    */
-  record Gone(String group, long incarnation, long view, BitSet others) implements LeaveFrame {
-    /** Of one that knows of no other. */
+  record Gone(String group, long incarnation, long view, BitSet others, List<SignedLeave> leaves)
+      implements LeaveFrame {
+    /** Of one that knows of no other, and gives no signature. */
     public Gone(String group, long incarnation, long view) {
-      this(group, incarnation, view, new BitSet());
+      this(group, incarnation, view, new BitSet(), List.of());
     }
 
     @Override
     public void write(Writer out) {
-      out.id(incarnation).id(view).bits(others);
+      out.id(incarnation).id(view).bits(others).list(leaves, SignedLeave::write);
     }
   }
 

@@ -8,7 +8,10 @@ import harrow.protocol.roster.Roster;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** Frames of one attempt at a new view (V1 to V9). */
 public sealed interface RollCallFrame extends Frame.ForGroup {
@@ -122,18 +125,21 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
    * @param cut the most
    * @param departed members of that view known to have left politely
    * @param history of the entries up to the cut
-   * @param strayed whether one of the departed had first gone on to a view without these members
+   * @param leaves the signatures of those who have left, unchecked
    */
   record Holding(
-      long view, long floor, long cut, BitSet departed, Digest history, boolean strayed) {
+      long view, long floor, long cut, BitSet departed, Digest history, List<SignedLeave> leaves) {
     /** Without a history, as of a view in which nothing was delivered. */
     public Holding(long view, long floor, long cut, BitSet departed) {
-      this(view, floor, cut, departed, Digest.NONE, false);
+      this(view, floor, cut, departed, Digest.NONE, List.of());
     }
 
     public Holding with(Holding other) {
       BitSet all = (BitSet) departed.clone();
       all.or(other.departed);
+      Map<Long, SignedLeave> signed = new LinkedHashMap<>();
+      Stream.concat(leaves.stream(), other.leaves.stream())
+          .forEach(leave -> signed.putIfAbsent(leave.incarnation(), leave));
       Holding furthest = other.cut > cut ? other : this;
       return new Holding(
           view,
@@ -141,14 +147,21 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           furthest.cut,
           all,
           furthest.history,
-          strayed || other.strayed);
+          List.copyOf(signed.values()));
+    }
+
+    public Holding withLeavesUpTo(int most) {
+      return new Holding(view, floor, cut, departed, history, leaves.stream().limit(most).toList());
     }
 
     void write(Writer out) {
-      // The flag takes the low bit, since terms may have thousands of these.
-      out.id(view).number(floor << 1 | (strayed ? 1 : 0)).number(cut).bits(departed);
+      // The low bit says whether leaves follow, since terms may have thousands of these.
+      out.id(view).number(floor << 1 | (leaves.isEmpty() ? 0 : 1)).number(cut).bits(departed);
       if (cut > 0) {
         history.write(out);
+      }
+      if (!leaves.isEmpty()) {
+        out.list(leaves, SignedLeave::write);
       }
     }
 
@@ -163,7 +176,7 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           cut,
           in.bits(Roster.MAX_MEMBERS),
           cut > 0 ? Digest.read(in) : Digest.NONE,
-          (flagged & 1) != 0);
+          (flagged & 1) != 0 ? SignedLeave.readAll(in) : List.of());
     }
   }
 

@@ -3,6 +3,7 @@ package harrow.protocol.membership;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
+import harrow.protocol.frame.SignedLeave;
 import harrow.protocol.link.Channel;
 import harrow.protocol.link.Links;
 import harrow.protocol.ordering.View;
@@ -11,10 +12,12 @@ import harrow.protocol.roster.Roster;
 import harrow.protocol.roster.Shape;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
+import harrow.protocol.station.Station;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A member that has left, gathering word that the others have stopped sending to it (V10). */
 final class Departure {
@@ -25,6 +28,7 @@ final class Departure {
   private final View last;
   private final Roster roster;
   private final Gone gone;
+  private final SignedLeave signed;
   private final BitSet unconfirmed;
   private final BitSet unasked;
   private final BitSet departed;
@@ -38,24 +42,30 @@ final class Departure {
 
   /** Those who have left before us said so then, and will not again. */
   Departure(
-      Agenda agenda,
+      Station station,
       Links links,
       String group,
       View last,
       BitSet departed,
+      List<SignedLeave> heard,
       List<? extends Channel> neighbours) {
-    this.agenda = agenda;
+    agenda = station.agenda;
     this.links = links;
     this.last = last;
     roster = last.roster();
-    gone = new Gone(group, roster.get(last.me()).incarnation(), last.id());
+    long incarnation = roster.get(last.me()).incarnation();
+    gone = new Gone(group, incarnation, last.id());
+    signed = SignedLeave.sign(station.identity, group, incarnation, last.id());
     unconfirmed = roster.everyone();
     unconfirmed.clear(last.me());
     unasked = (BitSet) unconfirmed.clone();
     this.departed = (BitSet) departed.clone();
     unconfirmed.andNot(departed);
+    // Others' signatures go only along the tree, or a site that leaves would flood its uplink.
+    List<SignedLeave> all =
+        Stream.concat(Stream.of(signed), heard.stream()).limit(SignedLeave.MOST).toList();
     for (Channel link : neighbours) {
-      ask(link);
+      ask(link, all);
     }
     askUs = agenda.nowUs();
   }
@@ -134,11 +144,15 @@ final class Departure {
   }
 
   private void ask(Channel link) {
+    ask(link, List.of(signed));
+  }
+
+  private void ask(Channel link, List<SignedLeave> leaves) {
     int index = roster.indexOf(link.name());
     if (index >= 0) {
       unasked.clear(index);
     }
-    new Gone(gone.group(), gone.incarnation(), gone.view(), departed).sendTo(link);
+    new Gone(gone.group(), gone.incarnation(), gone.view(), departed, leaves).sendTo(link);
     if (index >= 0 && unconfirmed.get(index)) {
       carriers.add(link);
     }

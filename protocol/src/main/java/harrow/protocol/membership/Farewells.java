@@ -3,6 +3,7 @@ package harrow.protocol.membership;
 import harrow.crypto.Credential;
 import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
+import harrow.protocol.frame.SignedLeave;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Link;
 import harrow.protocol.ordering.View;
@@ -10,7 +11,6 @@ import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,7 +39,7 @@ final class Farewells {
   private final Views views;
 
   /** An attempt that one of these answered may come to us long after we have seen it off. */
-  private final LinkedHashSet<Ended> ended = new LinkedHashSet<>();
+  private final LinkedHashMap<Ended, List<SignedLeave>> ended = new LinkedHashMap<>();
 
   private final Map<Link, Leaver> leavers = new LinkedHashMap<>();
 
@@ -80,14 +80,14 @@ final class Farewells {
   void onGone(Link from, Gone gone) {
     if (from.credential() instanceof Credential proved) {
       Ended membership = new Ended(proved, from.run(), gone.incarnation());
-      ended.add(membership);
+      ended.put(membership, gone.leaves().stream().limit(1).toList());
       if (ended.size() > LEAVERS_REMEMBERED) {
-        ended.removeFirst();
+        ended.pollFirstEntry();
       }
       leavers.put(from, new Leaver(membership, gone));
       int place = views.current() instanceof View view ? membership.placeIn(view.roster()) : -1;
-      if (place >= 0 && gone.view() != views.id() && !recent.containsKey(gone.view())) {
-        views.noteStrayed(place);
+      if (place >= 0) {
+        views.noteSigned(gone.leaves());
       }
     }
     onWordOfLeavers(from, gone.view(), gone.others());
@@ -154,6 +154,11 @@ final class Farewells {
       }
     }
     recent.values().forEach(past -> endIfListed(past, succession.next()));
+    ended.forEach((leaver, signed) -> {
+      if (leaver.placeIn(succession.next().roster()) >= 0) {
+        views.noteSigned(signed);
+      }
+    });
     views.noteDeparted(endedIn(succession.next().roster()));
     review();
   }
@@ -172,7 +177,7 @@ final class Farewells {
 
   private BitSet endedIn(Roster roster) {
     BitSet places = new BitSet();
-    for (Ended leaver : ended) {
+    for (Ended leaver : ended.keySet()) {
       int place = leaver.placeIn(roster);
       if (place >= 0) {
         places.set(place);

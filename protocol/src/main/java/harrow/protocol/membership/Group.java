@@ -255,7 +255,9 @@ public final class Group {
         neighbours.forEach(new Absent(name)::sendTo);
         return end(!seat.mayBeListed());
       }
-      departure = new Departure(station.agenda, links, name, last, views.departed(), neighbours);
+      departure =
+          new Departure(
+              station, links, name, last, views.departed(), views.signedLeaves(), neighbours);
       if (seat.mayBeListedLater()) {
         departure.askEveryone();
       }

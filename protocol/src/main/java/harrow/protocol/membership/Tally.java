@@ -5,6 +5,7 @@ import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.frame.RollCallFrame.Party;
+import harrow.protocol.frame.SignedLeave;
 import harrow.protocol.roster.Delta;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
@@ -27,10 +28,14 @@ final class Tally {
 
   private final Map<Long, Count> byView = new LinkedHashMap<>();
   private int size;
+  private int roomForLeaves = SignedLeave.MOST;
 
   void add(Holding holding, List<Member> members) {
-    Count count = byView.computeIfAbsent(holding.view(), view -> new Count(holding));
-    count.holding = count.holding.with(holding);
+    Count count =
+        byView.computeIfAbsent(holding.view(), view -> new Count(holding.withLeavesUpTo(0)));
+    roomForLeaves += count.holding.leaves().size();
+    count.holding = count.holding.with(holding).withLeavesUpTo(roomForLeaves);
+    roomForLeaves -= count.holding.leaves().size();
     count.members.addAll(members);
     size += members.size();
   }

@@ -4,6 +4,7 @@ import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.RollCallFrame.Origin;
+import harrow.protocol.frame.SignedLeave;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.wire.Writer;
 import java.util.BitSet;
@@ -19,14 +20,17 @@ record Terms(Roster roster, int sequencer, List<Origin> origins, BitSet marked) 
   Terms {
     BitSet movers = new BitSet();
     int departed = 0;
+    int leaves = 0;
     for (Origin origin : origins) {
       // Each member checks only its own origin, which must therefore be the only one to name it.
       require(!movers.intersects(origin.movers()), "a member comes from two views");
       movers.or(origin.movers());
       departed += origin.holding().departed().cardinality();
+      leaves += origin.holding().leaves().size();
     }
     require(movers.cardinality() <= roster.size(), "more movers than members");
-    require(departed <= RollCallFrame.MAX_DEPARTED, "too many leavers");
+    require(
+        departed <= RollCallFrame.MAX_DEPARTED && leaves <= SignedLeave.MOST, "too many leavers");
     require(marked.length() <= roster.size(), "a marker of nobody");
   }
 

@@ -10,6 +10,7 @@ import harrow.protocol.frame.Receipts;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Origin;
+import harrow.protocol.frame.SignedLeave;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.keytree.ViewKey;
 import harrow.protocol.keytree.Witness;
@@ -53,10 +54,7 @@ final class Views {
   private boolean open;
   private boolean throttled;
   private BitSet departed = new BitSet();
-
-  /** Those of them that left from a later view, whose messages this member may have missed. */
-  private final BitSet strayed = new BitSet();
-
+  private final SignedLeaves leaves;
   private final Aftermath aftermath;
 
   /** The roster from before a split, which the other side is likely to hold too (V8). */
@@ -67,10 +65,14 @@ final class Views {
   /** The members that come from no view into the one that was last created. */
   private List<Member> joiners = List.of();
 
+  /** Some of the views from which its other members come. */
+  private List<Long> origins = List.of();
+
   Views(View.Context context) {
     this.context = context;
     station = context.station();
     group = context.group();
+    leaves = new SignedLeaves(station, group);
     aftermath = new Aftermath(station.agenda);
   }
 
@@ -80,6 +82,11 @@ final class Views {
         terms.origins().stream()
             .filter(origin -> origin.holding().view() == 0)
             .flatMap(origin -> terms.roster().select(origin.movers()).stream())
+            .toList();
+    origins =
+        terms.origins().stream()
+            .map(origin -> origin.holding().view())
+            .limit(SignedLeaves.VIEWS_REMEMBERED / 2)
             .toList();
     return new View(
         context,
@@ -131,8 +138,12 @@ final class Views {
             .anyMatch(leaver -> way.depthOf(leaver.rank()) >= 0);
   }
 
-  void noteStrayed(int place) {
-    strayed.set(place);
+  List<SignedLeave> signedLeaves() {
+    return leaves.heard();
+  }
+
+  void noteSigned(List<SignedLeave> signed) {
+    leaves.note(signed);
   }
 
   void noteDeparted(BitSet leavers) {
@@ -155,7 +166,7 @@ final class Views {
         current.delivered(),
         departed,
         current.stability().digest(),
-        !strayed.isEmpty());
+        leaves.heard());
   }
 
   /** What this member's subtree adds to its answer, once it has paused. */
@@ -235,9 +246,9 @@ final class Views {
         old == null ? new BitSet() : retire(old, next, moved, origin.holding(), evidence.proofs());
     BitSet leavers = (BitSet) departed.clone();
     leavers.or(origin.holding().departed());
-    List<String> left =
-        old == null ? List.of() : goneForGood(old.roster(), leavers, origin.holding());
-    strayed.clear();
+    leaves.note(origin.holding().leaves());
+    List<String> left = old == null ? List.of() : Roster.labels(leaves.goneForGood(old.roster()));
+    leaves.onInstalled(next.id(), next.roster(), origins);
     previous = old;
     current = next;
     open = true;
@@ -271,18 +282,6 @@ final class Views {
     next.throttle(throttled);
     next.resume();
     return new Succession(old, next, stopped, leavers);
-  }
-
-  private List<String> goneForGood(Roster old, BitSet leavers, Holding holding) {
-    List<String> gone = new ArrayList<>();
-    for (int place = 0; place < old.size(); place++) {
-      Member member = old.get(place);
-      boolean leftFromIt = leavers.get(place) && !strayed.get(place) && !holding.strayed();
-      if (leftFromIt || station.revocations.covers(member.name(), member.generation())) {
-        gone.add(member.toString());
-      }
-    }
-    return gone;
   }
 
   /** Gives the outcomes that are known by now, and returns whether anything of ours was proved. */

@@ -21,6 +21,7 @@ import harrow.protocol.station.Contact;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -45,7 +46,15 @@ class LongestFramesTest {
           LONG_NUMBER,
           farApart(RollCallFrame.MAX_DEPARTED / MOST),
           Digest.NONE,
-          true);
+          List.of());
+  private final Holding withLeaves =
+      new Holding(
+          1,
+          LONG_NUMBER,
+          LONG_NUMBER,
+          holding.departed(),
+          Digest.NONE,
+          Collections.nCopies(SignedLeave.MOST, new SignedLeave(1, 1, new byte[64])));
   private final List<Receipts> receipts =
       Receipts.sum(
           LongStream.range(0, MOST)
@@ -63,7 +72,8 @@ class LongestFramesTest {
   @Test
   void theLongestAnswerFits() {
     Party party = new Party(holding, new Delta(1, new BitSet(), List.of(member)));
-    List<Party> parties = Collections.nCopies(MOST, party);
+    List<Party> parties = new ArrayList<>(Collections.nCopies(MOST, party));
+    parties.set(0, new Party(withLeaves, party.members()));
 
     assertFits(
         new Answer(
@@ -72,6 +82,9 @@ class LongestFramesTest {
 
   @Test
   void theLongestInstallFits() {
+    List<Origin> origins =
+        new ArrayList<>(Collections.nCopies(MOST, new Origin(holding, farApart(1))));
+    origins.set(0, new Origin(withLeaves, farApart(1)));
     Step step = new Step(new byte[Step.KEY_BYTES], new byte[Step.MAX_SEALED_BYTES]);
 
     assertFits(
@@ -80,7 +93,7 @@ class LongestFramesTest {
             1,
             new Delta(1, new BitSet(), Collections.nCopies(MOST, member)),
             MOST - 1,
-            Collections.nCopies(MOST, new Origin(holding, farApart(1))),
+            origins,
             everyOther(),
             new byte[Hash.BYTES],
             Collections.nCopies(Place.MAX_DEPTH + 1, step),
