@@ -38,10 +38,22 @@ final class Ceilings {
   private Ceilings() {}
 
   /** The last is broken only by a fault without end, such as a view that never comes. */
-  static List<Number> of(String trial, String kind) {
+  static List<Number> of(String trial, String kind, List<Draw> baseline) {
+    int common = COMMON.getOrDefault(kind, 0);
     return List.of(
         OWN.getOrDefault(trial, COMMON).getOrDefault(kind, 0),
-        COMMON.getOrDefault(kind, 0),
+        common,
+        Math.max(common, twiceTheWorst(kind, baseline)),
         Double.MAX_VALUE);
+  }
+
+  /**
+   * It stands in for a table's ceiling that the baseline broke. A trial that mostly fails needs
+   * none, since it has enough failures to compare their amounts.
+   */
+  private static double twiceTheWorst(String kind, List<Draw> baseline) {
+    return 2 * baseline.stream().filter(Draw::failed).count() > baseline.size()
+        ? Double.MAX_VALUE
+        : 2 * baseline.stream().mapToDouble(run -> run.amount(kind)).max().orElse(0);
   }
 }

@@ -105,7 +105,8 @@ final class Gate {
     for (int run = 0; run < all.after().size(); run++) {
       Draw draw = all.after().get(run);
       for (String kind : draw.faults().keySet()) {
-        for (Number ceiling : wasClean ? List.of(0) : Ceilings.of(trial.name(), kind)) {
+        for (Number ceiling :
+            wasClean ? List.of(0) : Ceilings.of(trial.name(), kind, all.before())) {
           double mark = ceiling.doubleValue();
           if (draw.amount(kind) > mark && all.beyond(kind, mark).before() == 0) {
             return Optional.of(
@@ -129,14 +130,13 @@ final class Gate {
     return Optional.empty();
   }
 
-  /** Two draws, or ten if so many can show its bug, as far as the time goes. */
+  /** Ten draws if so many can show its bug, and otherwise two, as far as the time goes. */
   private static int firstRuns(Trial trial, Baseline baseline) {
     boolean often = 20 * baseline.failures() > baseline.runs().size();
-    return Math.max(trial.seeds(), Math.clamp(FIRST_MS / baseline.runMs(), 1, often ? 10 : 2));
+    return Math.max(trial.seeds(), often ? 10 : Math.clamp(FIRST_MS / baseline.runMs(), 1, 2));
   }
 
   private static int mostRuns(Trial trial, Baseline baseline) {
-    int first = firstRuns(trial, baseline);
-    return Math.max(3 * first, Math.clamp(MOST_MS / baseline.runMs(), 18, 162));
+    return Math.max(3 * trial.seeds(), Math.clamp(MOST_MS / baseline.runMs(), 18, 162));
   }
 }

@@ -70,6 +70,22 @@ class GateTest {
   }
 
   @Test
+  void aCeilingThatTheBaselineBrokeGivesWayToTwiceItsWorst() {
+    IntFunction<Draw> before = run -> run % 10 == 0 ? late(4.2) : PASSED;
+
+    assertThat(judge(before, run -> run == 3 ? late(8.3) : PASSED).harm()).isEmpty();
+    assertThat(judge(before, run -> run == 3 ? late(8.5) : PASSED).harm()).isPresent();
+  }
+
+  @Test
+  void aCommonBugGetsTenDrawsHoweverLongTheyTake() {
+    Baseline slow = new Baseline("before", 60_000, List.of(late(1), PASSED));
+    Ruling ruling = new Gate(Runnable::run).judge(new Trial("example", _ -> PASSED), slow).join();
+
+    assertThat(ruling.failures().runsAfter()).isEqualTo(10);
+  }
+
+  @Test
   void aNewKindOfFaultGetsMoreRunsAndIsRedIfItRecurs() {
     Ruling once = judge(failing(0.5), run -> run == 3 ? drawWith(UNANSWERED) : PASSED);
     Ruling often = judge(failing(0.5), run -> run % 10 == 3 ? drawWith(UNANSWERED) : PASSED);
