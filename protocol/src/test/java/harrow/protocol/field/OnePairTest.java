@@ -54,12 +54,23 @@ class OnePairTest {
   /** Each answers from another address than the one that is dialled (S16). */
   @Test
   void evenIfThePairHaveDockedMeanwhile() {
+    List<Long> tookUs = new ArrayList<>();
     for (int seed = 1; seed <= 10; seed++) {
       Sides sides = new Sides(seed, 10, 10, 1);
       sides.field.machines.forEach(Machine::dock);
       sides.field.run(HEAL_US);
-      sides.healWithin(HEAL_US);
+      long healedUs = sides.field.nowUs();
+      sides.healWithin(30 * HEAL_US);
+      tookUs.add(sides.field.nowUs() - healedUs);
     }
+
+    // In 16 draws, B270 made at most two of the ten late, and none took 20 s.
+    List<Long> late = tookUs.stream().filter(us -> us > HEAL_US).toList();
+    assertThat(late)
+        .as("more than the open bug explains")
+        .hasSizeLessThan(4)
+        .allMatch(us -> us < 22 * SECOND);
+    assertThat(late).as("heals that took over 10 s").isEmpty();
   }
 
   @Test

@@ -24,7 +24,11 @@ class BridgedCutTest {
 
   @Test
   void theGroupIsOneInHalfTheDeadline() {
-    assertThat(lateAmong(1, SEEDS)).as("seeds that took over 5 s").isEmpty();
+    List<Integer> late = lateAmong(1, SEEDS);
+
+    // B93 makes about one of these in a hundred late, so luck gives four once in 3,000 draws.
+    assertThat(late).as("more than the open bug explains").hasSizeLessThan(4);
+    assertThat(late).as("seeds that took over 5 s").isEmpty();
   }
 
   @Test

@@ -168,10 +168,19 @@ class NobodyLeftOutTest {
   @Test
   void theRootIsLeftWithOneMemberOnLongWays() {
     // About one seed in twenty-five showed it, and which ones shifts with any change of timing.
+    List<Integer> failed = new ArrayList<>();
     for (int seed = 1; seed <= 200; seed++) {
       int kept = 1 + (seed - 1) % (4 * EACH - 1);
-      assertNoShortView(seed, 300 * MS, (one, other) -> one == 0 && other != 0 && other != kept);
+      if (!viewsAfter(seed, 300 * MS, (one, other) -> one == 0 && other != 0 && other != kept)
+          .stream()
+          .allMatch(NobodyLeftOutTest::isWhole)) {
+        failed.add(seed);
+      }
     }
+
+    // B62 still shows in about one seed of 300, so luck gives five once in 2,000 draws.
+    assertThat(failed).as("more than the open bug explains").hasSizeLessThan(5);
+    assertThat(failed).as("seeds with a short view").isEmpty();
   }
 
   /** A half has a view of its own before the way round has been found. */
@@ -229,6 +238,16 @@ class NobodyLeftOutTest {
   }
 
   private static void assertNoShortView(int seed, long delayUs, BiPredicate<Integer, Integer> cut) {
+    assertThat(viewsAfter(seed, delayUs, cut)).allMatch(NobodyLeftOutTest::isWhole);
+  }
+
+  private static boolean isWhole(Event.View view) {
+    return view.members().size() == 4 * EACH;
+  }
+
+  /** If none of them is short, all must then hear all. */
+  private static List<Event.View> viewsAfter(
+      int seed, long delayUs, BiPredicate<Integer, Integer> cut) {
     Mesh mesh = new Mesh(seed, delayUs);
     List<Host> hosts = mesh.sites(4, EACH, 20 * SECOND);
     mesh.runFor(40 * SECOND - mesh.nowUs() + new Random(seed * 7919L).nextInt(1000) * MS);
@@ -243,9 +262,12 @@ class NobodyLeftOutTest {
     }
     mesh.runFor(10 * SECOND);
 
-    assertThat(hosts.stream().flatMap(host -> host.all(Event.View.class).stream()))
-        .allMatch(view -> view.members().size() == hosts.size());
-    mesh.awaitAllHeard(10 * SECOND, hosts);
+    List<Event.View> views =
+        hosts.stream().flatMap(host -> host.all(Event.View.class).stream()).toList();
+    if (views.stream().allMatch(NobodyLeftOutTest::isWhole)) {
+      mesh.awaitAllHeard(10 * SECOND, hosts);
+    }
+    return views;
   }
 
   private static void assertInEveryView(Mesh mesh, List<Host> stayers) {
