@@ -3,6 +3,7 @@ package harrow.protocol.frame;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import harrow.crypto.Credential;
 import harrow.crypto.Hash;
 import harrow.protocol.api.Address;
 import harrow.protocol.frame.RollCallFrame.Answer;
@@ -10,6 +11,7 @@ import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.frame.RollCallFrame.Party;
+import harrow.protocol.frame.RollCallFrame.Vouch;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.keytree.Step;
 import harrow.protocol.link.Link;
@@ -78,6 +80,13 @@ class LongestFramesTest {
     assertFits(
         new Answer(
             LONG_NAME, 1, new byte[Step.KEY_BYTES], parties, List.of(1L, 2L), proofs, receipts));
+  }
+
+  @Test
+  void theVouchersThatGoAheadOfIt() {
+    Voucher longest = new Voucher(1, new byte[Credential.MAX_BYTES], new byte[64]);
+
+    assertFits(new Vouch(LONG_NAME, 1, Collections.nCopies(Vouch.MOST, longest)));
   }
 
   @Test

@@ -26,6 +26,8 @@ import harrow.testing.OpenBug;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a granted device can still do. Each test asserts that it cannot. */
 class OpenHolesTest {
@@ -97,14 +99,16 @@ class OpenHolesTest {
     boolean stable = victim.results().stream().anyMatch(Result.Stable.class::isInstance);
     siege.mesh.runFor(10 * SECOND);
 
+    assertThat(victim.heard()).as("in the false view").containsExactly(victim + ": evacuate");
     assertThat(stable && siege.root().heard().isEmpty())
         .as("stable, and a listed member never heard it")
         .isFalse();
   }
 
-  /** The liar is a leaf, and the split is an ordinary one. */
-  @Test
-  void aLeafThatAcknowledgesForAnotherCannotMakeStableFalse() {
+  /** The liar is a leaf, and the split is an ordinary one, which may have been noticed or not. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void aLeafThatAcknowledgesForAnotherCannotMakeStableFalse(int secondsAfterTheSplit) {
     Mesh mesh = new Mesh(7);
     List<Host> members = mesh.group("ana", "bo", "cy", "di");
     Host root = members.getFirst();
@@ -125,11 +129,20 @@ class OpenHolesTest {
     inRoot.hear(liar, new Report(GROUP, view, 0, both, new BitSet(), new BitSet(), 1, Need.NONE));
     mesh.runFor(SECOND);
     mesh.split(List.of(members.getLast()));
-    // At once, since after the verdict the send would be held for a view without that member.
+    mesh.runFor(secondsAfterTheSplit * SECOND);
+
     root.send(GROUP, "evacuate");
     mesh.await(60 * SECOND, "an outcome", () -> !root.results().isEmpty());
 
-    Outcomes.assertTrue(root, "evacuate", members);
+    if (secondsAfterTheSplit == 0) {
+      Outcomes.assertTrue(root, "evacuate", members);
+      assertThat(root.count(Counter.RECEIPTS_FALSE)).as("the lie was heard").isPositive();
+    } else {
+      List<Host> side = members.subList(0, 3);
+      mesh.awaitView(0, side);
+      assertThat(root.results()).containsExactly(new Result.Stable(root.view(GROUP).view(), 1));
+      Outcomes.assertTrue(root, "evacuate", side);
+    }
   }
 
   private static void strike(Sabotage sabotage, int seconds) {
