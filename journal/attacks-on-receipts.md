@@ -38,7 +38,7 @@ By reading alone: a tag cannot be reflected or moved to another view, a count ca
 
 ## What is left
 
-- **A false leave hides a gap.** Any member can name another as departed in its answer. If that one is in fact cut off, the view lists it as having left, which is taken to need no `gap`. The view's list was seen on whole engines. It needs the leaver's signature.
+- **A false leave hides a gap.** Any member can name another as departed in its answer. If that one is in fact cut off, the view lists it as having left, which is taken to need no `gap`. The view's list was seen on whole engines. It needs the leaver's signature, which [was added later](attacks-on-store-and-register.md).
 - **A leave is confirmed on one member's word** for the others, and a root can number a member's next marker ahead of time and so lift its hold (O13). Both are from reading. They give a member nothing that it could not leak anyway.
 - **Signing less under congestion** raised the deliveries that are not proved, in runs of up to 100 messages a second, from 0.08% to 2.9% of all deliveries. Of nine such seeds that were looked at, eight had thin uplinks and one only 3% loss.
 

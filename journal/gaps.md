@@ -14,7 +14,7 @@ And `pub` exited with 0 when nobody else held its message.
 The price is that a split in which nobody spoke is reported like any other.
 
 **A wrong guess.** A polite leave was taken to be no gap. But a member can go on alone while another is paused, send, and leave just before the merge. Of eleven moments for that leave, from 0 to 1,000 ms after the pause, two (5 and 20 ms) gave no gap.
-A leaver names its last view, so whoever does not know that view now flags its answer (V10). The flag shares a number with the floor.
+A leaver names its last view, so whoever does not know that view now flags its answer (V10). The flag shares a number with the floor. [The leaver's signature](attacks-on-store-and-register.md) has since replaced it.
 
 **Measured** on two real nodes 40 ms apart, with 45 orders for each fault: outages of 1 to 3 s lost five orders each, and all four were reported. Three NAT rebindings lost none, and raised nothing.
 

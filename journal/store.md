@@ -31,7 +31,7 @@ It has a cost that I did not foresee. The records are about 210 kB, and on the a
 | A hostile stamp | Accept any, follow the clock only so far, and refuse to succeed the absurd. Both bounds move with the wall clock. | Under a fixed bound the attacker stamps just below it, an honest successor lands on it, and the key stays frozen after the revocation. Rejecting by the local clock makes nodes with wrong clocks diverge. |
 | Saving the clock | Its reading, plus downtime that the uptime proves. | Its offset from the wall clock adds 57 years whenever a machine that booted in 1970 is set right. |
 | The disk's key | Derived from the device's. | A key file beside the database protects nothing. A passphrase stops unattended starts. |
-| A revoked author's values | Dropped. | If they were kept, newcomers could not take them, and fingerprints would differ for ever. |
+| A revoked author's values | Dropped, and [later cleared too](attacks-on-store-and-register.md). | If they were kept, newcomers could not take them, and fingerprints would differ for ever. |
 | Clearings | Kept for good. | Collecting them safely needs a receipt from every registered device. |
 
 ## What the tests found
