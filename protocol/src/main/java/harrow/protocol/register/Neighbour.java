@@ -7,6 +7,7 @@ import harrow.protocol.frame.RegisterFrame.Summary;
 import harrow.protocol.frame.RegisterFrame.Updates;
 import harrow.protocol.frame.RegisterFrame.Want;
 import harrow.protocol.link.Link;
+import harrow.protocol.register.Pacer.Share;
 import harrow.protocol.revocation.Sketch;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
@@ -28,6 +29,9 @@ final class Neighbour {
 
   /** The registrations of so few absent devices go without waiting for the pacer. */
   private static final int FEW = 2;
+
+  /** About what a comparison of small registers costs, both ways. */
+  private static final int COMPARISON_BYTES = 100;
 
   final Link link;
   private final Station station;
@@ -51,7 +55,8 @@ final class Neighbour {
   /** What this node must ask for, to end the comparison. */
   private @Nullable List<Long> wanted;
 
-  private boolean isAbove;
+  private boolean wasSentOwn;
+  private boolean hasBegun;
   private boolean mustOpen;
   private boolean hasSpoken;
   private boolean isCompared;
@@ -71,7 +76,6 @@ final class Neighbour {
 
   /** The lower end of an edge begins the comparison. */
   void open() {
-    isAbove = true;
     mustOpen = true;
   }
 
@@ -122,6 +126,8 @@ final class Neighbour {
 
   private void onDescription(RegisterFrame theirs) {
     unanswered = theirs;
+    mustOpen = false;
+    hasBegun = true;
     isCompared = false;
     saidDone = false;
   }
@@ -181,12 +187,21 @@ final class Neighbour {
    *
    * @param sideIsDone whether this node holds all that its own side knows of absent devices
    * @param isCalm whether no view is changing, so that there is time for bulk
+   * @param missesAny whether this node knows of any absent device
    */
-  void tell(boolean sideIsDone, boolean isCalm) {
+  void tell(boolean sideIsDone, boolean isCalm, boolean missesAny) {
     if (link.isFlooded()) {
       return;
     }
-    if (mustOpen) {
+    if (isStranger && !wasSentOwn && link.isFar() && roster.indexOf(link.name()) >= 0) {
+      introduce();
+    }
+    if (isStranger && !hasBegun && link.isFar()) {
+      meet(isCalm, missesAny);
+    } else {
+      hasBegun = true;
+    }
+    if (mustOpen && hasBegun) {
       mustOpen = false;
       describe(Comparison.opening(register, sideIsDone));
     }
@@ -203,17 +218,31 @@ final class Neighbour {
     }
   }
 
+  /** A merge needs the uplink, so the two compare only after it, unless one has names to tell. */
+  private void meet(boolean isCalm, boolean missesAny) {
+    if (missesAny) {
+      mustOpen = hasBegun = true;
+    } else if (mustOpen
+        && isCalm
+        && roster.indexOf(link.name()) >= 0
+        && pacer.allows(link, Share.MODEST)) {
+      hasBegun = true;
+      pacer.onSent(link, COMPARISON_BYTES);
+    }
+  }
+
+  /** A joiner's own goes with its first view, so that all can miss it however soon it is lost. */
+  private void introduce() {
+    wasSentOwn = true;
+    if (register.find(station.identity.name()) instanceof Registration own
+        && pacer.takeIntroduction()) {
+      new Updates(register.group, wasToldDone, List.of(own.encoded())).sendTo(link);
+    }
+  }
+
   private List<byte[]> nextBatch(boolean isCalm) {
     int most = allowance(isCalm);
     List<byte[]> batch = new ArrayList<>();
-    // A joiner's own goes ahead of its first view, so that it can be missed however soon it is
-    // lost.
-    String me = station.identity.name();
-    if ((isAbove || isStranger)
-        && (owedOfAbsent.remove(me) || owedOfPresent.remove(me))
-        && register.find(me) instanceof Registration own) {
-      batch.add(own.encoded());
-    }
     for (LinkedHashSet<String> owed : List.of(owedOfAbsent, owedOfPresent)) {
       while (!owed.isEmpty() && batch.size() < most) {
         if (register.find(owed.removeFirst()) instanceof Registration registration) {
@@ -242,7 +271,9 @@ final class Neighbour {
     if (!link.isFar()) {
       return Updates.MOST;
     }
-    if (isCalm && pacer.allows(link, !owedOfAbsent.isEmpty())) {
+    Share share =
+        owedOfAbsent.isEmpty() ? Share.IDLE : link.isCongested() ? Share.MODEST : Share.PRESSING;
+    if (isCalm && pacer.allows(link, share)) {
       return FAR_BATCH;
     }
     // These follow the install, so a newcomer knows who is missing before its first outcome.

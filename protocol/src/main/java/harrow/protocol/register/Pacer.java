@@ -2,6 +2,7 @@ package harrow.protocol.register;
 
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.session.TokenBucket;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 import java.util.HashMap;
@@ -9,26 +10,34 @@ import java.util.Map;
 
 /** Keeps the registrations of all a node's groups to a small share of any uplink (G5). */
 final class Pacer {
-  /** They take one part in this many of what an uplink is known to carry. */
-  private static final int SHARE = 16;
+  /** What is sent, and one part in how many it may take of what an uplink is known to carry. */
+  enum Share {
+    /** Registrations of absent devices, for which somebody may be waiting. */
+    PRESSING(4),
+    /** The same on a congested link, and comparisons. */
+    MODEST(32),
+    /** Registrations of those in the view, which every member has sighted anyway. */
+    IDLE(256);
 
-  /** The same for those of absent devices, for which somebody may be waiting. */
-  private static final int PRESSING_SHARE = 2;
+    private final int parts;
 
-  /** Messages may fill a link for good. One frame then goes this often all the same. */
-  private static final long LONGEST_WAIT_US = Promised.SPLIT_US;
+    Share(int parts) {
+      this.parts = parts;
+    }
+  }
 
   private final Agenda agenda;
   private final Links links;
 
   /** A frame, and how long it took of the uplink that it crossed. */
   private record Sent(long atUs, long tookUs) {
-    long nextUs(int share) {
-      return atUs + tookUs * share;
+    long nextUs(Share share) {
+      return atUs + tookUs * share.parts;
     }
   }
 
   private final Map<Link, Sent> lastTo = new HashMap<>();
+  private final TokenBucket introductions = new TokenBucket(1, 1);
   private Sent last = new Sent(Agenda.LONG_AGO, 0);
 
   Pacer(Agenda agenda, Links links) {
@@ -37,19 +46,22 @@ final class Pacer {
   }
 
   /** Whether a frame may go over that far link now. */
-  boolean allows(Link link, boolean pressing) {
-    int share = pressing ? PRESSING_SHARE : SHARE;
+  boolean allows(Link link, Share share) {
     long nextUs = last.nextUs(share);
     if (lastTo.get(link) instanceof Sent sent) {
       nextUs = Math.max(nextUs, sent.nextUs(share));
     }
-    boolean hasRoom = link.room() > 0 && !link.isClaimed();
-    return agenda.due(hasRoom ? nextUs : nextUs + LONGEST_WAIT_US);
+    return link.room() > 0 && !link.isClaimed() && links.budget().hasSpare() && agenda.due(nextUs);
+  }
+
+  /** Whether this node may send its own registration ahead of a comparison. */
+  boolean takeIntroduction() {
+    return introductions.take(agenda.nowUs());
   }
 
   void onSent(Link link, int bytes) {
     long nowUs = agenda.nowUs();
-    lastTo.values().removeIf(sent -> sent.nextUs(SHARE) <= nowUs);
+    lastTo.values().removeIf(sent -> sent.nextUs(Share.IDLE) <= nowUs);
     last = new Sent(nowUs, timeUs(bytes, links.budget().controller.capacity()));
     lastTo.put(link, new Sent(nowUs, timeUs(bytes, link.peerRate())));
   }

@@ -123,7 +123,7 @@ public final class RegisterExchange {
     for (Neighbour each : neighbours.values()) {
       boolean waits =
           tree.edge(each.link) != null ? below > 0 : above || below > (each.mayKnowMore() ? 1 : 0);
-      each.tell(!waits && !absent.hasUnsigned(), isCalm);
+      each.tell(!waits && !absent.hasUnsigned(), isCalm, !absent.names().isEmpty());
     }
     // Another is first next time, so that they share the pacer.
     if (neighbours.pollFirstEntry() instanceof Map.Entry<Link, Neighbour> first) {
