@@ -10,7 +10,6 @@ import harrow.protocol.api.Neighbour;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.store.LiveRecord;
-import harrow.protocol.store.Refusal;
 import harrow.protocol.store.Replica;
 import harrow.protocol.store.Stamp;
 import java.util.HashSet;
@@ -20,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -103,28 +101,26 @@ final class GroupStore {
   }
 
   void put(Session session, Send send, StoreRequest.Put put) {
-    // Whichever comes first takes it: the store's thread, or the end of the client's wait.
-    AtomicBoolean taken = new AtomicBoolean();
     enqueue(
         session,
         send,
         new StoreQueue.Write<LiveRecord>() {
+          private Store.Ticket ticket = () -> true;
+
           @Override
           public void start(Consumer<Store.Answer<LiveRecord>> done) {
             long claim = wills.idOf(session, put.claim());
             long seen = seenUs;
-            desk.write(
-                group,
-                replica -> {
-                  if (taken.getAndSet(true)) {
-                    throw new Refusal(StoreQueue.DISK_HANGS);
-                  }
-                  replica.onSeen(seen);
-                  return put.again() instanceof Stamp stamp
-                      ? replica.repeat(put.draft(), claim, stamp)
-                      : replica.put(put.draft(), claim);
-                },
-                done);
+            ticket =
+                desk.write(
+                    group,
+                    replica -> {
+                      replica.onSeen(seen);
+                      return put.again() instanceof Stamp stamp
+                          ? replica.repeat(put.draft(), claim, stamp)
+                          : replica.put(put.draft(), claim);
+                    },
+                    done);
           }
 
           @Override
@@ -138,7 +134,7 @@ final class GroupStore {
 
           @Override
           public boolean abandon(boolean started) {
-            return !taken.getAndSet(true);
+            return ticket.cancel();
           }
         });
   }

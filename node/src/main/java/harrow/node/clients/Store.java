@@ -26,13 +26,19 @@ public interface Store {
     }
   }
 
+  /** A write that has been handed over. */
+  interface Ticket {
+    /** Returns whether it had not begun. If so it never will, and is answered as refused. */
+    boolean cancel();
+  }
+
   /** Whether an earlier run may have stored anything. */
   boolean mayHoldRecords();
 
   /**
    * Writes are done in the order given, and are answered in that order once they are on the disk.
    */
-  <T> void write(Function<Replicas, T> work, Consumer<Answer<T>> done);
+  <T> Ticket write(Function<Replicas, T> work, Consumer<Answer<T>> done);
 
   /** A read sees only what is on the disk, and is answered after every write that it sees. */
   <T> void read(Function<Replicas, T> work, Consumer<Answer<T>> done);

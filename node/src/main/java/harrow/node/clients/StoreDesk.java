@@ -350,9 +350,9 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
   }
 
   /** Has the store do something whose answer a stopping node waits for. */
-  <T> void write(String group, Function<Replica, T> work, Consumer<Store.Answer<T>> done) {
+  <T> Store.Ticket write(String group, Function<Replica, T> work, Consumer<Store.Answer<T>> done) {
     openWrites++;
-    store.write(
+    return store.write(
         replicas -> work.apply(replicas.of(group)),
         answer -> {
           openWrites--;

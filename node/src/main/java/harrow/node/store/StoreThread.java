@@ -23,6 +23,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -48,6 +49,10 @@ public final class StoreThread implements Store, AutoCloseable {
     final boolean writes;
     final Function<Replicas, T> work;
     final Consumer<Answer<T>> done;
+
+    /** Whichever comes first takes it: the store's thread, or a cancellation. */
+    final AtomicBoolean taken = new AtomicBoolean();
+
     @Nullable T value;
     @Nullable String refusal;
 
@@ -58,6 +63,10 @@ public final class StoreThread implements Store, AutoCloseable {
     }
 
     void run(Replicas replicas) {
+      if (taken.getAndSet(true)) {
+        refusal = "it was cancelled";
+        return;
+      }
       try {
         value = work.apply(replicas);
       } catch (Refusal e) {
@@ -100,8 +109,10 @@ public final class StoreThread implements Store, AutoCloseable {
   }
 
   @Override
-  public <T> void write(Function<Replicas, T> work, Consumer<Answer<T>> done) {
-    submit(new Job<>(true, work, done));
+  public <T> Ticket write(Function<Replicas, T> work, Consumer<Answer<T>> done) {
+    Job<T> job = new Job<>(true, work, done);
+    submit(job);
+    return () -> !job.taken.getAndSet(true);
   }
 
   @Override

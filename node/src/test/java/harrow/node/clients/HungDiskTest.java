@@ -16,7 +16,6 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.store.Draft;
 import harrow.protocol.store.Limits;
-import harrow.protocol.store.Refusal;
 import harrow.protocol.store.Replicas;
 import harrow.protocol.store.Will;
 import java.nio.file.Path;
@@ -24,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
@@ -49,15 +49,16 @@ class HungDiskTest {
     }
 
     @Override
-    public <T> void write(Function<Replicas, T> work, Consumer<Answer<T>> done) {
+    public <T> Ticket write(Function<Replicas, T> work, Consumer<Answer<T>> done) {
+      AtomicBoolean taken = new AtomicBoolean();
       jobs.add(() -> {
-        try {
-          T value = work.apply(replicas);
-          answers.add(_ -> done.accept(new Answer<>(value, null, false)));
-        } catch (Refusal e) {
-          answers.add(_ -> done.accept(new Answer<>(null, e.getMessage(), true)));
-        }
+        Answer<T> answer =
+            taken.getAndSet(true)
+                ? new Answer<>(null, "it was cancelled", true)
+                : new Answer<>(work.apply(replicas), null, false);
+        answers.add(_ -> done.accept(answer));
       });
+      return () -> !taken.getAndSet(true);
     }
 
     @Override

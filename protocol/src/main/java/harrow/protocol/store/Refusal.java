@@ -4,7 +4,7 @@ package harrow.protocol.store;
 public final class Refusal extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  public Refusal(String reason) {
+  Refusal(String reason) {
     super(reason, null, false, false);
   }
 }

@@ -27,7 +27,7 @@ public final class InlineStore implements Store {
   }
 
   @Override
-  public <T> void write(Function<Replicas, T> work, Consumer<Answer<T>> done) {
+  public <T> Ticket write(Function<Replicas, T> work, Consumer<Answer<T>> done) {
     replicas.transact(() -> {
       try {
         T value = work.apply(replicas);
@@ -36,6 +36,7 @@ public final class InlineStore implements Store {
         answers.add(_ -> done.accept(new Answer<>(null, e.getMessage(), true)));
       }
     });
+    return () -> false;
   }
 
   @Override
