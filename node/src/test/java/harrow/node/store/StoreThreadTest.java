@@ -6,6 +6,7 @@ import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.node.clients.Store.Answer;
+import harrow.node.clients.Store.Ticket;
 import harrow.protocol.store.StorageFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,5 +48,38 @@ class StoreThreadTest {
                 new Answer<>("before", "full", false),
                 new Answer<>(null, "full", false),
                 new Answer<>("behind", null, false)));
+  }
+
+  @Test
+  void aWriteCanBeCancelledOnlyUntilItBegins(@TempDir Path state) throws Exception {
+    Entropy entropy = Entropy.seeded(1);
+    Identity ana = CertificateAuthority.create(entropy).issue("ana", List.of("ops"), entropy);
+    Semaphore begun = new Semaphore(0);
+    Semaphore woken = new Semaphore(0);
+    CompletableFuture<String> disk = new CompletableFuture<>();
+    List<Answer<String>> answers = new ArrayList<>();
+    try (StoreThread store =
+        new StoreThread(state, ana, () -> MachineTime.of(() -> 0, 0), woken::release, _ -> {})) {
+      Ticket stuck =
+          store.write(
+              _ -> {
+                begun.release();
+                return disk.join();
+              },
+              answers::add);
+      Ticket queued = store.write(_ -> "queued", answers::add);
+      begun.acquire();
+      assertThat(stuck.cancel()).isFalse();
+      assertThat(queued.cancel()).isTrue();
+      disk.complete("stuck");
+      while (answers.size() < 2) {
+        woken.acquire();
+        store.poll(new Deferred(_ -> {}));
+      }
+    }
+    assertThat(answers)
+        .isEqualTo(
+            List.of(
+                new Answer<>("stuck", null, false), new Answer<>(null, "it was cancelled", true)));
   }
 }
