@@ -117,7 +117,7 @@ def wills_fire(history: History, seen: Counter[str]) -> Iterator[Violation]:
     """A will fires if its claim ends without a plain release, and only then, and never over a later connection."""
     keepers = history.keepers
     releases = {(each.keeper, each.request.name): each for each in keepers.writes.values() if each.request.op == "release"}
-    claims = Counter(each.request.name for each in keepers.writes.values() if each.request.op == "claim")
+    contested = {each.request.claim for each in keepers.writes.values()}  # a later claim may void their wills
     fired: dict[str, Entry] = {}
     for _, entry in keepers.lines:
         if entry.event in ("value", "message"):
@@ -136,7 +136,7 @@ def wills_fire(history: History, seen: Counter[str]) -> Iterator[Violation]:
                 seen["discarded, but fired from an old disk"] += 1
             else:
                 yield Violation("a discarded will fired", [release.stored.line, will.line])
-        elif not will and end and not discarded and claims[claim.request.name] == 1 and not claim.keeper.disk.lost:
+        elif not will and end and not discarded and claim.request.name not in contested and not claim.keeper.disk.lost:
             yield Violation("a will never fired", [claim.request.line, end.line])
     yield from wills_over_later_connections(history, seen)
 

@@ -21,6 +21,7 @@ class Keeper(asyncio.Protocol):
         self.members: set[str] = set()
         self.claims: list[str] = []
         self.unanswered: dict[str, str] = {}  # the op of each ref
+        self.stored: set[str] = set()  # refs
         self.caught_up = False
         self.joined = False
         self.closed = False
@@ -63,6 +64,7 @@ class Keeper(asyncio.Protocol):
             case "outcome":
                 self.unanswered.pop(event["ref"], None)
             case "stored" if self.unanswered.get(event["ref"]) != "put":
+                self.stored.add(event["ref"])
                 self.unanswered.pop(event["ref"], None)
 
     def has_been_told_all(self) -> bool:

@@ -28,6 +28,7 @@ class Keeping:
         self._harrow = harrow
         self._sockets = sockets
         self._numbers = itertools.count()
+        self._wills: dict[str, tuple[Keeper, str]] = {}  # the client and ref of each that is not discarded
         self._ending = asyncio.Event()
 
     async def flow(self) -> None:
@@ -35,11 +36,18 @@ class Keeping:
         await asyncio.gather(self._attend(), self._write(), self._go_away(), self._publish())
         await self._reconnect()
         await self._await(lambda: not any(each.unanswered for each in self.keepers.values()))
-        await self._await(self._agree)
+        await self._await(lambda: self._have_wills_fired() and self._agree())
         self._record.add("keeper_end", clients=[each.name for each in self.keepers.values()])
 
     def end(self) -> None:
         self._ending.set()
+
+    def on_lost_disk(self, node: str) -> None:
+        self._wills = {key: (keeper, ref) for key, (keeper, ref) in self._wills.items() if keeper.node != node}
+
+    def _have_wills_fired(self) -> bool:
+        due = ((key, keeper) for key, (keeper, ref) in self._wills.items() if keeper.closed and ref in keeper.stored)
+        return all(key in self.keepers[keeper.node].stamps for key, keeper in due)
 
     def _agree(self) -> bool:
         first, *_ = keepers = list(self.keepers.values())
@@ -108,11 +116,14 @@ class Keeping:
 
     def _claim(self, keeper: Keeper) -> None:
         keeper.claims.append(name := f"will/{next(self._numbers)}")
-        keeper.write("claim", 0, name=name, key=name)
+        self._wills[name] = keeper, keeper.write("claim", 0, name=name, key=name)
 
     def _release(self, keeper: Keeper) -> None:
         if keeper.claims:
-            keeper.write("release", name=keeper.claims.pop(0), fire=self._random.random() < 0.5)
+            name, fire = keeper.claims.pop(0), self._random.random() < 0.5
+            keeper.write("release", name=name, fire=fire)
+            if not fire:
+                self._wills.pop(name, None)
 
     def _roam(self, keeper: Keeper) -> None:
         """Something connects here, while its older connections at other nodes have not ended."""

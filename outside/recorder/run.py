@@ -104,6 +104,8 @@ async def play(harrow, given):
     # It has draws of its own, so that it changes no seed's faults. The victim's values would go with it.
     sockets = {name: node.socket for name, node in nodes.items() if name != victim}
     keeping = Keeping(record, Random(f"keeping {given.seed}"), harrow, sockets)
+    for node in nodes.values():
+        node.on_lost_disk = keeping.on_lost_disk
     async with asyncio.TaskGroup() as running:
         running.create_task(keeping.flow())
         background = [running.create_task(traffic.flow()), running.create_task(observe(record, nodes))]
