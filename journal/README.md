@@ -88,6 +88,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Getting round the fixes](getting-round-the-fixes.md)
 - [What the second hunt found](hunt.md)
 - [Past runs of the outside checks](promise-runs.md)
+- [Checking promise 8 and the store from outside](checking-promise-8.md)
 - [A minute's flood](results/flood.md)
 - [A soak of 30 minutes](results/soak.md)
 
