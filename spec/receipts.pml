@@ -11,6 +11,7 @@
 #define TAG_BEFORE_OBJECTING    5
 #define OBJECTION_ENDS_WITH_VIEW 6
 #define OBJECTOR_IS_A_WITNESS   7
+#define OBJECTION_MADE_ONCE     8
 
 #define STABLE                  1
 #define PARTIAL_IN_THE_NEXT_VIEW 2
@@ -41,7 +42,9 @@ typedef Order {
 typedef Member {
   Order of_view[2];
   bit view;
-  bit objects
+  bit objects;
+  /* Whether it has an objection that the others are not proved to have heard. */
+  bit disputes
 }
 Member member[3];
 
@@ -68,7 +71,7 @@ inline deliver(m, kind) {
   NOW(m).length++;
   NOW(m).entry[NOW(m).length] = kind;
   if
-  :: m == VICTIM && kind == FORGERY -> member[m].objects = 1
+  :: m == VICTIM && kind == FORGERY -> member[m].objects = 1; member[m].disputes = 1
   :: m != SENDER && kind == OBJECTION_BY(m) -> member[m].objects = 0
   :: else
   fi;
@@ -83,8 +86,10 @@ byte terms = 255;
 /* A5: the second view begins with the sender's marker, here at position 0. */
 inline install(m) {
   member[m].objects =
-    (member[m].objects && WEAKEN != OBJECTION_ENDS_WITH_VIEW) ||
+    ((WEAKEN == OBJECTION_MADE_ONCE -> member[m].objects : member[m].disputes) &&
+     WEAKEN != OBJECTION_ENDS_WITH_VIEW) ||
     (FIRST_HISTORY(m) != terms && WEAKEN != TERMS_WITHOUT_HISTORY);
+  member[m].disputes = member[m].objects;
   member[m].view = 1;
   NOW(m).entry[0] = MESSAGE;
   NOW(m).tagged[0] = !member[m].objects || WEAKEN == TAG_BEFORE_OBJECTING
@@ -107,6 +112,17 @@ inline confirm(m, v, k) {
     !(SEEK == STABLE_AFTER_AN_OBJECTION && m == VICTIM && SENDER_SAW(FORGERY, 0, LENGTH) && v == 1))
 }
 
+/*
+ * A third view, whose terms give m's own history of the second. Unless m objects again there, it
+ * tags the sender's marker at once, which would settle the sends of the first view too (A5).
+ */
+inline confirmInAThirdView(m) {
+  check(witnessesDeliveredTheSame,
+    (WEAKEN == OBJECTION_MADE_ONCE -> member[m].objects : member[m].disputes) ||
+    member[SENDER].objects || FIRST_HISTORY(m) == FIRST_HISTORY(SENDER) ||
+    SENDER_SAW(OBJECTION_BY(m), 1, LENGTH))
+}
+
 #define DELIVERS(m, kind) d_step { NOW(m).length < LENGTH -> deliver(m, kind) }
 #define STEPS(m) \
   :: DELIVERS(m, MESSAGE) \
@@ -118,6 +134,7 @@ inline confirm(m, v, k) {
 #define CONFIRMS(m, v, k) \
   :: d_step { AT(SENDER, v).entry[k] == MESSAGE && TAG_EXISTS(m, v, k) -> confirm(m, v, k) }
 #define RECEIPTS(m) \
+  :: d_step { member[SENDER].view == 1 && member[m].view == 1 -> confirmInAThirdView(m) } \
   CONFIRMS(m, 0, 1) CONFIRMS(m, 0, 2) CONFIRMS(m, 1, 0) CONFIRMS(m, 1, 1) CONFIRMS(m, 1, 2)
 
 /* Each check concerns the sender and one other member, so a run needs only those two. */

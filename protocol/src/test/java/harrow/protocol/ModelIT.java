@@ -65,6 +65,7 @@ class ModelIT {
     "RECEIPTS,     TERMS_WITHOUT_HISTORY,       witnessesDeliveredTheSame",
     "RECEIPTS,     TAG_BEFORE_OBJECTING,        witnessesDeliveredTheSame",
     "RECEIPTS,     OBJECTION_ENDS_WITH_VIEW,    forgeryIsExposed",
+    "RECEIPTS,     OBJECTION_MADE_ONCE,         witnessesDeliveredTheSame",
     "RECEIPTS,     OBJECTOR_IS_A_WITNESS,       witnessesDeliveredTheSame"
   })
   void aWeakenedRuleBreaksAPromise(Scope scope, String form, String promise) throws Exception {
