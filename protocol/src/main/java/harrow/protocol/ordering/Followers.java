@@ -111,6 +111,15 @@ public final class Followers {
     return subtree.coveredBy(counts);
   }
 
+  /** O8: how many entries the whole view says that it has, even if some of their sums are late. */
+  long acknowledgedByAll() {
+    long least = covered().cardinality() == roster.size() ? subtree.acknowledgedByMe() : 0;
+    for (Follower follower : followers) {
+      least = Math.min(least, follower.acknowledged());
+    }
+    return least;
+  }
+
   boolean anyLink(Predicate<Link> test) {
     return followers.stream().anyMatch(follower -> test.test(follower.link));
   }

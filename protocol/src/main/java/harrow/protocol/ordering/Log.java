@@ -19,10 +19,13 @@ public final class Log {
   private long dropped;
   private long weight;
   private long carried;
+  private long acknowledged;
+  private long acknowledgedWeight;
 
   /** A log whose first entry will follow that position. */
   public Log(long after) {
     dropped = after;
+    acknowledged = after;
   }
 
   public long end() {
@@ -42,6 +45,18 @@ public final class Log {
   /** The weight of all that has been dropped as stable. */
   long freed() {
     return carried - weight;
+  }
+
+  /** Every member says that it has so many. They are kept until their sums have come too. */
+  void onAcknowledged(long position) {
+    while (acknowledged < Math.min(position, end())) {
+      acknowledgedWeight += get(++acknowledged).weight();
+    }
+  }
+
+  /** The weight of all that is acknowledged or dropped. */
+  long acknowledgedWeight() {
+    return acknowledgedWeight;
   }
 
   Entry get(long position) {
@@ -101,6 +116,7 @@ public final class Log {
 
   void dropUpTo(long position) {
     if (position > dropped) {
+      onAcknowledged(position);
       int count = (int) (position - dropped);
       for (int i = 0; i < count; i++) {
         weight -= entries.get(i).weight();

@@ -104,7 +104,7 @@ final class Sequencer {
 
   /** Numbers what there is room and appetite for, and returns whether more is waiting. */
   boolean poll(long nowUs, long roundTripUs, long appetite) {
-    stableRate.reach(nowUs, log.freed(), log.carried());
+    stableRate.reach(nowUs, log.acknowledgedWeight(), log.carried());
     long backlogUs = backlogUs(nowUs, roundTripUs);
     double room = room(backlogUs, MIN_BACKLOG_WEIGHT);
     // The flushes of all groups share a link, and bulk is not worth a late key.
@@ -117,7 +117,10 @@ final class Sequencer {
     for (ArrayDeque<Integer> lanes : turns.values()) {
       double most = lanes == turns.get(Priority.BULK) ? bulkRoom : room;
       while (!lanes.isEmpty()) {
-        boolean fits = log.carried() - before < appetite && log.weight() < most;
+        boolean fits =
+            log.carried() - before < appetite
+                && log.carried() - log.acknowledgedWeight() < most
+                && log.weight() < MAX_BACKLOG_WEIGHT;
         if (!fits && !(lanes == turns.get(Priority.URGENT) && mayOverdraw())) {
           return true;
         }

@@ -383,6 +383,7 @@ public final class View {
       // O8: a second view in a row may fail to reach everybody, and its flush should then be short.
       appetite = Math.min(appetite, Log.BATCH_WEIGHT - log.carried());
     }
+    log.onAcknowledged(followers.acknowledgedByAll());
     sequencer.setCongested(backpressure.isCongested());
     boolean yields = !sequencer.hasMoreThanBulk() && backpressure.isClaimed();
     if (sequencer.poll(station.nowUs(), roundTripUs, yields ? 0 : appetite)) {
