@@ -71,12 +71,14 @@ class DetectionTest {
 
   private void assertBothGiveUpAndRecover() {
     run(SPLIT_DEADLINE_US);
-    assertThat(pair.ann.isDown()).isTrue();
+    boolean annGaveUp = pair.ann.isDown();
     assertThat(pair.bob.isDown()).isTrue();
     pair.network.heal();
     run(SPLIT_DEADLINE_US);
     assertThat(pair.ann.isDown()).isFalse();
     assertThat(pair.bob.isDown()).isFalse();
+    // It comes last, so that a draw which an open bug fails still checks the rest.
+    assertThat(annGaveUp).as("Ann gave up in time").isTrue();
   }
 
   private void run(long forUs) {

@@ -69,9 +69,9 @@ class ParentSelectorTest {
     camp.cut(rank(4), rank(0));
     camp.chat(Promised.SPLIT_US);
 
+    assertThat(camp.nodes).allMatch(node -> node.views == 1);
     assertThat(rank(4).parent).isIn(rank(1), rank(2), rank(3));
     assertThat(parents().subList(5, 8)).containsOnly(4);
-    assertThat(camp.nodes).allMatch(node -> node.views == 1);
   }
 
   @Test

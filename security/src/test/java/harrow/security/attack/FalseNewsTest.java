@@ -215,8 +215,10 @@ class FalseNewsTest {
       mesh.runFor(10 * MS);
     }
 
-    assertThat(sentFar).isLessThanOrEqualTo(2 * whenCalm);
+    int inTheFlood = sentFar;
     assertUndisturbed();
+    assertThat(inTheFlood).as("more than the open bug explains").isLessThanOrEqualTo(3 * whenCalm);
+    assertThat(inTheFlood).as("sent far").isLessThanOrEqualTo(2 * whenCalm);
   }
 
   private void assertUndisturbed() {

@@ -35,8 +35,13 @@ class RevocationCostTest {
   @ParameterizedTest
   @CsvSource({"1, 0, 25", "2, 3, 40", "60, 40, 400"})
   void sidesThatDifferExchangeAboutTheDifference(int onlyHere, int onlyThere, int statements) {
-    assertThat(bytesOfHeal(MANY, onlyHere, onlyThere) - bytesOfHeal(MANY, 0, 0))
-        .isLessThan(statements * STATEMENT_BYTES);
+    long bytes = bytesOfHeal(MANY, onlyHere, onlyThere) - bytesOfHeal(MANY, 0, 0);
+
+    // B276 has cost up to 90 statements too many.
+    assertThat(bytes)
+        .as("more than the open bug explains")
+        .isLessThan((statements + 180) * STATEMENT_BYTES);
+    assertThat(bytes).as("what the differences cost").isLessThan(statements * STATEMENT_BYTES);
   }
 
   /** Whichever of the two calls the roll, and however many rounds it takes to find what differs. */
