@@ -13,6 +13,7 @@ import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +33,9 @@ final class Neighbour {
 
   /** About what a comparison of small registers costs, both ways. */
   private static final int COMPARISON_BYTES = 100;
+
+  /** A list of so many fingerprints is shorter than a roll call's answer. */
+  private static final int SMALL_REGISTER = 16;
 
   final Link link;
   private final Station station;
@@ -133,7 +137,7 @@ final class Neighbour {
   }
 
   /** The first half of a poll: takes in what it has sent. */
-  void absorb() {
+  void absorb(boolean isCalm) {
     inbox.drain(device -> {
       owedOfAbsent.remove(device);
       owedOfPresent.remove(device);
@@ -142,13 +146,21 @@ final class Neighbour {
       mustOpen = true;
       isCompared = false;
     }
-    if (unanswered instanceof RegisterFrame theirs && !link.isFlooded()) {
+    if (unanswered instanceof RegisterFrame theirs
+        && !link.isFlooded()
+        && (isCalm || isCheapToAnswer(theirs))) {
       unanswered = null;
       Comparison.resolve(register, theirs)
           .ifPresentOrElse(
               difference -> onResolved(theirs, difference),
               () -> describe(Comparison.fuller(register, theirs)));
     }
+  }
+
+  private boolean isCheapToAnswer(RegisterFrame theirs) {
+    return !link.isFar()
+        || register.registrations().size() <= SMALL_REGISTER
+        || (theirs instanceof Digest digest && Arrays.equals(digest.digest(), register.digest()));
   }
 
   /** It is a neighbour no longer. What it sent last is taken, as far as that can be checked. */

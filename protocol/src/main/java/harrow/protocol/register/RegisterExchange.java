@@ -93,7 +93,7 @@ public final class RegisterExchange {
   /** Returns whether those who are absent may have changed. */
   public boolean poll(boolean isCalm) {
     followTree();
-    neighbours.values().forEach(Neighbour::absorb);
+    neighbours.values().forEach(each -> each.absorb(isCalm));
     registrar.exchange.flush();
     own.review();
     boolean changed = refresh();
