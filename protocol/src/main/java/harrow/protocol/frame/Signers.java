@@ -6,6 +6,7 @@ import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whose tags a sum holds, by their places in a view, and how many times each (A2). A member that
@@ -77,6 +78,19 @@ public record Signers(List<BitSet> planes) {
       }
     }
     return true;
+  }
+
+  /**
+   * Each poll compares a subtree's signers with the last, which are nearly always the same object.
+   */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other || (other instanceof Signers that && planes.equals(that.planes));
+  }
+
+  @Override
+  public int hashCode() {
+    return planes.hashCode();
   }
 
   /** Those who are counted at all. */

@@ -121,7 +121,12 @@ public final class Followers {
   }
 
   boolean anyLink(Predicate<Link> test) {
-    return followers.stream().anyMatch(follower -> test.test(follower.link));
+    for (int i = 0; i < followers.size(); i++) {
+      if (test.test(followers.get(i).link)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   List<Follower> all() {
