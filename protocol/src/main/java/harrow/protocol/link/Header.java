@@ -85,6 +85,13 @@ record Header(
     return echo == NONE ? Agenda.LONG_AGO : timeOf(echo, nowUs);
   }
 
+  /** With the receipts and the uplink of an earlier header. */
+  Header completedBy(Header earlier) {
+    Means known = new Means(means.pressure, earlier.means.rate, earlier.means.gapUs);
+    return new Header(
+        probe, padded, epoch, stamp, echo, held, dwellMs, sizeHeard, known, earlier.receipts);
+  }
+
   Header withoutReceipts() {
     return new Header(probe, padded, epoch, stamp, echo, held, 0, sizeHeard, means, null);
   }

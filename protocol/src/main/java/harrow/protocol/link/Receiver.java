@@ -107,7 +107,8 @@ final class Receiver {
     long nowUs = agenda.nowUs();
     Invariant.check(session.run() == peer.boot(), "only the run that holds a link is heard on it");
     Reader in = new Reader(packet, offset, length);
-    Header header = Header.read(in);
+    Header header =
+        sender.compression.complete(Header.read(in), in.remaining() == 0, session.skipped() < 0);
     sessions.heard(nowUs, session);
     if (!link.isBystander()) {
       watch.health().onPacket(session.skipped());

@@ -44,6 +44,7 @@ final class Sender {
   private final Writer out;
   private final List<Outbound.Sent> packed = new ArrayList<>(4);
 
+  final HeaderCompression compression = new HeaderCompression();
   private long acknowledgeAtUs = NEVER;
   private int sizeHeard;
   private long packetUs = LONG_AGO;
@@ -201,7 +202,7 @@ final class Sender {
     int limit =
         careful ? Promised.LEAST_DATAGRAM_BYTES : Math.min(path.mtu.bytes(), suitableBytes());
     releaseNotes(stream);
-    begin(stream, overdue, false);
+    begin(stream, overdue, false, false);
     fill(stream, stream.expressOut, limit);
     fill(stream, stream.controlOut, limit);
     while (stream.repeats.due(agenda) instanceof Outbound.Sent repeat
@@ -286,14 +287,14 @@ final class Sender {
   void sendAcknowledgement(@Nullable Session session, Stream stream) {
     acknowledgeAtUs = session == null ? NEVER : acknowledgeAtUs;
     if (session != null) {
-      begin(stream, false, false);
+      begin(stream, false, false, true);
       finish(session);
     }
   }
 
   /** RFC 9002's probe timeout: one chunk rides along, which saves a round trip if it was lost. */
   void sendProbe(Session session, Stream stream) {
-    begin(stream, true, false);
+    begin(stream, true, false, stream.inFlightBytes() == 0);
     Outbound.Sent oldest = stream.expressOut.oldestOpen();
     oldest = oldest != null ? oldest : stream.controlOut.oldestOpen();
     oldest = oldest != null ? oldest : stream.messagesOut.oldestOpen();
@@ -313,17 +314,20 @@ final class Sender {
     int bytes = path.mtu.probeBytes(agenda.nowUs(), path.estimator().longRttUs() + 2 * TICK_US);
     if (bytes > 0) {
       path.mtu.onProbeSent(agenda.nowUs());
-      begin(stream, true, true);
+      begin(stream, true, true, false);
       out.raw(PADDING, 0, bytes - Session.OVERHEAD_BYTES - out.size());
       finish(session);
     }
     return bytes;
   }
 
-  private void begin(Stream stream, boolean probe, boolean padded) {
+  private void begin(Stream stream, boolean probe, boolean padded, boolean bare) {
     long nowUs = agenda.nowUs();
     int echo = path.stampToEcho(nowUs);
     long rate = path.isFar() ? (long) uplink.budget.controller.knownRate() : 0;
+    Header.Means means = new Header.Means(agenda.pressure(), rate, uplink.gapUs());
+    Header.Receipts receipts = stream.receipts();
+    boolean brief = compression.isKnown(stream, receipts, means, nowUs, path.echoedUs()) && bare;
     int dwellMs = path.onLeaving(nowUs, station.effects.lagUs(nowUs));
     Header header =
         new Header(
@@ -335,12 +339,16 @@ final class Sender {
             echo == Header.NONE ? 0 : path.held(nowUs),
             dwellMs,
             sizeHeard,
-            new Header.Means(agenda.pressure(), rate, uplink.gapUs()),
-            stream.receipts());
+            brief ? new Header.Means(means.pressure(), 0, 0) : means,
+            brief ? null : receipts);
     header.write(out.clear());
-    if (out.size() > Header.MAX_BARE_BYTES && packetUs == nowUs && acknowledgeAtUs == NEVER) {
+    if (!bare
+        && out.size() > Header.MAX_BARE_BYTES
+        && packetUs == nowUs
+        && acknowledgeAtUs == NEVER) {
       // They have just gone, and would leave no room for the longest chunk.
       header.withoutReceipts().write(out.clear());
+      compression.forget();
     }
   }
 
