@@ -1,5 +1,6 @@
 package harrow.protocol.register;
 
+import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.RegisterFrame;
 import harrow.protocol.frame.RegisterFrame.Digest;
 import harrow.protocol.frame.RegisterFrame.Listing;
@@ -42,6 +43,7 @@ final class Neighbour {
   private final Register register;
   private final Pacer pacer;
   private final Inbox inbox;
+  private final SharedViews shared;
 
   /**
    * The devices whose registrations it lacks. The view itself tells it of those who are present.
@@ -50,7 +52,7 @@ final class Neighbour {
 
   private final LinkedHashSet<String> owedOfPresent = new LinkedHashSet<>();
 
-  /** It comes from outside the view, so it may know of devices that this side does not. */
+  /** It comes from outside the view, or came while this node was behind, so it may know more. */
   private final boolean isStranger;
 
   private Roster roster;
@@ -65,17 +67,28 @@ final class Neighbour {
   private boolean hasSpoken;
   private boolean isCompared;
   private boolean saidDone;
+  private boolean hasWarned;
+  private boolean hasBeenDone;
   private boolean wasToldDone;
+  private boolean wasWarned;
   private long sentUs = Agenda.LONG_AGO;
 
-  Neighbour(Station station, Registrar registrar, Register register, Link link, Roster roster) {
+  Neighbour(
+      Station station,
+      Registrar registrar,
+      Register register,
+      Link link,
+      Roster roster,
+      SharedViews shared,
+      boolean isBehind) {
+    this.shared = shared;
     this.station = station;
     this.register = register;
     this.link = link;
     this.roster = roster;
     pacer = registrar.pacer;
     inbox = new Inbox(station, registrar, register, link);
-    isStranger = roster.indexOf(link.name()) < 0;
+    isStranger = isBehind || roster.indexOf(link.name()) < 0;
   }
 
   /** The lower end of an edge begins the comparison. */
@@ -86,12 +99,24 @@ final class Neighbour {
   void onView(Roster next) {
     roster = next;
     List<String> owed = new ArrayList<>(owedOfAbsent);
-    owed.addAll(owedOfPresent);
-    oweOnly(owed);
+    owedOfAbsent.clear();
+    if (!shared.include(link.name())) {
+      owed.addAll(owedOfPresent);
+      owedOfPresent.clear();
+    }
+    owed.forEach(this::owe);
   }
 
   void owe(String device) {
-    (roster.indexOf(device) < 0 ? owedOfAbsent : owedOfPresent).add(device);
+    boolean sighted =
+        roster.indexOf(device) >= 0
+            || (shared.showed(link.name(), device) && register.belongs(device) && !isSmall());
+    (sighted ? owedOfPresent : owedOfAbsent).add(device);
+  }
+
+  /** All of a small group's register costs less than a change of view, so nothing is put off. */
+  private boolean isSmall() {
+    return register.registrations().size() + register.sightings().size() <= SMALL_REGISTER;
   }
 
   private void oweOnly(List<String> devices) {
@@ -126,6 +151,9 @@ final class Neighbour {
       }
     }
     hasSpoken = true;
+    if (!(frame instanceof Summary || frame instanceof Listing)) {
+      hasWarned = !frame.done();
+    }
   }
 
   private void onDescription(RegisterFrame theirs) {
@@ -148,7 +176,7 @@ final class Neighbour {
     }
     if (unanswered instanceof RegisterFrame theirs
         && !link.isFlooded()
-        && (isCalm || isCheapToAnswer(theirs))) {
+        && (isCheapToAnswer(theirs) || (isCalm && pacer.allows(link, comparisonShare())))) {
       unanswered = null;
       Comparison.resolve(register, theirs)
           .ifPresentOrElse(
@@ -159,7 +187,7 @@ final class Neighbour {
 
   private boolean isCheapToAnswer(RegisterFrame theirs) {
     return !link.isFar()
-        || register.registrations().size() <= SMALL_REGISTER
+        || isSmall()
         || (theirs instanceof Digest digest && Arrays.equals(digest.digest(), register.digest()));
   }
 
@@ -180,6 +208,9 @@ final class Neighbour {
     oweOnly(List.of());
     isCompared = false;
     wasToldDone = ours.done();
+    if (link.isFar() && !isSmall()) {
+      pacer.onSent(link, Codec.encode(ours).length);
+    }
     ours.sendTo(link);
   }
 
@@ -187,7 +218,20 @@ final class Neighbour {
    * Whether its side of the tree may know of an absent device that this node has yet to hear of.
    */
   boolean mayKnowMore() {
+    hasBeenDone |= isDone();
+    if (isFellow()) {
+      return hasWarned;
+    }
     return hasSpoken ? !isDone() : isStranger && roster.indexOf(link.name()) >= 0;
+  }
+
+  /** It has seen what this node has, and would say if it knew more. Comparing with it can wait. */
+  private boolean isFellow() {
+    return (!isStranger || hasBeenDone) && !isSmall();
+  }
+
+  private Share comparisonShare() {
+    return isFellow() && !hasWarned ? Share.TRICKLE : Share.MODEST;
   }
 
   boolean isDone() {
@@ -208,24 +252,30 @@ final class Neighbour {
     if (isStranger && !wasSentOwn && link.isFar() && roster.indexOf(link.name()) >= 0) {
       introduce();
     }
-    if (isStranger && !hasBegun && link.isFar()) {
-      meet(isCalm, missesAny);
+    if (!hasBegun && link.isFar() && (isStranger || !isSmall())) {
+      meet(isCalm, missesAny && isSmall());
     } else {
       hasBegun = true;
     }
     if (mustOpen && hasBegun) {
       mustOpen = false;
-      describe(Comparison.opening(register, sideIsDone));
+      RegisterFrame opening = Comparison.opening(register, sideIsDone);
+      wasWarned = opening instanceof Digest ? !sideIsDone : wasWarned;
+      describe(opening);
     }
     List<byte[]> batch = isCompared ? nextBatch(isCalm) : List.of();
     boolean done = sideIsDone && owedOfAbsent.isEmpty();
-    if (!batch.isEmpty() || (isCompared && wanted == null && done != wasToldDone)) {
+    boolean isNews =
+        isCompared ? wanted == null && done != wasToldDone : !isSmall() && done == wasWarned;
+    if (!batch.isEmpty() || isNews) {
       new Updates(register.group, done, batch).sendTo(link);
       wasToldDone = done;
+      wasWarned = !done;
     }
     if (wanted != null) {
       new Want(register.group, done, wanted).sendTo(link);
       wasToldDone = done;
+      wasWarned = !done;
       wanted = null;
     }
   }
@@ -237,7 +287,7 @@ final class Neighbour {
     } else if (mustOpen
         && isCalm
         && roster.indexOf(link.name()) >= 0
-        && pacer.allows(link, Share.MODEST)) {
+        && pacer.allows(link, comparisonShare())) {
       hasBegun = true;
       pacer.onSent(link, COMPARISON_BYTES);
     }
@@ -249,6 +299,7 @@ final class Neighbour {
     if (register.find(station.identity.name()) instanceof Registration own
         && pacer.takeIntroduction()) {
       new Updates(register.group, wasToldDone, List.of(own.encoded())).sendTo(link);
+      wasWarned = !wasToldDone;
     }
   }
 
@@ -283,8 +334,9 @@ final class Neighbour {
     if (!link.isFar()) {
       return Updates.MOST;
     }
+    Share unhurried = isSmall() ? Share.IDLE : Share.TRICKLE;
     Share share =
-        owedOfAbsent.isEmpty() ? Share.IDLE : link.isCongested() ? Share.MODEST : Share.PRESSING;
+        owedOfAbsent.isEmpty() ? unhurried : link.isCongested() ? Share.MODEST : Share.PRESSING;
     if (isCalm && pacer.allows(link, share)) {
       return FAR_BATCH;
     }

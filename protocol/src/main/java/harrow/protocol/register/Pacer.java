@@ -17,7 +17,9 @@ final class Pacer {
     /** The same on a congested link, and comparisons. */
     MODEST(32),
     /** Registrations of those in the view, which every member has sighted anyway. */
-    IDLE(256);
+    IDLE(256),
+    /** The same in a large group, where they would otherwise add to the load for a long time. */
+    TRICKLE(2048);
 
     private final int parts;
 
@@ -61,7 +63,7 @@ final class Pacer {
 
   void onSent(Link link, int bytes) {
     long nowUs = agenda.nowUs();
-    lastTo.values().removeIf(sent -> sent.nextUs(Share.IDLE) <= nowUs);
+    lastTo.values().removeIf(sent -> sent.nextUs(Share.TRICKLE) <= nowUs);
     last = new Sent(nowUs, timeUs(bytes, links.budget().controller.capacity()));
     lastTo.put(link, new Sent(nowUs, timeUs(bytes, link.peerRate())));
   }

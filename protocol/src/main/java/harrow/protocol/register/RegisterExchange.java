@@ -44,6 +44,13 @@ public final class RegisterExchange {
   /** Whether another member has ever told this one all that it knows. */
   private boolean hasCaughtUp;
 
+  /**
+   * Whether, at the last poll, some member may have known of absent devices that this one did not.
+   */
+  private boolean isBehind;
+
+  private final SharedViews shared = new SharedViews();
+
   public RegisterExchange(Station station, Registrar registrar, String group, Tree tree) {
     this.station = station;
     this.registrar = registrar;
@@ -65,6 +72,8 @@ public final class RegisterExchange {
   }
 
   public void onDecided(Roster decided) {
+    shared.onDecided(
+        roster, decided, register.absentFrom(roster).hasUnsigned(), station.credentials);
     roster = decided;
     register.witnessLost(
         unwitnessed.stream().filter(each -> decided.indexOf(each.name()) < 0).toList());
@@ -81,7 +90,7 @@ public final class RegisterExchange {
 
   private Neighbour neighbour(Link link) {
     return neighbours.computeIfAbsent(
-        link, _ -> new Neighbour(station, registrar, register, link, roster));
+        link, _ -> new Neighbour(station, registrar, register, link, roster, shared, isBehind));
   }
 
   public void onReset(Link link) {
@@ -103,6 +112,7 @@ public final class RegisterExchange {
               .anyMatch(each -> each.isDone() && roster.indexOf(each.link.name()) >= 0);
       changed |= hasCaughtUp;
     }
+    isBehind = !hasCaughtUp || neighbours.values().stream().anyMatch(Neighbour::mayKnowMore);
     tell(isCalm);
     return changed;
   }
@@ -123,7 +133,10 @@ public final class RegisterExchange {
     for (Neighbour each : neighbours.values()) {
       boolean waits =
           tree.edge(each.link) != null ? below > 0 : above || below > (each.mayKnowMore() ? 1 : 0);
-      each.tell(!waits && !absent.hasUnsigned(), isCalm, !absent.names().isEmpty());
+      each.tell(
+          !waits && (!absent.hasUnsigned() || shared.include(each.link.name())),
+          isCalm,
+          !absent.names().isEmpty());
     }
     // Another is first next time, so that they share the pacer.
     if (neighbours.pollFirstEntry() instanceof Map.Entry<Link, Neighbour> first) {

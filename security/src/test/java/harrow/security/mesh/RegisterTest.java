@@ -69,6 +69,22 @@ class RegisterTest {
     assertThat(absenceAt(emptied).missing()).containsExactly(lost.name());
   }
 
+  /** Large groups put off more, so most registrations are still on their way at the cut. */
+  @Test
+  void norInALargeGroup() {
+    for (int i = 0; i < 20; i++) {
+      hosts.add(mesh.start(mesh.enrol("more-" + i, GROUP), "camp-" + i / 5).join(GROUP));
+    }
+    settle();
+    Host lost = loseOne();
+    mesh.runFor(20 * SECOND);
+    assertAllMiss(lost.name());
+
+    Host emptied = hosts.get(5).restart(Memory.EMPTY).join(GROUP);
+    mesh.await(300 * SECOND, "it has caught up", () -> absenceAt(emptied).complete());
+    assertThat(absenceAt(emptied).missing()).containsExactly(lost.name());
+  }
+
   @Test
   void norWhileItIsCutOff() {
     Host emptied = hosts.getFirst();
@@ -124,7 +140,7 @@ class RegisterTest {
     loseOne();
 
     assertThat(hosts).allMatch(host -> absenceAt(host).missing().equals(List.of(device.name())));
-    assertThat(hosts).allMatch(host -> absenceAt(host).complete() != lostAtOnce);
+    assertThat(hosts).allMatch(host -> absenceAt(host).complete());
   }
 
   @Test

@@ -1,0 +1,36 @@
+package harrow.protocol.register;
+
+import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Credentials;
+import java.util.BitSet;
+
+/**
+ * The members that have been in all of this one's recent views, and so share its sightings (G5).
+ */
+final class SharedViews {
+  /** The last view from which nobody was missing by a sighting alone. */
+  private Roster first = Roster.EMPTY;
+
+  private BitSet stayed = new BitSet();
+
+  void onDecided(Roster old, Roster next, boolean missedBySighting, Credentials held) {
+    if (!missedBySighting) {
+      // Invented members are left out, since nothing else bounds the memory that they take here.
+      first =
+          Roster.of(
+              old.members().stream().filter(each -> held.find(each.credential()) != null).toList());
+      stayed = first.everyone();
+    }
+    stayed.and(first.placesOf(next.members()));
+  }
+
+  boolean include(String member) {
+    int place = first.indexOf(member);
+    return place >= 0 && stayed.get(place);
+  }
+
+  /** Whether that member has itself seen that device listed. */
+  boolean showed(String member, String device) {
+    return include(member) && first.indexOf(device) >= 0;
+  }
+}
