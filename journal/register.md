@@ -35,9 +35,10 @@ The second column was a surprise. The first guess was that comparisons on new ed
 A few kilobytes at the groups' *forming* had raised the uplink's estimate, so that about 68 messages were numbered before the crash instead of about 45, and the flush missed its deadline.
 Making long comparisons wait for a settled view then brought `quiet-radio`'s slowest heal from 5.3 to 4.6 s, against 4.2 s without a register. Its bar of 50 kbit/s is still missed.
 
-Two more tries at that bar were dropped. Sparing the members that saw a split all news of it left six draws of six over the bar, at 53.8 kbit/s in the median.
+Two more tries at that bar were not enough as they stood. Sparing the members that saw a split all news of it left six draws of six over the bar, at 53.8 kbit/s in the median.
 The guess had been that the word "done" was the cost, but it was 23 kB of the register's 580 kB: the rest is the first filling of 30 registers, and the lists that compare them meanwhile.
 Slowing that filling to a 2,048th still left six draws of twelve over, and an emptied node then failed to catch up within 300 s.
+Both were kept, but the filling is slowed only after congestion, and then to a 4,096th.
 With no register on far links at all, one draw of six was over, and `narrow-split` had needless views in three of six, with 48 in the median.
 
 On 30 surveyed networks, from seed 7 and before that last change, the wait's p99 was 1.00 times what it was without the register in the median, and 0.86 to 1.28 times in all. The same one network failed, by two deadlines instead of one.

@@ -231,7 +231,11 @@ final class Neighbour {
   }
 
   private Share comparisonShare() {
-    return isFellow() && !hasWarned ? Share.TRICKLE : Share.MODEST;
+    return isFellow() && !hasWarned ? unhurried() : Share.MODEST;
+  }
+
+  private Share unhurried() {
+    return link.isCongested() && !isSmall() ? Share.TRICKLE : Share.IDLE;
   }
 
   boolean isDone() {
@@ -334,9 +338,9 @@ final class Neighbour {
     if (!link.isFar()) {
       return Updates.MOST;
     }
-    Share unhurried = isSmall() ? Share.IDLE : Share.TRICKLE;
+
     Share share =
-        owedOfAbsent.isEmpty() ? unhurried : link.isCongested() ? Share.MODEST : Share.PRESSING;
+        owedOfAbsent.isEmpty() ? unhurried() : link.isCongested() ? Share.MODEST : Share.PRESSING;
     if (isCalm && pacer.allows(link, share)) {
       return FAR_BATCH;
     }

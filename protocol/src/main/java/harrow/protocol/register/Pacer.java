@@ -18,8 +18,8 @@ final class Pacer {
     MODEST(32),
     /** Registrations of those in the view, which every member has sighted anyway. */
     IDLE(256),
-    /** The same in a large group, where they would otherwise add to the load for a long time. */
-    TRICKLE(2048);
+    /** The same in a large group after congestion, which they would otherwise prolong. */
+    TRICKLE(4096);
 
     private final int parts;
 
