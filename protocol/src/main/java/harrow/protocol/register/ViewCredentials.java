@@ -146,7 +146,7 @@ public final class ViewCredentials {
     beginRound();
   }
 
-  /** It tries in turn the way along the tree, some other member, and the credential's holder. */
+  /** It tries in turn the way along the tree, some other member, and the holder or its site's head. */
   private @Nullable Link laterChoice(Lack lack, @Nullable Link fellow) {
     Link alongTree =
         lack.branch != null && tree.child(lack.branch) != null ? lack.branch : tree.parentLink();
@@ -160,7 +160,8 @@ public final class ViewCredentials {
                   ? linkTo(alongTree.name().equals(lack.head.name()) ? lack.member : lack.head)
                   : alongTree;
           case 2 -> fellow;
-          default -> null;
+          // One dial serves a whole site, and a round has only a few.
+default -> linkTo(lack.head) instanceof Link head && !exchange.hasAsked(head, lack.member.credential()) ? head : null;
         };
     return choice != null ? choice : linkTo(lack.member);
   }
