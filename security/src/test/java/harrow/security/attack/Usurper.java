@@ -41,10 +41,20 @@ final class Usurper {
   final Member ownEntry = entryOf(siege.intruder);
   final long view = siege.view.id();
 
+  private boolean seizing;
+
   Usurper() {
     siege.hand.record(siege.sentToIntruder, _ -> false);
     // The others must not follow it, so that their view goes on.
     siege.implants.get(siege.root()).record(siege.frames, frame -> !(frame instanceof Hello));
+    // So the root cannot come when the victim invites it, and must not draw an invitation that the
+    // call would wait for.
+    siege
+        .implants
+        .get(victim)
+        .record(
+            siege.frames,
+            frame -> !(seizing && frame instanceof Hello hello && hello.place().root() != 0));
     // The victim gave this link up, and follows nobody over it until it has been seen to work.
     say(new Absent(GROUP));
   }
@@ -59,10 +69,12 @@ final class Usurper {
   }
 
   void seize(Cause cause) {
+    seizing = true;
     say(new Hello(GROUP, new Place(List.of(0L), true), true));
     // The victim answers no call while its former parent may yet follow it.
     siege.mesh.runFor(300 * MS);
     call(ATTEMPT, cause);
+    seizing = false;
   }
 
   void call(long attempt, Cause cause) {

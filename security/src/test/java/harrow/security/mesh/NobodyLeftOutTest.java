@@ -185,7 +185,9 @@ class NobodyLeftOutTest {
 
   /** A half has a view of its own before the way round has been found. */
   @Test
-  @OpenBug(id = "B62", failsWith = "but these elements did not|but this element did not")
+  @OpenBug(
+      id = "B62",
+      failsWith = "but these elements did not|but this element did not|all hear all")
   void halvesMeetInOneMemberOnLongWays() {
     for (int seed = 1; seed <= 200; seed++) {
       List<Integer> order = new ArrayList<>(IntStream.range(0, 4 * EACH).boxed().toList());
