@@ -18,6 +18,12 @@ final class Canvass {
   /** Half of a heal's time is left for the merge. */
   private static final long ROUND_US = Promised.HEAL_US / 2;
 
+  /**
+   * With fewer pairs, two rounds and a merge fit a heal, so that one lost try does not make it
+   * late.
+   */
+  private static final long SHORT_ROUND_US = Promised.HEAL_US * 2 / 5;
+
   /** Those of a group of twenty. A round of more takes longer in proportion. */
   private static final int PAIRS_IN_ROUND = 100;
 
@@ -57,7 +63,7 @@ final class Canvass {
             roster.members().stream().filter(each -> Rank.sameSite(each.rank(), me.rank())).count();
     gapUs =
         Math.max(
-            ROUND_US / Math.min(targets.size(), MOST_IN_ROUND),
+            SHORT_ROUND_US / Math.min(targets.size(), MOST_IN_ROUND),
             ROUND_US * roster.size() / PAIRS_IN_ROUND);
     if (begins) {
       int place = roster.indexOf(me);

@@ -146,7 +146,9 @@ public final class ViewCredentials {
     beginRound();
   }
 
-  /** It tries in turn the way along the tree, some other member, and the holder or its site's head. */
+  /**
+   * It tries in turn the way along the tree, some other member, and the holder or its site's head.
+   */
   private @Nullable Link laterChoice(Lack lack, @Nullable Link fellow) {
     Link alongTree =
         lack.branch != null && tree.child(lack.branch) != null ? lack.branch : tree.parentLink();
@@ -161,7 +163,11 @@ public final class ViewCredentials {
                   : alongTree;
           case 2 -> fellow;
           // One dial serves a whole site, and a round has only a few.
-default -> linkTo(lack.head) instanceof Link head && !exchange.hasAsked(head, lack.member.credential()) ? head : null;
+          default ->
+              linkTo(lack.head) instanceof Link head
+                      && !exchange.hasAsked(head, lack.member.credential())
+                  ? head
+                  : null;
         };
     return choice != null ? choice : linkTo(lack.member);
   }
