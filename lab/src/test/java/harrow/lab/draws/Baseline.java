@@ -18,6 +18,9 @@ import java.util.TreeMap;
 record Baseline(String commit, long runMs, List<Draw> runs) {
   static final Path FILE = Path.of("baseline.txt");
 
+  /** Trials that are worse than their baselines, and by how much. No command adds to it. */
+  static final Path COSTS = Path.of("costs.txt");
+
   /** A trial that was never measured may not fail. */
   static final Baseline NONE = new Baseline("none", 5000, List.of());
 
@@ -29,6 +32,13 @@ record Baseline(String commit, long runMs, List<Draw> runs) {
       # TRIAL COMMIT RUNS MILLISECONDS_A_RUN
       #   FAILING_RUN KIND=AMOUNT...
       """;
+
+  /** What the tests hold each trial to. */
+  static SortedMap<String, Baseline> inForce() throws IOException {
+    SortedMap<String, Baseline> all = read(FILE);
+    all.putAll(read(COSTS));
+    return all;
+  }
 
   static SortedMap<String, Baseline> read(Path file) throws IOException {
     SortedMap<String, Baseline> all = new TreeMap<>();

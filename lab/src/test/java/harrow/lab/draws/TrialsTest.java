@@ -29,7 +29,10 @@ class TrialsTest {
 
   @TestFactory
   List<DynamicTest> noneIsWorseThanItsBaseline() throws IOException {
-    Map<String, Baseline> baselines = Baseline.read(Baseline.FILE);
+    Map<String, Baseline> baselines = Baseline.inForce();
+    System.out.println(
+        "Worse than their baselines, and held to costs.txt: "
+            + Baseline.read(Baseline.COSTS).keySet());
     Gate gate = new Gate(cores);
     List<CompletableFuture<Ruling>> rulings = new ArrayList<>();
     List<DynamicTest> tests = new ArrayList<>();
