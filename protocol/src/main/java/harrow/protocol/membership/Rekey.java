@@ -75,8 +75,10 @@ final class Rekey {
     /** Whether the view lists a member whose credential nobody will give. */
     boolean credentialsAreOverdue();
 
-    /** The attempt has led to a view, which is installed once its flush is done. */
-    void onDecided(Roster roster, RollCall attempt);
+    /**
+     * The attempt has led to a view, into which these move with this member once its flush is done.
+     */
+    void onDecided(Roster roster, List<Member> movers, RollCall attempt);
 
     void onInstalled(Views.Succession succession);
   }
@@ -427,7 +429,7 @@ final class Rekey {
       parent.view = view.id();
       parent.held = 0;
     }
-    host.onDecided(view.roster(), current);
+    host.onDecided(view.roster(), view.roster().select(origin.movers()), current);
     comingWeight = current.newWeight();
     flushReviewed = false;
     flush = new Flush(station.agenda, group, current, terms.origins(), views.current());

@@ -236,9 +236,10 @@ final class Seat implements Rekey.Host {
   }
 
   @Override
-  public void onDecided(Roster roster, RollCall attempt) {
+  public void onDecided(Roster roster, List<Member> movers, RollCall attempt) {
     credentials.onDecided(roster, attempt::branchesByName);
-    register.onDecided(roster);
+    register.onDecided(
+        roster, views.current() instanceof View view ? view.roster() : Roster.EMPTY, movers);
   }
 
   @Override

@@ -71,9 +71,13 @@ public final class RegisterExchange {
     return own.serial();
   }
 
-  public void onDecided(Roster decided) {
+  /**
+   * The movers come with this member from its installed view, and so are sure to have seen that.
+   */
+  public void onDecided(Roster decided, Roster installed, List<Member> movers) {
+    List<Member> witnesses = installed.id() == roster.id() ? movers : List.of();
     shared.onDecided(
-        roster, decided, register.absentFrom(roster).hasUnsigned(), station.credentials);
+        roster, witnesses, register.absentFrom(roster).hasUnsigned(), station.credentials);
     roster = decided;
     register.witnessLost(
         unwitnessed.stream().filter(each -> decided.indexOf(each.name()) < 0).toList());

@@ -1,8 +1,10 @@
 package harrow.protocol.register;
 
+import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Credentials;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * The members that have been in all of this one's recent views, and so share its sightings (G5).
@@ -13,7 +15,7 @@ final class SharedViews {
 
   private BitSet stayed = new BitSet();
 
-  void onDecided(Roster old, Roster next, boolean missedBySighting, Credentials held) {
+  void onDecided(Roster old, List<Member> witnesses, boolean missedBySighting, Credentials held) {
     if (!missedBySighting) {
       // Invented members are left out, since nothing else bounds the memory that they take here.
       first =
@@ -21,7 +23,7 @@ final class SharedViews {
               old.members().stream().filter(each -> held.find(each.credential()) != null).toList());
       stayed = first.everyone();
     }
-    stayed.and(first.placesOf(next.members()));
+    stayed.and(first.placesOf(witnesses));
   }
 
   boolean include(String member) {

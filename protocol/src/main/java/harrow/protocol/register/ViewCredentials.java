@@ -162,9 +162,10 @@ public final class ViewCredentials {
                   ? linkTo(alongTree.name().equals(lack.head.name()) ? lack.member : lack.head)
                   : alongTree;
           case 2 -> fellow;
-          // One dial serves a whole site, and a round has only a few.
+          // One dial serves a whole site, and a round has only a few. Later rounds ask the holder.
           default ->
-              linkTo(lack.head) instanceof Link head
+              round == 3
+                      && linkTo(lack.head) instanceof Link head
                       && !exchange.hasAsked(head, lack.member.credential())
                   ? head
                   : null;

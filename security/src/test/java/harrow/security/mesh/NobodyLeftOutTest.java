@@ -185,9 +185,7 @@ class NobodyLeftOutTest {
 
   /** A half has a view of its own before the way round has been found. */
   @Test
-  @OpenBug(
-      id = "B62",
-      failsWith = "but these elements did not|but this element did not|all hear all")
+  @OpenBug(id = "B62", failsWith = "but these elements did not|but this element did not")
   void halvesMeetInOneMemberOnLongWays() {
     for (int seed = 1; seed <= 200; seed++) {
       List<Integer> order = new ArrayList<>(IntStream.range(0, 4 * EACH).boxed().toList());
@@ -267,7 +265,16 @@ class NobodyLeftOutTest {
     List<Event.View> views =
         hosts.stream().flatMap(host -> host.all(Event.View.class).stream()).toList();
     if (views.stream().allMatch(NobodyLeftOutTest::isWhole)) {
-      mesh.awaitAllHeard(10 * SECOND, hosts);
+      try {
+        mesh.awaitAllHeard(10 * SECOND, hosts);
+      } catch (AssertionError unheard) {
+        // Only a short view that came meanwhile explains it, and that fails the caller's check.
+        views = hosts.stream().flatMap(host -> host.all(Event.View.class).stream()).toList();
+        if (!unheard.getMessage().contains("all hear all")
+            || views.stream().allMatch(NobodyLeftOutTest::isWhole)) {
+          throw unheard;
+        }
+      }
     }
     return views;
   }
