@@ -185,7 +185,9 @@ class NobodyLeftOutTest {
 
   /** A half has a view of its own before the way round has been found. */
   @Test
-  @OpenBug(id = "B62", failsWith = "but these elements did not|but this element did not")
+  @OpenBug(
+      id = "B62",
+      failsWith = "but these elements did not|but this element did not|all hear all")
   void halvesMeetInOneMemberOnLongWays() {
     for (int seed = 1; seed <= 200; seed++) {
       List<Integer> order = new ArrayList<>(IntStream.range(0, 4 * EACH).boxed().toList());
@@ -265,16 +267,7 @@ class NobodyLeftOutTest {
     List<Event.View> views =
         hosts.stream().flatMap(host -> host.all(Event.View.class).stream()).toList();
     if (views.stream().allMatch(NobodyLeftOutTest::isWhole)) {
-      try {
-        mesh.awaitAllHeard(10 * SECOND, hosts);
-      } catch (AssertionError unheard) {
-        // Only a short view that came meanwhile explains it, and that fails the caller's check.
-        views = hosts.stream().flatMap(host -> host.all(Event.View.class).stream()).toList();
-        if (!unheard.getMessage().contains("all hear all")
-            || views.stream().allMatch(NobodyLeftOutTest::isWhole)) {
-          throw unheard;
-        }
-      }
+      mesh.awaitAllHeard(10 * SECOND, hosts);
     }
     return views;
   }
