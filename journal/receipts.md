@@ -68,6 +68,6 @@ the hash chain took 5% of the loop, signatures 3.5%, the register 4%, asking lin
 `quiet-radio` went from 44 kbit/s at its own draw to 55, against a bar of 50. The register's first filling was about 4 of those, and signatures 1.4.
 Probes and their answers were 62% of its bytes, so they now leave out unchanged receipts and rates. With a slower filling too, five draws of ten are still over the bar.
 
-Seven trials stayed worse than `4fefa38b`'s baseline. The choice was to give up the proofs, or to keep them and record the cost, against the rule that ceilings only fall.
+Eight trials stayed worse than `4fefa38b`'s baseline. The choice was to give up the proofs, or to keep them and record the cost, against the rule that ceilings only fall.
 They were kept, and the cost is in `lab/costs.txt`, apart from the baseline. A reviewing model judged that this is a regression, and not a test as strict as the one before.
 `freezing-machines` changed for a cause that was not found: not the receipts as first built, and its mean number of evictions is the same.
