@@ -68,7 +68,9 @@ final class Draws {
   }
 
   @Command(description = "Judge the working tree as the tests do. Default: every trial.")
-  int judge(@Parameters(paramLabel = TRIAL, defaultValue = "**") List<String> names) {
+  int judge(@Parameters(paramLabel = TRIAL, defaultValue = "**") List<String> names)
+      throws IOException {
+    baselines.putAll(Baseline.inForce());
     List<Ruling> rulings = new ArrayList<>();
     try (ExecutorService cores = Tally.cores()) {
       Gate gate = new Gate(cores);
