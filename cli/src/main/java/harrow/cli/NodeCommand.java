@@ -52,6 +52,13 @@ final class NodeCommand implements Callable<Integer> {
   private @Nullable String site;
 
   @Option(
+      names = "--uplink",
+      paramLabel = "RATE",
+      description =
+          "What this site's uplink carries outwards, such as 64kbit or 2mbit. Default: measured.")
+  private @Nullable String uplink;
+
+  @Option(
       names = "--state",
       paramLabel = "DIR",
       description = "Where peers and revocations are kept. Default: ~/.local/state/harrow/NAME.")
@@ -114,7 +121,8 @@ final class NodeCommand implements Callable<Integer> {
 
   private int run(Log log) throws IOException {
     Options flags =
-        new Options(credentials, listen, site, peers, state, socket, groups, signedGroups, metrics);
+        new Options(
+            credentials, listen, site, peers, state, socket, groups, signedGroups, metrics, uplink);
     Settings settings = Settings.check(config == null ? flags : flags.or(ConfigFile.read(config)));
     settings.checkPeerFamilies(log::warn);
     if (Suites.isFallback()) {

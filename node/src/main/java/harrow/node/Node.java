@@ -145,7 +145,8 @@ public final class Node {
             settings.site(),
             world.seeds(),
             settings.signedGroups(),
-            unresolved);
+            unresolved,
+            settings.uplink());
     Engine engine = new Engine(own, memory, Entropy.system(), world, nowUs);
     Set<String> taken = Set.copyOf(engine.status(nowUs).revoked());
     long lost =

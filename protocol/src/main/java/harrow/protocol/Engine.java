@@ -15,6 +15,7 @@ import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.api.Status;
+import harrow.protocol.congestion.UplinkRate;
 import harrow.protocol.directory.Directory;
 import harrow.protocol.directory.Discovery;
 import harrow.protocol.directory.Knocker;
@@ -38,6 +39,7 @@ public final class Engine implements Protocol {
    * @param site empty if it has none
    * @param signedGroups patterns of the groups in which every message must be signed by its sender
    * @param unresolved how many more peers it was given, by names whose addresses are not known yet
+   * @param uplink what the operator has declared of the site's uplink, if anything
    */
   public record Settings(
       Identity identity,
@@ -45,7 +47,18 @@ public final class Engine implements Protocol {
       String site,
       List<Address> seeds,
       List<String> signedGroups,
-      int unresolved) {
+      int unresolved,
+      UplinkRate uplink) {
+    public Settings(
+        Identity identity,
+        Address listen,
+        String site,
+        List<Address> seeds,
+        List<String> signedGroups,
+        int unresolved) {
+      this(identity, listen, site, seeds, signedGroups, unresolved, UplinkRate.UNKNOWN);
+    }
+
     public Settings(
         Identity identity,
         Address listen,
@@ -97,6 +110,7 @@ public final class Engine implements Protocol {
             .toList();
     dispatcher = new Dispatcher(station, given, settings.unresolved, this::remember);
     links = dispatcher.links;
+    links.budget().controller.expect(settings.uplink);
     groups = dispatcher.groups;
     probes = new Probes(links);
     directory = new Directory(station, links, peers, !memory.names().isEmpty(), groups::introduce);

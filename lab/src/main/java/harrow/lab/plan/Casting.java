@@ -1,5 +1,6 @@
 package harrow.lab.plan;
 
+import harrow.lab.scenario.Link;
 import harrow.lab.scenario.Scenario;
 import harrow.lab.scenario.ScenarioException;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -47,6 +49,8 @@ final class Casting {
     List<Plan.Node> nodes = new ArrayList<>();
     for (Plan.Site site : sites) {
       String label = scenario.siteLabels() ? site.name() : "";
+      OptionalDouble uplinkKbitS =
+          scenario.siteLabels() ? leavingKbitS(site, siteNames) : OptionalDouble.empty();
       List<Plan.Site> visible =
           sites.stream().filter(other -> !other.nat() || other.equals(site)).toList();
       int[] known = visible.stream().flatMapToInt(Plan.Site::nodes).toArray();
@@ -58,7 +62,8 @@ final class Casting {
                 site.name() + "." + i,
                 site.index(),
                 label,
-                seeds(site, i, next, known)));
+                seeds(site, i, next, known),
+                uplinkKbitS));
       }
     }
     List<Plan.Group> groups = new ArrayList<>();
@@ -69,6 +74,20 @@ final class Casting {
       }
     }
     return new Plan(scenario, load, List.copyOf(sites), List.copyOf(nodes), List.copyOf(groups));
+  }
+
+  /** Whoever labels a site also knows the rate out of it, as it is at time 0. */
+  private OptionalDouble leavingKbitS(Plan.Site site, List<String> siteNames) {
+    OptionalDouble both = OptionalDouble.empty();
+    OptionalDouble out = OptionalDouble.empty();
+    for (Link link : scenario.links()) {
+      if (link instanceof Link.Uplink uplink
+          && uplink.sites().select(siteNames).get(site.index())) {
+        both = uplink.kbitS().isPresent() ? uplink.kbitS() : both;
+        out = uplink.outKbitS().isPresent() ? uplink.outKbitS() : out;
+      }
+    }
+    return out.isPresent() ? out : both;
   }
 
   /**

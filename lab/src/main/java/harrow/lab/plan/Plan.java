@@ -4,6 +4,7 @@ import harrow.lab.scenario.Scenario;
 import harrow.lab.scenario.Selector;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.stream.IntStream;
 
 /**
@@ -35,11 +36,18 @@ public record Plan(
    *
    * @param label the site that it is told, which is empty when the scenario has no site labels
    * @param seeds the at most eight nodes whose addresses it is told
+   * @param uplinkKbitS what it is told of the rate out of its site
    */
-  public record Node(int index, String name, int site, String label, List<Integer> seeds) {
+  public record Node(
+      int index,
+      String name,
+      int site,
+      String label,
+      List<Integer> seeds,
+      OptionalDouble uplinkKbitS) {
     /** The same node after a move. Its label is then stale. */
     public Node in(int otherSite) {
-      return otherSite == site ? this : new Node(index, name, otherSite, label, seeds);
+      return otherSite == site ? this : new Node(index, name, otherSite, label, seeds, uplinkKbitS);
     }
   }
 

@@ -41,6 +41,14 @@ public record NodeCommand(List<String> words, int memoryMb) {
     if (!node.label().isEmpty()) {
       line.addAll(List.of("--site", node.label()));
     }
+    // Another system, or an older Harrow, would refuse the option.
+    if (node.uplinkKbitS().isPresent()
+        && words.getFirst().equals(System.getProperty("harrow.launcher"))) {
+      line.addAll(
+          List.of(
+              "--uplink",
+              Math.clamp(Math.round(node.uplinkKbitS().getAsDouble()), 8, 999_999) + "kbit"));
+    }
     node.seeds().forEach(seed -> line.addAll(List.of("--peer", endpoints.get(seed).toString())));
     ProcessBuilder builder = new ProcessBuilder(line);
     builder.environment().put("HARROW_LAB_NODE", node.name());

@@ -8,7 +8,9 @@ import harrow.protocol.api.Address;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.Memory;
 import harrow.protocol.api.Protocol;
+import harrow.protocol.congestion.UplinkRate;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.function.Consumer;
 
 /**
@@ -39,9 +41,18 @@ public interface Rig {
   Protocol start(Boot boot, Entropy entropy, Effects effects);
 
   private static Protocol engine(Boot boot, Entropy entropy, Effects effects) {
+    OptionalDouble kbitS = boot.node().uplinkKbitS();
+    UplinkRate uplink =
+        kbitS.isPresent() ? UplinkRate.declared(kbitS.getAsDouble() * 125) : UplinkRate.UNKNOWN;
     Engine.Settings settings =
         new Engine.Settings(
-            boot.identity(), boot.listen(), boot.node().label(), boot.seeds(), List.of());
+            boot.identity(),
+            boot.listen(),
+            boot.node().label(),
+            boot.seeds(),
+            List.of(),
+            0,
+            uplink);
     return new Engine(
         settings,
         boot.memory(),

@@ -50,7 +50,8 @@ public final class ConfigFile {
             path("socket"),
             list("groups"),
             list("signed_groups"),
-            text("metrics"));
+            text("metrics"),
+            text("uplink"));
     for (var entry : table.properties()) {
       if (!known.contains(entry.getKey())) {
         throw problem(entry.getKey(), "is not a setting; they are " + String.join(", ", known));

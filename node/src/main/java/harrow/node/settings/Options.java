@@ -14,7 +14,8 @@ public record Options(
     @Nullable Path socket,
     List<String> groups,
     List<String> signedGroups,
-    @Nullable String metrics) {
+    @Nullable String metrics,
+    @Nullable String uplink) {
 
   /** These, and the other's wherever these are silent. */
   public Options or(Options other) {
@@ -27,6 +28,7 @@ public record Options(
         socket != null ? socket : other.socket,
         !groups.isEmpty() ? groups : other.groups,
         !signedGroups.isEmpty() ? signedGroups : other.signedGroups,
-        metrics != null ? metrics : other.metrics);
+        metrics != null ? metrics : other.metrics,
+        uplink != null ? uplink : other.uplink);
   }
 }

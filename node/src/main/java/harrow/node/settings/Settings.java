@@ -9,13 +9,17 @@ import harrow.crypto.Names;
 import harrow.node.udp.Addresses;
 import harrow.node.udp.Zones;
 import harrow.protocol.api.Address;
+import harrow.protocol.congestion.UplinkRate;
 import java.io.IOException;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +47,12 @@ public record Settings(
     Path socket,
     List<String> groups,
     List<String> signedGroups,
-    Optional<Address> metrics) {
+    Optional<Address> metrics,
+    UplinkRate uplink) {
+  /** A rate as tc writes it. */
+  private static final Pattern RATE =
+      Pattern.compile("([0-9]{1,6}(?:\\.[0-9]{1,6})?) ?([kmg])bit(?:/s)?");
+
   private static final int METRICS_PORT = 9740;
 
   /** The longest path that the JDK binds on Linux. */
@@ -80,7 +89,8 @@ public record Settings(
         socket(options.socket() != null ? options.socket() : DefaultPaths.socket()),
         List.copyOf(options.groups()),
         List.copyOf(options.signedGroups()),
-        metrics(options.metrics()));
+        metrics(options.metrics()),
+        uplink(options.uplink()));
   }
 
   /** A port that is bound to IPv4 can send nothing to IPv6, which would pass for a cut. */
@@ -130,6 +140,22 @@ public record Settings(
       throw new IOException("a site is at most " + Names.MAX_BYTES + " plain ASCII characters");
     }
     return site;
+  }
+
+  private static UplinkRate uplink(@Nullable String text) throws IOException {
+    if (text == null) {
+      return UplinkRate.UNKNOWN;
+    }
+    Matcher rate = RATE.matcher(text.toLowerCase(Locale.ROOT));
+    double bits =
+        rate.matches()
+            ? Double.parseDouble(rate.group(1)) * Math.pow(1000, 1 + "kmg".indexOf(rate.group(2)))
+            : 0;
+    if (bits < 8e3 || bits > 100e9) {
+      throw new IOException(
+          "the uplink must be a rate from 8kbit to 100gbit, such as 2mbit, and not '" + text + "'");
+    }
+    return UplinkRate.declared(bits / Byte.SIZE);
   }
 
   private static Optional<Address> metrics(@Nullable String text) throws IOException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.Entropy;
+import harrow.protocol.congestion.UplinkRate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +47,8 @@ class SettingsTest {
             Path.of("a.sock"),
             List.of(),
             List.of(),
-            "9740");
+            "9740",
+            null);
 
     assertThatThrownBy(() -> Settings.check(options)).hasMessageContaining("not an address");
   }
@@ -83,6 +85,26 @@ class SettingsTest {
             Path.of(socket),
             List.of(),
             List.of(),
+            null,
             null));
+  }
+
+  @Test
+  void anUplinkIsGivenInBitsASecond() throws IOException {
+    assertThat(uplinkOf("")).isEqualTo(UplinkRate.UNKNOWN);
+    assertThat(uplinkOf("uplink = '64kbit'")).isEqualTo(UplinkRate.declared(8_000));
+    assertThat(uplinkOf("uplink = '2.5 Mbit/s'")).isEqualTo(UplinkRate.declared(312_500));
+    for (String wrong : List.of("2", "2mb", "0kbit", "-1mbit", "101gbit", "")) {
+      assertThatThrownBy(() -> uplinkOf("uplink = '" + wrong + "'"))
+          .hasMessageContaining("such as 2mbit");
+    }
+  }
+
+  private UplinkRate uplinkOf(String line) throws IOException {
+    Path file =
+        Files.writeString(
+            dir.resolve("harrow.toml"),
+            "credentials = 'ana'\nstate = 'state'\nsocket = 'a.sock'\n" + line);
+    return Settings.check(ConfigFile.read(file)).uplink();
   }
 }

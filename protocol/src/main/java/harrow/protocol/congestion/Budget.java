@@ -121,6 +121,11 @@ public final class Budget {
     return controller.knownRate();
   }
 
+  /** What this site's uplink carries: declared, remembered, measured, or unknown. */
+  public UplinkRate uplinkRate() {
+    return controller.uplinkRate();
+  }
+
   /** Whether there is room for what could be done without. */
   public boolean hasSpare() {
     return backlogUs() < BURST_US;

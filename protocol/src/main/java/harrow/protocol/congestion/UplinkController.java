@@ -59,6 +59,7 @@ public final class UplinkController {
 
   private final DeliveryRate delivery = new DeliveryRate();
   private double capacity = Promised.LEAST_UPLINK_RATE;
+  private UplinkRate expected = UplinkRate.UNKNOWN;
   private double gain = 1;
   private double trust = MAX_TRUST;
   private double loss;
@@ -70,6 +71,23 @@ public final class UplinkController {
   private long decreasedUs = LONG_AGO;
   private long saturatedUs = LONG_AGO;
   private long updatedUs = LONG_AGO;
+
+  /** The uplink is said to carry that, though this run has yet to see it. */
+  public void expect(UplinkRate rate) {
+    expected = rate;
+  }
+
+  /**
+   * The best word on the uplink's rate. The operator's stands unless twice as much has been
+   * carried, and a remembered one until more has, or the uplink is congested.
+   */
+  public UplinkRate uplinkRate() {
+    boolean stands =
+        expected.source() == UplinkRate.Source.DECLARED
+            ? capacity <= Math.max(2 * expected.bytesPerSecond(), Promised.LEAST_UPLINK_RATE)
+            : capacity <= expected.bytesPerSecond() && !isLimited();
+    return stands ? expected : new UplinkRate(capacity, UplinkRate.Source.MEASURED);
+  }
 
   /** Bytes that left the uplink at that time have arrived. */
   public void onDelivered(long departedUs, int bytes) {

@@ -1,0 +1,28 @@
+package harrow.protocol.congestion;
+
+import harrow.protocol.station.Promised;
+
+/** What a site's uplink is believed to carry outwards, and why (L11). */
+public record UplinkRate(double bytesPerSecond, Source source) {
+  /** With no evidence, an uplink is taken to be the thinnest that the promises cover. */
+  public static final UplinkRate UNKNOWN =
+      new UplinkRate(Promised.LEAST_UPLINK_RATE, Source.UNKNOWN);
+
+  public enum Source {
+    UNKNOWN,
+    /** An earlier run of this node measured it. */
+    REMEMBERED,
+    /** The operator gave it. */
+    DECLARED,
+    /** The uplink has carried this much. Unless it has been congested, it may carry more. */
+    MEASURED
+  }
+
+  public static UplinkRate declared(double bytesPerSecond) {
+    return new UplinkRate(bytesPerSecond, Source.DECLARED);
+  }
+
+  public boolean isKnown() {
+    return source != Source.UNKNOWN;
+  }
+}
