@@ -30,6 +30,7 @@ public final class Agenda {
 
   private static final long PACKET_US = 400;
 
+  final Load load;
   private final Pressure pressure;
   private long nowUs;
   private long nextTickUs = LONG_AGO;
@@ -44,6 +45,7 @@ public final class Agenda {
   public Agenda(long nowUs) {
     this.nowUs = nowUs;
     askedUs = nowUs;
+    load = new Load(nowUs);
     pressure = new Pressure(nowUs);
   }
 
@@ -132,6 +134,7 @@ public final class Agenda {
 
   /** The node was late by that much at that time, whether or not a poll was due. */
   public void heldUp(long timeUs, long byUs) {
+    load.onBusy(timeUs, byUs);
     if (byUs > PAUSE_US) {
       resumedUs = Math.max(nowUs, timeUs);
       pausedUs = byUs;

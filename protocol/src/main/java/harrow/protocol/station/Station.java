@@ -17,6 +17,7 @@ public final class Station {
   public final Entropy entropy;
   public final Effects effects;
   public final Agenda agenda;
+  public final Load load;
   public final Counters counters = new Counters();
   public final Revocations revocations;
   public final Credentials credentials;
@@ -60,6 +61,7 @@ public final class Station {
     this.effects = effects;
     runKey = new RunKey(identity, entropy);
     agenda = new Agenda(nowUs);
+    load = agenda.load;
     signing = new SigningBudget(agenda);
     revocations = new Revocations(identity.authority());
     credentials = new Credentials(identity);
