@@ -45,14 +45,16 @@ final class Camp implements AutoCloseable {
   static final String GROUP = "ops";
   static final long YEAR_US = 365 * 24 * 3600 * SECOND;
 
-  private static final long STEP_US = 50 * MS;
-
   final Entropy entropy;
   final CertificateAuthority ca;
   final Random random;
   Limits limits = Limits.DEFAULT;
   double loss;
   long nowUs;
+
+  /** Each piece takes this long. */
+  long stepUs = 50 * MS;
+
   Bulk.View view = new Bulk.View(1, List.of());
 
   private final Path directory;
@@ -302,7 +304,7 @@ final class Camp implements AutoCloseable {
   }
 
   void runFor(long durationUs) {
-    for (long endUs = nowUs + durationUs; nowUs < endUs; nowUs += STEP_US) {
+    for (long endUs = nowUs + durationUs; nowUs < endUs; nowUs += stepUs) {
       List<Runnable> arrivals = new ArrayList<>(inFlight);
       inFlight.clear();
       Collections.shuffle(arrivals, random);

@@ -64,6 +64,27 @@ class ExchangeTest {
     assertThat(camp.takeTraffic()).isZero();
   }
 
+  /** A restarted node fires its wills once it is in step. */
+  @Test
+  void aNodeGetsInStepThoughItsNeighbourKeepsPuttingOverALongWay() {
+    camp.stepUs = 300_000;
+    Node ana = camp.node("ana");
+    Node bo = camp.node("bo");
+    ana.putMany("well/", 500, "safe");
+    camp.link(ana, bo);
+
+    for (int i = 0; i < 250; i++) {
+      ana.put("well/" + i, "dry");
+      camp.runFor(camp.stepUs);
+      boolean inStep = bo.with(replica -> replica.isInStep(true));
+      if (camp.nowUs > 5 * SECOND) {
+        assertThat(inStep).as("in step after %d us", camp.nowUs).isTrue();
+      } else if (inStep) {
+        assertThat(bo.values()).hasSize(500);
+      }
+    }
+  }
+
   @Test
   void aNodeWithThreeFullNeighboursFetchesEachRecordOnce() {
     Node[] full = {camp.node("ana"), camp.node("bo"), camp.node("cy")};

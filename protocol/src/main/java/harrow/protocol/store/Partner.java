@@ -61,6 +61,9 @@ final class Partner {
   /** The offer that the running pull began with. */
   private @Nullable Offer pulling;
 
+  /** Whether a pull has ended since this node last lost or missed records. */
+  private boolean hasBeenPulled;
+
   private Gathered gathered = Gathered.NOTHING;
   private Echo.Sources sources = Echo.Sources.NONE;
 
@@ -87,9 +90,12 @@ final class Partner {
     return sources;
   }
 
-  /** Whether all that it offered has come, or it has stopped answering. */
+  /**
+   * Whether all of some offer has come, or it has stopped answering. Later offers do not count,
+   * since a busy neighbour makes the next before the last has been fetched.
+   */
   boolean hasNoMoreToGive() {
-    return pull.isDone() || pull.hasFailed();
+    return hasBeenPulled || pull.isDone() || pull.hasFailed();
   }
 
   boolean isFailing() {
@@ -107,6 +113,7 @@ final class Partner {
 
   /** This node has lost or missed records, and the last offer may be too old to show that. */
   void fetchAgain() {
+    hasBeenPulled = false;
     pull.abandon();
     if (heard != null && !heard.fingerprints().isEmpty()) {
       Arrays.stream(RecordKind.values()).map(RecordKind::range).forEach(pull::add);
@@ -139,6 +146,7 @@ final class Partner {
 
   private void abandonPull() {
     pulling = null;
+    hasBeenPulled = false;
     pull.abandon();
   }
 
@@ -216,6 +224,7 @@ final class Partner {
   }
 
   private void noteEndOfPull() {
+    hasBeenPulled |= pull.isDone() && pulling != null;
     if (pull.isDone() && pulling != null && pulling.gathered() == Gathered.RECORDS) {
       sources = pulling.sources();
       gathered = Gathered.RECORDS;
