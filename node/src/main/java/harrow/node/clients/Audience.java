@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class Audience {
   static final String SLOW = "slow";
 
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** Nodes that meet have one view within this time (promise 6). */
+  private static final long MEETING_US = 10_000_000;
+
   private final String group;
   private final List<Session> sessions = new ArrayList<>();
   private final List<Session> putOut = new ArrayList<>();
@@ -25,6 +30,12 @@ final class Audience {
   private Event.@Nullable View view;
   private long nextSeq;
   private boolean rekeying;
+
+  /** Whether nobody was known to be away when the present view, of this node alone, was told. */
+  private boolean beganUnaware;
+
+  /** When it has since heard of others. */
+  private long metUs = NEVER;
 
   Audience(String group) {
     this.group = group;
@@ -82,6 +93,8 @@ final class Audience {
       newcomers.values().forEach(seenToGo -> seenToGo.addAll(gone));
     }
     view = next;
+    beganUnaware = false;
+    metUs = NEVER;
     nextSeq = 1;
     rekeying = false;
     boolean anyPutOut = offer(new Notice.View(next, nextSeq));
@@ -97,9 +110,18 @@ final class Audience {
   }
 
   /** Tells the newcomers who is away. Returns whether other members may yet name some. */
-  boolean brief(Status.Absence absence) {
+  boolean brief(Status.Absence absence, long nowUs) {
     if (!(view instanceof Event.View current)) {
       return false;
+    }
+    if (absence.missing().isEmpty()) {
+      beganUnaware = current.members().size() == 1;
+    } else if (beganUnaware) {
+      // Only a peer that it is meeting can have named them. The next view shows who is really away.
+      metUs = Math.min(metUs, nowUs);
+      if (nowUs - metUs < MEETING_US) {
+        return true;
+      }
     }
     newcomers
         .entrySet()

@@ -191,7 +191,7 @@ final class Seat {
     if (phase == Phase.TAKEN) {
       throttle(nowUs, audience.holdingUp());
     }
-    boolean catchingUp = audience.hasNewcomers() && audience.brief(protocol.absence(group));
+    boolean catchingUp = audience.hasNewcomers() && audience.brief(protocol.absence(group), nowUs);
     return Math.min(parked.expire(nowUs), catchingUp ? nowUs + CATCH_UP_POLL_US : Long.MAX_VALUE);
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.node.clients.Notice.Gap;
 import harrow.node.clients.Pair.Client;
 import harrow.protocol.api.Event;
+import harrow.protocol.api.Status;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,33 @@ class GapsTest {
     ana.awaitMembers(2);
     assertThat(gaps(ana)).isEmpty();
     assertThat(gaps(bo)).isEmpty();
+  }
+
+  /** The joiner's registration can come before the view that lists it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeviceThatIsJoiningALoneNodeIsAwayOnlyIfItNeverArrives(boolean arrives) {
+    Client client = pair.new Client(pair.bo);
+    Audience audience = new Audience(GROUP);
+    audience.attach(client.session);
+    List<String> alone = List.of("bo/1");
+    List<String> none = List.of();
+    audience.install(
+        new Event.View(GROUP, "v", "bo/1", alone, alone, alone, none, "k", null, ""), List.of());
+    audience.brief(new Status.Absence(none, false, none), 0);
+    Status.Absence heardOf = new Status.Absence(List.of("cy"), false, none);
+
+    audience.brief(heardOf, 60_000_000);
+    assertThat(gaps(client)).isEmpty();
+
+    if (arrives) {
+      List<String> both = List.of("bo/1", "cy/1");
+      audience.install(
+          new Event.View(GROUP, "w", "bo/1", both, alone, List.of("cy/1"), none, "l", null, ""),
+          List.of());
+    }
+    audience.brief(arrives ? new Status.Absence(none, true, none) : heardOf, 70_000_000);
+    assertThat(gaps(client)).isEqualTo(arrives ? none : List.of("SPLIT [cy]"));
   }
 
   @Test
