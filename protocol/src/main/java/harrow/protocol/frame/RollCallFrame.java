@@ -8,9 +8,7 @@ import harrow.protocol.roster.Roster;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /** Frames of one attempt at a new view (V1 to V9). */
@@ -137,9 +135,6 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
     public Holding with(Holding other) {
       BitSet all = (BitSet) departed.clone();
       all.or(other.departed);
-      Map<Long, SignedLeave> signed = new LinkedHashMap<>();
-      Stream.concat(leaves.stream(), other.leaves.stream())
-          .forEach(leave -> signed.putIfAbsent(leave.incarnation(), leave));
       Holding furthest = other.cut > cut ? other : this;
       return new Holding(
           view,
@@ -147,7 +142,7 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           furthest.cut,
           all,
           furthest.history,
-          List.copyOf(signed.values()));
+          Stream.concat(leaves.stream(), other.leaves.stream()).distinct().toList());
     }
 
     public Holding withLeavesUpTo(int most) {

@@ -4,6 +4,7 @@ import harrow.crypto.Credential;
 import harrow.crypto.Identity;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
+import java.util.Arrays;
 import java.util.List;
 
 /** A leaver's own word that this incarnation has ended, and that this was its last view (V10). */
@@ -25,6 +26,19 @@ public record SignedLeave(long incarnation, long lastView, byte[] signature) {
 
   private static byte[] statement(String group, long incarnation, long lastView) {
     return new Writer(96).text(group).id(incarnation).id(lastView).toBytes();
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof SignedLeave leave
+        && incarnation == leave.incarnation
+        && lastView == leave.lastView
+        && Arrays.equals(signature, leave.signature);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(signature);
   }
 
   void write(Writer out) {

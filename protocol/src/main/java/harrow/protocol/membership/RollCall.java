@@ -229,7 +229,7 @@ final class RollCall {
     OptionalInt slot = fold.add(answer.blinded());
     require(slot.isPresent(), "a key of low order, or another child's");
     for (int i = 0; i < holdings.size(); i++) {
-      tally.add(holdings.get(i), members.get(i));
+      tally.add(views.takeLeavesFrom(holdings.get(i)), members.get(i));
     }
     listedBy.put(child, members.stream().flatMap(List::stream).toList());
     branches.add(
@@ -398,6 +398,7 @@ final class RollCall {
     answered = true;
     awaited.stream().filter(child -> !child.isSuspect()).forEach(silent::add);
     awaited.clear();
+    tally.makeRoomForLeaves(mine.leaves().size());
     tally.add(mine, List.of(me));
   }
 

@@ -5,6 +5,8 @@ import harrow.protocol.frame.SignedLeave;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Station;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whose going leaves no gap (V10). Anybody's word of a leave ends a view, but only the
@@ -24,8 +27,11 @@ final class SignedLeaves {
   private final Station station;
   private final String group;
 
-  /** By incarnation. They are checked only at an install, and a false one can only add a gap. */
+  /** By incarnation. They are checked at an install, or when two compete for a place. */
   private final Map<Long, SignedLeave> heard = new LinkedHashMap<>();
+
+  /** The incarnations of those that have been checked, and are true. */
+  private final Set<Long> proved = new HashSet<>();
 
   /** This member's last views, and those from which their members came. */
   private final SequencedSet<Long> knownViews = new LinkedHashSet<>();
@@ -35,12 +41,44 @@ final class SignedLeaves {
     this.group = group;
   }
 
-  void note(List<SignedLeave> leaves) {
+  /** A false one never keeps out the true leave of a member of that view. */
+  void note(List<SignedLeave> leaves, Roster roster) {
     for (SignedLeave leave : leaves) {
-      if (heard.size() < SignedLeave.MOST) {
-        heard.putIfAbsent(leave.incarnation(), leave);
+      SignedLeave held = heard.get(leave.incarnation());
+      if (held == null && heard.size() < SignedLeave.MOST) {
+        heard.put(leave.incarnation(), leave);
+      } else if (!leave.equals(held)
+          && firstUnproved(held == null ? heard.values() : List.of(held), roster)
+              instanceof SignedLeave rival) {
+        if (!isTrue(leave, roster)) {
+          // So a list of forgeries costs no more checks than one.
+          return;
+        }
+        heard.remove(rival.incarnation());
+        heard.put(leave.incarnation(), leave);
+        proved.add(leave.incarnation());
       }
     }
+  }
+
+  private @Nullable SignedLeave firstUnproved(Collection<SignedLeave> held, Roster roster) {
+    for (SignedLeave leave : held) {
+      if (!proved.contains(leave.incarnation()) && !isTrue(leave, roster)) {
+        return leave;
+      }
+      proved.add(leave.incarnation());
+    }
+    return null;
+  }
+
+  private boolean isTrue(SignedLeave leave, Roster roster) {
+    return roster.members().stream()
+        .anyMatch(each -> each.incarnation() == leave.incarnation() && isSignedBy(leave, each));
+  }
+
+  private boolean isSignedBy(SignedLeave leave, Member member) {
+    return station.credentials.find(member.credential()) instanceof Credential leaver
+        && leave.isSignedBy(leaver, group);
   }
 
   List<SignedLeave> heard() {
@@ -58,8 +96,7 @@ final class SignedLeaves {
   private boolean hasLeft(Member member) {
     return heard.get(member.incarnation()) instanceof SignedLeave leave
         && knownViews.contains(leave.lastView())
-        && station.credentials.find(member.credential()) instanceof Credential leaver
-        && leave.isSignedBy(leaver, group);
+        && isSignedBy(leave, member);
   }
 
   void onInstalled(long view, Roster roster, List<Long> origins) {
@@ -75,5 +112,6 @@ final class SignedLeaves {
             .map(Member::incarnation)
             .collect(Collectors.toSet());
     heard.keySet().retainAll(stillListed);
+    proved.clear();
   }
 }

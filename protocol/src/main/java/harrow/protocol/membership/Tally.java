@@ -40,6 +40,18 @@ final class Tally {
     size += members.size();
   }
 
+  /** Drops leaves of other views, which cannot be checked here, until so many more would fit. */
+  void makeRoomForLeaves(int wanted) {
+    for (Count count : byView.values()) {
+      int held = count.holding.leaves().size();
+      int dropped = Math.clamp(wanted - roomForLeaves, 0, held);
+      if (dropped > 0) {
+        count.holding = count.holding.withLeavesUpTo(held - dropped);
+        roomForLeaves += dropped;
+      }
+    }
+  }
+
   List<Member> members() {
     return byView.values().stream().flatMap(count -> count.members.stream()).toList();
   }

@@ -143,7 +143,16 @@ final class Views {
   }
 
   void noteSigned(List<SignedLeave> signed) {
-    leaves.note(signed);
+    leaves.note(signed, current == null ? Roster.EMPTY : current.roster());
+  }
+
+  /** Leaves of this member's view go on in its own holding, where true ones have the first call. */
+  Holding takeLeavesFrom(Holding childs) {
+    if (current == null || childs.view() != current.id() || childs.leaves().isEmpty()) {
+      return childs;
+    }
+    noteSigned(childs.leaves());
+    return childs.withLeavesUpTo(0);
   }
 
   void noteDeparted(BitSet leavers) {
@@ -246,7 +255,7 @@ final class Views {
         old == null ? new BitSet() : retire(old, next, moved, origin.holding(), evidence.proofs());
     BitSet leavers = (BitSet) departed.clone();
     leavers.or(origin.holding().departed());
-    leaves.note(origin.holding().leaves());
+    noteSigned(origin.holding().leaves());
     List<String> left = old == null ? List.of() : Roster.labels(leaves.goneForGood(old.roster()));
     leaves.onInstalled(next.id(), next.roster(), origins);
     previous = old;

@@ -6,15 +6,21 @@ import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Event;
+import harrow.protocol.frame.Digest;
 import harrow.protocol.frame.LeaveFrame.Gone;
+import harrow.protocol.frame.RollCallFrame.Answer;
+import harrow.protocol.frame.RollCallFrame.Holding;
+import harrow.protocol.frame.RollCallFrame.Party;
 import harrow.protocol.frame.SignedLeave;
 import harrow.protocol.ordering.View;
+import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,6 +99,50 @@ class FalseLeaveTest {
     head.leave(GROUP);
 
     assertAllAreToldThatTheseLeft(List.of(leaf, head));
+  }
+
+  enum Spoiling {
+    A_FORGERY_IN_ITS_NAME,
+    A_CROWD_OF_FORGERIES,
+    A_CROWD_FROM_ANOTHER_VIEW
+  }
+
+  /** The liar is beside the root, so its answer comes before the one with the true signature. */
+  @ParameterizedTest
+  @EnumSource
+  void aMemberCannotSpoilATrueLeave(Spoiling spoiling) {
+    mesh.runFor(2 * SECOND);
+    Host leaver = hosts.remove(4);
+    Host liar = hosts.remove(1);
+    View view = new Implant(leaver).view(GROUP);
+    long its = view.roster().get(view.me()).incarnation();
+    List<SignedLeave> forgeries =
+        (spoiling == Spoiling.A_FORGERY_IN_ITS_NAME
+                ? LongStream.of(its)
+                : LongStream.range(0, SignedLeave.MOST))
+            .mapToObj(incarnation -> new SignedLeave(incarnation, view.id(), new byte[64]))
+            .toList();
+    long origin = view.id() + (spoiling == Spoiling.A_CROWD_FROM_ANOTHER_VIEW ? 1 : 0);
+    Holding forged = new Holding(origin, 0, 0, new BitSet(), Digest.NONE, forgeries);
+    new Implant(hosts.getFirst())
+        .tamper((from, frame) ->
+            from.equals(liar.name()) && frame instanceof Answer answer
+                ? List.of(
+                    Fields.with(
+                        answer,
+                        "parties",
+                        List.of(new Party(forged, answer.parties().getFirst().members()))))
+                : List.of(frame));
+    hosts.forEach(Host::forgetEvents);
+
+    leaver.leave(GROUP);
+    mesh.runFor(SECOND);
+
+    for (Host host : hosts) {
+      assertThat(host.all(Event.View.class).getFirst().left())
+          .as("left, at %s", host)
+          .containsExactly(view.roster().get(view.me()).toString());
+    }
   }
 
   private void assertAllAreToldThatTheseLeft(List<Host> leavers) {
