@@ -13,7 +13,9 @@ public sealed interface DeviceFrame extends Frame {
         new Kind(0, Ask.class, in -> new Ask(in.list(Ask.MOST, CredentialName::read))),
         new Kind(1, Give.class, in -> new Give(in.list(Give.MOST, Reader::blob))),
         new Kind(2, Resign.class, in -> new Resign(in.text(), in.blob())),
-        new Kind(3, Noted.class, in -> new Noted(in.text(), in.blob())));
+        new Kind(3, Noted.class, in -> new Noted(in.text(), in.blob())),
+        new Kind(4, Challenge.class, in -> new Challenge(in.text(), in.id())),
+        new Kind(5, StillGone.class, in -> new StillGone(in.text(), in.id())));
   }
 
   @Override
@@ -44,6 +46,22 @@ public sealed interface DeviceFrame extends Frame {
     @Override
     public void write(Writer out) {
       out.text(group).blob(registration);
+    }
+  }
+
+  /** A view of that group has listed you as if you had joined since your leave. Have you (G9)? */
+  record Challenge(String group, long nonce) implements DeviceFrame {
+    @Override
+    public void write(Writer out) {
+      out.text(group).id(nonce);
+    }
+  }
+
+  /** The answer of a device that does not belong. Any other stays silent. */
+  record StillGone(String group, long nonce) implements DeviceFrame {
+    @Override
+    public void write(Writer out) {
+      out.text(group).id(nonce);
     }
   }
 

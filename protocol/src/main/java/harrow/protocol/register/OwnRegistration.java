@@ -118,6 +118,11 @@ final class OwnRegistration {
     return wish == Wish.JOIN ? last | 1 : last;
   }
 
+  /** A leave that is only on the disk does not count, since that disk may be an old one. */
+  boolean hasLeftInThisRun() {
+    return wish == Wish.LEAVE;
+  }
+
   boolean hasLeft() {
     return wish == Wish.LEAVE
         || (wish == Wish.NONE && held() instanceof Registration held && !held.isJoin());

@@ -186,6 +186,14 @@ final class Register {
     return held == null || seenBefore || !sighting.isCoveredBy(held) ? sighting : null;
   }
 
+  /** The device has said that it does not belong, since the last view that listed it (G9). */
+  void disown(Credential device) {
+    if (sighted.get(device.name()) instanceof Sighting seen
+        && seen.credential().generation() <= device.generation()) {
+      put(Sighting.of(seen.credential(), 0));
+    }
+  }
+
   private boolean isUnproved(Sighting sighting) {
     return sighting.isJoin() && station.credentials.find(sighting.credential()) == null;
   }

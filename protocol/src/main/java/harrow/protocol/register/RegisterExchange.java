@@ -24,6 +24,7 @@ public final class RegisterExchange {
   private final Tree tree;
   private final Register register;
   private final OwnRegistration own;
+  private final Disputes disputes;
   private final LinkedHashMap<Link, Neighbour> neighbours = new LinkedHashMap<>();
 
   /** The edges over which a comparison has been begun. */
@@ -57,6 +58,7 @@ public final class RegisterExchange {
     this.tree = tree;
     own = registrar.open(group);
     register = own.register;
+    disputes = registrar.disputes(group);
     register.listen(device -> neighbours.values().forEach(each -> each.owe(device)));
   }
 
@@ -79,6 +81,7 @@ public final class RegisterExchange {
     shared.onDecided(
         roster, witnesses, register.absentFrom(roster).hasUnsigned(), station.credentials);
     roster = decided;
+    disputes.onListed(decided);
     register.witnessLost(
         unwitnessed.stream().filter(each -> decided.indexOf(each.name()) < 0).toList());
     unwitnessed = register.witness(decided.members());
@@ -110,6 +113,7 @@ public final class RegisterExchange {
     registrar.exchange.flush();
     own.review();
     boolean changed = refresh();
+    disputes.poll();
     if (!hasCaughtUp && neighbours.values().stream().noneMatch(Neighbour::mayKnowMore)) {
       hasCaughtUp =
           neighbours.values().stream()
@@ -176,6 +180,7 @@ public final class RegisterExchange {
     }
     versionSeen = register.version();
     absent = register.absentFrom(roster);
+    disputes.onMissing(absent.names());
     return true;
   }
 

@@ -2,8 +2,10 @@ package harrow.protocol.register;
 
 import static harrow.protocol.wire.MalformedException.require;
 
+import harrow.protocol.frame.DeviceFrame.Challenge;
 import harrow.protocol.frame.DeviceFrame.Noted;
 import harrow.protocol.frame.DeviceFrame.Resign;
+import harrow.protocol.frame.DeviceFrame.StillGone;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
@@ -30,10 +32,12 @@ public final class Registrar implements Service {
   private static final class Kept {
     final Register register;
     final OwnRegistration own;
+    final Disputes disputes;
     long savedVersion;
 
-    Kept(Station station, String group) {
+    Kept(Station station, Links links, String group) {
       register = new Register(station, group);
+      disputes = new Disputes(station, links, register);
       own = new OwnRegistration(station, register);
     }
   }
@@ -77,7 +81,7 @@ public final class Registrar implements Service {
   }
 
   private Kept restored(String group) {
-    Kept kept = new Kept(station, group);
+    Kept kept = new Kept(station, links, group);
     restore(table(SIGHTED, group), record -> kept.register.put(Sighting.parse(record)));
     restore(table(SIGNED, group), record -> kept.register.put(new Registration(record)));
     var _ = kept.register.dropRevoked();
@@ -106,13 +110,21 @@ public final class Registrar implements Service {
   }
 
   OwnRegistration open(String group) {
+    return use(group).own;
+  }
+
+  Disputes disputes(String group) {
+    return use(group).disputes;
+  }
+
+  private Kept use(String group) {
     Kept kept = byGroup.remove(group);
     if (byGroup.size() >= MAX_REGISTERS) {
       forgetOldest();
     }
-    kept = kept != null ? kept : new Kept(station, group);
+    kept = kept != null ? kept : new Kept(station, links, group);
     byGroup.put(group, kept);
-    return kept.own;
+    return kept;
   }
 
   private void forgetOldest() {
@@ -137,6 +149,19 @@ public final class Registrar implements Service {
       onResign(from, resign);
     } else if (frame instanceof Noted noted && byGroup.get(noted.group()) instanceof Kept kept) {
       kept.own.onNoted(from, new Registration(noted.registration()));
+    } else if (frame instanceof Challenge challenge) {
+      onChallenge(from, challenge);
+    } else if (frame instanceof StillGone gone && byGroup.get(gone.group()) instanceof Kept kept) {
+      kept.disputes.onStillGone(from, gone.nonce());
+    }
+  }
+
+  private void onChallenge(Link from, Challenge challenge) {
+    if (from.mayJoin(challenge.group())
+        && byGroup.get(challenge.group()) instanceof Kept kept
+        && kept.own.hasLeftInThisRun()
+        && !from.isFlooded()) {
+      new StillGone(challenge.group(), challenge.nonce()).sendTo(from);
     }
   }
 
@@ -149,6 +174,7 @@ public final class Registrar implements Service {
           && kept.register.find(from.name()) instanceof Registration held
           && !from.isFlooded()) {
         new Noted(resign.group(), held.encoded()).sendTo(from);
+        kept.disputes.challenge(from);
       }
     }
   }

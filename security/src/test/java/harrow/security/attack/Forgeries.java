@@ -124,6 +124,8 @@ final class Forgeries {
             new DeviceFrame.Ask(List.of(new CredentialName("nobody", 0, 0))),
             new DeviceFrame.Give(List.of(new byte[150])),
             new DeviceFrame.Resign(GROUP, new byte[100]),
+            new DeviceFrame.Challenge(GROUP, 1),
+            new DeviceFrame.StillGone(GROUP, 1),
             new DeviceFrame.Noted(GROUP, new byte[100]),
             new Vouch(GROUP, attempt, List.of(new Voucher(1, new byte[150], new byte[64]))),
             new RegisterFrame.Digest(GROUP, true, 9, new byte[16]),

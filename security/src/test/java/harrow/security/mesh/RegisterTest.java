@@ -10,7 +10,9 @@ import harrow.crypto.Identity;
 import harrow.protocol.api.Memory;
 import harrow.protocol.api.Status;
 import harrow.protocol.frame.Codec;
+import harrow.protocol.frame.DeviceFrame.Challenge;
 import harrow.protocol.frame.DeviceFrame.Resign;
+import harrow.protocol.frame.DeviceFrame.StillGone;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RegisterFrame;
 import harrow.protocol.frame.RegisterFrame.Updates;
@@ -230,6 +232,61 @@ class RegisterTest {
     hosts.removeLast().leave(GROUP);
     settle();
     assertThat(absenceAt(root).missing()).contains(lost.name());
+  }
+
+  /** G9. No leave that the device could sign is later than the highest number. */
+  @ParameterizedTest
+  @ValueSource(ints = {1001, Member.MAX_SERIAL})
+  void aMemberCannotKeepADeviceMissingByListingItWithAHighNumber(int serial) {
+    Host victim = hosts.removeLast();
+    View view = new Implant(victim).view(GROUP);
+    Member inflated = view.roster().get(view.me()).withSerial(serial);
+    victim.leave(GROUP);
+    settle();
+    Host root = hosts.getFirst();
+    Implant liar = new Implant(root);
+    liar.rewrite(Answer.class, answer -> withJoiner(answer, inflated));
+    hosts.removeLast().resign(GROUP);
+    mesh.await(
+        5 * SECOND, "it is listed", () -> !absenceAt(root).missing().contains(victim.name()));
+    liar.tamper((_, frame) -> List.of(frame));
+    settle();
+    assertThat(hosts).allMatch(host -> absenceAt(host).missing().equals(List.of(victim.name())));
+
+    victim.resign(GROUP);
+    mesh.runFor(12 * SECOND);
+
+    assertAllMiss();
+    victim.freeze(true);
+    restartAll();
+    assertAllMiss();
+  }
+
+  /** Its join is known only from their views, and its node is back with a disk from before that. */
+  @Test
+  void aTrueSightingOutlastsTheChallengeAndAnswersThatWereNotAskedFor() {
+    Host device = hosts.getLast();
+    device.resign(GROUP);
+    mesh.runFor(5 * SECOND);
+    Memory old = device.disk();
+    hosts.forEach(RegisterTest::dropRegistrations);
+    device.join(GROUP);
+    settle();
+    List<Frame> heard = new ArrayList<>();
+    Implant hand = new Implant(loseOne().restart(old));
+    hand.record(heard, _ -> true);
+
+    mesh.runFor(35 * SECOND);
+    assertThat(heard).anyMatch(Challenge.class::isInstance);
+    for (Frame frame : List.copyOf(heard)) {
+      if (frame instanceof Challenge challenge) {
+        hand.say(hosts.getFirst(), new StillGone(GROUP, challenge.nonce() + 1));
+        new Implant(hosts.getLast()).say(hosts.getFirst(), new StillGone(GROUP, challenge.nonce()));
+      }
+    }
+    mesh.runFor(SECOND);
+
+    assertThat(hosts).allMatch(host -> absenceAt(host).missing().equals(List.of(device.name())));
   }
 
   private static Answer withJoiner(Answer answer, Member joiner) {
