@@ -6,7 +6,7 @@
 
 **Fix.** One that has an expiry is sent with a date (O17), as retained ones are, and the bridge that reads it takes off the wait. It costs such a message up to 12 bytes. Its PUBACK still says only that the members hold it.
 A date that was too early would have dropped a fresh publication: see [B241](B241-dates-too-early.md) and [B248](B248-expired-on-an-estimate.md).
-**Still open:** since the latter, a wait between sealing and the arrival at the subscriber's node is not counted (`DatesTest.thoughAWaitInTheNetworkAgesAMessageToo`, expected to fail). Counting it dropped fresh publications, which is worse.
+The latter left a wait in the network uncounted, until nodes came to [measure the slip of their clocks](../last-wrong-answers.md#a-wait-in-the-network).
 
 **Test.** `ReconciliationTest.aPublicationThatIsNotRetainedAgesOnItsWayToo`. In the three cases it is no longer heard (one run each).
 

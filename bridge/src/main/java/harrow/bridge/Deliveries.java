@@ -51,11 +51,10 @@ final class Deliveries {
           "%s's message to %s is not retained: that takes a put, not a send"
               .formatted(message.from().name(), publication.topic()));
     }
-    // Nobody is told of one that expires, so no estimate may count towards its age.
     long nowMs = clock.getAsLong();
     publication
         .retained(false)
-        .after(nowMs - message.sureDateMs().orElse(nowMs))
+        .after(nowMs - message.dateMs().orElse(nowMs))
         .ifPresent(sessions::offer);
   }
 

@@ -163,7 +163,7 @@ class RoutingTest extends Rig {
     assertThat(log).singleElement().asString().contains("70000 bytes", "the limit is 65536");
   }
 
-  /** Its sender's clock may have lost time, so only the sure date counts. */
+  /** B237. The sure date leaves out the wait in the network. */
   @ParameterizedTest
   @CsvSource({"0, 0200000009", "6000, 0200000003", "9000, ''"})
   void aPublicationAgesOnItsWayThroughTheGroup(long ageMs, String expiry) {
@@ -171,7 +171,7 @@ class RoutingTest extends Rig {
     Payload payload = new Payload.Text("{\"mqtt\":\"g\",\"text\":\"1\",\"expiry_s\":9}");
     broker.on(
         new Event.Message(
-            "g", "v", 1, OTHER, true, payload, OptionalLong.of(-60_000), OptionalLong.of(-ageMs)));
+            "g", "v", 1, OTHER, true, payload, OptionalLong.of(-ageMs), OptionalLong.of(0)));
     assertThat(heard()).isEqualTo(expiry.isEmpty() ? "" : "300a00016705" + expiry + "31");
   }
 }

@@ -194,7 +194,7 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
       require(
           authors.vouchFor(authors.check(record.credential()), message.group(), record.record()),
           "not its author's");
-      LiveRecord aged = record.olderBy(nowUs / MS - message.sureDateMs().orElse(nowUs / MS));
+      LiveRecord aged = record.olderBy(nowUs / MS - message.dateMs().orElse(nowUs / MS));
       engage(message.group()).onLive(aged);
       return aged.ageMs() == record.ageMs() ? message : message.withPayload(aged.toPayload());
     } catch (MalformedException _) {

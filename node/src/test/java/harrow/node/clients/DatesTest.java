@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
-import harrow.testing.OpenBug;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -61,13 +60,41 @@ class DatesTest {
     assertThat(sureAgeOfOneThatWaited3sAndThen8s(false, reversed)).isBetween(2990L, 3001L);
   }
 
-  /** The bridge lets a publication expire by it. */
-  @Test
-  @OpenBug(id = "B237", failsWith = "the wait in the network")
-  void thoughAWaitInTheNetworkAgesAMessageToo() {
-    assertThat(sureAgeOfOneThatWaited3sAndThen8s(false, false))
-        .as("the wait in the network")
-        .isGreaterThan(9000);
+  /**
+   * The bridge lets a publication expire by its date, so neither error is harmless (B237, B248).
+   */
+  @ParameterizedTest
+  @CsvSource({"0, false", "8000, false", "0, true", "8000, true"})
+  void aClockThatHasLostTimeIsNotTakenForAWaitInTheNetwork(long waitMs, boolean inAnEarlierView) {
+    Pair.Client bo = pair.join(pair.bo);
+    bo.awaitMembers(2);
+    pair.runFor(2_000_000);
+    int views = bo.all(Notice.View.class).size();
+    for (int freeze = 0; freeze < 10; freeze++) {
+      pair.nowUs += 700_000;
+      pair.anaLostUs += 700_000;
+      pair.runFor(2_000_000);
+    }
+    assertThat(bo.all(Notice.View.class)).hasSize(views);
+    if (inAnEarlierView) {
+      bo.leave().await(Notice.Left.class);
+      bo.heard.clear();
+      bo.join().awaitMembers(2);
+      pair.runFor(2_000_000);
+    }
+    long dateMs = pair.nowUs / 1000;
+    send(ana, 1, pair.clockAt(pair.ana) / 1000);
+    pair.ana.advance(pair.clockAt(pair.ana));
+    List<Runnable> detained = pair.detain();
+    pair.nowUs += waitMs * 1000;
+    for (Runnable arrival : detained) {
+      pair.bo.protocol().waited(pair.nowUs, 0);
+      arrival.run();
+    }
+
+    // Both ends have seen the slip, and neither knows whose it was, so it is allowed for twice.
+    long uncountedMs = Math.min(waitMs, inAnEarlierView ? 1000 : 7900);
+    assertThat(dateAt(bo)).isBetween(dateMs - 1, dateMs + uncountedMs + 90);
   }
 
   private long sureAgeOfOneThatWaited3sAndThen8s(boolean paused, boolean reversed) {

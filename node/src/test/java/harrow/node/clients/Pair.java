@@ -28,6 +28,10 @@ final class Pair {
   final Map<String, Identity> identities = new HashMap<>();
   long nowUs;
   boolean anaPaused;
+
+  /** The time that ana's clock has lost. */
+  long anaLostUs;
+
   final Switchboard ana = start("ana", 1, 2);
   final Switchboard bo = start("bo", 2, 1);
 
@@ -54,7 +58,7 @@ final class Pair {
     }
 
     Client ask(Request request) {
-      node.handle(nowUs, session, request);
+      node.handle(clockAt(node), session, request);
       return this;
     }
 
@@ -85,6 +89,10 @@ final class Pair {
     }
   }
 
+  long clockAt(Switchboard node) {
+    return nowUs - (node.equals(ana) ? anaLostUs : 0);
+  }
+
   Client join(Switchboard node) {
     return new Client(node).join();
   }
@@ -96,7 +104,7 @@ final class Pair {
       inFlight.clear();
       arrivals.forEach(Runnable::run);
       if (!anaPaused) {
-        ana.advance(nowUs);
+        ana.advance(clockAt(ana));
       }
       bo.advance(nowUs);
     }
@@ -128,10 +136,10 @@ final class Pair {
       @Override
       public void transmit(Address to, byte[] datagram, int length) {
         byte[] copy = Arrays.copyOf(datagram, length);
-        inFlight.add(() ->
-            (to.equals(address(1)) ? ana : bo)
-                .protocol()
-                .receive(nowUs, address(host), copy, length));
+        inFlight.add(() -> {
+          Switchboard receiver = to.equals(address(1)) ? ana : bo;
+          receiver.protocol().receive(clockAt(receiver), address(host), copy, length);
+        });
       }
 
       @Override

@@ -295,6 +295,11 @@ public final class Links {
     return uplink.gapUs();
   }
 
+  /** O17: how far this node's clock and its peers' have so far been seen to slip apart. */
+  public long clockSlipUs() {
+    return uplink.slip.totalUs();
+  }
+
   /** What this node may send through its site's uplink. */
   public Budget budget() {
     return uplink.budget;

@@ -42,6 +42,7 @@ final class Path implements Outbound.Fates {
   private final Uplink uplink;
   private PathEstimator estimator = new PathEstimator();
   private Header.Means means = Header.Means.UNKNOWN;
+  private ClockSlip.Offset peerClock;
   private boolean near;
   private boolean labelled;
   private int quickWanted = 1;
@@ -67,6 +68,7 @@ final class Path implements Outbound.Fates {
 
   Path(Uplink uplink) {
     this.uplink = uplink;
+    peerClock = uplink.slip.new Offset();
     review();
   }
 
@@ -80,6 +82,7 @@ final class Path implements Outbound.Fates {
   void startOver() {
     peerStamp = Header.NONE;
     clockOffset = Header.NONE;
+    peerClock = uplink.slip.new Offset();
     labelled = near = false;
     quickWanted = 1;
     estimator = new PathEstimator();
@@ -152,6 +155,9 @@ final class Path implements Outbound.Fates {
     long sampleUs = nowUs - sentUs - (long) header.held() * Header.STAMP_UNIT_US;
     estimator.onEcho(
         nowUs, sampleUs, (long) Header.between(clockOffset, offset) * Header.STAMP_UNIT_US);
+    if (!bystander) {
+      peerClock.onEcho(nowUs, offset, sampleUs);
+    }
     classify(Math.min(sampleUs, transitUs));
     if (measuresUplink()) {
       controller().onDelivered(departedUs(sentUs), unechoedHeaders * Budget.HEADER_BYTES);

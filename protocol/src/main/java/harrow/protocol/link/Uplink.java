@@ -44,6 +44,9 @@ final class Uplink {
 
   private final DialAllowance idleCanvass = new DialAllowance(budget, 1);
 
+  /** Near links feed it too. */
+  final ClockSlip slip = new ClockSlip();
+
   final SecondOpinion onQueues = new SecondOpinion();
   final SecondOpinion onLosses = new SecondOpinion();
 

@@ -5,20 +5,21 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Promised;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
+import java.util.function.LongSupplier;
 
 /**
  * Carries a message's date from its sender's clock to each member's, though no clock is right
  * (O17). The sender knows how long it waited before it was sealed. How long it then travelled is
- * told by the beginning of the view, which all members see at about the same time.
+ * told by the beginning of the view, which all members see at about the same time. A clock that
+ * loses time would make that wait seem longer, so each end takes off whatever slip its links have
+ * shown.
  */
 final class Dating {
   /** The least that is allowed for a view's later beginning at a sender. */
   private static final long SKEW_US = SECOND;
-
-  /** Two crystals drift apart by less than one part in this many. */
-  private static final int DRIFT = 5000;
 
   /** Years, and far from overflowing. */
   private static final long MOST_MS = 1L << 40;
@@ -37,12 +38,16 @@ final class Dating {
   }
 
   private final Agenda agenda;
+  private final LongSupplier slipUs;
+  private final long slipBeforeUs;
   private final long beganUs;
   private final boolean sequencer;
   private long submittedUs;
   private long settledUs = Agenda.NEVER;
 
-  Dating(Agenda agenda, boolean sequencer) {
+  Dating(Agenda agenda, LongSupplier slipUs, boolean sequencer) {
+    this.slipUs = slipUs;
+    slipBeforeUs = slipUs.getAsLong();
     this.sequencer = sequencer;
     this.agenda = agenda;
     beganUs = cameUs();
@@ -62,7 +67,8 @@ final class Dating {
   Ages agesOf(long dateMs) {
     long nowMs = agenda.nowUs() / MS;
     return new Ages(
-        nowMs - Math.clamp(dateMs, nowMs - MOST_MS + 1, nowMs), (agenda.nowUs() - beganUs) / MS);
+        nowMs - Math.clamp(dateMs, nowMs - MOST_MS + 1, nowMs),
+        (agenda.nowUs() - beganUs + slippedUs()) / MS);
   }
 
   /** The latest that the date of a message which is delivered now can be. */
@@ -70,8 +76,11 @@ final class Dating {
     long viewUs = ages.viewMs * MS;
     long sealedUs = beganUs + viewUs;
     if (!own) {
-      long skewUs = Math.max(SKEW_US, settledUs - beganUs);
-      sealedUs = Math.min(sealedUs + skewUs + viewUs / DRIFT, sequencer ? submittedUs : cameUs());
+      long skewUs = Math.max(SKEW_US, settledUs - beganUs) + slippedUs();
+      sealedUs =
+          Math.min(
+              sealedUs + skewUs + viewUs / Promised.CLOCK_DRIFT,
+              sequencer ? submittedUs : cameUs());
     }
     return Math.min(sealedUs, agenda.nowUs()) / MS - ages.messageMs;
   }
@@ -83,6 +92,10 @@ final class Dating {
     return own
         ? dateMs(ages, true)
         : Math.min(sequencer ? submittedUs : cameUs(), agenda.nowUs()) / MS - ages.messageMs;
+  }
+
+  private long slippedUs() {
+    return Math.min(slipUs.getAsLong() - slipBeforeUs, MOST_MS / 2 * MS);
   }
 
   /** A datagram may have lain in the socket of a node that was paused. */

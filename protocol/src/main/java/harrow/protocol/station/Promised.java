@@ -20,6 +20,9 @@ public final class Promised {
   /** They hold while no uplink can queue more than this. */
   public static final long DEEPEST_QUEUE_US = 2 * SECOND;
 
+  /** Two crystals drift apart by less than one part in this many. */
+  public static final int CLOCK_DRIFT = 5000;
+
   /** They hold up to this share of packets lost, each way. */
   public static final double WORST_LOSS = 0.03;
 
