@@ -5,6 +5,7 @@ import harrow.protocol.api.Counter;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.NodeFrame;
+import harrow.protocol.frame.ReceiptFrame;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
@@ -72,6 +73,17 @@ final class Dispatcher implements Links.Listener {
   @Override
   public void onFrame(Link link, Reader bytes) {
     receiver.accept(link, bytes);
+  }
+
+  @Override
+  public void onUnreliable(Link link, Reader bytes) {
+    Class<?> kind = Codec.kindOf(bytes.peekRest());
+    // Only frames that prove themselves may come ahead of their sender's revocations (R1).
+    if (kind == ReceiptFrame.SiteSums.class || kind == ReceiptFrame.EarlyTotals.class) {
+      onFrame(link, bytes);
+    } else {
+      station.counters.count(Counter.UNKNOWN_SKIPPED);
+    }
   }
 
   /** Acts on a frame, once the node has the revocations of the peer that sent it (R1). */

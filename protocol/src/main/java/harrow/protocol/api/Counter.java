@@ -25,6 +25,7 @@ public enum Counter {
   REKEY_SIGNATURE_CHECKS("Signatures checked for group keys."),
   REKEY_PACKETS("Datagrams sent that carried part of a view change."),
   PAIR_KEYS("X25519 operations for the keys of receipts, one for each device met in a view."),
+  RECEIPTS_EARLY("Sums of receipts that confirmed sends by a shortcut, ahead of the root's."),
   RECEIPTS_FALSE("Sums of receipts for this node's sends that failed their check."),
   FORGERIES("Messages or histories that a member has disowned."),
   MESSAGES_SENT("Messages sent."),

@@ -1,19 +1,42 @@
 package harrow.protocol.frame;
 
+import harrow.protocol.link.Channel;
+import harrow.protocol.link.Urgency;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
-/** Frames that carry the proof that a view's messages were delivered (A2, A3, A8). */
+/** Frames that carry the proof that a view's messages were delivered (A2, A3, A8, A9). */
 public sealed interface ReceiptFrame extends StreamFrame {
+  /** As many as fit a frame that is sent unreliably (L18). */
+  int MAX_EARLY_SUMS = 24;
+
   static List<Kind> kinds() {
     return List.of(
         new Kind(0, Ack.class, Ack::read),
         new Kind(1, Totals.class, Totals::read),
         new Kind(2, Trace.class, in -> new Trace(in.id(), in.number())),
-        new Kind(3, Parts.class, Parts::read));
+        new Kind(3, Parts.class, Parts::read),
+        new Kind(4, Slack.class, in -> new Slack(in.id(), in.flag())),
+        new Kind(
+            5, SiteSums.class, in -> new SiteSums(in.id(), in.list(MAX_EARLY_SUMS, TagSum::read))),
+        new Kind(
+            6,
+            EarlyTotals.class,
+            in -> new EarlyTotals(in.id(), in.list(MAX_EARLY_SUMS, TagSum::read))));
+  }
+
+  /** Sends those sums unreliably, in as many frames as they need. */
+  static void sendEarly(
+      Channel link, List<TagSum> sums, Function<List<TagSum>, ReceiptFrame> frame) {
+    for (int from = 0; from < sums.size(); from += MAX_EARLY_SUMS) {
+      link.sendUnreliably(
+          Codec.encode(
+              frame.apply(sums.subList(from, Math.min(sums.size(), from + MAX_EARLY_SUMS)))));
+    }
   }
 
   /**
@@ -68,6 +91,37 @@ public sealed interface ReceiptFrame extends StreamFrame {
           in.flag(),
           Signers.read(in),
           in.list(Roster.MAX_MEMBERS, TagSum::read));
+    }
+  }
+
+  /**
+   * Whether there is room for shortcuts: from a child, in its subtree; from a parent, everywhere.
+   */
+  record Slack(long view, boolean ample) implements ReceiptFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(view).flag(ample);
+    }
+
+    @Override
+    public Urgency urgency() {
+      return Urgency.ROUTINE;
+    }
+  }
+
+  /** To the head of the senders' site: the sums of the tags of this site's members, each once. */
+  record SiteSums(long view, List<TagSum> sums) implements ReceiptFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(view).list(sums, TagSum::write);
+    }
+  }
+
+  /** Down from a head: the sums of all members' tags, each once, made from those of the sites. */
+  record EarlyTotals(long view, List<TagSum> sums) implements ReceiptFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(view).list(sums, TagSum::write);
     }
   }
 

@@ -38,6 +38,9 @@ public interface Channel {
   /** The same for a frame that is written only as it leaves, and can gather news until then. */
   void post(long key, Supplier<byte[]> frame);
 
+  /** L18: sends a short frame once, if there is a session, and otherwise seeks one for the next. */
+  void sendUnreliably(byte[] frame);
+
   /**
    * Sends what is queued without waiting for the rest of the inputs at hand, if it costs nothing.
    */

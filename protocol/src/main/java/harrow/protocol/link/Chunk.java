@@ -1,5 +1,6 @@
 package harrow.protocol.link;
 
+import harrow.protocol.api.Invariant;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Promised;
 import harrow.protocol.wire.Reader;
@@ -34,10 +35,25 @@ record Chunk(
   private static final int AFTER = 8;
   private static final int LENGTH_SHIFT = 4;
 
+  /** The kind of the extension that holds an unreliable frame. */
+  private static final int UNRELIABLE = 0;
+
+  /** Stands for {@code after} in such a chunk, which belongs to no lane's sequence. */
+  private static final int UNSEQUENCED = -1;
+
+  static Chunk unreliable(byte[] frame) {
+    Invariant.check(frame.length <= MAX_BYTES, "an unreliable frame is never cut");
+    return new Chunk(Lane.MESSAGES, UNRELIABLE, true, true, UNSEQUENCED, frame, 0, frame.length);
+  }
+
+  boolean isUnreliable() {
+    return after == UNSEQUENCED;
+  }
+
   /** The peer is known to have handed over that many chunks of the lane before. */
   void write(Writer out, long delivered) {
     // An express chunk is written as a control chunk that waits for none.
-    boolean waits = after > delivered || lane == Lane.EXPRESS;
+    boolean waits = after > delivered || lane == Lane.EXPRESS || isUnreliable();
     out.number(
             (long) length << LENGTH_SHIFT
                 | (lane.isInOrder() ? CONTROL : 0)
@@ -46,14 +62,14 @@ record Chunk(
                 | (waits ? AFTER : 0))
         .number(number);
     if (waits) {
-      out.number(after);
+      out.number(Math.max(0, after));
     }
     out.raw(array, offset, length);
   }
 
   /**
-   * Returns null for an extension, by which a later build adds to what a packet says. It has the
-   * form of a message chunk that waits for none, with its kind in place of the number.
+   * Returns null for an unknown extension, by which a later build adds to what a packet says. It
+   * has the form of a message chunk that waits for none, with its kind in place of the number.
    */
   static @Nullable Chunk read(Reader in) {
     int flags = in.upTo(Integer.MAX_VALUE);
@@ -62,7 +78,7 @@ record Chunk(
     byte[] bytes = in.raw(flags >> LENGTH_SHIFT);
     boolean express = (flags & AFTER) != 0 && after == 0;
     if (express && (flags & CONTROL) == 0) {
-      return null;
+      return number == UNRELIABLE && bytes.length <= MAX_BYTES ? unreliable(bytes) : null;
     }
     return new Chunk(
         (flags & CONTROL) == 0 ? Lane.MESSAGES : express ? Lane.EXPRESS : Lane.CONTROL,

@@ -98,6 +98,11 @@ public final class Link implements Channel {
   }
 
   @Override
+  public void sendUnreliably(byte[] frame) {
+    queue.sendUnreliably(frame);
+  }
+
+  @Override
   public void push() {
     if (poller.need().compareTo(Sender.Need.CONTROL) <= 0
         && !(isFar() && links.uplink.budget.controller.isLimited())) {

@@ -32,6 +32,9 @@ public final class Links {
   public interface Listener {
     void onFrame(Link link, Reader frame);
 
+    /** L18: it may have overtaken any other, even the preamble. */
+    default void onUnreliable(Link link, Reader frame) {}
+
     /** Frames may have been lost both ways, and the peer has forgotten or will forget us too. */
     void onReset(Link link);
 
@@ -110,6 +113,13 @@ public final class Links {
   /** The link to a node, which may not have been tried yet. */
   public Link to(Contact contact) {
     return peers.to(contact);
+  }
+
+  /** The same, for a node that is said to be that run now. */
+  public Link toRun(Contact contact, long run) {
+    Link link = to(contact);
+    link.expectRun(run);
+    return link;
   }
 
   /** The node is now in these groups, which decides who is a bystander. */

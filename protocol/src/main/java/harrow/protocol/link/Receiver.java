@@ -150,11 +150,14 @@ final class Receiver {
     Stream taking = link.stream();
     boolean took = false;
     while (chunks.remaining() > 0) {
-      if (Chunk.read(chunks) instanceof Chunk chunk) {
+      Chunk chunk = Chunk.read(chunks);
+      if (chunk == null) {
+        links.station.counters.count(Counter.UNKNOWN_SKIPPED);
+      } else if (chunk.isUnreliable()) {
+        links.listener.onUnreliable(link, new Reader(chunk.array()));
+      } else {
         taking.take(chunk);
         took = true;
-      } else {
-        links.station.counters.count(Counter.UNKNOWN_SKIPPED);
       }
     }
     if (!took) {

@@ -2,6 +2,7 @@ package harrow.protocol.link;
 
 import harrow.protocol.api.Counter;
 import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Promised;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,16 @@ final class SendQueue {
           owner, new GroupQueues.Waiting(Fragments.escape(frame.get()), Urgency.MESSAGES, null));
     } else {
       stream.post(key, () -> Fragments.escape(frame.get()));
+    }
+  }
+
+  void sendUnreliably(byte[] frame) {
+    if (link.hasSession()) {
+      link.stream().unreliable.add(frame);
+      links.activate(link);
+      agenda.output();
+    } else if (agenda.nowUs() - link.reachability.probedUs() > Promised.SPLIT_US / 2) {
+      link.probeAtLeisure();
     }
   }
 

@@ -100,7 +100,10 @@ final class Sender {
       return Need.REPEATS;
     }
     boolean deferred = stream.hasDeferredReady(window);
-    if (!control && !deferred && !stream.messagesOut.isReady(window)) {
+    if (!control
+        && !deferred
+        && !stream.messagesOut.isReady(window)
+        && stream.unreliable.isEmpty()) {
       return hasCopies(stream) && agenda.due(packetUs + TICK_US) ? Need.COPIES : Need.NOTHING;
     }
     if (packetUs == agenda.nowUs() && burstBytes >= burstLimit()) {
@@ -203,12 +206,14 @@ final class Sender {
         careful ? Promised.LEAST_DATAGRAM_BYTES : Math.min(path.mtu.bytes(), suitableBytes());
     releaseNotes(stream);
     begin(stream, overdue, false, false);
+    int headerBytes = out.size();
     fill(stream, stream.expressOut, limit);
     fill(stream, stream.controlOut, limit);
     while (stream.repeats.due(agenda) instanceof Outbound.Sent repeat
         && repeat.chunk.length() <= room(limit)) {
       pack(stream, repeat);
     }
+    stream.unreliable.writeTo(out, limit - Session.OVERHEAD_BYTES);
     fillWithDeferred(stream, limit);
     fill(stream, stream.messagesOut, limit);
     while (hasCopies(stream)
@@ -216,7 +221,7 @@ final class Sender {
         && stream.copies.element().chunk.length() <= room(limit)) {
       pack(stream, stream.copies.remove());
     }
-    boolean crowdedOut = packed.isEmpty() && out.size() > Header.MAX_BARE_BYTES;
+    boolean crowdedOut = out.size() == headerBytes && headerBytes > Header.MAX_BARE_BYTES;
     finish(session);
     if (!careful && limit < suitableBytes() && stream.queuedBytes() + stream.deferred.bytes() > 0) {
       path.mtu.onWaste(Budget.HEADER_BYTES);

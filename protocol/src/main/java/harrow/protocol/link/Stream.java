@@ -30,6 +30,7 @@ final class Stream {
   final ArrayDeque<Outbound.Sent> copies = new ArrayDeque<>(0);
 
   final Repeats repeats = new Repeats();
+  final UnreliableFrames unreliable = new UnreliableFrames();
   final GroupQueues deferred = new GroupQueues();
 
   private final Inbound expressIn = new Inbound(true);

@@ -340,6 +340,7 @@ public final class View {
       station.signing.onCongestion();
     }
     stability.poll(congested);
+    confirm();
   }
 
   /** Feeds the children. It goes on after the view has ended, until they have reached its cut. */
@@ -455,6 +456,7 @@ public final class View {
   /** Starts out at the pace that the view before this one kept up, unless it has newcomers. */
   public void follow(View old) {
     BitSet stayed = old.roster.placesOf(roster.members());
+    stability.follow(old.stability, roster.placesOf(old.roster.members()));
     BitSet accounted = (BitSet) stayed.clone();
     accounted.or(old.reached);
     precedent =

@@ -1,5 +1,6 @@
 package harrow.protocol.stability;
 
+import harrow.protocol.frame.ReceiptFrame;
 import harrow.protocol.frame.ReceiptFrame.Ack;
 import harrow.protocol.frame.Receipts;
 import harrow.protocol.frame.Signers;
@@ -18,6 +19,7 @@ public final class AckSender {
 
   private final long view;
   private final Subtree subtree;
+  private final Slack slack;
   private final Channel parent;
   private final BooleanSupplier congested;
   private Signers signers = Signers.NOBODY;
@@ -26,8 +28,10 @@ public final class AckSender {
   private long start;
   private long posted;
   private long taken;
+  private boolean saidAmple;
 
-  AckSender(long view, Subtree subtree, Channel parent, BooleanSupplier congested) {
+  AckSender(long view, Subtree subtree, Slack slack, Channel parent, BooleanSupplier congested) {
+    this.slack = slack;
     this.congested = congested;
     this.view = view;
     this.subtree = subtree;
@@ -36,6 +40,10 @@ public final class AckSender {
 
   /** Returns whether more is waiting than one frame takes. */
   public boolean poll() {
+    if (parent.isFar() && saidAmple != slack.isBelow() && !parent.isFlooded()) {
+      saidAmple = !saidAmple;
+      new ReceiptFrame.Slack(view, saidAmple).sendTo(parent);
+    }
     if (!signers.equals(subtree.signers())) {
       signers = subtree.signers();
       serial = subtree.nextSerial();

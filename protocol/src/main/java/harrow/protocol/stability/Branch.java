@@ -29,6 +29,10 @@ public final class Branch {
 
   BitSet covered = new BitSet();
 
+  // What it has said of its subtree, and been told of the view (A10).
+  boolean hasSlack;
+  int slackChanges;
+
   private long serial = -1;
   private Signers signers = Signers.NOBODY;
   private SumWindow sums = new SumWindow();

@@ -11,11 +11,13 @@ import harrow.protocol.frame.TagSum;
 import harrow.protocol.link.Channel;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Roster;
+import harrow.protocol.roster.Sites;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongToIntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Who has delivered what in one view, as one member knows it (O4, A1 to A4).
@@ -44,6 +46,10 @@ public final class Stability {
   private final TotalRouter router;
   private final Tracer tracer;
   private final Verifier verifier;
+  private final Sites sites;
+  private final Slack slack;
+  private final SiteCollector collector;
+  private final SiteSender siteSender;
   private final LongToIntFunction senderAt;
   private long stable = -1;
   private boolean congested;
@@ -58,6 +64,18 @@ public final class Stability {
     router = new TotalRouter(scope.view, subtree);
     tracer = new Tracer(scope, keys, subtree);
     verifier = new Verifier(scope.station.counters, keys, scope.roster.everyone(), tracer);
+    sites = new Sites(scope.roster);
+    slack = new Slack(scope, subtree, sites.members(sites.of(scope.me)));
+    collector = new SiteCollector(scope, sites, subtree, verifier);
+    siteSender = new SiteSender(scope, sites, subtree, history.tags(), collector);
+  }
+
+  /** Takes over from the view before. Those are the members of this one that it listed too. */
+  public void follow(Stability old, BitSet stayers) {
+    slack.follow(
+        old.slack,
+        IntStream.range(0, sites.count())
+            .anyMatch(site -> !sites.members(site).intersects(stayers)));
   }
 
   /**
@@ -93,6 +111,10 @@ public final class Stability {
         onStable(totals.stable());
       }
       case ReceiptFrame.Totals _ -> {}
+      case ReceiptFrame.Slack word -> slack.receive(from, word.ample(), fromParent);
+      case ReceiptFrame.SiteSums part -> collector.onSums(place, part.sums());
+      case ReceiptFrame.EarlyTotals early ->
+          collector.passDown(fromParent ? early.sums() : List.of());
       case ReceiptFrame.Trace trace -> tracer.onTrace(from, trace.position());
       case ReceiptFrame.Parts parts -> tracer.onParts(place, parts.position(), parts.parts());
     }
@@ -102,6 +124,7 @@ public final class Stability {
   public void onStable(long position) {
     stable = Math.max(stable, Math.min(position, subtree.acknowledgedByMe()));
     subtree.onStable(stable);
+    collector.onStable(stable);
   }
 
   /** Makes the totals if all members are in this subtree, and checks this member's own. */
@@ -150,6 +173,10 @@ public final class Stability {
   /** Sends the totals on, with word of any congestion. */
   public void poll(boolean congestedNow) {
     congested = congestedNow;
+    slack.poll(congested);
+    if (slack.isEverywhere()) {
+      siteSender.poll(stable, senderAt);
+    }
     if (router.poll(stable, congested)) {
       scope.station.agenda.soon();
     }
@@ -160,7 +187,7 @@ public final class Stability {
   }
 
   public AckSender acksTo(Channel parent) {
-    return new AckSender(scope.view, subtree, parent, () -> congested);
+    return new AckSender(scope.view, subtree, slack, parent, () -> congested);
   }
 
   /** What this member's outcomes still wait for when its view ends. */
@@ -256,6 +283,11 @@ public final class Stability {
     return stable >= 0;
   }
 
+  /** A10: whether the view has room for work that only saves time. */
+  public boolean hasSlack() {
+    return slack.isEverywhere();
+  }
+
   public Digest digest() {
     return history.digest();
   }
@@ -265,6 +297,6 @@ public final class Stability {
   }
 
   public long weight() {
-    return subtree.weight() + router.weight();
+    return subtree.weight() + router.weight() + collector.weight();
   }
 }

@@ -27,6 +27,7 @@ public final class Subtree {
   private long acknowledgedByMe;
   private long stable;
   private long serial;
+  private int changes;
   private int kept = KEPT;
   private @Nullable Signers signers;
   private @Nullable BitSet covered;
@@ -63,11 +64,13 @@ public final class Subtree {
       if (branch.link == child && branch.take(ack)) {
         branch.onStable(stable, kept);
         signers = null;
+        changes++;
       }
     }
   }
 
   private void onChanged() {
+    changes++;
     signers = null;
     covered = null;
   }
@@ -166,6 +169,21 @@ public final class Subtree {
   /** One count for all edges, so that no late acknowledgement can pass for a later one. */
   long nextSerial() {
     return ++serial;
+  }
+
+  /** It rises whenever a branch, or whom it speaks for, has changed. */
+  int changes() {
+    return changes;
+  }
+
+  /** A branch that covers the member at that place. */
+  @Nullable Branch branchOf(int place) {
+    for (Branch branch : branches) {
+      if (branch.covered.get(place)) {
+        return branch;
+      }
+    }
+    return null;
   }
 
   List<Branch> branches() {

@@ -23,6 +23,9 @@ final class Verifier {
   /** It waits for the next poll, so that a flood of totals costs one check, or else for keys. */
   private @Nullable Total unchecked;
 
+  /** A9: it is kept apart, so that a false one neither hides the true one nor is traced. */
+  private @Nullable TagSum early;
+
   private long proved;
 
   Verifier(Counters counters, Keyring keys, BitSet everyone, Tracer tracer) {
@@ -43,16 +46,34 @@ final class Verifier {
     }
   }
 
+  void offerEarly(TagSum sum) {
+    if (unproved.containsKey(sum.position())
+        && (early == null || early.position() < sum.position())) {
+      early = sum;
+    }
+  }
+
   void poll() {
+    if (early instanceof TagSum sum) {
+      early = null;
+      if (proves(everyone, Signers.of(everyone), sum)) {
+        counters.count(Counter.RECEIPTS_EARLY);
+        onProved(sum.position());
+      }
+    }
     if (unchecked instanceof Total(Signers signers, TagSum sum) && keys.covers(everyone)) {
       unchecked = null;
       if (proves(everyone, signers, sum)) {
-        proved = sum.position();
-        unproved.headMap(proved, true).clear();
+        onProved(sum.position());
       } else if (unproved.get(sum.position()) instanceof byte[] history) {
         tracer.onFalseTotal(sum.position(), history);
       }
     }
+  }
+
+  private void onProved(long position) {
+    proved = position;
+    unproved.headMap(proved, true).clear();
   }
 
   /**

@@ -1,0 +1,97 @@
+package harrow.protocol.stability;
+
+import harrow.protocol.frame.ReceiptFrame;
+import harrow.protocol.frame.TagSum;
+import harrow.protocol.roster.Sites;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Adds up the sites' sums at a head, and passes these early totals down to their senders (A9).
+ * Whatever is lost or false here, the tree's total still comes.
+ */
+final class SiteCollector {
+  /** Each head keeps a session with every other, so a view of more sites takes no shortcuts. */
+  static final int MAX_SITES = Long.SIZE;
+
+  /**
+   * A round trip's worth of a site that sends thousands of messages a second. Overflow is dropped.
+   */
+  private static final int MAX_OPEN = 1024;
+
+  private static final int OPEN_BYTES = 96;
+
+  /** What has come for one position, and from which sites. */
+  private static final class Open {
+    long sum;
+    long sites;
+  }
+
+  private final Stability.Scope scope;
+  private final Sites sites;
+  private final Subtree subtree;
+  private final Verifier verifier;
+
+  private final TreeMap<Long, Open> open = new TreeMap<>();
+  private long stable;
+
+  SiteCollector(Stability.Scope scope, Sites sites, Subtree subtree, Verifier verifier) {
+    this.scope = scope;
+    this.sites = sites;
+    this.subtree = subtree;
+    this.verifier = verifier;
+  }
+
+  /** The member at that place speaks for its site. */
+  void onSums(int place, List<TagSum> sums) {
+    long site = 1L << sites.of(place);
+    List<TagSum> totals = new ArrayList<>(0);
+    for (TagSum part : sums) {
+      Open total = open.get(part.position());
+      if (total == null && part.position() > stable && open.size() < MAX_OPEN) {
+        total = new Open();
+        open.put(part.position(), total);
+      }
+      if (total != null && (total.sites & site) == 0) {
+        total.sites |= site;
+        total.sum = TagSum.plus(total.sum, part.sum());
+        if (Long.bitCount(total.sites) == sites.count()) {
+          totals.add(new TagSum(part.sender(), part.position(), total.sum));
+        }
+      }
+    }
+    passDown(totals);
+  }
+
+  void passDown(List<TagSum> totals) {
+    if (totals.isEmpty()) {
+      return;
+    }
+    Map<Branch, List<TagSum>> byBranch = new LinkedHashMap<>();
+    for (TagSum total : totals) {
+      if (total.sender() == scope.me()) {
+        verifier.offerEarly(total);
+      } else if (subtree.branchOf(total.sender()) instanceof Branch branch
+          && !branch.link.isFar()) {
+        byBranch.computeIfAbsent(branch, _ -> new ArrayList<>()).add(total);
+      }
+    }
+    byBranch.forEach((branch, theirs) ->
+        ReceiptFrame.sendEarly(
+            branch.link, theirs, some -> new ReceiptFrame.EarlyTotals(scope.view(), some)));
+  }
+
+  void onStable(long position) {
+    stable = position;
+    while (!open.isEmpty() && open.firstKey() <= stable) {
+      open.pollFirstEntry();
+    }
+  }
+
+  long weight() {
+    return (long) OPEN_BYTES * open.size();
+  }
+}
