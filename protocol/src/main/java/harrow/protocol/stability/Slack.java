@@ -15,6 +15,9 @@ final class Slack {
   /** The least that an uplink must be known to carry: 2 Mbit/s. */
   private static final double AMPLE_BYTES_A_SECOND = 250_000;
 
+  /** Beyond this, queueing for the processor costs more than further packets can save. */
+  private static final int BUSY_PERCENT = 50;
+
   /** The extra work may be what used the room up, so it does not begin again at once. */
   private static final long HOLD_DOWN_US = Promised.HEAL_US;
 
@@ -65,7 +68,7 @@ final class Slack {
   }
 
   void poll(boolean congested) {
-    if (congested || scope.station().agenda.pressure() > 0) {
+    if (congested || scope.station().load.busyPercent() > BUSY_PERCENT) {
       strainedUs = scope.station().nowUs();
     }
     if (scope.me() == scope.sequencer()) {
