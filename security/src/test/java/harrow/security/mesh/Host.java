@@ -129,6 +129,11 @@ public final class Host extends Node {
     return settings.identity();
   }
 
+  /** Of its site. */
+  String label() {
+    return settings.site();
+  }
+
   public String name() {
     return identity().name();
   }

@@ -9,6 +9,7 @@ import harrow.crypto.Identity;
 import harrow.protocol.Engine;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
+import harrow.protocol.congestion.UplinkRate;
 import harrow.protocol.network.Computer;
 import harrow.protocol.network.Network;
 import harrow.protocol.network.Node;
@@ -32,6 +33,8 @@ public final class Mesh extends Network {
 
   public final Entropy entropy;
   public final CertificateAuthority ca;
+  private long crossingUs;
+  private UplinkRate uplink = UplinkRate.UNKNOWN;
   private final Map<Address, Host> hosts = new LinkedHashMap<>();
   private final Set<Address> apart = new HashSet<>();
   private final Set<List<Address>> severed = new HashSet<>();
@@ -49,6 +52,25 @@ public final class Mesh extends Network {
     ca = CertificateAuthority.create(entropy);
   }
 
+  /** Nodes that start from now on are told that their uplinks carry so many bytes a second. */
+  public Mesh withUplinks(int rate) {
+    uplink = UplinkRate.declared(rate);
+    return this;
+  }
+
+  /** Datagrams between sites take that much longer. */
+  public Mesh withCrossings(long eachUs) {
+    crossingUs = eachUs;
+    return this;
+  }
+
+  @Override
+  protected long distanceUs(Computer from, Computer to) {
+    return from instanceof Host one && to instanceof Host other && one.label().equals(other.label())
+        ? 0
+        : crossingUs;
+  }
+
   public Identity enrol(String name, String... grants) {
     return ca.issue(name, List.of(grants), entropy);
   }
@@ -62,7 +84,9 @@ public final class Mesh extends Network {
   public Host start(Identity identity, String site, List<Address> seeds, String... signedGroups) {
     Address address = Address.v4(0x0a000001 + hosts.size(), 7400);
     Host host =
-        new Host(this, new Engine.Settings(identity, address, site, seeds, List.of(signedGroups)));
+        new Host(
+            this,
+            new Engine.Settings(identity, address, site, seeds, List.of(signedGroups), 0, uplink));
     seat(host);
     return host;
   }
