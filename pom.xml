@@ -14,6 +14,7 @@
     <module>node</module>
     <module>client</module>
     <module>bridge</module>
+    <module>web</module>
     <module>lab</module>
     <module>cli</module>
     <module>security</module>

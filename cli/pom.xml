@@ -31,6 +31,11 @@
     </dependency>
     <dependency>
       <groupId>harrow</groupId>
+      <artifactId>harrow-web</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>harrow</groupId>
       <artifactId>harrow-lab</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -117,6 +122,15 @@
                         <exclude>org/bouncycastle/jcajce/**</exclude>
                         <exclude>org/bouncycastle/jce/**</exclude>
                         <exclude>org/bouncycastle/pqc/**</exclude>
+                      </excludes>
+                    </filter>
+                    <filter>
+                      <artifact>io.netty:netty-codec-http</artifact>
+                      <!-- Every node holds the jar's index in memory, and the page needs none of these. -->
+                      <excludes>
+                        <exclude>io/netty/handler/codec/rtsp/**</exclude>
+                        <exclude>io/netty/handler/codec/spdy/**</exclude>
+                        <exclude>%regex[io/netty/handler/codec/http/(cookie|cors|multipart|websocketx)/.*]</exclude>
                       </excludes>
                     </filter>
                     <filter>

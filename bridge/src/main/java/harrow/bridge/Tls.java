@@ -11,7 +11,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 
-/** The bridge's certificate and key, for TLS 1.2 and 1.3. */
+/** A server's certificate and key, for TLS 1.2 and 1.3. */
 public final class Tls {
   /** More flights than any handshake has. */
   private static final int FLIGHTS = 8;
@@ -68,7 +68,8 @@ public final class Tls {
     }
   }
 
-  SslHandler handler(Channel channel) {
+  /** Returns the server's end of TLS for one connection. */
+  public SslHandler handler(Channel channel) {
     return context.newHandler(channel.alloc());
   }
 

@@ -10,6 +10,7 @@ import harrow.cli.talk.LeaveCommand;
 import harrow.cli.talk.MqttCommand;
 import harrow.cli.talk.PubCommand;
 import harrow.cli.talk.SubCommand;
+import harrow.cli.web.WebCommand;
 import harrow.protocol.api.Protocol;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +44,7 @@ public final class Main {
           LeaveCommand.class,
           StatusCommand.class,
           NetcheckCommand.class,
+          WebCommand.class,
           MqttCommand.class,
           LabCommand.class,
           // Help and completion describe the other verbs, so they come last.

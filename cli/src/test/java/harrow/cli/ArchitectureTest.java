@@ -51,7 +51,7 @@ class ArchitectureTest {
   @Test
   void dependenciesPointOneWay() {
     var layers = layeredArchitecture().consideringOnlyDependenciesInLayers();
-    for (String module : "crypto protocol node client bridge lab cli".split(" ")) {
+    for (String module : "crypto protocol node client bridge web lab cli".split(" ")) {
       layers = layers.layer(module).definedBy("harrow." + module + "..");
     }
     layers = layers.whereLayer("crypto").mayNotAccessAnyLayer();
@@ -59,6 +59,7 @@ class ArchitectureTest {
     layers = layers.whereLayer("node").mayOnlyAccessLayers("protocol", "crypto");
     layers = layers.whereLayer("client").mayNotAccessAnyLayer();
     layers = layers.whereLayer("bridge").mayOnlyAccessLayers("client");
+    layers = layers.whereLayer("web").mayOnlyAccessLayers("client", "crypto");
     layers = layers.whereLayer("lab").mayOnlyBeAccessedByLayers("cli");
     layers.whereLayer("cli").mayNotBeAccessedByAnyLayer().check(HARROW);
   }

@@ -18,7 +18,7 @@ import java.util.Base64;
  * The small text files of enrolment. Most are one line, a kind and base64, so that they survive
  * being pasted into a message.
  */
-final class TextFiles {
+public final class TextFiles {
   private static final String OWNER_ONLY = "rw-------";
   static final String PUBLIC = "rw-r--r--";
 
@@ -75,6 +75,11 @@ final class TextFiles {
   /** Replaces the file whole or not at all. It is never readable beyond its mode, even briefly. */
   static void write(Path file, String text, String mode) throws CredentialException {
     put(file, text, mode, true);
+  }
+
+  /** Replaces a file of ASCII that only its owner may read, whole or not at all, and syncs it. */
+  public static void writePrivate(Path file, String text) throws CredentialException {
+    write(file, text, OWNER_ONLY);
   }
 
   private static void put(Path file, String text, String mode, boolean replace)

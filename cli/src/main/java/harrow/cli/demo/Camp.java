@@ -21,14 +21,20 @@ final class Camp implements AutoCloseable {
   private static final int PORT = 7400;
 
   private final Path directory;
+  private final Path sockets;
   private final List<Person> people = new ArrayList<>();
   private final Firewall firewall;
 
-  Camp(Path directory) {
+  Camp(Path directory, Path sockets) {
+    this.sockets = sockets;
     this.directory = directory;
     Addresses.claim();
     List<Integer> all = IntStream.range(0, NAMES.size()).boxed().toList();
     firewall = new Firewall(all.stream().map(Camp::endpoint).toList(), all);
+  }
+
+  static Path socket(Path sockets, String name) {
+    return sockets.resolve(name + ".socket");
   }
 
   void start() throws IOException, InterruptedException {
@@ -47,7 +53,7 @@ final class Camp implements AutoCloseable {
           List.of("--listen", endpoint(i).toString(), "--site", i < AT_HQ ? "hq" : "valley"));
       node.addAll(List.of("--peer", endpoint((i + 1) % NAMES.size()).toString()));
       node.addAll(List.of("--peer", endpoint(i < AT_HQ ? AT_HQ : 0).toString()));
-      people.add(new Person(name, node, directory));
+      people.add(new Person(name, node, directory, socket(sockets, name)));
     }
     for (Person person : people) {
       person.attach();

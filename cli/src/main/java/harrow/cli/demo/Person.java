@@ -28,9 +28,9 @@ final class Person {
   private volatile Event.@Nullable View view;
   private @Nullable Client client;
 
-  Person(String name, List<String> node, Path directory) throws IOException {
+  Person(String name, List<String> node, Path directory, Path socket) throws IOException {
     this.name = name;
-    socket = directory.resolve(name + ".socket");
+    this.socket = socket;
     log = directory.resolve(name + ".log");
     List<String> command = new ArrayList<>(node);
     command.addAll(List.of("--socket", socket.toString()));

@@ -97,7 +97,7 @@ final class Story {
     return camp.everyone().stream().filter(person -> person.hasHeard(text)).count();
   }
 
-  private static Optional<Event.View> agreed(List<Person> people) {
+  static Optional<Event.View> agreed(List<Person> people) {
     Set<String> names = people.stream().map(person -> person.name).collect(Collectors.toSet());
     return people
         .getFirst()
@@ -111,8 +111,7 @@ final class Story {
     return person.view().filter(own -> own.keyId().equals(view.keyId())).isPresent();
   }
 
-  private static void await(String what, BooleanSupplier done)
-      throws IOException, InterruptedException {
+  static void await(String what, BooleanSupplier done) throws IOException, InterruptedException {
     long deadlineNs = System.nanoTime() + PATIENCE_NS;
     while (!done.getAsBoolean()) {
       if (System.nanoTime() > deadlineNs) {

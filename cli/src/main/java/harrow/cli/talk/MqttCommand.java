@@ -4,17 +4,16 @@ import harrow.bridge.Access;
 import harrow.bridge.Bridge;
 import harrow.bridge.LocalTopics;
 import harrow.bridge.Passwords;
-import harrow.bridge.Tls;
 import harrow.cli.front.NodeOption;
+import harrow.cli.front.Serving;
+import harrow.cli.front.TlsOptions;
 import harrow.crypto.SavedText;
 import harrow.node.Spool;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +38,6 @@ import sun.misc.Signal;
       "  mosquitto_pub -t sensors/river/level -m 4.2 -q 1"
     })
 public final class MqttCommand implements Callable<Integer> {
-  private static final Duration REDIAL = Duration.ofMillis(250);
-
   @Option(
       names = "--listen",
       paramLabel = "IP:PORT",
@@ -73,20 +70,12 @@ public final class MqttCommand implements Callable<Integer> {
       description = "Keep these topics at this bridge, out of any group. May be repeated.")
   private List<String> local = new ArrayList<>();
 
-  @Option(
-      names = "--tls-cert",
-      paramLabel = "FILE",
-      description = "Serve only TLS, with this PEM chain of certificates.")
-  private @Nullable Path tlsCert;
-
-  @Option(names = "--tls-key", paramLabel = "FILE", description = "The PEM key of --tls-cert.")
-  private @Nullable Path tlsKey;
-
+  @Mixin private final TlsOptions tls = new TlsOptions();
   @Mixin private final NodeOption node = new NodeOption();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    InetSocketAddress address = address();
+    InetSocketAddress address = Serving.address(listen, "127.0.0.1:1883");
     var settings = new Bridge.Settings(address, access(address), new LocalTopics(local));
     Spool log = new Spool(System.err);
     CompletableFuture<Bridge> started = new CompletableFuture<>();
@@ -95,7 +84,8 @@ public final class MqttCommand implements Callable<Integer> {
         _ -> {
           var _ = started.thenAccept(bridge -> reload(bridge, address, log));
         });
-    try (Bridge bridge = awaitNode(settings, log)) {
+    try (Bridge bridge =
+        Serving.awaitNode(() -> Bridge.start(node.socket(), settings, log::println), log)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> finish(bridge, log), "termination"));
       started.complete(bridge);
       bridge.join(groups);
@@ -110,29 +100,11 @@ public final class MqttCommand implements Callable<Integer> {
     }
   }
 
-  private Bridge awaitNode(Bridge.Settings settings, Spool log)
-      throws IOException, InterruptedException {
-    for (boolean said = false; ; said = true) {
-      try {
-        return Bridge.start(node.socket(), settings, log::println);
-      } catch (IOException e) {
-        // A socket that may not be opened, or a port that is taken, will not mend itself.
-        if (!String.valueOf(e.getMessage()).matches("(no node is running|no greeting) .*")) {
-          throw e;
-        }
-        if (!said) {
-          log.println("waiting, since " + e.getMessage());
-        }
-      }
-      Thread.sleep(REDIAL);
-    }
-  }
-
   private void warnOfExposure(Spool log) {
     if (anonymous) {
       log.println("Anyone who can reach that port can read and send.");
     }
-    if (tlsCert == null) {
+    if (!tls.areGiven()) {
       log.println("Passwords and messages reach that port unencrypted: see --tls-cert.");
     }
   }
@@ -147,23 +119,7 @@ public final class MqttCommand implements Callable<Integer> {
   }
 
   private Access access(InetSocketAddress address) throws IOException {
-    return new Access(passwords(address), tls());
-  }
-
-  private Optional<Tls> tls() throws IOException {
-    if (tlsCert == null && tlsKey == null) {
-      return Optional.empty();
-    }
-    if (tlsCert == null || tlsKey == null) {
-      throw new IllegalArgumentException("give both --tls-cert and --tls-key, or neither");
-    }
-    String chain = SavedText.read(tlsCert);
-    String key = SavedText.read(tlsKey);
-    try {
-      return Optional.of(Tls.of(chain, key));
-    } catch (IOException e) {
-      throw new IOException("cannot use " + tlsCert + " and " + tlsKey + ": " + e.getMessage(), e);
-    }
+    return new Access(passwords(address), tls.load());
   }
 
   private Passwords passwords(InetSocketAddress address) throws IOException {
@@ -182,17 +138,5 @@ public final class MqttCommand implements Callable<Integer> {
   private static void finish(Bridge bridge, Spool log) {
     bridge.finish();
     log.drain();
-  }
-
-  private InetSocketAddress address() {
-    int colon = listen.lastIndexOf(':');
-    if (colon > 0 && listen.substring(colon + 1).matches("\\d{1,5}")) {
-      int port = Integer.parseInt(listen.substring(colon + 1));
-      InetSocketAddress address = new InetSocketAddress(listen.substring(0, colon), port);
-      if (!address.isUnresolved()) {
-        return address;
-      }
-    }
-    throw new IllegalArgumentException("--listen takes IP:PORT, such as 127.0.0.1:1883");
   }
 }

@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Where a node keeps things when it is not told. Clients look for the socket in this order. */
-final class DefaultPaths {
+public final class DefaultPaths {
   private static final String SOCKET = "harrow.sock";
 
   private DefaultPaths() {}
@@ -28,9 +28,13 @@ final class DefaultPaths {
   }
 
   static Path state(String node) {
+    return stateHome().resolve("harrow", node);
+  }
+
+  /** Where this user's programs keep their state. */
+  public static Path stateHome() {
     return variable("XDG_STATE_HOME")
-        .orElse(Path.of(System.getProperty("user.home"), ".local", "state"))
-        .resolve("harrow", node);
+        .orElse(Path.of(System.getProperty("user.home"), ".local", "state"));
   }
 
   /** Beside the device's key, and in the place that systemd has made. A writable one is first. */

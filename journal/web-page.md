@@ -1,0 +1,29 @@
+# The page: a feed without queues, and lines that go at most once
+
+Most responders have a phone and no terminal. A phone sleeps, reloads and walks out of range, and the laptop beneath it restarts, so the page is a second unreliable link in front of the node's.
+
+## Sending a line once
+
+A phone that has had no answer must try again, and the server must know whether it has sent that line before.
+
+| option | what it costs |
+| --- | --- |
+| Mark every payload with `[once UUID]`, and let receivers drop repeats | 44 bytes a line, and every program that reads the socket sees the mark, or sees the line twice |
+| A ledger of ids on the server's disk | A sync for each line. It still cannot say what happened between the sync and the send, and a disk restored from a backup calls a sent line new |
+| **The phone notes the server's run and revision before its first try** | A line that was tried just before a restart ends "unknown", even if it never arrived |
+
+The last was chosen; the others were not built. The server sends a line only if it names the current run, and was first tried after the newest line that the server has forgotten.
+The page tries nothing while it knows that it is cut off, so lines that are typed during an outage are never in doubt.
+
+## Telling fifty phones
+
+A queue for each phone needs a bound, and a rule for the phone that slept. Instead every item (a line, a group's members, the node's health) is held once, under the revision of its last change,
+and a phone is only a revision. A slow phone skips the states that it missed, and a waking one asks from where it was. Each item is turned into JSON once.
+
+The feed is one long HTTP response. A WebSocket would add a second protocol for no gain, and `EventSource` cannot send a header, so its token would be in a URL or a cookie, which other ports of the host share.
+
+An outcome speaks only of its view. So the server asks the node who is missing *after* each outcome, and shows it only then. Outcomes within 100 ms share one question.
+
+## Who spoke
+
+A JSON envelope would have made `chat` and `sub` unreadable, or made each learn it. A label in words costs them nothing, and lets `harrow pub ops '[urgent] …'` light up a phone.

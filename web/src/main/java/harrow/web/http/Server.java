@@ -1,0 +1,103 @@
+package harrow.web.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A port, and the one thread that serves it. */
+public final class Server implements AutoCloseable {
+  /** A browser opens up to six. Overflow closes the oldest that is not in use, or else the new. */
+  static final int MOST_CONNECTIONS = 512;
+
+  private static final int IDLE_S = 60;
+
+  private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final Map<Channel, Visit> visits = new LinkedHashMap<>();
+  private final Consumer<String> log;
+
+  /** The log must never wait. */
+  public Server(Consumer<String> log) {
+    this.log = log;
+  }
+
+  /** The thread on which the site is called. */
+  public ScheduledExecutorService thread() {
+    return loop.next();
+  }
+
+  /** Returns the port. Without TLS, only requests that name this machine's loopback are served. */
+  public int listen(
+      InetSocketAddress address, Optional<Function<Channel, SslHandler>> tls, Site site)
+      throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loop)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    tls.ifPresent(handler -> channel.pipeline().addLast(handler.apply(channel)));
+                    admit(channel, new Visit(site, tls.isPresent(), log));
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on %s: %s"
+              .formatted(NetUtil.toSocketAddressString(address), bound.cause().getMessage()),
+          bound.cause());
+    }
+    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  private void admit(Channel channel, Visit visit) {
+    channel
+        .pipeline()
+        .addLast(new IdleStateHandler(0, 0, IDLE_S))
+        .addLast(new HttpRequestDecoder(), new HttpResponseEncoder(), visit);
+    visits.put(channel, visit);
+    channel.closeFuture().addListener(_ -> visits.remove(channel));
+    if (visits.size() > MOST_CONNECTIONS) {
+      Channel spare =
+          visits.entrySet().stream()
+              .filter(each -> !each.getValue().isInUse())
+              .map(Map.Entry::getKey)
+              .findFirst()
+              .orElse(channel);
+      visits.remove(spare);
+      var _ = spare.close();
+    }
+  }
+
+  /** Waits until the server has been closed. */
+  public void await() throws InterruptedException {
+    loop.terminationFuture().await();
+  }
+
+  @Override
+  public void close() {
+    loop.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+  }
+}

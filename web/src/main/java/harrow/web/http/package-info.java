@@ -1,0 +1,2 @@
+/** A small HTTP server on Netty, which knows nothing of groups. */
+package harrow.web.http;

@@ -1,0 +1,2 @@
+/** The page of {@code harrow web}, and the requests that it makes. */
+package harrow.web;

@@ -1,0 +1,235 @@
+package harrow.web.talk;
+
+import harrow.client.Client;
+import harrow.client.Event;
+import harrow.client.Outcome;
+import harrow.client.Payload;
+import harrow.client.Priority;
+import harrow.client.Repeats;
+import harrow.client.Send;
+import harrow.client.Status;
+import harrow.crypto.Names;
+import harrow.web.people.Person;
+import harrow.web.talk.NodeState.Health;
+import harrow.web.talk.Presence.Phase;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+
+/** The one client of the node, on behalf of all pages. Make and call it on its thread. */
+public final class Desk implements AutoCloseable {
+  /** Beyond this many, events wait in the node, which reports a gap if it has to drop us. */
+  private static final int MOST_QUEUED_EVENTS = 256;
+
+  private final Semaphore queue = new Semaphore(MOST_QUEUED_EVENTS);
+  private final Map<String, Room> rooms = new TreeMap<>();
+  private final Repeats repeats = new Repeats();
+  private final List<String> only;
+  private final Feed feed;
+  private final ScheduledExecutorService thread;
+  private final Consumer<String> log;
+  private final NodeState state;
+  private final Posts posts;
+  private final Client client;
+  private final Asker asker;
+  private List<String> grants = List.of();
+
+  /** Serves only the groups given, or if there are none, all that the node may be in. */
+  public Desk(
+      Path socket,
+      List<String> only,
+      Feed feed,
+      ScheduledExecutorService thread,
+      Consumer<String> log)
+      throws IOException {
+    this.only = only;
+    this.feed = feed;
+    this.thread = thread;
+    this.log = log;
+    client = Client.connect(socket, this::pass);
+    state = new NodeState(feed);
+    posts = new Posts(feed);
+    asker = new Asker(client, thread, this::onStatus, () -> state.become(Health.SILENT));
+    only.forEach(group -> join(room(group)));
+  }
+
+  public String node() {
+    return client.node();
+  }
+
+  /**
+   * Joins a group at a person's wish. Only the operator may name one that is not on offer.
+   *
+   * @throws IllegalArgumentException saying why not
+   */
+  public void join(Person person, String group) {
+    if (person.isOperator() && only.isEmpty() && !rooms.containsKey(group)) {
+      Names.checkGroup(group);
+      if (grants.stream().noneMatch(grant -> Names.matches(grant, group))) {
+        throw new IllegalArgumentException(
+            node() + " is granted only " + String.join(", ", grants));
+      }
+      join(room(group));
+    } else if (roomFor(person, group) instanceof Room room && !room.presence.isMember()) {
+      join(room);
+    }
+  }
+
+  private void join(Room room) {
+    room.presence.enter(Phase.JOINING, "");
+    var _ =
+        client
+            .join(room.group)
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (failure != null) {
+                    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+                    Phase next = state.health() == Health.DOWN ? Phase.OFFERED : Phase.CLOSED;
+                    room.presence.enter(next, String.valueOf(cause.getMessage()));
+                    log.accept("could not join " + room.group + ": " + cause.getMessage());
+                  }
+                },
+                thread);
+  }
+
+  /**
+   * Takes a line, whose fate the feed then tells. Returns false if the page should try again later.
+   *
+   * @throws IllegalArgumentException if the person may not use its group
+   */
+  public boolean say(Person author, Typed typed) {
+    if (posts.has(author, typed)) {
+      return true;
+    }
+    Room room = roomFor(author, typed.group());
+    if (state.health() != Health.UP
+        || !room.presence.isMember()
+        || !room.sending.hasRoomFor(author, typed.urgent())) {
+      return false;
+    }
+    posts.take(author, typed).ifPresent(post -> send(room, post, typed));
+    return true;
+  }
+
+  /** Takes no more lines. */
+  public void stop() {
+    state.become(Health.STOPPING);
+  }
+
+  /** Whether every line that was taken has its outcome in the feed. */
+  public boolean isIdle() {
+    return rooms.values().stream().allMatch(room -> room.sending.isIdle());
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private void send(Room room, Post post, Typed typed) {
+    Payload payload =
+        new Speech(post.author.name(), typed.urgent(), typed.waitedMin(), typed.text()).payload();
+    room.sending.began(post, payload);
+    Priority priority = typed.urgent() ? Priority.URGENT : Priority.NORMAL;
+    var _ =
+        client
+            .trySend(Send.of(room.group, payload).withPriority(priority))
+            .thenAcceptAsync(outcome -> onOutcome(room, post, outcome), thread);
+  }
+
+  private void onOutcome(Room room, Post post, Outcome outcome) {
+    room.sending.ended(post, outcome);
+    if (room.presence.isMember()) {
+      asker.ask();
+    } else {
+      room.sending.settle(room.presence);
+    }
+  }
+
+  /** Runs on the client's thread. */
+  private void pass(Event event) {
+    queue.acquireUninterruptibly();
+    thread.execute(() -> {
+      queue.release();
+      on(event);
+    });
+  }
+
+  private void on(Event event) {
+    switch (event) {
+      case Event.Connected _ -> asker.ask();
+      case Event.Disconnected _ -> state.become(Health.DOWN);
+      case Event.View view -> {
+        room(view.group()).onView(view);
+        asker.ask();
+      }
+      case Event.Gap gap -> {
+        room(gap.group()).onGap(gap);
+        asker.ask();
+      }
+      case Event.Rekeying(String group) -> room(group).presence.rekey();
+      case Event.Message heard ->
+          repeats.admit(heard).ifPresent(once -> room(once.group()).onMessage(once, node()));
+      case Event.Forgery forgery -> room(forgery.group()).onForgery(forgery);
+      case Event.Left left -> onLeft(room(left.group()), left);
+      case Event.Problem(String reason) -> log.accept("the node says: " + reason);
+    }
+  }
+
+  private void onLeft(Room room, Event.Left left) {
+    if (left.reason().equals(Event.Left.SLOW)) {
+      join(room);
+    } else {
+      room.presence.enter(left.nodeWentAway() ? Phase.JOINING : Phase.CLOSED, left.reason());
+    }
+    room.sending.settle(room.presence);
+  }
+
+  private void onStatus(Status status) {
+    grants = status.grants();
+    state.become(status.selfRevoked() ? Health.REVOKED : Health.UP);
+    only.forEach(this::joinIfOffered);
+    if (only.isEmpty()) {
+      discover(status);
+    }
+    for (Status.Group group : status.groups()) {
+      if (rooms.get(group.group()) instanceof Room room) {
+        room.onStatus(group);
+      }
+    }
+    rooms.values().forEach(room -> room.sending.settle(room.presence));
+  }
+
+  /** A join makes the device belong, so unasked it joins only where the device belongs already. */
+  private void discover(Status status) {
+    for (Status.Group group : status.groups()) {
+      if (group.phase().equals("open") && !group.passing().contains(status.node())) {
+        joinIfOffered(group.group());
+      }
+    }
+    grants.stream().filter(grant -> !grant.matches(".*[*?].*")).forEach(this::room);
+  }
+
+  private void joinIfOffered(String group) {
+    if (room(group).presence.phase() == Phase.OFFERED) {
+      join(room(group));
+    }
+  }
+
+  private Room roomFor(Person person, String group) {
+    if (person.mayUse(group) && rooms.get(group) instanceof Room room) {
+      return room;
+    }
+    throw new IllegalArgumentException("this page does not serve you that group");
+  }
+
+  private Room room(String group) {
+    return rooms.computeIfAbsent(group, _ -> new Room(group, feed, posts));
+  }
+}

@@ -1,0 +1,53 @@
+package harrow.web.talk;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import harrow.web.people.Person;
+
+/** One row of a group's transcript: a line that somebody said, or a note of what happened. */
+final class Entry implements Item {
+  final String key;
+  final ObjectNode fields = JsonNodeFactory.instance.objectNode();
+
+  private final String group;
+
+  private Entry(String type, String group, String key) {
+    this.group = group;
+    this.key = key;
+    fields.put("type", type).put("group", group).put("key", key);
+    fields.put("at", System.currentTimeMillis());
+  }
+
+  static Entry line(String group, String key, String device, boolean proved, Speech speech) {
+    Entry line = new Entry("line", group, key);
+    line.fields
+        .put("device", device)
+        .put("proved", proved)
+        .put("person", speech.person())
+        .put("urgent", speech.urgent())
+        .put("waitedMin", speech.waitedMin())
+        .put("text", speech.text());
+    return line;
+  }
+
+  static Entry note(String group, String key, String kind, Roll devices) {
+    Entry note = new Entry("note", group, key);
+    note.fields.put("kind", kind).putPOJO("devices", devices);
+    return note;
+  }
+
+  /** A member can object to any message, but can disown only an unproved one in its own name. */
+  boolean canBeDisownedBy(String device) {
+    return !fields.path("proved").asBoolean() && fields.path("device").asText().equals(device);
+  }
+
+  @Override
+  public boolean isFor(Person person) {
+    return person.mayUse(group);
+  }
+
+  @Override
+  public void describe(ObjectNode json) {
+    json.setAll(fields);
+  }
+}

@@ -1,0 +1,135 @@
+// All that the feed has said. It knows nothing of how that is shown.
+/** @import {Entry, Health, Hello, Item, LinkState, Presence} from "./types.js" */
+
+/** As many as the server holds. Overflow forgets the oldest. */
+const MOST_ENTRIES = 20_000;
+
+export class Room {
+  /** @type {Entry[]} Those of the server's earlier runs, and then this run's by their numbers. */
+  entries = [];
+  /** @type {Map<string, Entry>} */
+  byKey = new Map();
+  /** @type {Presence | undefined} */
+  presence;
+  /** Whether an earlier run of the server was in the group, and this one has yet to be asked. */
+  wasJoined = false;
+  unread = 0;
+  unreadUrgent = 0;
+
+  /**
+   * Returns whether the entry is new. One that has changed may come after later ones.
+   * @param {Entry} entry
+   */
+  put(entry) {
+    const earlier = this.byKey.get(entry.key);
+    if (earlier) this.entries.splice(this.entries.lastIndexOf(earlier), 1);
+    const before = this.entries.findLastIndex((each) => each.run !== entry.run || each.n < entry.n);
+    this.entries.splice(before + 1, 0, entry);
+    this.byKey.set(entry.key, entry);
+    if (this.entries.length > MOST_ENTRIES) this.byKey.delete(this.entries.shift()?.key ?? "");
+    return !earlier;
+  }
+}
+
+export class Model {
+  /** @type {Map<string, Room>} */
+  rooms = new Map();
+  /** @type {Hello | undefined} */
+  hello;
+  /** @type {LinkState} */
+  link = "connecting";
+  /** @type {Health} */
+  health = "down";
+  rev = 0;
+  /** @type {(item?: Item) => void} */
+  onChange = () => {};
+
+  get run() {
+    return this.hello?.run ?? "";
+  }
+
+  /** Whether what the node last said is still true, as far as anyone here can know. */
+  get isCurrent() {
+    return this.link === "live" && this.health === "up";
+  }
+
+  /** @param {string} group */
+  room(group) {
+    const room = this.rooms.get(group) ?? new Room();
+    this.rooms.set(group, room);
+    return room;
+  }
+
+  /** @param {string} group */
+  canSend(group) {
+    const phase = this.rooms.get(group)?.presence?.phase;
+    return this.isCurrent && (phase === "open" || phase === "rekeying");
+  }
+
+  /** @param {Entry} entry */
+  isOwn(entry) {
+    return entry.type === "line" && !!entry.fate && entry.person === this.hello?.person;
+  }
+
+  /** @param {Item} item */
+  take(item) {
+    if (item.type !== "hello") this.rev = item.rev;
+    switch (item.type) {
+      case "hello":
+        this.#greet(item);
+        break;
+      case "live":
+        this.link = "live";
+        break;
+      case "node":
+        this.health = item.health;
+        break;
+      case "group":
+        this.room(item.group).presence = item;
+        break;
+      case "line":
+      case "note":
+        this.#place({ ...item, run: this.run });
+        break;
+    }
+    this.onChange(item);
+  }
+
+  /** @param {boolean} denied */
+  lose(denied) {
+    this.link = denied ? "denied" : "lost";
+    if (denied) {
+      this.rooms.clear();
+      this.rev = 0;
+    }
+    this.onChange();
+  }
+
+  /** @param {Hello} hello */
+  #greet(hello) {
+    if (hello.node !== this.hello?.node) this.rooms.clear();
+    if (hello.run !== this.run) {
+      this.rev = 0;
+      for (const room of this.rooms.values()) {
+        room.wasJoined ||= ["joining", "open", "rekeying"].includes(room.presence?.phase ?? "");
+        room.presence = undefined;
+        for (const entry of room.entries) {
+          if (entry.type === "line" && entry.fate?.result === "sending") {
+            entry.fate = { result: "forgotten" };
+          }
+        }
+      }
+    }
+    this.hello = hello;
+    this.link = "behind";
+  }
+
+  /** @param {Entry} entry */
+  #place(entry) {
+    const room = this.room(entry.group);
+    if (room.put(entry) && entry.type === "line" && !this.isOwn(entry)) {
+      room.unread++;
+      if (entry.urgent) room.unreadUrgent++;
+    }
+  }
+}

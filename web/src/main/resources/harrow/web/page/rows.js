@@ -1,0 +1,106 @@
+// How one line or note looks.
+/** @import {Model} from "./model.js" */
+/** @import {Outbox} from "./outbox.js" */
+/** @import {Line, Note, Typed, Verdict} from "./types.js" */
+import { button, el } from "./dom.js";
+import { hasFailed } from "./outbox.js";
+import { count, happening, outcome, span, unsent, when } from "./words.js";
+
+/** @param {Note} note */
+export function noteRow(note) {
+  const { tone, text, detail } = happening(note);
+  return el("li", `note ${tone}`, `${when(note.at)} · ${text} `, detail && el("bdi", "", detail));
+}
+
+/** @param {number} missed */
+export function holeRow(missed) {
+  return el("li", "note warn", `Gap: ${count(missed, "earlier line")} can no longer be shown.`);
+}
+
+/**
+ * @param {Line} line
+ * @param {Typed | undefined} typed The phone's own copy, if it still has one.
+ * @param {Model} model
+ * @param {Outbox} outbox
+ */
+export function lineRow(line, typed, model, outbox) {
+  const row = el(
+    "li",
+    "line",
+    el(
+      "p",
+      "who",
+      el("b", "", el("bdi", "", line.person || line.device)),
+      line.person &&
+        el("span", "", `${line.proved ? "vouched for by" : "said to be at"} ${line.device}`),
+      !line.proved && el("span", "tag warn", "unproved"),
+      line.urgent && el("span", "tag bad", "URGENT"),
+      el("time", "", when(line.at)),
+    ),
+    body(line.text),
+    line.forged && el("p", "caution bad", `Forgery: ${line.device} did not send this.`),
+    !line.proved &&
+      !line.forged &&
+      !line.fate &&
+      el("p", "caution warn", "Any member could have used this name."),
+    line.waitedMin > 0 &&
+      el("p", "caution warn", `Typed ${span(line.waitedMin)} before it was sent.`),
+    line.fate && verdict(outcome(line.fate, model)),
+    typed && actions(typed, outbox),
+  );
+  row.classList.toggle("own", model.isOwn(line));
+  row.classList.toggle("urgent", line.urgent);
+  row.classList.toggle("forged", !!line.forged);
+  return row;
+}
+
+/**
+ * @param {Typed} line
+ * @param {Model} model
+ * @param {Outbox} outbox
+ */
+export function unsentRow(line, model, outbox) {
+  return el(
+    "li",
+    "line own",
+    el(
+      "p",
+      "who",
+      el("b", "", "You"),
+      line.urgent && el("span", "tag bad", "URGENT"),
+      el("time", "", when(line.typedAt)),
+    ),
+    body(line.text),
+    verdict(unsent(line, model)),
+    actions(line, outbox),
+  );
+}
+
+/** @param {string} text */
+function body(text) {
+  const paragraph = el("p", "text", text);
+  paragraph.dir = "auto";
+  return paragraph;
+}
+
+/** @param {Verdict} said */
+function verdict({ tone, text, detail }) {
+  return el("p", `fate ${tone}`, text, detail && el("span", "", detail));
+}
+
+/**
+ * @param {Typed} line
+ * @param {Outbox} outbox
+ */
+function actions(line, outbox) {
+  const discard = () => outbox.discard(line);
+  if (hasFailed(line.fate)) {
+    return el(
+      "p",
+      "actions",
+      button("Send again", () => outbox.sendAgain(line)),
+      button("Let it go", discard),
+    );
+  }
+  return !line.tried && el("p", "actions", button("Do not send", discard));
+}

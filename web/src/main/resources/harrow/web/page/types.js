@@ -1,0 +1,84 @@
+// What the server's feed says, and what the page makes of it. Only the type checker reads this.
+
+/**
+ * @typedef {{count: number, names: string[]}} Roll Some devices. A crowd's names are cut short.
+ * @typedef {{at: number, here: number, away: number}} Era
+ * @typedef {"good" | "warn" | "bad" | "plain"} Tone
+ * @typedef {{tone: Tone, text: string, detail?: string}} Verdict
+ */
+
+/**
+ * @typedef {{result: "sending"} | {result: "forgotten"}
+ *   | {result: "refused", reason: string}
+ *   | {result: "unknown", sure: boolean}
+ *   | Confirmed} Fate
+ * @typedef {{result: "stable" | "partial", reached: Roll, missing: Roll, sure: boolean}} Confirmed
+ */
+
+/**
+ * @typedef {object} Placed
+ * @property {string} group
+ * @property {string} key
+ * @property {number} n Its number in its group, without gaps, in one run of the server.
+ * @property {number} at
+ * @property {number} rev
+ * @property {string} run Added by the page.
+ */
+
+/**
+ * @typedef {object} Said
+ * @property {"line"} type
+ * @property {string} device
+ * @property {boolean} proved
+ * @property {string} person
+ * @property {boolean} urgent
+ * @property {number} waitedMin
+ * @property {string} text
+ * @property {boolean} [forged]
+ * @property {Fate} [fate] Only of lines that were typed at this server.
+ */
+
+/**
+ * @typedef {Placed & Said} Line
+ * @typedef {Placed & {type: "note", kind: string, devices: Roll, quote?: string}} Note
+ * @typedef {Line | Note} Entry
+ */
+
+/**
+ * @typedef {object} Presence
+ * @property {"group"} type
+ * @property {string} group
+ * @property {"offered" | "joining" | "open" | "rekeying" | "closed"} phase
+ * @property {string} reason
+ * @property {string} keyId
+ * @property {Roll} here
+ * @property {Roll} away
+ * @property {boolean} complete Whether nobody else is away.
+ * @property {Era[]} eras
+ * @property {number} rev
+ */
+
+/**
+ * @typedef {"up" | "silent" | "down" | "revoked" | "stopping"} Health
+ * @typedef {"connecting" | "behind" | "live" | "lost" | "denied"} LinkState
+ * @typedef {{type: "hello", run: string, node: string, person: string, mayName: boolean}} Hello
+ * @typedef {{type: "post", id: string, line: string | null, fate: Fate, rev: number}} Post
+ * @typedef {Hello | Entry | Presence | Post
+ *   | {type: "node", health: Health, rev: number} | {type: "live", rev: number}} Item
+ */
+
+/**
+ * A line that this phone holds, until another device has it or its author lets it go.
+ * @typedef {object} Typed
+ * @property {string} id
+ * @property {string} group
+ * @property {string} text
+ * @property {boolean} urgent
+ * @property {number} typedAt
+ * @property {number} order
+ * @property {{run: string, since: number}} [tried] Saved before the first attempt to hand it in.
+ * @property {Fate} [fate]
+ * @property {string | null} [line] The key of its entry, if the node has delivered it.
+ */
+
+export {};

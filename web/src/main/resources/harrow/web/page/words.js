@@ -1,0 +1,281 @@
+// Every sentence by which people judge who has heard what. None says more than the node did.
+/** @import {Model} from "./model.js" */
+/** @import {Confirmed, Fate, Note, Presence, Roll, Typed, Verdict} from "./types.js" */
+
+const MOST_NAMES = 12;
+/** "All" needs no names, unless they are so few that somebody may have expected more. */
+const FEW = 5;
+const CLOCK = new Intl.DateTimeFormat(undefined, { timeStyle: "short", hourCycle: "h23" });
+const DAY = new Intl.DateTimeFormat(undefined, { day: "numeric", month: "short" });
+
+/** @param {number} at */
+export function clock(at) {
+  return CLOCK.format(at);
+}
+
+/** @param {number} at */
+export function when(at) {
+  const isToday = new Date(at).toDateString() === new Date().toDateString();
+  return isToday ? clock(at) : `${DAY.format(at)} ${clock(at)}`;
+}
+
+/** @param {number} minutes */
+export function span(minutes) {
+  return minutes < 120 ? `${minutes} min` : `${Math.floor(minutes / 60)} h`;
+}
+
+/**
+ * @param {number} n
+ * @param {string} noun
+ */
+export function count(n, noun) {
+  return `${n} ${noun}${n === 1 ? "" : "s"}`;
+}
+
+/**
+ * Returns "a", "a and b", or for a crowd "a, b and 292 others".
+ * @param {Roll} roll
+ */
+export function list(roll, most = MOST_NAMES) {
+  const names = roll.names.slice(0, roll.count > most ? most - 1 : most);
+  if (roll.count > names.length) names.push(count(roll.count - names.length, "other"));
+  const last = names.pop() ?? "";
+  return names.length ? `${names.join(", ")} and ${last}` : last;
+}
+
+/**
+ * @param {Roll} roll
+ * @param {string} node Must be among them.
+ */
+function others(roll, node) {
+  return { count: roll.count - 1, names: roll.names.filter((name) => name !== node) };
+}
+
+/**
+ * @param {Fate} fate
+ * @param {Model} model
+ * @returns {Verdict}
+ */
+export function outcome(fate, model) {
+  switch (fate.result) {
+    case "sending":
+      return model.isCurrent
+        ? { tone: "plain", text: "Waiting for everyone…" }
+        : { tone: "warn", text: "Not confirmed", detail: "Nothing is known yet of who has it." };
+    case "refused":
+      return { tone: "bad", text: "Refused: nobody got it", detail: sentence(fate.reason) };
+    case "forgotten":
+      return {
+        tone: "bad",
+        text: "Unknown: it may or may not have gone out",
+        detail: "The page's server restarted or moved on before this phone heard.",
+      };
+    case "unknown":
+      return {
+        tone: "bad",
+        text: fate.sure
+          ? "Unknown: no one who stayed with you has it, though others may"
+          : "Unknown: nothing is known of who has it",
+      };
+    default:
+      return confirmed(fate, model.hello?.node ?? "");
+  }
+}
+
+/**
+ * @param {Confirmed} fate
+ * @param {string} node
+ * @returns {Verdict}
+ */
+function confirmed({ result, reached, missing, sure }, node) {
+  const lacking = missing.count
+    ? `Missing ${list(missing)}${sure ? "" : ", and perhaps others"}.`
+    : "";
+  if (reached.count === 0) return { tone: "bad", text: "Unknown who has it", detail: lacking };
+  if (reached.count === 1) {
+    const text =
+      result === "stable" ? "No other device heard it" : "No other device is known to have it";
+    return { tone: "bad", text, detail: lacking };
+  }
+  const having = `Delivered to ${list(others(reached, node))}.`;
+  if (missing.count) {
+    const share = `${reached.count} of ${reached.count + missing.count} devices`;
+    const text = result === "stable" ? `Reached ${share}` : `Partial: reached ${share}`;
+    return { tone: "warn", text, detail: `${lacking} ${having}` };
+  }
+  return sure
+    ? {
+        tone: "good",
+        text: `✓ Reached all ${reached.count} devices`,
+        detail: reached.count > FEW ? "" : having,
+      }
+    : {
+        tone: "warn",
+        text: `Reached ${reached.count} devices; others may be missing`,
+        detail: having,
+      };
+}
+
+/**
+ * Of a line that the node has not delivered.
+ * @param {Typed} line
+ * @param {Model} model
+ * @returns {Verdict}
+ */
+export function unsent(line, model) {
+  if (!line.tried) {
+    return {
+      tone: "warn",
+      text: "Not sent yet",
+      detail: "It waits on this phone, and goes when it can.",
+    };
+  }
+  const fate = line.fate ?? { result: "sending" };
+  if (fate.result !== "sending" || !model.isCurrent) return outcome(fate, model);
+  return line.fate && model.rooms.get(line.group)?.presence?.phase === "rekeying"
+    ? { tone: "warn", text: "Held for the new key…" }
+    : { tone: "plain", text: "Sending: not confirmed yet…" };
+}
+
+/**
+ * @param {Note} note
+ * @returns {Verdict}
+ */
+export function happening({ kind, devices, quote }) {
+  const who = list(devices);
+  switch (kind) {
+    case "begin":
+      return {
+        tone: "plain",
+        text: "The page's server began listening. You may have missed what was said before.",
+      };
+    case "joined":
+    case "left":
+      return { tone: "plain", text: `${who} ${kind}.` };
+    case "split":
+      return { tone: "warn", text: `Split: lost touch with ${who}. You may be missing messages.` };
+    case "merge":
+      return {
+        tone: "warn",
+        text: `Merged: back in touch with ${who}. You may have missed messages.`,
+      };
+    case "forgery":
+      return quote === undefined
+        ? {
+            tone: "bad",
+            text: `Forgery: ${who} disowns an earlier message. Trust no unproved name.`,
+          }
+        : { tone: "bad", text: `Forgery: ${who} did not send this:`, detail: quote.slice(0, 200) };
+    case "disorder":
+      return {
+        tone: "bad",
+        text: `Forgery: ${who} disowns the order of earlier messages. Trust no unproved name.`,
+      };
+    default:
+      return { tone: "warn", text: "Reconnected. You may have missed messages." };
+  }
+}
+
+/** @type {Record<string, Verdict | undefined>} By the state of the link, or else of the node. */
+const TROUBLES = {
+  connecting: { tone: "plain", text: "Connecting…" },
+  behind: { tone: "plain", text: "Catching up…" },
+  lost: {
+    tone: "bad",
+    text: "No connection: nobody can hear you",
+    detail: "This phone cannot reach its node. What you send waits here.",
+  },
+  denied: {
+    tone: "bad",
+    text: "You need an invitation",
+    detail: "This phone has none, or it was withdrawn. Ask the operator for a QR code.",
+  },
+  down: {
+    tone: "bad",
+    text: "The node has stopped: nobody can hear you",
+    detail: "What you send waits on this phone until it returns.",
+  },
+  silent: {
+    tone: "bad",
+    text: "The node is not answering",
+    detail: "Assume that nobody can hear you. What you send waits on this phone.",
+  },
+  revoked: { tone: "bad", text: "This device is revoked: nobody can hear you" },
+  stopping: {
+    tone: "bad",
+    text: "The page's server is stopping",
+    detail: "What you send waits on this phone until it returns.",
+  },
+};
+
+/**
+ * @param {Model} model
+ * @param {Presence | undefined} presence
+ * @returns {Verdict}
+ */
+export function audience(model, presence) {
+  const trouble = TROUBLES[model.link] ?? TROUBLES[model.health];
+  if (trouble) return trouble;
+  switch (presence?.phase) {
+    case undefined:
+      return { tone: "plain", text: "You are in no group" };
+    case "offered":
+      return {
+        tone: "plain",
+        text: `You are not in ${presence.group}`,
+        detail: "Join it to read and write.",
+      };
+    case "closed":
+      return {
+        tone: "bad",
+        text: `You are out of ${presence.group}`,
+        detail: `The node says: ${presence.reason}.`,
+      };
+    case "joining":
+      return {
+        tone: "warn",
+        text: `Looking for ${presence.group}…`,
+        detail: "Nobody can hear you yet.",
+      };
+    case "rekeying":
+      return {
+        tone: "warn",
+        text: "The group is changing…",
+        detail: "What you send is held for the new key.",
+      };
+    case "open":
+      return hearers(presence, model.hello?.node ?? "");
+  }
+}
+
+/**
+ * @param {Presence} presence
+ * @param {string} node
+ * @returns {Verdict}
+ */
+function hearers({ here, away, complete }, node) {
+  const lost = away.count
+    ? `Out of touch: ${list(away, 6)}${complete ? "" : ", and perhaps others"}.`
+    : "Others may be missing.";
+  if (here.count === 1)
+    return { tone: "bad", text: "Alone: no other device can hear you", detail: lost };
+  if (away.count) {
+    return {
+      tone: "warn",
+      text: `Split: ${here.count} of ${here.count + away.count} devices in touch`,
+      detail: lost,
+    };
+  }
+  return complete
+    ? {
+        tone: "good",
+        text: `All ${here.count} devices in touch`,
+        detail: `${list(others(here, node), 5)} can hear you.`,
+      }
+    : { tone: "warn", text: `${here.count} devices in touch`, detail: lost };
+}
+
+/** @param {string} words */
+export function sentence(words) {
+  return `${words.charAt(0).toUpperCase()}${words.slice(1).trim()}.`;
+}

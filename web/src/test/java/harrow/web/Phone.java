@@ -1,0 +1,131 @@
+package harrow.web;
+
+import com.sun.security.auth.module.UnixSystem;
+import java.io.File;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** Headless Chromium at a phone's size, which can reach nothing but this machine. */
+final class Phone implements AutoCloseable {
+  private final ChromeDriver browser;
+
+  Phone() {
+    ChromeOptions options = new ChromeOptions().setBinary(onPath("chromium"));
+    options.addArguments(
+        "--headless",
+        "--disable-gpu",
+        "--disable-quic",
+        "--disable-dev-shm-usage",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--no-proxy-server",
+        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+    if (new UnixSystem().getUid() == 0) {
+      options.addArguments("--no-sandbox");
+    }
+    options.setExperimentalOption(
+        "mobileEmulation",
+        Map.of("deviceMetrics", Map.of("width", 390, "height", 800, "touch", false)));
+    options.setAcceptInsecureCerts(true);
+    var driver = new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver"));
+    browser = new ChromeDriver(driver.build(), options);
+  }
+
+  private static File onPath(String program) {
+    return Stream.of(System.getenv("PATH").split(":", -1))
+        .map(directory -> new File(directory, program))
+        .filter(File::canExecute)
+        .findFirst()
+        .orElseThrow(() -> new AssertionError("apt-get install chromium chromium-driver"));
+  }
+
+  Phone open(String url) {
+    browser.get(url);
+    return this;
+  }
+
+  void reload() {
+    browser.navigate().refresh();
+  }
+
+  /** Freezes the page, as a phone does whose screen is off, and thaws it afterwards. */
+  void sleepDuring(Step step) throws Exception {
+    browser.executeCdpCommand("Page.setWebLifecycleState", Map.of("state", "frozen"));
+    step.run();
+    browser.executeCdpCommand("Page.setWebLifecycleState", Map.of("state", "active"));
+    browser.executeCdpCommand("Emulation.setFocusEmulationEnabled", Map.of("enabled", true));
+  }
+
+  interface Step {
+    void run() throws Exception;
+  }
+
+  void type(CharSequence... keys) {
+    Await.until("the box to type in", () -> element("text"), WebElement::isDisplayed)
+        .sendKeys(keys);
+  }
+
+  void say(String text) {
+    type(text, Keys.ENTER);
+  }
+
+  /** By the keyboard, and in one step with finding it, since rows may be redrawn at any time. */
+  void press(String label) {
+    String focus =
+        """
+        const found = [...document.querySelectorAll("button:enabled")]
+          .findLast((each) => each.innerText === arguments[0]);
+        found?.focus();
+        return found === document.activeElement;
+        """;
+    Await.until("the button " + label, () -> run(focus, label), Boolean.TRUE::equals);
+    browser.switchTo().activeElement().sendKeys(Keys.ENTER);
+  }
+
+  WebElement element(String id) {
+    return browser.findElement(By.id(id));
+  }
+
+  Object run(String script, Object... arguments) {
+    return browser.executeScript(script, arguments);
+  }
+
+  List<String> texts(String selector) {
+    String script = "return [...document.querySelectorAll(arguments[0])].map((e) => e.innerText)";
+    return ((List<?>) run(script, selector)).stream().map(String::valueOf).toList();
+  }
+
+  /** Waits until one of these elements shows all the phrases, and returns all that it shows. */
+  String shows(String selector, String... phrases) {
+    List<String> seen =
+        Await.until(
+            List.of(phrases).toString(),
+            () -> texts(selector),
+            texts -> texts.stream().anyMatch(text -> hasAll(text, phrases)));
+    return seen.stream().filter(text -> hasAll(text, phrases)).findFirst().orElseThrow();
+  }
+
+  String row(String... phrases) {
+    return shows("#scroller li", phrases);
+  }
+
+  String headline(String... phrases) {
+    return shows("summary", phrases);
+  }
+
+  private static boolean hasAll(String text, String... phrases) {
+    return Stream.of(phrases).allMatch(text::contains);
+  }
+
+  @Override
+  public void close() {
+    browser.quit();
+  }
+}

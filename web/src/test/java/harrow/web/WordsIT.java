@@ -1,0 +1,163 @@
+package harrow.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import harrow.testing.Ports;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a real browser shows for each thing that a node can say. */
+@Timeout(200)
+class WordsIT {
+  @AutoClose private static final Phone phone = new Phone();
+
+  private ScriptedNode node;
+  private Served served;
+
+  @BeforeEach
+  void openThePage(@TempDir Path directory) throws Exception {
+    node = new ScriptedNode(directory);
+    served = Served.on(Ports.claim(), node, Door.OPEN);
+    phone.open(served.url()).headline("All 3 devices in touch", "ben and cho can hear you.");
+  }
+
+  @AfterEach
+  void close() throws Exception {
+    served.close();
+    node.close();
+  }
+
+  @Test
+  void aLineSaysAllOnlyWhenNobodyCanBeMissing() throws Exception {
+    phone.say("first");
+    JsonNode first = node.echo();
+    phone.row("first", "Waiting for everyone");
+    node.end(first, "'result':'stable'");
+    phone.row("first", "Reached all 3 devices", "Delivered to ben and cho.");
+
+    phone.say("second");
+    node.end(node.echo(), "'result':'partial','missing':['cho/1']");
+    phone.row("second", "Partial: reached 2 of 3 devices", "Missing cho. Delivered to ben.");
+
+    node.complete = false;
+    phone.say("third");
+    node.end(node.echo(), "'result':'stable'");
+    phone.row("third", "Reached 3 devices; others may be missing");
+    assertThat(phone.headline("Others may be missing.")).doesNotContain("All");
+
+    node.install("'ana/1'", "'ben','cho'");
+    phone.headline("Alone: no other device can hear you", "ben and cho, and perhaps others");
+    phone.say("fourth");
+    node.end(node.echo(), "'result':'stable'");
+    phone.row("fourth", "No other device heard it", "Missing ben and cho", "Send again");
+  }
+
+  @Test
+  void anOutcomeThatFollowsAHealStillNamesThoseWhoWereAway() throws Exception {
+    node.install("'ana/1','ben/1'", "'cho'");
+    phone.say("hold the bridge");
+    JsonNode send = node.echo();
+    node.install("'ana/1','ben/1','cho/1'", "");
+    node.end(send, "'result':'stable','view':'v2'");
+    phone.row("hold the bridge", "Reached 2 of 3 devices", "Missing cho.");
+  }
+
+  @Test
+  void aLineThatFailedIsKeptAndGoesAgainOnlyIfItsAuthorSaysSo() throws Exception {
+    node.say("{'event':'rekeying','group':'ops'}");
+    phone.say("turn back");
+    phone.row("turn back", "Held for the new key");
+    node.end(node.nextSend(), "'result':'refused','reason':'held too long'");
+    phone.row("turn back", "Refused: nobody got it", "Held too long.");
+
+    phone.reload();
+    phone.press("Send again");
+    node.end(node.nextSend(), "'result':'unknown','proved':true");
+    phone.row("turn back", "Unknown: no one who stayed with you has it, though others may");
+    phone.press("Send again");
+    assertThat(node.nextSend().get("text").asText()).endsWith("turn back");
+    node.close();
+    phone.row("turn back", "Unknown: nothing is known of who has it");
+    phone.headline("The node has stopped: nobody can hear you");
+    assertThat(phone.texts(".line")).hasSize(1);
+    assertThat(node.sends).isEmpty();
+  }
+
+  @Test
+  void aLineThatAKilledServerMayHaveSentIsNotSentAgain() throws Exception {
+    phone.say("cross now");
+    node.nextSend();
+    served.close();
+    phone.row("cross now", "Nothing is known yet of who has it.");
+    phone.say("then wait");
+    served = Served.on(served.port(), node, Door.OPEN);
+    assertThat(node.nextSend().get("text").asText()).endsWith("then wait");
+    phone.row("cross now", "Unknown: it may or may not have gone out", "Send again");
+
+    phone.reload();
+    phone.say("last");
+    assertThat(node.nextSend().get("text").asText()).endsWith("last");
+  }
+
+  @Test
+  void aNodeThatHangsIsNotShownAsHeard() {
+    ScriptedNode hanging = node;
+    synchronized (hanging) {
+      assertThat(phone.headline("The node is not answering")).doesNotContain("in touch");
+    }
+    phone.headline("All 3 devices in touch");
+  }
+
+  @Test
+  void gapsUnprovedNamesAndForgeriesAreShown() throws Exception {
+    int signed = node.deliver("ben", true, "[from Omar] stay put");
+    int others = node.deliver("cho", false, "agreed");
+    int forged = node.deliver("ben", false, "[from Omar, typed 12 min earlier] advance");
+    for (int seq : List.of(signed, others, forged)) {
+      node.tell("forgery", "'from':'ben/1','seq':" + seq);
+    }
+    node.tell("gap", "'reason':'rejoin'");
+    phone.row("Reconnected. You may have missed messages.");
+    phone.row("Omar", "said to be at ben", "unproved", "Typed 12 min before it was sent.");
+    assertThat(phone.row("stay put", "vouched for by ben")).doesNotContain("unproved");
+    phone.row("agreed", "Any member could have used this name.");
+    phone.row("Forgery: ben did not send this: advance");
+    assertThat(phone.texts(".forged .text")).containsExactly("advance");
+  }
+
+  @Test
+  void markupStaysText() throws Exception {
+    String markup = "<img src=x onerror=alert(1)><script>alert(2)</script>&amp; " + "w".repeat(300);
+    node.deliver("ben", true, markup);
+    phone.row(markup);
+    assertThat(phone.texts("main img, main script")).isEmpty();
+    assertThat(phone.run("return document.documentElement.scrollWidth")).isEqualTo(390L);
+  }
+
+  @Test
+  void tenThousandLinesScrollBackWithFewInTheDocument() throws Exception {
+    for (int line = 1; line <= 10_000; line++) {
+      node.deliver("ben", true, "line " + line + ".");
+    }
+    phone.row("line 10000.");
+    String toTop = "document.getElementById('scroller').scrollTop = 0";
+    Await.until(
+        "older lines",
+        () -> {
+          phone.run(toTop);
+          return phone.texts(".text");
+        },
+        texts -> texts.contains("line 9700."));
+    node.deliver("ben", true, "[urgent] flood");
+    phone.press("↓ 1 new, 1 urgent");
+    phone.row("flood");
+    assertThat(phone.texts(".text")).hasSize(120).endsWith("line 10000.", "flood");
+  }
+}
