@@ -2,6 +2,7 @@ package harrow.client;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * What a node knows at one moment.
@@ -59,6 +60,7 @@ public record Status(
    * @param waitingFor names whose answer a rekey is waiting for
    * @param unlisted names that keep taking part in the group without coming into a view, and so may
    *     be holding it up
+   * @param bottleneck empty unless the group's messages are late
    * @param addresses where the view says that each name is, though there may be no link to it
    */
   public record Group(
@@ -74,7 +76,16 @@ public record Status(
       String heldBecause,
       List<String> waitingFor,
       List<String> unlisted,
+      Optional<Bottleneck> bottleneck,
       Map<String, String> addresses) {}
+
+  /**
+   * What a group's late messages wait for.
+   *
+   * @param cause that node's {@code processor}, {@code client}, {@code uplink} or {@code link}
+   * @param peer the other end of a link, and otherwise empty
+   */
+  public record Bottleneck(String cause, String node, String peer) {}
 
   /**
    * Another node. Its name, site and grants are empty until it has proved them.

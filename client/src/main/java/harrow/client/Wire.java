@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -165,6 +166,9 @@ final class Wire {
         text(json, "held_because"),
         texts(json, "waiting_for"),
         texts(json, "unlisted"),
+        Optional.ofNullable(json.get("bottleneck"))
+            .map(
+                by -> new Status.Bottleneck(text(by, "cause"), text(by, "node"), text(by, "peer"))),
         Collections.unmodifiableMap(addresses));
   }
 

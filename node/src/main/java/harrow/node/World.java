@@ -4,6 +4,7 @@ import harrow.node.state.StateDirectory;
 import harrow.node.udp.Interfaces;
 import harrow.node.udp.UdpPort;
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Bottleneck;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.LocalNetwork;
@@ -60,6 +61,21 @@ record World(
   @Override
   public void unlisted(String group, String device) {
     log.unlisted(group, device);
+  }
+
+  @Override
+  public void heldBack(String group, Bottleneck by) {
+    log.warn(
+        ("bottleneck group=" + group + " cause=" + by.cause().word() + " node=" + by.node())
+            + (by.peer().isEmpty() ? "" : " peer=" + by.peer())
+            + ": the group's messages are late, and this is what they wait for.");
+  }
+
+  @Override
+  public void groupFull(String group) {
+    log.warn(
+        ("group_full group=" + group)
+            + ": more devices are joining than a group can hold. They wait until there is room.");
   }
 
   @Override

@@ -104,6 +104,7 @@ record StatusPage(Status status, boolean all) {
       if (!group.unlisted().isEmpty()) {
         rows.add(note(Ink.BAD.on("taking part, but in no view: " + names(group.unlisted()))));
       }
+      group.bottleneck().ifPresent(by -> rows.add(note(Ink.WARN.on(heldBackBy(by)))));
       if (group.heldSends() > 0) {
         rows.add(
             note(
@@ -197,5 +198,11 @@ record StatusPage(Status status, boolean all) {
       lines.add(line.toString().stripTrailing());
     }
     return lines;
+  }
+
+  private static String heldBackBy(Status.Bottleneck by) {
+    return by.peer().isEmpty()
+        ? "held back by the " + by.cause() + " of " + by.node()
+        : "held back by the link between " + by.node() + " and " + by.peer();
   }
 }

@@ -2,7 +2,10 @@ package harrow.lab.sim;
 
 import harrow.protocol.api.Address;
 
-/** A cycle happens in an instant. What its packets cost only holds up the machine's next cycle. */
+/**
+ * A cycle happens in an instant. What its packets cost only holds up the machine's next cycle, and
+ * the node is told for how long.
+ */
 record InstantPacing(Machine machine, Shard shard, Exit exit) implements Pacing {
   @Override
   public long run(Life life, long nowUs) {
@@ -14,6 +17,10 @@ record InstantPacing(Machine machine, Shard shard, Exit exit) implements Pacing 
     life.drain(datagram -> datagram.handTo(life.protocol(), nowUs));
     long nextUs = life.advance(nowUs);
     machine.worked(nowUs);
+    if (machine.chargesForPackets()) {
+      long doneUs = Math.max(nowUs, machine.freeUs(nowUs));
+      life.protocol().heldUp(doneUs, doneUs - nowUs);
+    }
     exit.flushClient();
     return Math.max(nextUs, nowUs + SimNode.WAKE_US);
   }

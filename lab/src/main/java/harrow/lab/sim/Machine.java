@@ -113,6 +113,10 @@ final class Machine {
     return Math.max(Math.max(core.freeUs(), busyUntilUs), stalls.overUs(nowUs));
   }
 
+  boolean chargesForPackets() {
+    return hazards.packetUs() > 0;
+  }
+
   /** The node has sent or read this many packets. */
   void handled(long nowUs, int packets) {
     spend(nowUs, packets * hazards.packetUs());

@@ -98,6 +98,7 @@ final class Trials {
         // Cold nodes look far from each other, so a group may form before its sites are found.
         file("late-site", 1, EVICTIONS.atMost(0), WAIT_P99.atMost(2000)),
         file("quiet-radio", 1, UPLINK_KBIT_S.atMost(50)),
+        file("busy-root", 1, WAIT_P99.atMost(1000)),
         file("first-split", 1),
         file("satellite", 1),
         file("rough-links", 1),

@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import harrow.node.udp.Addresses;
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Bottleneck;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Status;
 import io.prometheus.metrics.exporter.common.PrometheusScrapeHandler;
@@ -126,6 +127,7 @@ public final class MetricsServer {
     all.add(peersByPacketSize(status));
     all.addAll(site(status.site()));
     all.add(heldBecause(status));
+    all.add(bottlenecks(status));
     all.add(byGroup(status, "members", "Members of the view.", group -> group.members().size()));
     all.add(
         byGroup(status, "missing", "Members lost impolitely.", group -> group.missing().size()));
@@ -197,6 +199,19 @@ public final class MetricsServer {
     for (Status.Group group : status.groups()) {
       if (!group.heldBecause().isEmpty()) {
         gauge.dataPoint(point(Labels.of("group", group.group(), "reason", group.heldBecause()), 1));
+      }
+    }
+    return gauge.build();
+  }
+
+  private static MetricSnapshot bottlenecks(Status status) {
+    GaugeSnapshot.Builder gauge =
+        gauge("group_bottleneck", "1, labelled with what a group's late messages wait for.");
+    for (Status.Group group : status.groups()) {
+      if (group.bottleneck() instanceof Bottleneck(var cause, String node, String peer)) {
+        Labels labels =
+            Labels.of("group", group.group(), "cause", cause.word(), "node", node, "peer", peer);
+        gauge.dataPoint(point(labels, 1));
       }
     }
     return gauge.build();

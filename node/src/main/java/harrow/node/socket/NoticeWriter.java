@@ -3,6 +3,7 @@ package harrow.node.socket;
 import com.fasterxml.jackson.core.JsonGenerator;
 import harrow.node.clients.Notice;
 import harrow.protocol.api.Audit;
+import harrow.protocol.api.Bottleneck;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Status;
@@ -220,6 +221,13 @@ public final class NoticeWriter {
     json.writeStringField("held_because", group.heldBecause());
     strings("waiting_for", group.waitingFor());
     strings("unlisted", group.unlisted());
+    if (group.bottleneck() instanceof Bottleneck bottleneck) {
+      json.writeObjectFieldStart("bottleneck");
+      json.writeStringField("cause", bottleneck.cause().word());
+      json.writeStringField("node", bottleneck.node());
+      json.writeStringField("peer", bottleneck.peer());
+      json.writeEndObject();
+    }
     json.writeObjectFieldStart("addresses");
     for (var member : group.addresses().entrySet()) {
       json.writeStringField(member.getKey(), member.getValue().toString());

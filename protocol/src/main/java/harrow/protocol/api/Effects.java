@@ -47,6 +47,12 @@ public interface Effects {
    */
   default void falseReceipts(String group, List<String> devices) {}
 
+  /** For the operator: the group's messages are late, and wait for that (O18). */
+  default void heldBack(String group, Bottleneck by) {}
+
+  /** For the operator: this node or a neighbour cannot join, for want of room in a view (T14). */
+  default void groupFull(String group) {}
+
   /** For the operator: two devices of that name are running, and one is kept out (L1, V18). */
   default void twin(String name) {}
 

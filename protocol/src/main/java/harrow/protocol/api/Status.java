@@ -2,6 +2,7 @@ package harrow.protocol.api;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A snapshot for people and monitors.
@@ -41,6 +42,7 @@ public record Status(
    * @param heldBecause what is holding sends back, in words; empty if none is held
    * @param waitingFor names whose answer a rekey is waiting for at this node
    * @param unlisted names that keep taking part here without coming into a view (V13)
+   * @param bottleneck null unless its messages are late (O18)
    * @param addresses where the view says that each name is, though there may be no link to it
    */
   public record Group(
@@ -54,6 +56,7 @@ public record Status(
       String heldBecause,
       List<String> waitingFor,
       List<String> unlisted,
+      @Nullable Bottleneck bottleneck,
       Map<String, Address> addresses) {
     public List<String> missing() {
       return absence.missing();

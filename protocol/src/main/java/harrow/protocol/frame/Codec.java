@@ -22,7 +22,8 @@ public final class Codec {
     family(0x10, 0x1f, ReceiptFrame.kinds());
 
     family(0x20, 0x3f, NodeFrame.kinds());
-    family(0x40, 0x5f, TreeFrame.kinds());
+    family(0x40, 0x57, TreeFrame.kinds());
+    family(0x58, 0x5f, LoadFrame.kinds());
     family(0x60, 0x6f, RollCallFrame.kinds());
     family(0x70, 0x7f, LeaveFrame.kinds());
 

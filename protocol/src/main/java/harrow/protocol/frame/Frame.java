@@ -9,7 +9,7 @@ public sealed interface Frame
     permits Frame.ForGroup, DeviceFrame, StreamFrame, NodeFrame, StoreFrame {
   /** A frame that names a group, and is heard only from a peer that was granted it. */
   sealed interface ForGroup extends Frame
-      permits TreeFrame, RollCallFrame, RegisterFrame, LeaveFrame {
+      permits TreeFrame, LoadFrame, RollCallFrame, RegisterFrame, LeaveFrame {
     String group();
   }
 
@@ -30,6 +30,7 @@ public sealed interface Frame
         || this instanceof TreeFrame.Sighted
         || this instanceof TreeFrame.Seek
         || this instanceof TreeFrame.Check
+        || this instanceof LoadFrame
         || this instanceof NodeFrame.Beacon
         || this instanceof NodeFrame.Claim
         || this instanceof NodeFrame.Referral;

@@ -218,7 +218,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
    * @param acknowledged how many messages all of those have delivered
    * @param departed the members known to have left politely
    * @param found members out of the tree that have answered a probe, and should be waited for
-   * @param size how many members the subtree has, of any view
+   * @param size how many members the subtree has, of any view, or one more than a view can list
    * @param height how many hops the subtree has below its top
    * @param proofs of who in the subtree has installed the view, where they are needed (V17)
    */
@@ -287,7 +287,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           in.bits(max),
           in.bits(max),
           in.bits(max),
-          in.upTo(max),
+          in.upTo(max + 1),
           in.oneOf(Need.values()),
           in.oneOf(Pace.values()),
           in.upTo(Place.MAX_DEPTH));

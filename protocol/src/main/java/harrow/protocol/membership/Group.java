@@ -376,6 +376,7 @@ public final class Group {
         outbox.obstacle(),
         seat.waitingFor(),
         seat.unlisted(),
+        seat.bottleneck(),
         addresses);
   }
 }

@@ -8,6 +8,7 @@ import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
+import harrow.protocol.station.Station;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ final class Probation {
   private static final int DOUBLINGS_FOR_SILENCES = 5;
   private static final long MEMORY_US = 600 * SECOND;
 
+  /** Newcomers that found no room together try again up to this far apart, since one may fit. */
+  static final int STAGGER_US = (int) Promised.HEAL_US;
+
   /** Overflow forgets the one that failed longest ago. */
   private static final int MAX_DEVICES = 64;
 
@@ -38,6 +42,9 @@ final class Probation {
 
     /** It has been caught out (V20), and so waits even while the view lists it. */
     boolean shunned;
+
+    /** There was no room for it (T14), so even a member without a view keeps it waiting. */
+    boolean postponed;
 
     long failedUs = LONG_AGO;
     long waitsSinceUs = LONG_AGO;
@@ -54,6 +61,7 @@ final class Probation {
     }
   }
 
+  private final Station station;
   private final Agenda agenda;
   private final Views views;
   private final LinkedHashMap<String, Record> records = new LinkedHashMap<>();
@@ -63,8 +71,9 @@ final class Probation {
 
   private long polledUs;
 
-  Probation(Agenda agenda, Views views) {
-    this.agenda = agenda;
+  Probation(Station station, Views views) {
+    this.station = station;
+    agenda = station.agenda;
     this.views = views;
   }
 
@@ -109,9 +118,17 @@ final class Probation {
 
   /** Whether that node is not to be called, heeded or hung from just now. */
   boolean keepsWaiting(Channel link) {
-    return records.get(link.name()) instanceof Record record
-        && (record.shunned || isNewcomer(link))
-        && !agenda.due(record.waitsSinceUs + record.waitUs());
+    return hasNoRoomFor(link)
+        || (records.get(link.name()) instanceof Record record
+            && (record.shunned || record.postponed || isNewcomer(link))
+            && !agenda.due(record.waitsSinceUs + record.waitUs()));
+  }
+
+  /** T14: whether the view is full without that device. */
+  boolean hasNoRoomFor(Channel link) {
+    return views.current() instanceof View view
+        && view.roster().size() >= station.maxMembers
+        && view.roster().indexOf(link.name()) < 0;
   }
 
   /**
@@ -149,6 +166,13 @@ final class Probation {
     return records.get(child.name()) instanceof Record record
         && record.shunned
         && agenda.nowUs() - record.failedUs <= MEMORY_US;
+  }
+
+  /** T14: there is no room for it. It waits as after a failure, and that much longer. */
+  void postpone(Channel link, long extraUs) {
+    Record record = makeWait(link);
+    record.waitsSinceUs += extraUs;
+    record.postponed = true;
   }
 
   private Record makeWait(Channel link) {

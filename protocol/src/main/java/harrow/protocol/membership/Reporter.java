@@ -92,7 +92,7 @@ final class Reporter {
         found.or(report.found());
       }
     }
-    size = Math.min(size, Roster.MAX_MEMBERS);
+    size = Math.min(size, Roster.MAX_MEMBERS + 1);
     return view == null
         ? new Report(
             group, 0, 0, NOBODY, NOBODY, NOBODY, size, greater(need, Need.MERGE), pace, height)

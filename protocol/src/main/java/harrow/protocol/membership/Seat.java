@@ -1,9 +1,11 @@
 package harrow.protocol.membership;
 
+import harrow.protocol.api.Bottleneck;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Status;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame;
+import harrow.protocol.frame.LoadFrame;
 import harrow.protocol.frame.RegisterFrame;
 import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.RollCallFrame.Cause;
@@ -62,6 +64,8 @@ final class Seat implements Rekey.Host {
   private final RegisterExchange register;
   private final ViewCredentials credentials;
   private final TreeReceiver receiver;
+  private final BottleneckFinder bottlenecks;
+  private final MemberCap cap;
 
   private @Nullable Member me;
   private boolean leaving;
@@ -80,7 +84,7 @@ final class Seat implements Rekey.Host {
     this.wantsSignatures = wantsSignatures;
     incarnation = new Incarnation(station.runKey.id(), station.nextJoin());
     tree = new Tree(station, group, Rank.of(group, station.contact()));
-    probation = new Probation(station.agenda, views);
+    probation = new Probation(station, views);
     Offers offers = new Offers(station, links, tree, probation::keepsWaiting, views::hasLeaverOn);
     overlay = new Overlay(station, links, group, tree, offers);
     rekey = new Rekey(station, group, tree, views, probation, this);
@@ -97,6 +101,8 @@ final class Seat implements Rekey.Host {
     credentials = new ViewCredentials(station, links, tree, registrar.exchange);
     register = new RegisterExchange(station, registrar, group, tree);
     past = new PastMembers(station, overlay.scout, register, views, farewells, twins);
+    bottlenecks = new BottleneckFinder(station, group, tree);
+    cap = new MemberCap(station, group, overlay, views, probation);
     receiver = new TreeReceiver(group, overlay, views, rekey, traffic, twins, losses);
   }
 
@@ -119,8 +125,10 @@ final class Seat implements Rekey.Host {
       return;
     }
     unlisted.onFrame(from, frame);
+    cap.onFrame(from, frame);
     switch (frame) {
       case TreeFrame treeFrame -> receiver.receive(from, treeFrame);
+      case LoadFrame loadFrame -> onLoadFrame(from, loadFrame);
       case RollCallFrame rollCallFrame -> rekey.receive(from, rollCallFrame);
       case RegisterFrame registerFrame -> register.receive(from, registerFrame);
       case LeaveFrame.Gone gone -> {
@@ -136,6 +144,24 @@ final class Seat implements Rekey.Host {
 
   boolean receive(Link from, StreamFrame frame) {
     return traffic.receive(from, frame);
+  }
+
+  private void onLoadFrame(Link from, LoadFrame frame) {
+    switch (frame) {
+      case LoadFrame.AskLoad _ -> overlay.offloader.onAsked(from);
+      case LoadFrame.Busy busy -> overlay.offloader.onBusy(from, busy.percent());
+      case LoadFrame.Full _ -> cap.onFull(from);
+      case LoadFrame.Redirect redirect
+          when tree.isParent(from)
+              && traffic.viewFor(from, redirect.view()) instanceof View view
+              && redirect.place() < view.me() ->
+          overlay.selector.redirect(view.roster().get(redirect.place()));
+      case LoadFrame.Behind behind when traffic.viewFor(from, behind.view()) instanceof View view ->
+          bottlenecks.onBehind(from, view, behind);
+      case LoadFrame.HeldBack news when traffic.viewFor(from, news.view()) instanceof View view ->
+          bottlenecks.onHeldBack(from, view, news);
+      case LoadFrame.Redirect _, LoadFrame.Behind _, LoadFrame.HeldBack _ -> {}
+    }
   }
 
   @Override
@@ -249,6 +275,7 @@ final class Seat implements Rekey.Host {
     overlay.reshape(view.id(), view.roster(), shape);
     List<Member> lost = past.onInstalled(succession, shape);
     alarms.clear();
+    bottlenecks.restartClocks();
 
     coordinator.viewInstalled(!lost.isEmpty(), succession.hasNewcomers());
     farewells.onInstalled(succession);
@@ -300,6 +327,9 @@ final class Seat implements Rekey.Host {
         // V20: the audit brings the credential, or shows who invented its holder.
         cause = Cause.RETRY;
       }
+      if (cause != null && cap.refuses(summary) && (cause == Cause.MERGE || cause == Cause.JOIN)) {
+        cause = null;
+      }
       if (cause != null) {
         station.counters.add(Counter.VIEWS_STALLED, cause == Cause.STALL ? 1 : 0);
         attendance.onCall(summary.covered());
@@ -344,7 +374,10 @@ final class Seat implements Rekey.Host {
     }
     past.poll();
     traffic.pass();
-
+    offload();
+    if (views.open() instanceof View open) {
+      bottlenecks.poll(open);
+    }
     reporter.poll(rekey.isUnderWay());
     losses.passAlarms();
   }
@@ -356,6 +389,13 @@ final class Seat implements Rekey.Host {
     if (view != null && !rekey.isUnderWay()) {
       reporter.acknowledge(tree.parent(), view);
       reporter.acknowledge(tree.backup(), view);
+    }
+    offload();
+  }
+
+  private void offload() {
+    if (views.open() instanceof View view && !rekey.isUnderWay()) {
+      overlay.offloader.poll(view.log().end(), view.log().carried());
     }
   }
 
@@ -406,6 +446,10 @@ final class Seat implements Rekey.Host {
     return views.current() instanceof View view
         ? register.absenceFrom(view.roster())
         : Status.Absence.UNKNOWN;
+  }
+
+  @Nullable Bottleneck bottleneck() {
+    return bottlenecks.bottleneck();
   }
 
   List<String> waitingFor() {

@@ -23,12 +23,15 @@ final class Rate {
   /**
    * Each sample lasts until the total has passed what was under way when it began. A shorter one
    * would take acknowledgements that come in a lump for speed.
+   *
+   * @param eager whether a higher sample is believed at once, as BBR believes a delivery rate
    */
-  void reach(long nowUs, long total, long underWay) {
+  void reach(long nowUs, long total, long underWay, boolean eager) {
     long elapsedUs = nowUs - sampledUs;
     if (total > sampledTotal && total > goal && elapsedUs >= SAMPLE_US) {
       double latest = (total - sampledTotal) * (double) SECOND / elapsedUs;
       perSecond += (latest - perSecond) * Math.min(1, elapsedUs / (double) SECOND);
+      perSecond = eager ? Math.max(perSecond, latest) : perSecond;
       shortestUs = Math.min(shortestUs, elapsedUs);
       sampledUs = nowUs;
       sampledTotal = total;

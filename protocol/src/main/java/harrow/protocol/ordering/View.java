@@ -371,6 +371,16 @@ public final class View {
     return standstill.pace(station.nowUs(), Math.min(pending.waitingSinceUs(), hold.sinceUs()));
   }
 
+  public Lag lag() {
+    boolean unnumbered = numbering != null && numbering.waitingWeight() > 0;
+    return Lag.of(
+        log.end(),
+        stability.subtree().acknowledgedByMe(),
+        followers,
+        unnumbered,
+        spreader.isUplinkFull());
+  }
+
   public void spreadNoFurtherThan(long position) {
     spreadUpTo = position;
   }

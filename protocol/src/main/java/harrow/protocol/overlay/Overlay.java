@@ -12,6 +12,7 @@ public final class Overlay {
   public final Tree tree;
   public final Offers offers;
   public final ParentSelector selector;
+  public final Offloader offloader;
   public final Muster muster;
   public final Scout scout;
   public final Greeter greeter;
@@ -24,6 +25,7 @@ public final class Overlay {
     this.tree = tree;
     this.offers = offers;
     selector = new ParentSelector(station.agenda, links, tree, offers);
+    offloader = new Offloader(station, links, tree);
     muster = new Muster(station.agenda, links, tree, offers, selector);
     scout = new Scout(station, links, tree, offers);
     greeter = new Greeter(station.agenda, links, tree, offers, scout);
@@ -35,6 +37,7 @@ public final class Overlay {
     tree.rerank(shape.me().rank(), shape.me().equals(shape.root()));
     offers.withdrawAll(roster);
     selector.reshape(shape);
+    offloader.reshape(view, roster);
     muster.reshape(view, roster, shape);
   }
 

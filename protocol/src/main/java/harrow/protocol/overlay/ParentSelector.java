@@ -46,6 +46,7 @@ public final class ParentSelector {
   private final Tree tree;
   private final Offers offers;
   private final Set<Link> ruledOut = new HashSet<>();
+  private final Redirection redirection = new Redirection();
   private @Nullable Shape shape;
   private @Nullable Member ideal;
   private @Nullable Sweep search;
@@ -66,13 +67,24 @@ public final class ParentSelector {
   /** A new view has brought a new roster. */
   public void reshape(Shape newShape) {
     shape = newShape;
-    ideal = newShape.parent();
+    aimAt(redirection.parentIn(newShape));
     search = null;
     ruledOut.clear();
+    standbysUs = agenda.nowUs() + Promised.SPLIT_US / 2;
+  }
+
+  /** T13: the parent is overloaded, and that member is to take its place. */
+  public void redirect(Member delegate) {
+    if (shape != null && redirection.begin(agenda.nowUs(), delegate, shape.me())) {
+      aimAt(redirection.parentIn(shape));
+    }
+  }
+
+  private void aimAt(@Nullable Member parent) {
+    ideal = parent;
     triedIdealUs = LONG_AGO;
     approaching = false;
     retryUs = Promised.FADE_US;
-    standbysUs = agenda.nowUs() + Promised.SPLIT_US / 2;
   }
 
   /** That node has refused us, or left. */
@@ -277,6 +289,9 @@ public final class ParentSelector {
         tree.dropBackup();
       }
     } else if (view != 0 && shape != null && tree.place().root() == shape.root().rank()) {
+      if (redirection.expire(agenda.nowUs())) {
+        aimAt(shape.parent());
+      }
       preferNeighbour(shape);
       // Hung from its own subtree, a member would report that subtree's old needs as news.
       if (ideal != null

@@ -91,6 +91,12 @@ public final class Tree {
     /** Whether it has been told all that is new. */
     public boolean led;
 
+    /** When it was last sent to a delegate (T13). */
+    long redirectedUs = Agenda.LONG_AGO;
+
+    /** Its answer to the latest question about its load. */
+    int busyPercent = 100;
+
     private Child(Link link) {
       this.link = link;
     }

@@ -3,6 +3,7 @@ package harrow.protocol.roster;
 import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.crypto.Hash;
+import harrow.protocol.station.Promised;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Members in order of rank, no name twice. A member's place in it is its index on the wire. */
 public final class Roster {
-  public static final int MAX_MEMBERS = 4096;
+  public static final int MAX_MEMBERS = Promised.MAX_MEMBERS;
   public static final Roster EMPTY = new Roster(List.of());
 
   /** What a list and its index take for each member. */

@@ -46,6 +46,18 @@ public final class Shape {
     return place == 0 ? null : above(heads, place, other -> Rank.siteAffinity(rank, other));
   }
 
+  /** T13: that delegate, if it is of the parent's site and outranks this member. */
+  public @Nullable Member parentOr(String delegate) {
+    Member parent = parent();
+    int place = roster.indexOf(delegate);
+    boolean fits =
+        parent != null
+            && place >= 0
+            && place < me
+            && Rank.sameSite(roster.get(place).rank(), parent.rank());
+    return fits ? roster.get(place) : parent;
+  }
+
   /** Each level is larger than the last by the fan, and the lowest takes all who are left. */
   private static Member above(List<Member> ranked, int place, LongUnaryOperator affinity) {
     int levels = levelsAmong(ranked.size());

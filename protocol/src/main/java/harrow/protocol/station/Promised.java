@@ -32,5 +32,8 @@ public final class Promised {
   /** The UDP payload that every path carries: IPv4's least MTU of 576 bytes, less its headers. */
   public static final int LEAST_DATAGRAM_BYTES = 548;
 
+  /** The largest group. */
+  public static final int MAX_MEMBERS = 4096;
+
   private Promised() {}
 }

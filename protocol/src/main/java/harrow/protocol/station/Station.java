@@ -32,6 +32,7 @@ public final class Station {
 
   public final PairKeys pairKeys = new PairKeys(this);
   public final SigningBudget signing;
+  public final RelayLoad relayLoad;
 
   /** For checking signatures and making pair keys: about half a tick of one core. */
   public final Quota checks = new Quota(128);
@@ -44,6 +45,9 @@ public final class Station {
 
   /** Since when it has been able to look for its groups, or never while it waits (R6). */
   public long briefedUs;
+
+  /** How many members it lets into a view (T14). Tests lower it, to do without thousands. */
+  public int maxMembers = Promised.MAX_MEMBERS;
 
   private final String label;
   private Contact contact;
@@ -62,6 +66,7 @@ public final class Station {
     runKey = new RunKey(identity, entropy);
     agenda = new Agenda(nowUs);
     load = agenda.load;
+    relayLoad = new RelayLoad(load);
     signing = new SigningBudget(agenda);
     revocations = new Revocations(identity.authority());
     credentials = new Credentials(identity);

@@ -16,6 +16,7 @@ import harrow.protocol.membership.Observer;
 import harrow.protocol.network.Network;
 import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Rank;
+import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
 import harrow.testing.Draw;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Real engines in labelled sites, whose tree is read from the frames that they receive. */
 final class Camp {
-  private static final String GROUP = "medics";
+  static final String GROUP = "medics";
   private static final long CHAT_GAP_US = 100 * MS;
 
   final Network network = new Network(1, new Network.Weather(10 * MS, 2 * MS, 0, 0));
@@ -49,6 +50,13 @@ final class Camp {
           contacts.stream().filter(other -> !other.equals(contact)).map(Contact::address).toList();
       nodes.add(new Node(contact, peers));
     }
+  }
+
+  /** All join, with round trips so short that every peer is near. */
+  void formOnLocalNetwork() {
+    network.set(Network.Weather.calm(MS / 2));
+    nodes.forEach(Node::join);
+    network.run(10 * Agenda.SECOND);
   }
 
   /** Runs while every member keeps sending, so that each has something to acknowledge. */
@@ -82,6 +90,8 @@ final class Camp {
 
     int views;
     int viewSize;
+    boolean foundGroupFull;
+    boolean clientReads = true;
 
     private Node(Contact contact, List<Address> peers) {
       super(Camp.this.network, "", contact.address());
@@ -98,6 +108,27 @@ final class Camp {
 
     void join() {
       engine().join(network.nowUs(), GROUP);
+    }
+
+    /** For that long, its loop tells it that it works 95% of the time. */
+    void overload(long forUs) {
+      for (long afterUs = 0; afterUs < forUs; afterUs += 10 * MS) {
+        network.at(network.nowUs() + afterUs, () -> engine().heldUp(network.nowUs(), 9_500));
+      }
+    }
+
+    List<Node> children() {
+      return nodes.stream().filter(node -> node.isUp() && node.parent == this).toList();
+    }
+
+    @Override
+    public void groupFull(String group) {
+      foundGroupFull = true;
+    }
+
+    @Override
+    public boolean hasRoom(String group) {
+      return clientReads;
     }
 
     private void send() {

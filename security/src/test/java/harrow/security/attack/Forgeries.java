@@ -3,11 +3,13 @@ package harrow.security.attack;
 import static harrow.security.mesh.Mesh.GROUP;
 
 import harrow.crypto.Secret;
+import harrow.protocol.api.Bottleneck;
 import harrow.protocol.frame.DeviceFrame;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
+import harrow.protocol.frame.LoadFrame;
 import harrow.protocol.frame.NodeFrame.Beacon;
 import harrow.protocol.frame.NodeFrame.Claim;
 import harrow.protocol.frame.NodeFrame.Compare;
@@ -121,6 +123,12 @@ final class Forgeries {
             new Attach(GROUP),
             new Report(GROUP, view, 0, all, all, new BitSet(), 1, Need.FROZEN),
             new Twin(GROUP, "ana", 1, 2, 0),
+            new LoadFrame.AskLoad(GROUP),
+            new LoadFrame.Busy(GROUP, 0),
+            new LoadFrame.Redirect(GROUP, view, 1),
+            new LoadFrame.Behind(GROUP, view, 1),
+            new LoadFrame.HeldBack(GROUP, view, Bottleneck.Cause.LINK, 0, 99),
+            new LoadFrame.Full(GROUP),
             new DeviceFrame.Ask(List.of(new CredentialName("nobody", 0, 0))),
             new DeviceFrame.Give(List.of(new byte[150])),
             new DeviceFrame.Resign(GROUP, new byte[100]),

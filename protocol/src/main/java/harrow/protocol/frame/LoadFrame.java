@@ -1,0 +1,79 @@
+package harrow.protocol.frame;
+
+import harrow.protocol.api.Bottleneck.Cause;
+import harrow.protocol.link.Urgency;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.List;
+
+/** Frames that a tree's neighbours exchange only when something is full (T13, T14, O18). */
+public sealed interface LoadFrame extends Frame.ForGroup {
+  static List<Kind> kinds() {
+    return List.of(
+        new Kind(0, AskLoad.class, in -> new AskLoad(in.text())),
+        new Kind(1, Busy.class, in -> new Busy(in.text(), in.upTo(100))),
+        new Kind(2, Redirect.class, in -> new Redirect(in.text(), in.id(), readPlace(in))),
+        new Kind(3, Behind.class, in -> new Behind(in.text(), in.id(), in.number())),
+        new Kind(4, HeldBack.class, in -> HeldBack.read(in.text(), in)),
+        new Kind(5, Full.class, in -> new Full(in.text())));
+  }
+
+  private static int readPlace(Reader in) {
+    return in.upTo(Roster.MAX_MEMBERS - 1);
+  }
+
+  @Override
+  default void write(Writer out) {}
+
+  @Override
+  default Urgency urgency() {
+    return Urgency.ROUTINE;
+  }
+
+  /** To a child: how busy are you? */
+  record AskLoad(String group) implements LoadFrame {}
+
+  /** The answer: I work or wait for a processor for this share of the time. */
+  record Busy(String group, int percent) implements LoadFrame {
+    @Override
+    public void write(Writer out) {
+      out.number(percent);
+    }
+  }
+
+  /** To a child: I am overloaded, so hang from the member at that place instead. */
+  record Redirect(String group, long view, int place) implements LoadFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(view).number(place);
+    }
+  }
+
+  /** To the child that is furthest behind: you have yet to acknowledge so many that I hold. */
+  record Behind(String group, long view, long entries) implements LoadFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(view).number(entries);
+    }
+  }
+
+  /**
+   * Along every edge: the member at that place holds the group back.
+   *
+   * @param peer the place at the other end of a link, and otherwise the same place
+   */
+  record HeldBack(String group, long view, Cause cause, int place, int peer) implements LoadFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(view).number(Codec.codeOf(cause)).number(place).number(peer);
+    }
+
+    static HeldBack read(String group, Reader in) {
+      return new HeldBack(group, in.id(), in.oneOf(Cause.values()), readPlace(in), readPlace(in));
+    }
+  }
+
+  /** Down the tree: it holds more members than a view can list, so its newcomers must wait. */
+  record Full(String group) implements LoadFrame {}
+}

@@ -1,0 +1,63 @@
+package harrow.protocol.overlay;
+
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Result;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** T14, among six nodes whose views have room for five. */
+class MemberCapTest {
+  private static final int CAP = 5;
+
+  private final Camp camp = new Camp(2, 3);
+  private final List<Camp.Node> members = new ArrayList<>(camp.nodes);
+
+  /** The joiner would be the root, a child of the root, a head, and a child of a head. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 3, 4})
+  void aJoinerOfAFullGroupEndsNoViewAndGetsInWhenThereIsRoom(int rank) {
+    Camp.Node joiner = members.remove(rank);
+    form();
+
+    joiner.join();
+    camp.chat(12 * SECOND);
+    camp.network.run(SECOND);
+    assertThat(joiner.foundGroupFull).isTrue();
+    for (Camp.Node node : members) {
+      assertThat(node.all(Event.Rekeying.class)).isEmpty();
+      assertThat(node.results().stream().filter(Result.Stable.class::isInstance).count())
+          .isEqualTo(120);
+    }
+
+    members.getLast().leave(Camp.GROUP);
+    camp.network.await(10 * SECOND, "the joiner is in", () -> joiner.viewSize == CAP);
+  }
+
+  @Test
+  void ofTwoThatComeTogetherForTheLastPlaceOneGetsIt() {
+    List<Camp.Node> joiners = List.of(members.remove(5), members.remove(2));
+    form();
+
+    joiners.forEach(Camp.Node::join);
+    camp.network.run(60 * SECOND);
+    assertThat(joiners).extracting(joiner -> joiner.viewSize).containsOnlyOnce(CAP);
+    for (Camp.Node node : members) {
+      assertThat(node.all(Event.Rekeying.class)).hasSize(1);
+      assertThat(node.viewSize).isEqualTo(CAP);
+    }
+  }
+
+  private void form() {
+    camp.nodes.forEach(node -> node.internals().station().maxMembers = CAP);
+    members.forEach(Camp.Node::join);
+    camp.network.run(12 * SECOND);
+    assertThat(members).allMatch(node -> node.viewSize == members.size());
+    members.forEach(Camp.Node::forgetEvents);
+  }
+}

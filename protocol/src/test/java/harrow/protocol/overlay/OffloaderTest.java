@@ -1,0 +1,91 @@
+package harrow.protocol.overlay;
+
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Result;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** T13, in one site of a root and nine others. */
+class OffloaderTest {
+  private final Camp camp = new Camp(1, 10);
+  private final Camp.Node root = camp.nodes.getFirst();
+
+  @BeforeEach
+  void form() {
+    camp.formOnLocalNetwork();
+    assertThat(root.children()).hasSize(9);
+  }
+
+  @Test
+  void anOverloadedParentKeepsTheSquareRootOfItsChildren() {
+    root.overload(SECOND);
+    camp.chat(3 * SECOND);
+    assertThat(root.children()).isEqualTo(camp.nodes.subList(1, 4));
+    assertThat(root.children()).allSatisfy(each -> assertThat(each.children()).hasSize(2));
+  }
+
+  @Test
+  void itGoesOnDownToOneChildAndCostsNoViewAndNoMessage() {
+    int views = root.views;
+    camp.nodes.forEach(Camp.Node::forgetEvents);
+    root.overload(6 * SECOND);
+    camp.chat(6 * SECOND);
+    camp.network.run(SECOND);
+    assertThat(root.children()).containsExactly(camp.nodes.get(1));
+    assertThat(root.views).isEqualTo(views);
+    for (Camp.Node node : camp.nodes) {
+      assertThat(node.results()).hasSize(60).allMatch(Result.Stable.class::isInstance);
+    }
+  }
+
+  @Test
+  void aBusyChildIsGivenNone() {
+    camp.nodes.get(1).overload(2 * SECOND);
+    root.overload(SECOND);
+    camp.chat(3 * SECOND);
+    assertThat(root.children()).isEqualTo(camp.nodes.subList(1, 5));
+    assertThat(camp.nodes.get(1).children()).isEmpty();
+  }
+
+  @Test
+  void nobodyMovesWhenAllAreOverloaded() {
+    camp.nodes.forEach(node -> node.overload(3 * SECOND));
+    camp.chat(3 * SECOND);
+    assertThat(root.children()).hasSize(9);
+  }
+
+  @Test
+  void norInAGroupThatIsQuiet() {
+    root.overload(3 * SECOND);
+    camp.network.run(3 * SECOND);
+    assertThat(root.children()).hasSize(9);
+  }
+
+  @Test
+  void childrenStayAwayThroughAChangeOfViewAndComeBackWithinTwoMinutes() {
+    root.overload(SECOND);
+    camp.chat(3 * SECOND);
+    List<Camp.Node> delegates = root.children();
+    camp.nodes.getLast().kill();
+    camp.chat(6 * SECOND);
+    assertThat(root.viewSize).isEqualTo(9);
+    assertThat(root.children()).hasSize(3).isEqualTo(delegates);
+    camp.network.run(120 * SECOND);
+    assertThat(root.children()).hasSize(8);
+  }
+
+  @Test
+  void theLossOfADelegateCostsOneViewAndNoOtherMember() {
+    root.overload(SECOND);
+    camp.chat(3 * SECOND);
+    int views = root.views;
+    assertThat(camp.nodes.get(2).children()).hasSize(2);
+    camp.nodes.get(2).kill();
+    camp.chat(5 * SECOND);
+    assertThat(root.views).isEqualTo(views + 1);
+    assertThat(root.viewSize).isEqualTo(9);
+  }
+}
