@@ -117,12 +117,12 @@ final class Spreader {
       return Long.MAX_VALUE;
     }
     int unsent = weightAfter(follower.sent);
-    follower.outrun = unsent >= (follower.outrun ? 1 : Sequencer.MIN_BACKLOG_WEIGHT);
     // The flushes of all groups share the way to that child, so each cannot have a lead of its own.
     int lead =
         follower.link.isCrowdedFor(view)
             ? Math.max(0, Log.BATCH_WEIGHT - weightAfter(follower.acknowledged()))
             : Sequencer.MIN_BACKLOG_WEIGHT;
+    follower.outrun = unsent > 0 && (follower.outrun || unsent >= lead);
     return (long) roomFor(follower) + lead - unsent;
   }
 
