@@ -81,6 +81,7 @@ final class Loop {
     // Clients get their deliveries before the protocol acknowledges them.
     clients.flush();
     long nextUs = switchboard.advance(nowUs);
+    udp.flush();
     // Packets bear the time at which the cycle began, however much later they left.
     long sentUs = clock.nowUs();
     switchboard.protocol().heldUp(sentUs, sentUs - nowUs);
@@ -90,15 +91,21 @@ final class Loop {
 
   private Rest sleepUntil(long nowUs, long dueUs) throws IOException {
     ready.clear();
+    long restUs = Math.min(dueUs, switchboard.protocol().restsUntilUs());
+    Rest rest = Rest.NONE;
+    // Sockets that carry bulk would fill in a long rest, and a selector cannot time a short one.
+    boolean bulk = clients.isBusy() || udp.isFlooded();
+    if (restUs > nowUs && (!bulk || restUs - nowUs < 1000)) {
+      LockSupport.parkNanos((restUs - nowUs) * 1000);
+      long wokeUs = clock.nowUs();
+      rest = new Rest(nowUs, Math.min(restUs, wokeUs));
+      nowUs = wokeUs;
+    }
     if (dueUs <= nowUs) {
       selector.selectNow(collect);
-    } else if (switchboard.protocol().canWait() && !udp.isFlooded() && !clients.isBusy()) {
-      LockSupport.parkNanos((dueUs - nowUs) * 1000);
-      selector.selectNow(collect);
-      return new Rest(nowUs, Math.min(dueUs, clock.nowUs()));
     } else {
       selector.select(collect, Math.ceilDiv(dueUs - nowUs, 1000));
     }
-    return Rest.NONE;
+    return rest;
   }
 }

@@ -95,9 +95,14 @@ final class Dispatcher implements Links.Listener {
   }
 
   private void dispatch(Link link, Reader bytes) {
-    station.agenda.soon();
     try {
-      switch (decode(bytes)) {
+      Frame decoded = decode(bytes);
+      if (decoded instanceof StreamFrame) {
+        station.agenda.output();
+      } else {
+        station.agenda.soon();
+      }
+      switch (decoded) {
         case null -> {}
         case StreamFrame frame -> groups.onStreamFrame(link, frame);
         case Frame.ForGroup frame -> {
@@ -155,6 +160,7 @@ final class Dispatcher implements Links.Listener {
   @Override
   public void onDistance(Link link) {
     services.forEach(service -> service.onDistance(link));
+    station.agenda.soon();
   }
 
   @Override

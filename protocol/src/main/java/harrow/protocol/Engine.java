@@ -7,7 +7,6 @@ import harrow.crypto.Identity;
 import harrow.crypto.Names;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Bulk;
-import harrow.protocol.api.Counter;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
@@ -26,6 +25,7 @@ import harrow.protocol.membership.Group;
 import harrow.protocol.membership.Observer;
 import harrow.protocol.register.CredentialExchange;
 import harrow.protocol.register.Registrar;
+import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import harrow.protocol.store.BulkLinks;
@@ -69,6 +69,12 @@ public final class Engine implements Protocol {
     }
   }
 
+  /** The services also watch the links, so they join a poll this often though nothing is due. */
+  private static final long TEND_US = 10 * Agenda.TICK_US;
+
+  /** O9: the groups' memory is counted again after so much input, which is little of any ration. */
+  private static final int COUNT_BYTES = 32 << 10;
+
   private final Settings settings;
   private final Observer observer;
   private final Station station;
@@ -84,6 +90,14 @@ public final class Engine implements Protocol {
 
   /** Whether the last poll found a link or a view changing, so that the next should not wait. */
   private boolean hurried;
+
+  private boolean changing;
+
+  /** When the services last had a turn, and when they have asked for the next. */
+  private long tendedUs = Agenda.LONG_AGO;
+
+  private long servicesUs = NEVER;
+  private long uncountedBytes;
 
   public Engine(Settings settings, Memory memory, Entropy entropy, Effects effects, long nowUs) {
     this(settings, memory, entropy, effects, Observer.NONE, nowUs);
@@ -127,6 +141,7 @@ public final class Engine implements Protocol {
   @Override
   public void receive(long nowUs, Address from, byte[] datagram, int length) {
     moveTo(nowUs);
+    uncountedBytes += length;
     if (Knocker.isKnock(datagram, length)) {
       directory.onKnock(from, datagram);
     } else {
@@ -190,7 +205,8 @@ public final class Engine implements Protocol {
           new Event.Outcome(name, send.token(), new Result.Refused("join the group first")));
     } else {
       group.send(send);
-      station.agenda.soon();
+      uncountedBytes += send.payload().bytes().length;
+      station.agenda.output();
     }
   }
 
@@ -244,6 +260,7 @@ public final class Engine implements Protocol {
     if (!settings.seeds.containsAll(addresses)) {
       dispatcher.briefing.onResolved(addresses);
     }
+    station.agenda.soon();
     return directory.seek(addresses);
   }
 
@@ -256,29 +273,63 @@ public final class Engine implements Protocol {
   public long advance(long nowUs) {
     moveTo(nowUs);
     if (station.agenda.beginPoll()) {
-      groups.takeTurns();
-      links.judge();
-      dispatcher.pollServices();
-      hurried = links.isStirred();
-      hurried |= groups.poll(directory);
-      bulk.fillLinks();
-      probes.poll();
-      registrar.save();
-      if (persistence.isDue()) {
-        remember();
-      }
-      long sentBefore = station.counters.get(Counter.PACKETS_SENT);
-      links.flush();
-      if (!hurried) {
-        station.agenda.restAfter(station.counters.get(Counter.PACKETS_SENT) - sentBefore);
-      }
+      poll();
     }
     return station.agenda.wakeUs();
   }
 
+  /** Gives a turn to the links, services and groups that are due, and then sends. */
+  private void poll() {
+    Agenda agenda = station.agenda;
+    groups.takeTurns();
+    links.judge();
+    boolean tends = agenda.takeStir() || links.isStirred() || servicesAreDue();
+    if (tends) {
+      tendedUs = agenda.nowUs();
+      agenda.beginTurn();
+      dispatcher.pollServices();
+      servicesUs = agenda.turnDueUs();
+    }
+    if (tends || uncountedBytes > COUNT_BYTES || station.isShortOfMemory()) {
+      uncountedBytes = 0;
+      groups.ration();
+    }
+    boolean steered = groups.poll();
+    if (tends || steered) {
+      agenda.beginTurn();
+      followGroups();
+      servicesUs = Math.min(servicesUs, agenda.turnDueUs());
+      // A group may have left the services something to do.
+      tendedUs = steered ? Agenda.LONG_AGO : tendedUs;
+    }
+    hurried = changing || links.isStirred();
+    links.flush();
+    if (station.checks.isSpent()) {
+      // O11: the links have had their turn, so the work can go on.
+      agenda.output();
+    }
+  }
+
+  private boolean servicesAreDue() {
+    return station.nowUs() - tendedUs >= TEND_US
+        || !station.isBriefed()
+        || station.agenda.due(servicesUs);
+  }
+
+  /** The work that depends on what the groups have just done. */
+  private void followGroups() {
+    changing = groups.stand(directory);
+    bulk.fillLinks();
+    probes.poll();
+    registrar.save();
+    if (persistence.isDue()) {
+      remember();
+    }
+  }
+
   @Override
-  public boolean canWait() {
-    return !hurried && station.agenda.isTicking();
+  public long restsUntilUs() {
+    return hurried ? Agenda.LONG_AGO : station.agenda.nextPollUs();
   }
 
   @Override
@@ -288,7 +339,7 @@ public final class Engine implements Protocol {
 
   @Override
   public void waited(long nowUs, long forUs) {
-    heldUp(nowUs, forUs);
+    station.agenda.waited(nowUs, forUs);
     station.agenda.cameAt(nowUs - forUs);
   }
 

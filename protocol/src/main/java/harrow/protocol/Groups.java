@@ -31,6 +31,9 @@ final class Groups {
   private final Runnable onChange;
   private final List<Group> groups = new ArrayList<>();
 
+  /** The groups that were left in this poll. */
+  private final List<String> ended = new ArrayList<>();
+
   /** The view that each group last took messages for. It only saves a search. */
   private final Map<Long, Group> byView = new HashMap<>();
 
@@ -104,27 +107,53 @@ final class Groups {
     station.linksWereFull = false;
   }
 
-  /**
-   * Polls each group, and tells the directory which of them this node heads.
-   *
-   * @return whether any of them is changing its view
-   */
-  boolean poll(Directory directory) {
-    boolean changing = false;
+  /** O9: counts the memory of all groups. */
+  void ration() {
+    for (Group group : groups) {
+      links.actFor(
+          group.name(),
+          () -> {
+            group.ration();
+            return true;
+          });
+    }
+    station.backlogs.endPoll(groups.size());
+    station.tails.endPoll(groups.size());
+    station.rosters.endPoll(groups.size());
+  }
+
+  /** Polls the groups that are due, and returns whether any did more than pass messages on. */
+  boolean poll() {
+    boolean steered = false;
     for (int i = 0; i < groups.size(); i++) {
       Group group = groups.get(i);
-      boolean lives = links.actFor(group.name(), group::poll);
-      changing |= group.isChanging();
-      directory.stand(group.name(), lives && group.isRoot() && station.isBriefed());
-      if (!lives) {
+      if (!group.isDue()) {
+        continue;
+      }
+      steered |= group.mustSteer();
+      if (!links.actFor(group.name(), group::poll)) {
+        ended.add(group.name());
         groups.remove(i--);
         byView.values().remove(group);
         onChanged();
       }
     }
-    station.backlogs.endPoll(groups.size());
-    station.tails.endPoll(groups.size());
-    station.rosters.endPoll(groups.size());
+    return steered;
+  }
+
+  /**
+   * Tells the directory which groups this node heads.
+   *
+   * @return whether any of them is changing its view
+   */
+  boolean stand(Directory directory) {
+    ended.forEach(name -> directory.stand(name, false));
+    ended.clear();
+    boolean changing = false;
+    for (Group group : groups) {
+      changing |= group.isChanging();
+      directory.stand(group.name(), group.isRoot() && station.isBriefed());
+    }
     return changing;
   }
 

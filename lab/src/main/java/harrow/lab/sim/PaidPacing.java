@@ -133,14 +133,13 @@ final class PaidPacing implements Pacing {
     phase = Phase.ASLEEP;
     machine.worked(nowUs);
     life.protocol().heldUp(nowUs, nowUs - beganUs);
-    boolean rests = dueUs > nowUs && !flooded && life.protocol().canWait();
-    rest = rests ? new Rest(nowUs, dueUs) : Rest.NONE;
+    long restUs = Math.min(dueUs, life.protocol().restsUntilUs());
+    boolean rests = restUs > nowUs && (!flooded || restUs - nowUs < SELECT_US);
+    rest = rests ? new Rest(nowUs, restUs) : Rest.NONE;
     deafUntilUs = rest.untilUs();
     exit.flushClient();
-    if (rests) {
-      return dueUs;
-    }
-    return dueUs <= nowUs || life.hasInput() ? nowUs : wholeMillisecondsUs(nowUs);
+    long awakeUs = rests ? restUs : nowUs;
+    return dueUs <= awakeUs || life.hasInput() ? awakeUs : wholeMillisecondsUs(awakeUs);
   }
 
   private long wholeMillisecondsUs(long nowUs) {

@@ -15,6 +15,8 @@ final class Linux {
   static final int MSG_DONTWAIT = 0x40;
   static final int SOL_SOCKET = 1;
   static final int SO_TIMESTAMP = 29;
+  static final int SOL_UDP = 17;
+  static final int UDP_SEGMENT = 103;
   static final int IPPROTO_IP = 0;
   static final int IP_PKTINFO = 8;
   static final int IPPROTO_IPV6 = 41;

@@ -31,7 +31,8 @@ public final class UdpPort implements Closeable {
   private final SelectionKey key;
   private final Receiver receiver;
   private final ByteBuffer out = ByteBuffer.allocateDirect(Protocol.MAX_DATAGRAM_BYTES);
-  private final @Nullable SourceSender sender;
+  private final @Nullable NativeSender sender;
+  private final PacketTrain train = new PacketTrain(new UsualWay());
   private final ReturnPaths paths = new ReturnPaths(UdpPort::usualSource, UdpPort::nowUs);
   private final Function<Address, List<Integer>> zonesOf;
   private final SendFailures failures;
@@ -52,7 +53,7 @@ public final class UdpPort implements Closeable {
     failures = new SendFailures(warn, UdpPort::nowUs);
     Optional<Integer> socket = Linux.descriptorOf(channel);
     receiver = socket.isPresent() ? new BatchReceiver(socket.get()) : new ChannelReceiver(channel);
-    sender = socket.filter(_ -> everywhere).map(SourceSender::new).orElse(null);
+    sender = socket.map(NativeSender::new).orElse(null);
     if (everywhere && receiver instanceof BatchReceiver batches) {
       batches.report(paths);
     }
@@ -102,27 +103,53 @@ public final class UdpPort implements Closeable {
     return drained > MAX_DATAGRAMS_A_CYCLE / 8;
   }
 
+  /** A long datagram may wait for others to the same peer, until {@link #flush}. */
   public void send(Address to, byte[] bytes, int length) {
-    ReturnPaths.Path path = paths.to(to);
+    ReturnPaths.Path path = everywhere ? paths.to(to) : null;
     if (path != null
-        && sender != null
         && !path.isUsual()
-        // Once the channel is closed, its descriptor may be another's.
-        && channel.isOpen()
-        && sender.send(path.local, path.interfaceIndex, to, bytes, length)
+        && openSender() instanceof NativeSender open
+        && open.sendFrom(path.local, path.interfaceIndex, to, bytes, length)
         && !path.noteSendAndDoubt()) {
       return;
     }
     // The kernel's own choice also stands in for a return path that is gone, or in doubt.
-    out.clear().put(bytes, 0, length).flip();
     if (everywhere && Zones.needsOne(to)) {
+      out.clear().put(bytes, 0, length).flip();
       List<Integer> zones = zonesOf.apply(to);
       zones.forEach(zone -> transmit(to, zone));
       if (zones.isEmpty()) {
         failures.note(to, "its interface is down, or has no IPv6");
       }
     } else {
-      transmit(to, 0);
+      train.add(to, bytes, length);
+    }
+  }
+
+  public void flush() {
+    train.flush();
+  }
+
+  /** Once the channel is closed, its descriptor may be another's. */
+  private @Nullable NativeSender openSender() {
+    return channel.isOpen() ? sender : null;
+  }
+
+  /** Leaves the source and the route to the kernel. */
+  private final class UsualWay implements PacketTrain.Exit {
+    @Override
+    public void send(Address to, byte[] bytes, int offset, int length) {
+      // The channel is slower, but it can tell why the kernel refuses.
+      if (!(openSender() instanceof NativeSender open && open.send(to, bytes, offset, length))) {
+        out.clear().put(bytes, offset, length).flip();
+        transmit(to, 0);
+      }
+    }
+
+    @Override
+    public boolean sendSegments(Address to, byte[] bytes, int length, int segmentBytes) {
+      return openSender() instanceof NativeSender open
+          && open.sendSegments(to, bytes, length, segmentBytes);
     }
   }
 

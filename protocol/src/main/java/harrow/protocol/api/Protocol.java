@@ -87,11 +87,11 @@ public interface Protocol {
   long advance(long nowUs);
 
   /**
-   * Whether inputs may be left until the time that {@link #advance} returned, which is then a few
-   * milliseconds off. They would only be batched until then, and each wake-up costs.
+   * Inputs may be left unread until this time, which is past or a few milliseconds off. They would
+   * only be batched until then, and each wake-up costs.
    */
-  default boolean canWait() {
-    return false;
+  default long restsUntilUs() {
+    return Long.MIN_VALUE;
   }
 
   /** The datagrams just sent had left only by that time, so long after the time that they bear. */

@@ -47,8 +47,14 @@ public final class Link implements Channel {
   private final SendQueue queue;
   private Stream stream = new Stream(0);
 
-  /** Whether {@link Links} has it among those that it polls. */
-  boolean active;
+  /** Its place among the {@link ActiveLinks}. */
+  int slot = ActiveLinks.NO_SLOT;
+
+  /** Whether it is in the next poll, or in the one under way. */
+  boolean isDue;
+
+  /** When the steps of this poll so far have asked for its next. */
+  long askedUs;
 
   /** When it last had a turn at the uplink. */
   long turn;
@@ -203,12 +209,16 @@ public final class Link implements Channel {
   @Override
   public void watch(long spanUs) {
     watch.renew(spanUs);
-    links.activate(this);
+    if (!watch.isOn() || slot == ActiveLinks.NO_SLOT) {
+      links.activate(this);
+    }
   }
 
   @Override
   public void expect() {
-    watch.expect();
+    if (watch.expect()) {
+      links.activate(this);
+    }
   }
 
   /** Sends one probe, or one dial, when the budget allows. The listener hears if it is answered. */

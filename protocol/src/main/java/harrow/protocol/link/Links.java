@@ -12,6 +12,7 @@ import harrow.protocol.congestion.Budget;
 import harrow.protocol.liveness.NetworkHealth;
 import harrow.protocol.session.Sessions;
 import harrow.protocol.session.TokenBucket;
+import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
@@ -66,6 +67,12 @@ public final class Links {
 
   private static final long SWEEP_US = SECOND;
 
+  /**
+   * A link's timeouts also follow what the other links have seen. So all are polled this often, and
+   * every tick while the uplink is limited or some far link is silent.
+   */
+  private static final long REVIEW_US = Promised.FADE_US / 2;
+
   final Station station;
   final Sessions sessions;
   final Listener listener;
@@ -80,7 +87,7 @@ public final class Links {
   final Writer scratch = new Writer(Protocol.MAX_DATAGRAM_BYTES);
 
   private final PeerTable peers;
-  private final List<Link> active = new ArrayList<>();
+  private final ActiveLinks active;
 
   final UnprovedAddresses unprovedAddresses = new UnprovedAddresses();
 
@@ -91,12 +98,15 @@ public final class Links {
   private boolean stirred;
   private long corroboratedUs = LONG_AGO;
   private long sweptUs = LONG_AGO;
+  private long reviewedUs = LONG_AGO;
+  private boolean reviewing;
 
   public Links(Station station, Listener listener) {
     this.station = station;
     this.listener = listener;
     uplink = new Uplink(station.nowUs());
     hints = new HintQueue(station.agenda, uplink.hints);
+    active = new ActiveLinks(station.agenda);
     scheduler = new Scheduler(station, uplink);
     peers = new PeerTable(station, contact -> new Link(this, contact));
     byte[] greeting = new Writer(32).text(station.label()).toBytes();
@@ -195,15 +205,22 @@ public final class Links {
 
   public void receive(Address from, byte[] datagram, int length) {
     station.counters.count(Counter.PACKETS_RECEIVED);
+    station.load.onPacket(length);
+    station.agenda.onInput();
     sessions.receive(station.nowUs(), from, datagram, length);
   }
 
   /** Gives up the links whose time has come, and passes on the hints whose turn has. */
   public void judge() {
     uplink.budget.refill(station.nowUs());
+    long nowUs = station.nowUs();
+    reviewing = stirred || nowUs - reviewedUs >= (uplink.isStrained() ? Agenda.TICK_US : REVIEW_US);
+    reviewedUs = reviewing ? nowUs : reviewedUs;
+    active.touchDueBy(reviewing ? Agenda.NEVER : nowUs);
     // The listener may wake further links, so the list can grow under us.
-    for (int i = 0; i < active.size(); i++) {
-      active.get(i).poller.judge();
+    List<Link> due = active.due();
+    for (int i = 0; i < due.size(); i++) {
+      due.get(i).poller.judge();
     }
     hints.poll();
     if (station.agenda.due(sweptUs + SWEEP_US)) {
@@ -212,20 +229,11 @@ public final class Links {
   }
 
   public void flush() {
-    station.agenda.flushing();
     stirred = false;
-    scheduler.send(active);
-    int kept = 0;
-    for (int i = 0; i < active.size(); i++) {
-      Link link = active.get(i);
-      link.active = link.poller.finish();
-      if (link.active) {
-        active.set(kept++, link);
-      }
-    }
-    while (active.size() > kept) {
-      active.removeLast();
-    }
+    scheduler.send(active.due(), reviewing);
+    active.finish();
+    scheduler.keepRefusedIn(active);
+    station.agenda.endPoll(uplink.budget.controller.isLimited());
   }
 
   /** Gives up, and hangs up on, every peer whose credential has been revoked. */
@@ -340,10 +348,7 @@ public final class Links {
   }
 
   void activate(Link link) {
-    if (!link.active) {
-      link.active = true;
-      active.add(link);
-    }
+    active.touch(link);
   }
 
   boolean mayDial(Link link) {

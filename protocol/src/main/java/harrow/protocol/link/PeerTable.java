@@ -116,7 +116,9 @@ final class PeerTable {
   void sweep(long nowUs) {
     all()
         .removeIf(link ->
-            link.credential() == null && !link.active && nowUs - link.usedUs() > IDLE_HINT_US);
+            link.credential() == null
+                && link.slot == ActiveLinks.NO_SLOT
+                && nowUs - link.usedUs() > IDLE_HINT_US);
     unproved = 0;
     for (Link link : all()) {
       unproved += link.credential() == null ? 1 : 0;

@@ -30,10 +30,17 @@ final class Scheduler {
     budget = uplink.budget;
   }
 
-  void send(List<Link> active) {
+  /**
+   * Sends what those links have, as far as the budget goes.
+   *
+   * @param all whether they are all the active links, and so can be counted
+   */
+  void send(List<Link> due, boolean all) {
     int busy = 0;
     int silent = 0;
-    for (Link link : active) {
+    for (int i = 0; i < due.size(); i++) {
+      Link link = due.get(i);
+      agenda.beginTurn();
       link.poller.prepare();
       if (link.drawsOnBudget()) {
         busy += agenda.nowUs() - link.lastPacketUs() < Promised.FADE_US ? 1 : 0;
@@ -46,8 +53,13 @@ final class Scheduler {
         }
         link.poller.sendNext();
       }
+      link.askedUs = agenda.turnDueUs();
     }
-    uplink.count(busy, silent);
+    if (all) {
+      uplink.count(busy, silent);
+    } else if (silent > 0) {
+      uplink.onSilence();
+    }
     while (!waiting.isEmpty() && budget.allowsBurst()) {
       serveOneOf(waiting);
     }
@@ -57,16 +69,24 @@ final class Scheduler {
       uplink.bystanders.spend(
           agenda.nowUs(), counters.get(Counter.BYTES_SENT) - sent + Budget.HEADER_BYTES);
     }
-    bystanders.clear();
     long queuedBytes = 0;
-    for (Link link : waiting) {
-      queuedBytes += link.waitingBytes();
+    for (int i = 0; i < waiting.size(); i++) {
+      queuedBytes += waiting.get(i).waitingBytes();
     }
     budget.setQueued(queuedBytes);
     if (!waiting.isEmpty()) {
       agenda.wakeAt(budget.onRefused(agenda.nowUs()));
     }
-    waiting.clear();
+  }
+
+  /** The links that still wait for the budget take part in the next poll. */
+  void keepRefusedIn(ActiveLinks active) {
+    if (!waiting.isEmpty() || !bystanders.isEmpty()) {
+      waiting.forEach(active::touch);
+      bystanders.forEach(active::touch);
+      waiting.clear();
+      bystanders.clear();
+    }
   }
 
   /** L11. Just after a roll call, what has a deadline to meet does not. */
@@ -80,10 +100,12 @@ final class Scheduler {
   private void serveOneOf(List<Link> links) {
     Link next = mostPressing(links);
     next.turn = ++turns;
+    agenda.beginTurn();
     next.poller.sendNext();
     if (next.poller.need() == Sender.Need.NOTHING) {
       links.remove(next);
     }
+    next.askedUs = agenda.turnDueUs();
   }
 
   private static Link mostPressing(List<Link> waiting) {

@@ -53,6 +53,7 @@ final class Sender {
   private long urgentUs = LONG_AGO;
   private long notesPaidUpUs = LONG_AGO;
   private int burstBytes;
+  private long burstEndUs = LONG_AGO;
   private boolean deferredTurn;
 
   Sender(Station station, Uplink uplink, Path path, Watch watch, Writer scratch) {
@@ -106,8 +107,7 @@ final class Sender {
         && stream.unreliable.isEmpty()) {
       return hasCopies(stream) && agenda.due(packetUs + TICK_US) ? Need.COPIES : Need.NOTHING;
     }
-    if (packetUs == agenda.nowUs() && burstBytes >= burstLimit()) {
-      agenda.soon();
+    if (burstBytes >= MIN_BURST_BYTES && burstBytes >= burstLimit() && !agenda.due(burstEndUs)) {
       return Need.NOTHING;
     }
     if (control) {
@@ -139,7 +139,7 @@ final class Sender {
         : Long.MAX_VALUE;
   }
 
-  /** The most to send in one poll: twice an even share of the window. */
+  /** The most to send in one burst: twice a tick's share of the window. */
   private long burstLimit() {
     long ticks = Math.max(1, path.estimator().minRttUs() / TICK_US);
     return Math.max(MIN_BURST_BYTES, 2L * path.window.bytes() / ticks);
@@ -381,7 +381,12 @@ final class Sender {
       packed.clear();
     }
     station.counters.add(Counter.REKEY_PACKETS, viewChange ? 1 : 0);
-    burstBytes = (packetUs == nowUs ? burstBytes : 0) + out.size();
+    if (nowUs >= burstEndUs) {
+      burstBytes = 0;
+      burstEndUs = nowUs + Math.clamp(path.estimator().minRttUs(), 1, TICK_US);
+    }
+    burstBytes += out.size();
+    station.load.onPacket(out.size() + Session.OVERHEAD_BYTES);
     packetUs = nowUs;
     acknowledgeAtUs = NEVER;
     sizeHeard = 0;

@@ -66,10 +66,23 @@ final class Uplink {
     lostUs = nowUs;
   }
 
-  /** Once a poll: how many links have lately sent, and how many wait for an overdue answer. */
+  /**
+   * Whenever all links are polled: how many links have lately sent, and how many wait for an
+   * overdue answer.
+   */
   void count(int busy, int silent) {
     busyLinks = busy;
     silentLinks = silent;
+  }
+
+  /** A far link's answer is overdue, which the next count will show. */
+  void onSilence() {
+    silentLinks = Math.max(1, silentLinks);
+  }
+
+  /** Whether the links' timeouts depend on those counts just now. */
+  boolean isStrained() {
+    return silentLinks > 0 || budget.controller.isLimited();
   }
 
   long gapUs() {

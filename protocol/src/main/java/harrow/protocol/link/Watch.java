@@ -76,9 +76,11 @@ final class Watch {
     }
   }
 
-  /** Messages wait for something that must come over this link. */
-  void expect() {
+  /** Messages wait for something that must come over this link. Returns whether that is news. */
+  boolean expect() {
+    boolean news = expectedUntilUs <= agenda.nowUs();
     expectedUntilUs = agenda.nowUs() + Promised.FADE_US;
+    return news;
   }
 
   /** Whoever still expects something after these will say so again. */

@@ -56,6 +56,10 @@ public final class Group {
   private long steeredUs;
   private long credentialsSeen;
   private long passUs = NEVER;
+
+  /** Whether it waits for room, which any input may bring. */
+  private boolean blocked;
+
   private long leaveUs = NEVER;
   private long leftByUs = NEVER;
   private String leaveReason = "";
@@ -203,35 +207,51 @@ public final class Group {
     leftByUs = Math.min(leftByUs, deadlineUs);
   }
 
-  /** Returns false once the membership is over. */
-  public boolean poll() {
-    Agenda agenda = station.agenda;
+  /** O9: counts the memory that it holds. If that ends its view, its next turn is due. */
+  public void ration() {
     if (departure == null && seat.ration()) {
       steerUs = LONG_AGO;
     }
-    if (credentialsSeen != station.credentials.arrivals()) {
-      credentialsSeen = station.credentials.arrivals();
-      steerUs = LONG_AGO;
-    }
-    // Most polls find only messages to pass on, and most groups not even those.
-    if (links.isStirred()
+  }
+
+  /** Whether it needs a turn in this poll. If not, there will be a poll when it does. */
+  public boolean isDue() {
+    return mustSteer() || blocked || station.agenda.due(passUs);
+  }
+
+  /** Whether that turn must look the tree and the view over. Most only pass messages on. */
+  public boolean mustSteer() {
+    return links.isStirred()
         || leaveUs != NEVER
-        || agenda.due(steerUs)
-        || agenda.nowUs() - steeredUs >= STEER_US) {
+        || credentialsSeen != station.credentials.arrivals()
+        || station.nowUs() - steeredUs >= STEER_US
+        || station.agenda.due(steerUs);
+  }
+
+  /** Returns false once the membership is over. */
+  public boolean poll() {
+    Agenda agenda = station.agenda;
+    if (views.open() instanceof View open && open.isSpoilt()) {
+      ration();
+    }
+    boolean steers = mustSteer();
+    boolean lives = true;
+    int retries = agenda.retries();
+    agenda.beginTurn();
+    if (steers) {
+      credentialsSeen = station.credentials.arrivals();
       steeredUs = agenda.nowUs();
       passUs = NEVER;
-      long earlierUs = agenda.setAside();
-      boolean lives = pollAll();
-      steerUs = agenda.takeBack(earlierUs);
-      return lives;
-    }
-    if (agenda.due(passUs)) {
-      long earlierUs = agenda.setAside();
+      lives = pollAll();
+      steerUs = agenda.turnDueUs();
+    } else {
       releaseHeld();
       seat.pass();
-      passUs = agenda.takeBack(earlierUs);
+      passUs = agenda.turnDueUs();
     }
-    return true;
+    blocked = agenda.retries() > retries;
+    agenda.servesSpan(seat.spanUs());
+    return lives;
   }
 
   /** Whether a view change is under way or near, so that every millisecond counts. */

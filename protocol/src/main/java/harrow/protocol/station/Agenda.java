@@ -4,13 +4,18 @@ package harrow.protocol.station;
  * The time, and when the node must next look at its state.
  *
  * <p>Nothing in the protocol sets or cancels a timer. Each part has a {@code poll} that works out
- * afresh what is due, and {@link #due} notes what is not due yet. Unless something is urgent, polls
- * come a tick apart on average, which batches messages under load and sends at once when idle
- * (L14).
+ * afresh what is due, and {@link #due} notes what is not due yet. A part is polled again when that
+ * time comes, or when an input has touched it. An input is acted on at once, unless polls have
+ * lately come faster than {@link Pressure} allows (L14).
  */
 public final class Agenda {
   public static final long MS = 1_000;
   public static final long SECOND = 1_000 * MS;
+
+  /**
+   * The longest that a node batches unless it tells its peers of pressure. A part that waits for
+   * room tries again this often, and after every input.
+   */
   public static final long TICK_US = 10 * MS;
 
   /** A time after any that will be seen, with room to add to it. */
@@ -19,8 +24,8 @@ public final class Agenda {
   /** A time before any that will be seen, with room to subtract it. */
   public static final long LONG_AGO = Long.MIN_VALUE / 4;
 
-  /** Ticks that an idle node has in hand: enough for one message to go out and be confirmed. */
-  private static final int SPARE_TICKS = 4;
+  /** Polls that an idle node has in hand: enough for one message to go out and be confirmed. */
+  private static final int SPARE_POLLS = 4;
 
   /**
    * Any later than this for a poll, and the node was not running. It is less than any queue that
@@ -28,25 +33,33 @@ public final class Agenda {
    */
   private static final long PAUSE_US = 4 * TICK_US;
 
-  private static final long PACKET_US = 400;
+  /** A node that watches its sockets can only sleep for whole milliseconds. */
+  private static final long TIMER_US = MS;
 
   final Load load;
   private final Pressure pressure;
   private long nowUs;
-  private long nextTickUs = LONG_AGO;
-  private long ticksSpentUntilUs = LONG_AGO;
+  private boolean polling;
+
+  /** Two token buckets, each kept as the time at which it next has a token. */
+  private long nextPollUs = LONG_AGO;
+
+  private long nextRetryUs = LONG_AGO;
+
   private long askedUs;
-  private long overdueUs;
+  private long askedByPartUs = NEVER;
+  private long urgentUs = NEVER;
+  private int retries;
+  private boolean stirred = true;
   private long resumedUs = LONG_AGO;
   private long pausedUs;
   private long cameUs = NEVER;
-  private long outputUs = NEVER;
 
   public Agenda(long nowUs) {
     this.nowUs = nowUs;
     askedUs = nowUs;
     load = new Load(nowUs);
-    pressure = new Pressure(nowUs);
+    pressure = new Pressure(load);
   }
 
   public long nowUs() {
@@ -68,73 +81,116 @@ public final class Agenda {
     return pressure.level();
   }
 
+  /** A group is being polled, whose tree's longest round trip is that. */
+  public void servesSpan(long spanUs) {
+    pressure.onSpan(spanUs);
+  }
+
   /** Whether that time has come. If it has not, there will be a poll when it does. */
   public boolean due(long atUs) {
     if (atUs <= nowUs) {
       return true;
     }
-    wakeAt(atUs);
+    ask(atUs);
     return false;
   }
 
   public void wakeAt(long atUs) {
-    askedUs = Math.min(askedUs, Math.max(atUs, nextTickUs));
+    if (polling && atUs <= nowUs) {
+      soon();
+    } else {
+      ask(atUs);
+    }
   }
 
-  /** Asks for a poll at the next tick. */
+  /**
+   * After an input, asks for a poll that includes the services. Within a poll, asks to try again:
+   * after the next input, and within a tick.
+   */
   public void soon() {
-    wakeAt(nowUs);
+    if (polling) {
+      retries++;
+      ask(Math.max(nextRetryUs, nowUs + MS));
+    } else {
+      stirred = true;
+      ask(nowUs);
+    }
   }
 
-  /** There is something to send at the next tick, or at the end of the poll under way. */
+  /** A link or a group has work for the next poll, or for the end of the one under way. */
   public void output() {
-    outputUs = Math.min(outputUs, Math.max(nowUs, nextTickUs));
+    if (!polling) {
+      ask(nowUs);
+    }
   }
 
-  /** The same, but as soon as the inputs at hand have been taken. */
+  /** The same, but as soon as the inputs at hand have been taken, however busy the node is. */
   public void urgent() {
-    outputUs = Math.min(outputUs, nowUs);
+    stirred = true;
+    urgentUs = Math.min(urgentUs, nowUs);
   }
 
-  /** A node that sends very many packets in a poll rests longer, and so sends fuller ones. */
-  public void restAfter(long packets) {
-    long extraUs = Math.clamp(packets * PACKET_US - tickUs(), 0, TICK_US);
-    ticksSpentUntilUs += extraUs;
-    nextTickUs = Math.max(nextTickUs, ticksSpentUntilUs);
-    askedUs = Math.max(askedUs, nextTickUs);
-    outputUs = Math.max(outputUs, nextTickUs);
+  /** A datagram has come, which may make room for a part that waits to try again. */
+  public void onInput() {
+    if (retries > 0) {
+      ask(nowUs);
+    }
   }
 
-  /** All output is about to be sent. */
-  public void flushing() {
-    outputUs = NEVER;
+  private void ask(long atUs) {
+    askedUs = Math.min(askedUs, atUs);
+    askedByPartUs = Math.min(askedByPartUs, atUs);
   }
 
-  /** Sets aside what has been asked for so far, to learn what one part asks for by itself. */
-  public long setAside() {
-    long earlierUs = askedUs;
-    askedUs = NEVER;
-    return earlierUs;
+  /** Begins the turn of a link, a group or the services. Turns do not nest. */
+  public void beginTurn() {
+    askedByPartUs = NEVER;
   }
 
-  /** Takes back what was set aside, and returns what was asked for since. */
-  public long takeBack(long earlierUs) {
-    long sinceUs = askedUs;
-    askedUs = Math.min(askedUs, earlierUs);
-    return sinceUs;
+  /** When the part whose turn it is has asked to be polled again. */
+  public long turnDueUs() {
+    return askedByPartUs;
+  }
+
+  /** How often a part has asked in this poll to try again. */
+  public int retries() {
+    return retries;
+  }
+
+  /**
+   * Whether {@link #soon} or {@link #urgent} has asked for the services since this was last called.
+   */
+  public boolean takeStir() {
+    boolean was = stirred;
+    stirred = false;
+    return was;
   }
 
   /** Moves the clock on, and notes how far it has passed a poll that was asked for. */
   public void moveTo(long timeUs) {
-    long lateUs = timeUs - Math.max(wakeUs(), nowUs);
-    nowUs = Math.max(nowUs, timeUs);
-    overdueUs += Math.max(0, lateUs);
-    heldUp(nowUs, lateUs);
+    if (timeUs <= nowUs) {
+      return;
+    }
+    long wakeUs = wakeUs();
+    long lateUs = timeUs - Math.max(wakeUs, nowUs);
+    nowUs = timeUs;
+    waited(timeUs, lateUs - (wakeUs == nextPollUs || lateUs > PAUSE_US ? 0 : TIMER_US));
   }
 
-  /** The node was late by that much at that time, whether or not a poll was due. */
+  /** The node had been at work for so long at that time. */
   public void heldUp(long timeUs, long byUs) {
-    load.onBusy(timeUs, byUs);
+    load.onWork(timeUs, byUs);
+    notePause(timeUs, byUs);
+  }
+
+  /** An input or a poll had waited for so long at that time. */
+  public void waited(long timeUs, long forUs) {
+    // Until its next poll the node was resting by choice.
+    load.onWait(timeUs, Math.min(forUs, timeUs - nextPollUs));
+    notePause(timeUs, forUs);
+  }
+
+  private void notePause(long timeUs, long byUs) {
     if (byUs > PAUSE_US) {
       resumedUs = Math.max(nowUs, timeUs);
       pausedUs = byUs;
@@ -156,25 +212,37 @@ public final class Agenda {
     if (wakeUs() > nowUs) {
       return false;
     }
-    pressure.polled(nowUs, overdueUs);
-    overdueUs = 0;
-    long spentUs = Math.clamp(ticksSpentUntilUs, nowUs - SPARE_TICKS * TICK_US, nowUs);
-    ticksSpentUntilUs = spentUs + tickUs();
-    nextTickUs = Math.max(ticksSpentUntilUs, nowUs + MS);
+    polling = true;
+    pressure.onPoll(nowUs);
+    nextPollUs = spendToken(nextPollUs, pressure.intervalUs());
+    nextRetryUs = spendToken(nextRetryUs, TICK_US);
     askedUs = NEVER;
+    retries = 0;
     return true;
   }
 
-  private long tickUs() {
-    return TICK_US + Pressure.restUs(pressure.level());
+  private long spendToken(long nextUs, long intervalUs) {
+    return Math.clamp(nextUs, nowUs - SPARE_POLLS * Math.min(intervalUs, TICK_US), nowUs)
+        + intervalUs;
+  }
+
+  /**
+   * All output has been sent.
+   *
+   * @param uplinkIsLimited if so, each packet's header costs more than a tick's wait does
+   */
+  public void endPoll(boolean uplinkIsLimited) {
+    polling = false;
+    urgentUs = NEVER;
+    pressure.setUplinkLimited(uplinkIsLimited);
   }
 
   public long wakeUs() {
-    return Math.min(askedUs, outputUs);
+    return Math.min(urgentUs, Math.max(askedUs, nextPollUs));
   }
 
-  /** Whether a poll is due at the next tick, and none but an urgent one can come before it. */
-  public boolean isTicking() {
-    return wakeUs() <= nextTickUs;
+  /** No poll but an urgent one can come before this time. */
+  public long nextPollUs() {
+    return nextPollUs;
   }
 }

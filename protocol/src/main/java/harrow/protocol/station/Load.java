@@ -2,6 +2,8 @@ package harrow.protocol.station;
 
 import static harrow.protocol.station.Agenda.MS;
 
+import harrow.protocol.api.Protocol;
+
 /**
  * How full this node's machine is, going by how much of the time the node works or waits for a
  * processor (L14). Its own processor time would not tell, since other nodes may share the core.
@@ -9,13 +11,26 @@ import static harrow.protocol.station.Agenda.MS;
 public final class Load {
   private static final long SPAN_US = 100 * MS;
 
-  /** The time constant of the average. */
-  private static final long MEMORY_US = 500 * MS;
+  /** The time constant of the averages. */
+  private static final long MEMORY_US = 400 * MS;
 
-  private long spanStartUs;
+  /** A longer wait is a pause, and says no more of the queue for the processor than this does. */
+  private static final long MAX_DELAY_US = 20 * MS;
+
   private long countedUntilUs;
-  private long busyUs;
+
+  // Sums over the present span.
+  private long spanStartUs;
+  private long workUs;
+  private long waitUs;
+  private int polls;
+  private long packets;
+  private long bytes;
+
+  // Averages over the spans.
   private double busyShare;
+  private double overheadShare;
+  private double delayUs;
 
   Load(long nowUs) {
     spanStartUs = countedUntilUs = nowUs;
@@ -29,17 +44,57 @@ public final class Load {
     return (int) Math.round(100 * busyShare);
   }
 
-  /** The node was running or ready to for so long before that time. No time counts twice. */
-  void onBusy(long untilUs, long forUs) {
-    // One pause counts for no more than a span.
-    busyUs += Math.clamp(Math.min(forUs, untilUs - countedUntilUs), 0, SPAN_US);
-    countedUntilUs = forUs > 0 ? Math.max(countedUntilUs, untilUs) : countedUntilUs;
-    long spanUs = untilUs - spanStartUs;
-    if (spanUs >= SPAN_US) {
-      double weight = Math.min(1, (double) spanUs / MEMORY_US);
-      busyShare += weight * (Math.min(1, (double) busyUs / spanUs) - busyShare);
-      spanStartUs = untilUs;
-      busyUs = 0;
+  /** A datagram of that length was sent or received. */
+  public void onPacket(int length) {
+    packets++;
+    bytes += length;
+  }
+
+  /** The part of the busy share that batching could save. It is none once all packets are full. */
+  double overheadShare() {
+    return overheadShare;
+  }
+
+  /** How long the node waits for a processor, for each poll. */
+  double delayUs() {
+    return delayUs;
+  }
+
+  /** The node had been running for so long at that time. */
+  void onWork(long untilUs, long forUs) {
+    workUs += uncounted(untilUs, forUs);
+  }
+
+  /** The node had been ready to run for so long at that time. */
+  void onWait(long untilUs, long forUs) {
+    waitUs += uncounted(untilUs, forUs);
+  }
+
+  /** No time counts twice, and one pause counts for no more than a span. */
+  private long uncounted(long untilUs, long forUs) {
+    long newUs = Math.min(forUs, untilUs - countedUntilUs);
+    if (newUs <= 0) {
+      return 0;
     }
+    countedUntilUs = untilUs;
+    return Math.min(newUs, SPAN_US);
+  }
+
+  /** Returns whether a span has ended, and so changed the averages. */
+  boolean onPoll(long nowUs) {
+    polls++;
+    long spanUs = nowUs - spanStartUs;
+    if (spanUs < SPAN_US) {
+      return false;
+    }
+    double weight = Math.min(1, (double) spanUs / MEMORY_US);
+    double busy = Math.min(1, (double) (workUs + waitUs) / spanUs);
+    double fullness = (double) bytes / (Math.max(1, packets) * Protocol.MAX_DATAGRAM_BYTES);
+    busyShare += weight * (busy - busyShare);
+    overheadShare += weight * (busy * (1 - fullness) - overheadShare);
+    delayUs += weight * (Math.min(MAX_DELAY_US, (double) waitUs / polls) - delayUs);
+    spanStartUs = nowUs;
+    workUs = waitUs = packets = bytes = polls = 0;
+    return true;
   }
 }

@@ -1,76 +1,71 @@
 package harrow.protocol.station;
 
-import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.MS;
-import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.station.Agenda.TICK_US;
 
 /**
- * How short of processor time a node is, going by how much of the time it is late for a poll (L14).
- * Much of its work goes by the packet and the poll, so each level makes both rarer.
+ * How far apart a busy node keeps its polls (L14), as a network card moderates its interrupts. Much
+ * of a node's work goes by the wake-up and the packet, and a longer interval makes both rarer.
+ *
+ * <p>The interval is a function of the present {@link Load}, so it eases as soon as that does.
  */
 public final class Pressure {
   public static final int MAX_LEVEL = 3;
 
   private static final long STEP_US = 15 * MS;
 
-  /** Any system may be this late in waking a process. */
-  private static final long USUAL_US = 2 * MS;
+  /**
+   * A machine with room batches for this part of its groups' round trip. A message then loses about
+   * a fifteenth of its wait, on all its hops together.
+   */
+  private static final int SPAN_PARTS = 32;
 
-  private static final long SPAN_US = 300 * MS;
-  private static final int PRESSED_PERCENT = 12;
-  private static final int SWAMPED_PERCENT = 50;
-  private static final int EASY_PERCENT = 4;
-  private static final long EASING_US = 4 * SECOND;
+  /** Up to this share of the time may go on overhead before the machine counts as filling. */
+  private static final double EASY_SHARE = 0.15;
 
-  /** The same for a node that has not been late at all, unless easing has lately proved wrong. */
-  private static final long QUICK_EASING_US = 900 * MS;
+  /** Each further share of this size doubles the interval. */
+  private static final double DOUBLING_SHARE = 0.1;
 
-  private static final long REGRET_US = 30 * SECOND;
+  /** The round trip is an average over so many turns of groups, so the busiest count most. */
+  private static final int TURNS = 32;
 
-  private int level;
-  private long spanStartUs;
-  private long lateUs;
-  private boolean wasPressed;
-  private long easySinceUs;
-  private long punctualSinceUs;
-  private long easedUs = LONG_AGO;
-  private long relapsedUs = LONG_AGO;
+  private final Load load;
+  private long spanUs = SPAN_PARTS * TICK_US;
+  private boolean uplinkLimited;
+  private double stretch = 1;
+  private long intervalUs;
 
-  Pressure(long nowUs) {
-    spanStartUs = nowUs;
+  Pressure(Load load) {
+    this.load = load;
   }
 
-  /** How much longer a tick is at that level. */
+  /** How much longer than a tick the interval may be at that level. */
   public static long restUs(int level) {
     return level * STEP_US;
   }
 
-  /** A poll begins, so much later than it was asked for. */
-  void polled(long nowUs, long byUs) {
-    lateUs += Math.max(0, byUs - USUAL_US);
-    if (nowUs - spanStartUs < SPAN_US) {
-      return;
-    }
-    long percent = 100 * lateUs / (nowUs - spanStartUs);
-    boolean pressed = percent >= PRESSED_PERCENT;
-    // One span alone may have held a pause, or the work of a view change.
-    if (pressed && wasPressed) {
-      relapsedUs = nowUs - easedUs < EASING_US ? nowUs : relapsedUs;
-      level = Math.min(MAX_LEVEL, level + (percent >= SWAMPED_PERCENT ? 2 : 1));
-    }
-    easySinceUs = percent >= EASY_PERCENT ? nowUs : easySinceUs;
-    punctualSinceUs = percent > 1 || nowUs - relapsedUs < REGRET_US ? nowUs : punctualSinceUs;
-    if (level > 0
-        && (nowUs - easySinceUs >= EASING_US || nowUs - punctualSinceUs >= QUICK_EASING_US)) {
-      easySinceUs = punctualSinceUs = easedUs = nowUs;
-      level--;
-    }
-    wasPressed = pressed;
-    spanStartUs = nowUs;
-    lateUs = 0;
+  void onSpan(long groupSpanUs) {
+    spanUs += (Math.min(groupSpanUs, SPAN_PARTS * TICK_US) - spanUs) / TURNS;
   }
 
-  public int level() {
-    return level;
+  void setUplinkLimited(boolean limited) {
+    uplinkLimited = limited;
+  }
+
+  void onPoll(long nowUs) {
+    if (load.onPoll(nowUs)) {
+      stretch = StrictMath.pow(2, Math.max(0, load.overheadShare() - EASY_SHARE) / DOUBLING_SHARE);
+    }
+    long wantedUs = (long) (stretch * spanUs / SPAN_PARTS + (stretch - 1) * load.delayUs());
+    intervalUs = Math.clamp(wantedUs, uplinkLimited ? TICK_US : 0, TICK_US + restUs(MAX_LEVEL));
+  }
+
+  long intervalUs() {
+    return intervalUs;
+  }
+
+  /** What peers are told of the interval: 0 while it is no longer than a tick. */
+  int level() {
+    return intervalUs <= TICK_US ? 0 : (int) Math.ceilDiv(intervalUs - TICK_US, STEP_US);
   }
 }

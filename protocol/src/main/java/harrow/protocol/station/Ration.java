@@ -2,8 +2,8 @@ package harrow.protocol.station;
 
 /**
  * Memory that a node's groups draw on together (O9). Each group has bounds of its own, but one
- * member could fill them in many groups at once. Use is counted afresh at every poll, so nothing
- * has to be given back.
+ * member could fill them in many groups at once. Use is counted afresh, at every poll while it is
+ * tight, so nothing has to be given back.
  */
 public final class Ration {
   private final long bytes;
@@ -27,7 +27,11 @@ public final class Ration {
    * as much again until they hear what is stable, and the beginnings of long messages.
    */
   public long lendable() {
-    return spent > bytes / 2 ? bytes / groups / 4 : Long.MAX_VALUE;
+    return isTight() ? bytes / groups / 4 : Long.MAX_VALUE;
+  }
+
+  public boolean isTight() {
+    return spent > bytes / 2;
   }
 
   public boolean exceedsShare(long used) {

@@ -72,6 +72,11 @@ public final class Station {
     credentials = new Credentials(identity);
   }
 
+  /** O9: whether the groups' memory must be counted at every poll. */
+  public boolean isShortOfMemory() {
+    return backlogs.isTight() || tails.isTight() || rosters.isTight();
+  }
+
   public boolean isBriefed() {
     return briefedUs != Agenda.NEVER;
   }

@@ -12,15 +12,17 @@ class LoadTest {
   @Test
   void timeThatTwoDatagramsWaitedCountsOnce() {
     for (long nowUs = 10 * MS; nowUs <= 3 * SECOND; nowUs += 10 * MS) {
-      load.onBusy(nowUs, 3 * MS);
-      load.onBusy(nowUs, 2 * MS);
+      load.onWait(nowUs, 3 * MS);
+      load.onWait(nowUs, 2 * MS);
+      load.onPoll(nowUs);
     }
     assertThat(load.busyPercent()).isEqualTo(30);
   }
 
   @Test
   void onePauseDoesNotMakeAMachineFull() {
-    load.onBusy(SECOND, SECOND);
+    load.onWait(SECOND, SECOND);
+    load.onPoll(SECOND);
     assertThat(load.busyPercent()).isEqualTo(10);
   }
 }

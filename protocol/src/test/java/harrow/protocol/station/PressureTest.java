@@ -5,15 +5,39 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.station.Agenda.TICK_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.protocol.api.Protocol;
 import org.junit.jupiter.api.Test;
 
 /** L14, for a node that always has more to do. */
 class PressureTest {
+  private static final long WIDE_SPAN_US = 96 * MS;
+  private static final long INPUT_GAP_US = 100;
+
   private final Agenda agenda = new Agenda(0);
+  private long spanUs = WIDE_SPAN_US;
+  private long workUs;
+  private int packetBytes = 100;
+  private boolean uplinkIsLimited;
 
   @Test
-  void aNodeThatIsWokenInTimeKeepsItsTick() {
-    assertThat(pollsIn(10 * SECOND, MS)).isGreaterThan(10 * SECOND / TICK_US - 10);
+  void aNodeThatIsWokenInTimeBatchesForASmallPartOfTheRoundTrip() {
+    pollsIn(2 * SECOND, 100);
+    assertThat(pollsIn(3 * SECOND, 100)).isBetween(990L, 1010L);
+    assertThat(agenda.pressure()).isZero();
+  }
+
+  @Test
+  void onALocalNetworkItDoesNotBatchAtAll() {
+    spanUs = 0;
+    pollsIn(SECOND, 0);
+    assertThat(pollsIn(SECOND, 0)).isEqualTo(SECOND / INPUT_GAP_US);
+  }
+
+  @Test
+  void behindALimitedUplinkItBatchesForATick() {
+    uplinkIsLimited = true;
+    pollsIn(SECOND, 0);
+    assertThat(pollsIn(SECOND, 0)).isEqualTo(SECOND / TICK_US);
     assertThat(agenda.pressure()).isZero();
   }
 
@@ -21,26 +45,60 @@ class PressureTest {
   void onePauseIsNoPressure() {
     pollsIn(SECOND, 0);
     pollsIn(1, 3 * SECOND);
+    assertThat(agenda.pressure()).isZero();
     pollsIn(SECOND, 0);
     assertThat(agenda.pressure()).isZero();
   }
 
   @Test
-  void aNodeThatIsAlwaysLatePollsLessOftenUntilItHasTimeAgain() {
+  void aNodeThatIsAlwaysLatePollsLessOftenAndEasesWithinASecond() {
     pollsIn(2 * SECOND, 12 * MS);
-    assertThat(agenda.pressure()).isEqualTo(Pressure.MAX_LEVEL);
+    assertThat(agenda.pressure()).isGreaterThanOrEqualTo(2);
     assertThat(pollsIn(SECOND, 12 * MS)).isLessThan(SECOND / TICK_US / 3);
+    pollsIn(2 * SECOND, 30 * MS);
+    assertThat(agenda.pressure()).isEqualTo(Pressure.MAX_LEVEL);
 
-    pollsIn(15 * SECOND, 0);
+    pollsIn(SECOND, 0);
+    assertThat(agenda.pressure()).isZero();
+    assertThat(pollsIn(300 * MS, 0)).isGreaterThan(95);
+  }
+
+  @Test
+  void aFloodOfFullPacketsIsNotSlowed() {
+    workUs = 4 * MS;
+    packetBytes = Protocol.MAX_DATAGRAM_BYTES;
+    pollsIn(2 * SECOND, 0);
+    assertThat(pollsIn(SECOND, 0)).isEqualTo(SECOND / workUs);
+    assertThat(agenda.load.busyPercent()).isGreaterThan(95);
     assertThat(agenda.pressure()).isZero();
   }
 
-  private long pollsIn(long spanUs, long lateUs) {
+  @Test
+  void aPartThatWaitsForRoomDoesNotSpinButTriesAgainAfterAnInput() {
+    spanUs = 0;
+    pollsIn(SECOND, 0);
+    agenda.urgent();
+    assertThat(agenda.beginPoll()).isTrue();
+    agenda.soon();
+    agenda.endPoll(false);
+    assertThat(agenda.wakeUs()).isEqualTo(agenda.nowUs() + TICK_US);
+
+    agenda.moveTo(agenda.nowUs() + MS);
+    agenda.onInput();
+    assertThat(agenda.beginPoll()).isTrue();
+  }
+
+  private long pollsIn(long forUs, long lateUs) {
     long polls = 0;
-    for (long endUs = agenda.nowUs() + spanUs; agenda.nowUs() < endUs; ) {
-      agenda.moveTo(agenda.wakeUs() + lateUs);
-      polls += agenda.beginPoll() ? 1 : 0;
-      agenda.soon();
+    for (long endUs = agenda.nowUs() + forUs; agenda.nowUs() < endUs; polls++) {
+      long nextUs = Math.max(agenda.wakeUs(), agenda.nowUs() + Math.max(workUs, INPUT_GAP_US));
+      agenda.moveTo(nextUs + lateUs);
+      assertThat(agenda.beginPoll()).isTrue();
+      agenda.servesSpan(spanUs);
+      agenda.load.onPacket(packetBytes);
+      agenda.endPoll(uplinkIsLimited);
+      agenda.heldUp(agenda.nowUs() + workUs, workUs);
+      agenda.wakeAt(agenda.nowUs() + INPUT_GAP_US);
     }
     return polls;
   }
