@@ -59,7 +59,7 @@ final class SodiumLibrary {
     }
   }
 
-  private static Optional<SymbolLookup> open(String name) {
+  static Optional<SymbolLookup> open(String name) {
     try {
       return Optional.of(SymbolLookup.libraryLookup(name, Arena.global()));
     } catch (IllegalArgumentException absent) {

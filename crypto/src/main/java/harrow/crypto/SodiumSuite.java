@@ -7,6 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.ref.Reference;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The suite in libsodium, which needs no warming up: the first rekey is as fast as any other. */
 final class SodiumSuite implements Suite {
@@ -20,6 +21,7 @@ final class SodiumSuite implements Suite {
   private final MemorySegment encrypt;
   private final MemorySegment decrypt;
   private final boolean hasAes;
+  private final @Nullable OpenSslSha256 quickHash = OpenSslSha256.load().orElse(null);
 
   private SodiumSuite(SymbolLookup library, boolean hasAes) {
     hash = library.findOrThrow("crypto_hash_sha256");
@@ -60,6 +62,9 @@ final class SodiumSuite implements Suite {
 
   @Override
   public byte[] sha256(byte[] message) {
+    if (quickHash != null) {
+      return quickHash.hash(message);
+    }
     try (NativeCall call = NativeCall.begin(message.length)) {
       long out = call.reserve(Hash.BYTES);
       require(call.invoke(hash, out, call.put(message), message.length, 0, 0));

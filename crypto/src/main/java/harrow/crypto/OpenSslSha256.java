@@ -1,0 +1,45 @@
+package harrow.crypto;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
+import java.util.Optional;
+
+/**
+ * SHA-256 from the system's OpenSSL, which uses the processor's SHA instructions. Libsodium does
+ * not, and the JDK does only under its optimising compiler. Every delivered byte is hashed (A1).
+ */
+final class OpenSslSha256 {
+  /** The size of SHA256_CTX. */
+  private static final int CONTEXT_BYTES = 112;
+
+  // Unlike the one-call SHA256, these load no provider and read no configuration.
+  private final MemorySegment init;
+  private final MemorySegment update;
+  private final MemorySegment finish;
+
+  private OpenSslSha256(SymbolLookup library) {
+    init = library.findOrThrow("SHA256_Init");
+    update = library.findOrThrow("SHA256_Update");
+    finish = library.findOrThrow("SHA256_Final");
+  }
+
+  static Optional<OpenSslSha256> load() {
+    return SodiumLibrary.open("libcrypto.so.3")
+        .filter(library -> library.find("SHA256_Init").isPresent())
+        .map(OpenSslSha256::new);
+  }
+
+  byte[] hash(byte[] message) {
+    try (NativeCall call = NativeCall.begin(message.length)) {
+      long context = call.reserve(CONTEXT_BYTES);
+      long out = call.reserve(Hash.BYTES);
+      long text = call.put(message);
+      if (call.invoke(init, context, 0, 0, 0, 0) != 1
+          || Downcall.invoke(update, context, text, message.length, 0, 0) != 1
+          || Downcall.invoke(finish, out, context, 0, 0, 0) != 1) {
+        throw new IllegalStateException("OpenSSL failed where it cannot");
+      }
+      return call.get(out, Hash.BYTES);
+    }
+  }
+}
