@@ -13,8 +13,8 @@ final class Respite {
   /** This much is forgiven, so that a few refusals delay nothing. */
   static final long FORGIVEN_US = 200_000;
 
-  /** The most that can be earned, so that a request is read within a second. */
-  static final long MOST_US = 1_000_000;
+  /** The most that can be earned, so that even a late node reads a request within a second. */
+  static final long MOST_US = 800_000;
 
   private boolean begun;
   private long earnedUntilUs = Long.MIN_VALUE / 2;

@@ -15,7 +15,7 @@ public final class Load {
   private static final long MEMORY_US = 400 * MS;
 
   /** A longer wait is a pause, and says no more of the queue for the processor than this does. */
-  private static final long MAX_DELAY_US = 20 * MS;
+  private static final double MAX_DELAY_US = 20.0 * MS;
 
   private long countedUntilUs;
 
@@ -87,14 +87,19 @@ public final class Load {
     if (spanUs < SPAN_US) {
       return false;
     }
-    double weight = Math.min(1, (double) spanUs / MEMORY_US);
     double busy = Math.min(1, (double) (workUs + waitUs) / spanUs);
     double fullness = (double) bytes / (Math.max(1, packets) * Protocol.MAX_DATAGRAM_BYTES);
-    busyShare += weight * (busy - busyShare);
-    overheadShare += weight * (busy * (1 - fullness) - overheadShare);
-    delayUs += weight * (Math.min(MAX_DELAY_US, (double) waitUs / polls) - delayUs);
+    busyShare = average(busyShare, busy, spanUs);
+    overheadShare = average(overheadShare, busy * (1 - fullness), spanUs);
+    delayUs = average(delayUs, Math.min(MAX_DELAY_US, (double) waitUs / polls), spanUs);
     spanStartUs = nowUs;
     workUs = waitUs = packets = bytes = polls = 0;
     return true;
+  }
+
+  /** A span that a pause has made long raises an average no more than any other does. */
+  private static double average(double mean, double sample, long spanUs) {
+    double weight = (double) Math.min(spanUs, sample > mean ? SPAN_US : MEMORY_US) / MEMORY_US;
+    return mean + weight * (sample - mean);
   }
 }

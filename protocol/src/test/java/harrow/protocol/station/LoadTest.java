@@ -23,6 +23,6 @@ class LoadTest {
   void onePauseDoesNotMakeAMachineFull() {
     load.onWait(SECOND, SECOND);
     load.onPoll(SECOND);
-    assertThat(load.busyPercent()).isEqualTo(10);
+    assertThat(load.busyPercent()).isEqualTo(3);
   }
 }
