@@ -1,5 +1,7 @@
 package harrow.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,6 +45,11 @@ public final class Client implements AutoCloseable {
 
   private static final Duration REDIAL = Duration.ofMillis(250);
 
+  /** Takes a send that has found room to the node. */
+  private interface Route {
+    CompletableFuture<Outcome> take(Send send);
+  }
+
   private final Path socket;
   private final Consumer<Event> listener;
   private final LongSupplier clock;
@@ -55,13 +62,14 @@ public final class Client implements AutoCloseable {
       Thread.ofPlatform().daemon().name("harrow-client").unstarted(this::serve);
   private volatile Session session;
   private final Store store = new Store(this::session, this::call);
+  private final Keeping keeping = new Keeping(this::session, this::keep, this::call);
 
   private Client(Path socket, Consumer<Event> listener, LongSupplier clock) throws IOException {
     this.clock = clock;
     this.socket = socket;
     this.listener = listener;
     this.session =
-        new Session(Connection.open(socket, clock), this::tell, wanted, positions, store);
+        new Session(Connection.open(socket, clock), this::tell, wanted, positions, store, keeping);
   }
 
   /** Connects to the node that {@link NodeSocket#find} finds. */
@@ -132,8 +140,32 @@ public final class Client implements AutoCloseable {
    * @return the outcome; the future never fails
    */
   public CompletableFuture<Outcome> send(Send send) {
+    return send(send, this::attempt);
+  }
+
+  private CompletableFuture<Saved> keep(Send send, ObjectNode fields) {
+    CompletableFuture<Saved> saved = new CompletableFuture<>();
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    Consumer<JsonNode> onSaved =
+        json -> saved.complete(new Saved(Wire.text(json, "id"), KeptWire.sent(json), outcome));
+    var _ =
+        send(send.resending(0), checked -> session.send(checked, fields, onSaved))
+            .thenAccept(result -> {
+              if (!saved.isDone()) {
+                saved.completeExceptionally(
+                    new HarrowException(
+                        result instanceof Outcome.Refused(String reason)
+                            ? reason
+                            : "the node went away, and may or may not have kept it"));
+              }
+              outcome.complete(result);
+            });
+    return saved;
+  }
+
+  private CompletableFuture<Outcome> send(Send send, Route route) {
     if (Thread.currentThread().equals(reader)) {
-      return trySend(send);
+      return trySend(send, route);
     }
     Room room = rooms.computeIfAbsent(send.priority(), Room::new);
     int bytes = Room.bytesOf(send);
@@ -142,16 +174,16 @@ public final class Client implements AutoCloseable {
     } catch (InterruptedException e) {
       return interrupted();
     }
-    return inWindow(send).whenComplete((_, _) -> room.release(send.group(), bytes)).copy();
+    return inWindow(send, route).whenComplete((_, _) -> room.release(send.group(), bytes)).copy();
   }
 
-  private CompletableFuture<Outcome> inWindow(Send send) {
+  private CompletableFuture<Outcome> inWindow(Send send, Route route) {
     try {
       window(send).acquire();
     } catch (InterruptedException e) {
       return interrupted();
     }
-    return start(send);
+    return start(send, route);
   }
 
   private static CompletableFuture<Outcome> interrupted() {
@@ -161,12 +193,23 @@ public final class Client implements AutoCloseable {
 
   /** Sends like {@link #send}, but ends {@link Outcome.Refused} rather than wait for room. */
   public CompletableFuture<Outcome> trySend(Send send) {
-    return window(send).tryAcquire() ? start(send) : refused(WINDOW + " sends are already waiting");
+    return trySend(send, this::attempt);
+  }
+
+  private CompletableFuture<Outcome> trySend(Send send, Route route) {
+    return window(send).tryAcquire()
+        ? start(send, route)
+        : refused(WINDOW + " sends are already waiting");
   }
 
   /** Returns the way to the values, claims and wills of this client's groups. */
   public Store store() {
     return store;
+  }
+
+  /** Returns the way to kept messages, their receipts and files. */
+  public Keeping keeping() {
+    return keeping;
   }
 
   /** Asks the node for its groups, peers and counters. */
@@ -198,7 +241,7 @@ public final class Client implements AutoCloseable {
     return windows.computeIfAbsent(send.priority(), _ -> new Semaphore(WINDOW, true));
   }
 
-  private CompletableFuture<Outcome> start(Send send) {
+  private CompletableFuture<Outcome> start(Send send, Route route) {
     Payload payload = send.resends() > 0 ? Repeats.mark(send.payload()) : send.payload();
     int bytes = payload.bytes().length;
     CompletableFuture<Outcome> outcome =
@@ -207,7 +250,7 @@ public final class Client implements AutoCloseable {
             : send.resends() == 0 && Repeats.isMarked(payload)
                 ? refused(
                     "receivers would take its beginning for a resend's mark: send it with resends")
-                : attempt(send.withPayload(payload));
+                : route.take(send.withPayload(payload));
     // A copy, so that a caller who cancels it cannot skip the release.
     return outcome.whenComplete((_, _) -> window(send).release()).copy();
   }
@@ -257,13 +300,14 @@ public final class Client implements AutoCloseable {
 
   /** Under the lock, so that a group which is being left is not joined again. */
   private synchronized void resume(Connection connection) {
-    session = new Session(connection, this::tell, wanted, positions, store);
+    session = new Session(connection, this::tell, wanted, positions, store, keeping);
     if (isClosed()) {
       session.close();
     }
     for (String group : wanted) {
       var _ = session.join(group);
     }
+    keeping.resume();
   }
 
   private Session session() {

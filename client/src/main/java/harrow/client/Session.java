@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Listeners and futures run the caller's code, so they are never called under the lock.
  */
 final class Session {
-  private static final String GONE = "the node is not running";
+  static final String GONE = "the node is not running";
   private static final String UNSAVED = "the node's disk is not answering; it may yet save this";
   private static final String STOPPING = "the node is stopping";
   private static final String NOT_JOINED = "this client has not joined ";
@@ -39,7 +40,10 @@ final class Session {
   }
 
   /** A send keeps its membership's views, since its outcome may come after {@code left}. */
-  private record Open(CompletableFuture<Outcome> outcome, @Nullable Membership membership) {}
+  private record Open(
+      CompletableFuture<Outcome> outcome,
+      @Nullable Membership membership,
+      Consumer<JsonNode> onSaved) {}
 
   private final Connection connection;
   private final Consumer<Event> listener;
@@ -51,6 +55,8 @@ final class Session {
   private final Map<String, CompletableFuture<List<String>>> resignations =
       new ConcurrentHashMap<>();
   private final Store store;
+  private final Keeping keeping;
+  private final Inquiries inquiries = new Inquiries();
   private final StoreCalls calls = new StoreCalls();
   private long lastRef;
   private boolean ended;
@@ -61,7 +67,9 @@ final class Session {
       Consumer<Event> listener,
       Set<String> wanted,
       Positions positions,
-      Store store) {
+      Store store,
+      Keeping keeping) {
+    this.keeping = keeping;
     this.store = store;
     this.positions = positions;
     this.wanted = wanted;
@@ -100,7 +108,7 @@ final class Session {
     if (membership == null) {
       membership = new Membership();
       memberships.put(group, membership);
-      connection.write(positions.join(group));
+      connection.write(positions.join(group).put("kept", keeping.listensTo(group)));
       watch(group);
     }
     return membership.leaving ? failure("still leaving " + group) : membership.joined.copy();
@@ -122,15 +130,40 @@ final class Session {
     return membership.left.copy();
   }
 
-  synchronized CompletableFuture<Outcome> send(Send send) {
+  CompletableFuture<Outcome> send(Send send) {
+    return send(send, null, _ -> {});
+  }
+
+  /** A kept send has more fields, and is told once it is on the disk. */
+  synchronized CompletableFuture<Outcome> send(
+      Send send, @Nullable ObjectNode kept, Consumer<JsonNode> onSaved) {
     if (ended) {
       return CompletableFuture.completedFuture(new Outcome.Refused(GONE));
     }
     String ref = Long.toString(++lastRef);
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    sends.put(ref, new Open(outcome, memberships.get(send.group())));
-    connection.write(Wire.send(ref, send, connection.originMs()));
+    sends.put(ref, new Open(outcome, memberships.get(send.group()), onSaved));
+    ObjectNode request = Wire.send(ref, send, connection.originMs());
+    connection.write(kept == null ? request : request.setAll(kept));
     return outcome;
+  }
+
+  void inquire(String ref, ObjectNode request, Inquiries.Handler handler) {
+    synchronized (this) {
+      if (!ended) {
+        inquiries.open(ref, handler);
+        connection.write(request.put("ref", ref));
+        return;
+      }
+    }
+    handler.take(null);
+  }
+
+  synchronized void cancel(String group, String ref) {
+    inquiries.close(ref);
+    if (!ended) {
+      connection.write(KeptWire.request("cancel", group).put("ref", ref));
+    }
   }
 
   /** Makes a request of the store. Only a put's outcome is ever completed. */
@@ -141,7 +174,7 @@ final class Session {
     String ref = Long.toString(++lastRef);
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     if (Wire.text(request, "op").equals("put")) {
-      sends.put(ref, new Open(outcome, memberships.get(group)));
+      sends.put(ref, new Open(outcome, memberships.get(group), _ -> {}));
     }
     CompletableFuture<Stored> stored = calls.open(ref, outcome);
     connection.write(request.put("ref", ref));
@@ -197,12 +230,17 @@ final class Session {
   }
 
   private void dispatch(JsonNode json) {
+    if (inquiries.take(json)) {
+      return;
+    }
     switch (Wire.text(json, "event")) {
       case "message" -> onMessage(json);
       case "stored" -> calls.succeed(Wire.text(json, "ref"), StoreWire.stamp(json));
       case "rekeying" -> listener.accept(new Event.Rekeying(Wire.text(json, "group")));
       case "view" -> onView(Wire.view(json));
-      case "gap" -> listener.accept(Wire.gap(json));
+      case "gap" -> onGap(json);
+      case "kept", "keeping_failed" -> keeping.take(json);
+      case "saved" -> findSend(json).ifPresent(send -> send.onSaved.accept(json));
       case "forgery" -> listener.accept(Wire.forgery(json));
       case "left" -> onLeft(Wire.left(json));
       case "outcome" -> onOutcome(json);
@@ -216,11 +254,21 @@ final class Session {
 
   private void onMessage(JsonNode json) {
     Event.Message message = Wire.message(json, connection.originMs());
-    if (json.has("key") && store.watches(message.group())) {
+    if (json.has("id") && keeping.takeLive(message, json)) {
+      positions.note(message);
+    } else if (json.has("stamp") && store.watches(message.group())) {
       positions.note(message);
       store.tell(message.group(), new StoreEvent.Live(message, StoreWire.value(json)));
     } else {
       listener.accept(message);
+    }
+  }
+
+  private void onGap(JsonNode json) {
+    if (json.has("cursor")) {
+      keeping.take(json);
+    } else {
+      listener.accept(Wire.gap(json));
     }
   }
 
@@ -291,6 +339,7 @@ final class Session {
     }
     listener.accept(new Event.Disconnected());
     calls.failAll(GONE);
+    inquiries.endAll();
     resignations.values().forEach(each -> each.completeExceptionally(new HarrowException(GONE)));
     open.forEach(send -> send.complete(new Outcome.Unknown()));
     asked.forEach(status -> status.completeExceptionally(new HarrowException(GONE)));
@@ -341,6 +390,10 @@ final class Session {
   private synchronized @Nullable Membership forgetIfJoining(String group) {
     Membership membership = memberships.get(group);
     return membership == null || membership.joined.isDone() ? null : memberships.remove(group);
+  }
+
+  private synchronized Optional<Open> findSend(JsonNode json) {
+    return Optional.ofNullable(sends.get(Wire.text(json, "ref")));
   }
 
   private synchronized @Nullable Open takeSend(JsonNode json) {

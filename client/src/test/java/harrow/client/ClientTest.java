@@ -248,7 +248,8 @@ class ClientTest {
     accept();
 
     assertThat(request().toString())
-        .isEqualTo("{\"op\":\"join\",\"group\":\"g\",\"after_view\":\"v\",\"after_seq\":0}");
+        .isEqualTo(
+            "{\"op\":\"join\",\"group\":\"g\",\"after_view\":\"v\",\"after_seq\":0,\"kept\":false}");
     assertThat(List.of(events.take(), events.take(), events.take()))
         .containsExactly(
             new Event.Disconnected(),

@@ -93,7 +93,7 @@ final class ClientSocket implements Connection, Outlet {
       switch (notices.removeFirst()) {
         case Notice.Message(Event.Message m) ->
             application.message(nowUs, m.group(), m.view(), m.seq(), m.from(), m.payload().bytes());
-        case Notice.Outcome(String group, String ref, Result result) ->
+        case Notice.Outcome(String group, String ref, Result result, String _) ->
             application.outcome(nowUs, group, Long.parseLong(ref), outcome(result));
         case Notice.View(Event.View v, long nextSeq) ->
             application.view(

@@ -21,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the requests for one group's store through their steps, in order: they wait until the node
@@ -33,6 +34,7 @@ final class GroupStore {
   private static final long AWAIT_CLOCKS_US = 5 * SECOND;
 
   final Wills wills;
+  final GroupKept kept;
 
   private final StoreDesk desk;
   private final String group;
@@ -56,6 +58,7 @@ final class GroupStore {
     this.group = group;
     wills = new Wills(desk, group);
     queue = new StoreQueue(desk, group);
+    kept = new GroupKept(desk, group);
   }
 
   void onNeighbours(Bulk.View view, List<Neighbour> neighbours) {
@@ -65,6 +68,7 @@ final class GroupStore {
       clocksDueUs = desk.nowUs() + AWAIT_CLOCKS_US;
       desk.tell(group, replica -> replica.beginMembership(number));
     }
+    kept.followBelonging();
     desk.tell(group, replica -> replica.onNeighbours(view, neighbours));
   }
 
@@ -74,14 +78,14 @@ final class GroupStore {
 
   void onView() {
     if (membership != 0) {
-      desk.tell(group, Replica::announce);
+      desk.tell(group, Replica::onView);
     }
   }
 
   void onLeft() {
     membership = 0;
     clocksDueUs = NEVER;
-    desk.store.write(replicas -> replicas.leave(group), _ -> {});
+    desk.forget(group);
   }
 
   void onLive(LiveRecord record) {
@@ -104,7 +108,7 @@ final class GroupStore {
     enqueue(
         session,
         send,
-        new StoreQueue.Write<LiveRecord>() {
+        new Stamped<LiveRecord>() {
           private Store.Ticket ticket = () -> true;
 
           @Override
@@ -187,8 +191,24 @@ final class GroupStore {
         });
   }
 
+  void keep(Session session, Send send, KeptRequest.Keep request) {
+    enqueue(session, send, kept.sends.keep(session, request));
+  }
+
+  void upload(Session session, Send send, KeptRequest.Upload request) {
+    enqueue(session, send, kept.sends.upload(session, request));
+  }
+
+  /** A write that needs the group's clock. */
+  private abstract class Stamped<T> implements StoreQueue.Write<T> {
+    @Override
+    public @Nullable String obstacle() {
+      return desk.nowUs() >= clocksDueUs ? null : "the node had heard from the group";
+    }
+  }
+
   /** A claim or a release. Its send only stands for the answer that is owed. */
-  private abstract class Change implements StoreQueue.Write<Stamp> {
+  private abstract class Change extends Stamped<Stamp> {
     private final Session client;
     private final String ref;
 
@@ -211,9 +231,7 @@ final class GroupStore {
 
   private void enqueue(Session session, Send send, StoreQueue.Write<?> write) {
     queue.add(session, send, write);
-    if (desk.nowUs() >= clocksDueUs) {
-      queue.startAll();
-    }
+    queue.startIfAlone();
   }
 
   private void acknowledge(Session session, String ref, Stamp stamp) {
@@ -221,6 +239,7 @@ final class GroupStore {
   }
 
   void onDiskOverdue() {
+    kept.onDiskOverdue();
     watches.values().forEach(watch -> watch.onFailure(StoreQueue.DISK_HANGS));
     onChanged();
   }
@@ -229,7 +248,7 @@ final class GroupStore {
   Event.Outcome onOutcome(Event.Outcome outcome) {
     Result result = outcome.result();
     if (live.isEmpty() || !live.remove(outcome.token()) || result instanceof Result.Stable) {
-      return outcome;
+      return kept.sends.onOutcome(outcome);
     }
     desk.tell(group, Replica::announce);
     return result instanceof Result.Refused
@@ -244,6 +263,7 @@ final class GroupStore {
         .filter(gone)
         .forEach(session -> Objects.requireNonNull(watches.remove(session)).end());
     wills.endClaimsOf(gone);
+    kept.sends.dismiss(gone);
   }
 
   /** Does what is due, and returns when more will be. */
@@ -251,9 +271,7 @@ final class GroupStore {
     if (membership == 0) {
       desk.open(group);
     }
-    if (nowUs >= clocksDueUs) {
-      queue.startAll();
-    }
+    queue.startAll();
     long nextUs = queue.expire(nowUs);
     if (nowUs < clocksDueUs && !queue.isEmpty()) {
       nextUs = Math.min(nextUs, clocksDueUs);
@@ -265,15 +283,24 @@ final class GroupStore {
     for (Watch watch : watches.values()) {
       nextUs = Math.min(nextUs, watch.advance(nowUs));
     }
-    return Math.min(nextUs, wills.advance(nowUs));
+    return Math.min(Math.min(nextUs, kept.advance(nowUs)), wills.advance(nowUs));
   }
 
-  boolean isIdle() {
+  /** Returns whether it has nothing more to do. */
+  boolean endIfIdle() {
+    if (isIdle() && kept.wasAsked()) {
+      desk.forget(group);
+    }
+    return isIdle();
+  }
+
+  private boolean isIdle() {
     return membership == 0
         && !missedLive
         && queue.isEmpty()
         && live.isEmpty()
         && watches.isEmpty()
+        && kept.isIdle()
         && wills.isIdle();
   }
 }

@@ -36,7 +36,12 @@ public sealed interface Notice {
 
   record Forgery(Event.Forgery forgery) implements Notice {}
 
-  record Outcome(String group, String ref, Result result) implements Notice {}
+  /** The id is that of a kept message, or else empty. */
+  record Outcome(String group, String ref, Result result, String id) implements Notice {
+    public Outcome(String group, String ref, Result result) {
+      this(group, ref, result, "");
+    }
+  }
 
   record Left(String group, String reason, boolean confirmed) implements Notice {}
 

@@ -12,8 +12,15 @@ public sealed interface Request {
   /**
    * A client that has heard the group before says how far, and is told of any gap since. One that
    * is only passing does not make the device belong to the group.
+   *
+   * @param kept whether it takes the kept messages that no client of this node has had
    */
-  record Join(String group, Optional<Position> after, boolean passing) implements Request {
+  record Join(String group, Optional<Position> after, boolean passing, boolean kept)
+      implements Request {
+    public Join(String group, Optional<Position> after, boolean passing) {
+      this(group, after, passing, !passing);
+    }
+
     public Join(String group) {
       this(group, Optional.empty(), false);
     }

@@ -16,7 +16,8 @@ final class Sends {
   /** For the payloads of their open sends, whatever the groups. One client may have half. */
   static final long MAX_PAYLOAD_BYTES = 16 << 20;
 
-  private record Open(Session session, String ref, long outcomeBytes, long payloadBytes) {}
+  private record Open(
+      Session session, String ref, long outcomeBytes, long payloadBytes, String id) {}
 
   private final Map<Long, Open> open = new HashMap<>();
   private final UnaryOperator<Event.Outcome> review;
@@ -40,7 +41,8 @@ final class Sends {
 
   Send open(Session session, Request.Send request) {
     long outcomeBytes = Weights.ofOutcome(request.group(), request.ref());
-    Open send = new Open(session, request.ref(), outcomeBytes, request.payload().bytes().length);
+    Open send =
+        new Open(session, request.ref(), outcomeBytes, request.payload().bytes().length, "");
     open.put(++lastToken, send);
     count(send, 1);
     return new Send(
@@ -52,6 +54,13 @@ final class Sends {
         request.priority(),
         request.view(),
         request.dateMs());
+  }
+
+  /** Its outcome is to bear the id under which it has been kept. */
+  void identify(Send send, String id) {
+    open.computeIfPresent(
+        send.token(),
+        (_, was) -> new Open(was.session, was.ref, was.outcomeBytes, was.payloadBytes, id));
   }
 
   void refuse(String group, Send send, String reason) {
@@ -72,7 +81,7 @@ final class Sends {
     }
     count(send, -1);
     send.session.tell(
-        new Notice.Outcome(outcome.group(), send.ref, review.apply(outcome).result()));
+        new Notice.Outcome(outcome.group(), send.ref, review.apply(outcome).result(), send.id));
   }
 
   private void count(Open send, int sign) {

@@ -1,11 +1,16 @@
 package harrow.node.clients;
 
+import java.util.HashSet;
+import java.util.Set;
+
 /** One client, from {@link Switchboard#connect} to {@link Switchboard#disconnect}. */
 public final class Session {
   final long id;
   final Pace pace = new Pace();
   final Positions positions = new Positions();
   private final Outlet outlet;
+  private final Set<String> wantsKept = new HashSet<>();
+  private final Set<String> hearsKept = new HashSet<>();
   private boolean connected = true;
 
   /** The weight of the outcomes that it is owed. */
@@ -52,7 +57,27 @@ public final class Session {
     return pace.isSated(backlogBytes(), allowanceBytes());
   }
 
+  boolean isConnected() {
+    return connected;
+  }
+
+  /**
+   * Says whether its next membership of the group takes the kept messages that no client has had.
+   */
+  void wantKept(String group, boolean wanted) {
+    var _ = wanted ? wantsKept.add(group) : wantsKept.remove(group);
+  }
+
+  boolean hearsKept(String group) {
+    return hearsKept.contains(group);
+  }
+
   void tell(Notice notice) {
+    if (notice instanceof Notice.View view && wantsKept.contains(view.view().group())) {
+      hearsKept.add(view.view().group());
+    } else if (notice instanceof Notice.Left left) {
+      hearsKept.remove(left.group());
+    }
     if (connected) {
       outlet.tell(notice);
     }

@@ -6,12 +6,16 @@ import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.crypto.Authority;
 import harrow.crypto.Entropy;
+import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Neighbour;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Send;
+import harrow.protocol.api.Status;
+import harrow.protocol.kept.LivePost;
 import harrow.protocol.store.Authors;
+import harrow.protocol.store.Kept;
 import harrow.protocol.store.LiveRecord;
 import harrow.protocol.store.RecordKind;
 import harrow.protocol.store.Replica;
@@ -23,10 +27,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connects the store to the clients and to the protocol, on the driving thread. A group in which
@@ -50,7 +56,7 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
 
   private static final Payload NOTHING = new Payload(new byte[0], false);
 
-  final Store store;
+  final WatchedStore store;
   final Sends sends;
 
   private final Switchboard switchboard;
@@ -59,6 +65,10 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
   private final Entropy entropy;
   private final Map<String, GroupStore> groups = new LinkedHashMap<>();
   private final Map<String, Long> inboundByGroup = new HashMap<>();
+  private final Map<String, Tenure> tenures = new HashMap<>();
+  private final Map<String, Kept.Summary> summaries = new HashMap<>();
+  private final Map<String, Long> valueBytes = new HashMap<>();
+  private final Map<String, String> failures = new HashMap<>();
 
   /** The groups that have records on this disk, which are offered whenever the node is a member. */
   private final Set<String> stocked = new HashSet<>();
@@ -83,7 +93,7 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
     this.switchboard = switchboard;
     this.sends = sends;
     this.bulk = bulk;
-    this.store = store;
+    this.store = new WatchedStore(store);
     this.entropy = entropy;
     authors = new Authors(authority);
   }
@@ -127,6 +137,18 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
               session,
               new Request.Send(group, release.ref(), NOTHING),
               (at, send) -> at.release(session, send, release));
+      case KeptRequest.Keep keep ->
+          admit(session, keep.send(), (at, send) -> at.keep(session, send, keep));
+      case KeptRequest.Upload upload ->
+          admit(session, upload.send(), (at, send) -> at.upload(session, send, upload));
+      case KeptRequest.Log log -> engage(group).kept.inquire(new Inquiry.Log(this, session, log));
+      case KeptRequest.Follow follow ->
+          engage(group).kept.inquire(new Inquiry.Follow(this, session, follow));
+      case KeptRequest.Receipts receipts ->
+          engage(group).kept.inquire(new Inquiry.Tallies(this, session, receipts));
+      case KeptRequest.Download download ->
+          engage(group).kept.inquire(new Inquiry.Download(this, session, download));
+      case KeptRequest.Cancel cancel -> engage(group).kept.cancel(session, cancel.ref());
       case StoreRequest.Watch _ -> {
         if (holds(session, group)) {
           engage(group).watch(session);
@@ -167,6 +189,7 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
     if (event instanceof Event.Message message) {
       return message.payload().stored() ? onLive(message) : message;
     }
+    noteTenure(event);
     GroupStore at = groups.get(group);
     switch (event) {
       case Event.View _ when at != null || stocked.contains(group) -> {
@@ -182,6 +205,17 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
     return event;
   }
 
+  private void noteTenure(Event event) {
+    switch (event) {
+      case Event.View view ->
+          tenures.computeIfAbsent(view.group(), _ -> new Tenure(nowUs)).install(nowUs, view);
+      case Event.Rekeying _ when tenures.get(event.group()) instanceof Tenure tenure ->
+          tenure.open = null;
+      case Event.Left _ -> tenures.remove(event.group());
+      default -> {}
+    }
+  }
+
   /**
    * A record that fails its checks is delivered as mere bytes, which its sender could have sent
    * anyway.
@@ -189,6 +223,9 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
   private Event.Message onLive(Event.Message message) {
     followRevocations();
     try {
+      if (LivePost.isIn(message.payload())) {
+        return engage(message.group()).kept.onLive(message, authors::isRevoked);
+      }
       LiveRecord record = LiveRecord.of(message.payload());
       require(record.record().content().kind() == RecordKind.VALUE, "not a value");
       require(
@@ -230,19 +267,25 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
     if (!groups.isEmpty() || !stocked.isEmpty()) {
       followRevocations();
     }
+    boolean wasOverdue = isDiskOverdue();
     store.poll(this);
+    store.look(nowUs);
+    if (wasOverdue != isDiskOverdue()) {
+      groups.values().forEach(wasOverdue ? at -> at.kept.onChanged() : GroupStore::onDiskOverdue);
+      wake();
+    }
     if (nowUs >= dueUs) {
       dueUs = NEVER;
       for (GroupStore at : List.copyOf(groups.values())) {
         long nextUs = at.advance(nowUs);
         dueUs = Math.min(dueUs, nextUs);
       }
-      groups.values().removeIf(GroupStore::isIdle);
+      groups.values().removeIf(GroupStore::endIfIdle);
     }
   }
 
   long dueUs() {
-    return dueUs;
+    return Math.min(dueUs, store.dueUs(nowUs));
   }
 
   @SuppressWarnings("ReferenceEquality") // The list can be long, and is replaced when it changes.
@@ -280,6 +323,10 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
   @Override
   public void onPiece(String group, long neighbour, byte[] piece) {
     followRevocations();
+    if (groups.get(group) instanceof GroupStore at) {
+      at.kept.followBelonging();
+      at.kept.reportMissed();
+    }
     offer(group, piece.length, replica -> replica.onPiece(neighbour, piece));
   }
 
@@ -298,6 +345,28 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
     stocked.add(group);
     if (groups.get(group) instanceof GroupStore at) {
       at.onChanged();
+      wake();
+    }
+  }
+
+  @Override
+  public void kept(String group, Kept.Summary summary) {
+    stocked.add(group);
+    summaries.put(group, summary);
+    engage(group).kept.onChanged();
+    wake();
+  }
+
+  @Override
+  public void sized(String group, long bytes) {
+    valueBytes.put(group, bytes);
+  }
+
+  @Override
+  public void failing(String group, @Nullable String reason) {
+    failures.compute(group, (_, _) -> reason);
+    if (groups.get(group) instanceof GroupStore at) {
+      at.kept.onChanged();
       wake();
     }
   }
@@ -371,7 +440,46 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
   }
 
   boolean isDiskOverdue() {
-    return overdueWrites > 0;
+    return overdueWrites > 0 || store.hangs();
+  }
+
+  @Nullable String failureOf(String group) {
+    return isDiskOverdue() ? StoreQueue.DISK_HANGS : failures.get(group);
+  }
+
+  /** Nobody uses the group's store any more, so its thread may forget it. */
+  void forget(String group) {
+    store.write(
+        replicas -> replicas.leave(group),
+        answer -> {
+          if (Objects.equals(answer.value(), false)) {
+            failures.remove(group);
+          }
+        });
+  }
+
+  Kept.Summary summary(String group) {
+    return summaries.getOrDefault(group, Kept.Summary.NONE);
+  }
+
+  @Nullable Tenure tenure(String group) {
+    return tenures.get(group);
+  }
+
+  Event.@Nullable View openView(String group) {
+    return tenures.get(group) instanceof Tenure tenure ? tenure.open : null;
+  }
+
+  Belonging belonging(String group) {
+    return bulk.belonging(group);
+  }
+
+  Status.Absence absence(String group) {
+    return switchboard.protocol().absence(group);
+  }
+
+  List<Session> hearersOfKept(String group) {
+    return switchboard.hearersOfKept(group);
   }
 
   boolean reserveForClaim(int bytes) {

@@ -4,7 +4,12 @@ import harrow.protocol.store.Replica;
 import harrow.protocol.store.Stamp;
 
 /** What the store tells one client about a group. */
-public sealed interface StoreNotice {
+public sealed interface StoreNotice
+    permits StoreNotice.Stored,
+        StoreNotice.Value,
+        StoreNotice.Mark,
+        StoreNotice.WatchFailed,
+        KeptNotice {
   /** The request with that ref is on the disk. */
   record Stored(String ref, Stamp stamp) implements StoreNotice {}
 
@@ -24,7 +29,7 @@ public sealed interface StoreNotice {
     return switch (this) {
       case Stored stored -> (long) Character.BYTES * stored.ref.length();
       case Value value -> value.value.record().weight();
-      case Mark _, WatchFailed _ -> 0;
+      case Mark _, WatchFailed _, KeptNotice _ -> 0;
     };
   }
 }

@@ -9,13 +9,20 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.store.Replica;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One group's requests that wait for the store, and the sends that wait behind them. Each client's
@@ -28,8 +35,19 @@ final class StoreQueue {
   /** The disk has this long however short the hold: ten times what opening the store takes. */
   private static final long LEAST_DISK_US = 5 * SECOND;
 
-  /** A put, a claim or a release. */
+  /** A put, a claim, a release, a kept send or a piece of a file. */
   interface Write<T> {
+    /** What must happen before it can start, in words, or null if nothing must. */
+    @Nullable String obstacle();
+
+    /**
+     * Its time is up, and it has started. Returns whether it must have the disk's answer all the
+     * same.
+     */
+    default boolean insists() {
+      return false;
+    }
+
     /** Hands it to the store. */
     void start(Consumer<Store.Answer<T>> done);
 
@@ -48,13 +66,17 @@ final class StoreQueue {
     final long heldUntilUs;
     long expiresUs;
     Runnable start = () -> {};
-    Predicate<Boolean> abandon = _ -> true;
+    @Nullable Write<?> write;
 
     Entry(Session session, Send send) {
       this.session = session;
       this.send = send;
       heldUntilUs = desk.nowUs() + send.holdMs() * MS;
       expiresUs = heldUntilUs;
+    }
+
+    @Nullable String obstacle() {
+      return write == null ? null : write.obstacle();
     }
 
     Send rest() {
@@ -82,7 +104,7 @@ final class StoreQueue {
   <T> void add(Session session, Send send, Write<T> write) {
     Entry entry = new Entry(session, send);
     entry.start = () -> write.start(answer -> onAnswer(entry, write, answer));
-    entry.abandon = write::abandon;
+    entry.write = write;
     enter(entry, unstarted);
   }
 
@@ -102,10 +124,33 @@ final class StoreQueue {
     desk.wake();
   }
 
+  /**
+   * Behind others that wait, a new entry is left to the next {@link #startAll}, which looks at them
+   * all.
+   */
+  void startIfAlone() {
+    if (unstarted.size() == 1) {
+      startAll();
+    }
+  }
+
   /** A disk that is overdue gets nothing more, since nothing else would bound its queue. */
   void startAll() {
-    while (!unstarted.isEmpty() && !desk.isDiskOverdue()) {
-      Entry entry = unstarted.removeFirst();
+    if (unstarted.isEmpty() || desk.isDiskOverdue()) {
+      return;
+    }
+    Set<Lane> blocked = new HashSet<>();
+    List<Entry> ready = new ArrayList<>();
+    for (Iterator<Entry> waiting = unstarted.iterator();
+        waiting.hasNext() && blocked.size() < lanes.size(); ) {
+      Entry entry = waiting.next();
+      var _ =
+          blocked.contains(laneOf(entry.send)) || entry.obstacle() != null
+              ? blocked.add(laneOf(entry.send))
+              : ready.add(entry);
+    }
+    for (Entry entry : ready) {
+      unstarted.remove(entry);
       atDisk.add(entry);
       entry.expiresUs = Math.max(entry.expiresUs, desk.nowUs() + LEAST_DISK_US);
       entry.start.run();
@@ -131,11 +176,17 @@ final class StoreQueue {
     }
     Predicate<Entry> due = entry -> entry.expiresUs <= nowUs;
     String hangs = "hold_ms passed, and " + DISK_HANGS;
-    String unheard = "hold_ms passed before the node had heard from the group";
+
     // Sends go first, or giving up a put would let those behind it out after their time.
     giveUp(plainSends, due, "hold_ms passed while an earlier request waited for the store");
     giveUp(atDisk, due, hangs);
-    giveUp(unstarted, due, desk.isDiskOverdue() ? hangs : unheard);
+    giveUp(
+        unstarted,
+        due,
+        entry ->
+            !desk.isDiskOverdue() && entry.obstacle() instanceof String obstacle
+                ? "hold_ms passed before " + obstacle
+                : hangs);
     firstExpiryUs =
         lanes.values().stream()
             .flatMap(SequencedSet::stream)
@@ -151,15 +202,22 @@ final class StoreQueue {
   }
 
   private void giveUp(SequencedSet<Entry> stage, Predicate<Entry> which, String reason) {
+    giveUp(stage, which, _ -> reason);
+  }
+
+  private void giveUp(
+      SequencedSet<Entry> stage, Predicate<Entry> which, Function<Entry, String> reason) {
     for (Entry entry : stage.stream().filter(which).toList()) {
       boolean started = atDisk.contains(entry);
-      if (stage.remove(entry)) {
+      if (started && entry.write != null && entry.write.insists()) {
+        entry.expiresUs = NEVER;
+      } else if (stage.remove(entry)) {
         if (started) {
           desk.countOverdue(1);
         }
         Result result =
-            entry.abandon.test(started)
-                ? new Result.Refused(reason)
+            entry.write == null || entry.write.abandon(started)
+                ? new Result.Refused(reason.apply(entry))
                 : new Result.Unknown("", false);
         desk.sends.close(new Event.Outcome(group, entry.send.token(), result));
         leaveLane(entry);

@@ -6,7 +6,12 @@ import harrow.protocol.store.Will;
 import org.jspecify.annotations.Nullable;
 
 /** What a client asks of the store. */
-public sealed interface StoreRequest {
+public sealed interface StoreRequest
+    permits StoreRequest.Put,
+        StoreRequest.Watch,
+        StoreRequest.Claim,
+        StoreRequest.Release,
+        KeptRequest {
   String group();
 
   /**

@@ -113,7 +113,7 @@ public final class Switchboard {
       case Request.Send send -> send(nowUs, session, send);
       case Request.Join join -> {
         join.after().ifPresent(heard -> session.positions.put(join.group(), heard));
-        join(nowUs, session, join.group(), join.passing());
+        join(nowUs, session, join);
       }
       case Request.Leave leave -> leave(nowUs, session, leave.group());
       case Request.ForStore(StoreRequest asked) when store != null ->
@@ -171,14 +171,18 @@ public final class Switchboard {
     return leaving && seats.values().stream().allMatch(Seat::isIdle);
   }
 
-  private void join(long nowUs, Session session, String group, boolean passing) {
+  private void join(long nowUs, Session session, Request.Join request) {
+    String group = request.group();
     reviewStore(nowUs);
     Seat seat = seat(group);
     if (stopping || seat.holds(session)) {
       String reason = stopping ? STOPPING : "this client has already joined " + group;
       session.tell(new Notice.Rejected(reason, group, null));
     } else {
-      seat.join(nowUs, session, passing);
+      session.wantKept(group, request.kept());
+      seat.join(nowUs, session, request.passing());
+      // A join that was refused must leave nothing behind.
+      session.wantKept(group, request.kept() && seat.holds(session));
     }
     tendSoon();
   }
@@ -226,6 +230,10 @@ public final class Switchboard {
     } else if (seat.send(nowUs, send)) {
       tendSoon();
     }
+  }
+
+  List<Session> hearersOfKept(String group) {
+    return sessions.stream().filter(session -> session.hearsKept(group)).toList();
   }
 
   boolean holds(Session session, String group) {

@@ -24,8 +24,8 @@ final class Weights {
           case Notice.View(Event.View view, long _) ->
               (long) NAME_BYTES * view.members().size()
                   + (long) REFERENCE_BYTES * view.movedWith().size();
-          case Notice.Outcome(String group, String ref, Result result) ->
-              of(group) + of(ref) + of(result);
+          case Notice.Outcome(String group, String ref, Result result, String id) ->
+              of(id) + of(group) + of(ref) + of(result);
           case Notice.Resigned done -> of(done.ref()) + (long) NAME_BYTES * done.notedBy().size();
           case Notice.Gap gap -> (long) NAME_BYTES * gap.devices().size();
           case Notice.FromStore store -> store.notice().weight();

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.io.SerializedString;
 import harrow.protocol.api.Event;
+import harrow.protocol.kept.LivePost;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.HashMap;
@@ -43,7 +44,9 @@ final class MessageWriter {
     json.writeString(message.from());
     json.writeRaw(message.proved() ? PROVED : UNPROVED);
     byte[] bytes = message.payload().bytes();
-    if (message.payload().stored()) {
+    if (LivePost.isIn(message.payload())) {
+      KeptWriter.live(json, message);
+    } else if (message.payload().stored()) {
       StoreWriter.live(json, message.payload());
     } else if (message.payload().text()) {
       json.writeRaw(TEXT);

@@ -74,6 +74,9 @@ public final class NoticeWriter {
   private void outcome(Notice.Outcome outcome) throws IOException {
     begin("outcome", outcome.group());
     json.writeStringField("ref", outcome.ref());
+    if (!outcome.id().isEmpty()) {
+      json.writeStringField("id", outcome.id());
+    }
     switch (outcome.result()) {
       case Result.Stable stable -> {
         json.writeStringField("result", "stable");

@@ -62,8 +62,19 @@ public final class RequestParser {
           "stamp",
           "name",
           "fire",
-          "address");
-  private static final Set<String> OWED_OUTCOMES = Set.of("send", "put", "claim", "release");
+          "address",
+          "keep_s",
+          "kept",
+          "id",
+          "after",
+          "follow",
+          "upload",
+          "offset",
+          "bytes",
+          "sha256",
+          "part");
+  private static final Set<String> OWED_OUTCOMES =
+      Set.of("send", "put", "claim", "release", "upload");
   private static final int MAX_REF_CHARS = 1024;
   private static final int MAX_VIEW_CHARS = 64;
 
@@ -122,8 +133,22 @@ public final class RequestParser {
 
   private Request request() {
     return switch (string("op")) {
-      case "send" -> send();
-      case "join" -> new Request.Join(group(), after(), flag("passing"));
+      case "send" ->
+          fields.containsKey("keep_s")
+              ? new Request.ForStore(new KeptParser(this).keep(send()))
+              : send();
+      case "upload" -> new Request.ForStore(new KeptParser(this).upload(send()));
+      case "download" -> new Request.ForStore(new KeptParser(this).download());
+      case "log" -> new Request.ForStore(new KeptParser(this).log());
+      case "follow" -> new Request.ForStore(new KeptParser(this).follow());
+      case "receipts" -> new Request.ForStore(new KeptParser(this).receipts());
+      case "cancel" -> new Request.ForStore(new KeptParser(this).cancel());
+      case "join" ->
+          new Request.Join(
+              group(),
+              after(),
+              flag("passing"),
+              fields.containsKey("kept") ? flag("kept") : !flag("passing"));
       case "resign" -> new Request.Resign(group(), fields.containsKey("ref") ? ref() : null);
       case "leave" -> new Request.Leave(group());
       case "put" -> new Request.ForStore(new StoreParser(this).put());
@@ -135,7 +160,7 @@ public final class RequestParser {
       case "probe" -> new Request.Probe(Addresses.parse(string("address")));
       default ->
           throw new IllegalArgumentException(
-              "'op' must be join, leave, send, put, watch, claim, release, resign, status, revoke or probe");
+              "'op' must be join, leave, send, put, watch, claim, release, log, follow, receipts, upload, download, cancel, resign, status, revoke or probe");
     };
   }
 
@@ -165,7 +190,7 @@ public final class RequestParser {
     return ref;
   }
 
-  private Request send() {
+  private Request.Send send() {
     String ref = ref();
     return new Request.Send(
         group(),
@@ -243,7 +268,15 @@ public final class RequestParser {
     return Names.checkGroup(string("group"));
   }
 
-  private String string(String name) {
+  String label(String name, int maxBytes) {
+    byte[] bytes = utf8(name, "");
+    require(
+        bytes.length > 0 && bytes.length <= maxBytes,
+        "'" + name + "' has 1 to " + maxBytes + " bytes");
+    return new String(bytes, UTF_8);
+  }
+
+  String string(String name) {
     if (fields.get(name) instanceof String text) {
       return text;
     }

@@ -16,8 +16,8 @@ import harrow.protocol.store.Will;
 record StoreParser(RequestParser line) {
   StoreRequest put() {
     String ref = line.ref();
-    String claim = line.field("claim") == null ? "" : label("claim", Draft.MAX_NAME_BYTES);
-    Draft draft = draft(label("key", Draft.MAX_KEY_BYTES), claim);
+    String claim = line.field("claim") == null ? "" : line.label("claim", Draft.MAX_NAME_BYTES);
+    Draft draft = draft(line.label("key", Draft.MAX_KEY_BYTES), claim);
     int holdMs = line.count("hold_ms", (int) Request.Send.DEFAULT_HOLD_MS);
     Request.Send send =
         new Request.Send(
@@ -35,16 +35,18 @@ record StoreParser(RequestParser line) {
 
   StoreRequest claim() {
     String ref = line.ref();
-    String name = label("name", Draft.MAX_NAME_BYTES);
+    String name = line.label("name", Draft.MAX_NAME_BYTES);
     String key =
-        line.field("key") == null && !line.flag("clear") ? "" : label("key", Draft.MAX_KEY_BYTES);
+        line.field("key") == null && !line.flag("clear")
+            ? ""
+            : line.label("key", Draft.MAX_KEY_BYTES);
     Will will = hasPayload() || !key.isEmpty() ? new Will(draft(key, name), line.priority()) : null;
     return new StoreRequest.Claim(line.group(), ref, name, will);
   }
 
   StoreRequest release() {
     return new StoreRequest.Release(
-        line.group(), line.ref(), label("name", Draft.MAX_NAME_BYTES), line.flag("fire"));
+        line.group(), line.ref(), line.label("name", Draft.MAX_NAME_BYTES), line.flag("fire"));
   }
 
   private Draft draft(String key, String claim) {
@@ -69,13 +71,5 @@ record StoreParser(RequestParser line) {
           Math.min((long) seconds.doubleValue(), Draft.MAX_LIFETIME_S);
       default -> throw new IllegalArgumentException("'expiry_s' must be a whole number, 0 or more");
     };
-  }
-
-  private String label(String name, int maxBytes) {
-    byte[] bytes = line.utf8(name, "");
-    require(
-        bytes.length > 0 && bytes.length <= maxBytes,
-        "'" + name + "' has 1 to " + maxBytes + " bytes");
-    return new String(bytes, UTF_8);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import harrow.crypto.Credential;
+import harrow.node.clients.KeptNotice;
 import harrow.node.clients.StoreNotice;
 import harrow.protocol.api.Payload;
 import harrow.protocol.store.Draft;
@@ -21,6 +22,7 @@ final class StoreWriter {
 
   static String eventOf(StoreNotice notice) {
     return switch (notice) {
+      case KeptNotice kept -> KeptWriter.eventOf(kept);
       case StoreNotice.Stored _ -> "stored";
       case StoreNotice.Value(Replica.Value value) -> value.dropped() ? "dropped" : "value";
       case StoreNotice.Mark mark -> mark.name().toLowerCase(Locale.ROOT);
@@ -36,6 +38,7 @@ final class StoreWriter {
       }
       case StoreNotice.Value(Replica.Value value) -> value(json, value, json::writeFieldName);
       case StoreNotice.Mark _ -> {}
+      case KeptNotice kept -> KeptWriter.fields(json, kept);
       case StoreNotice.WatchFailed(String reason) -> json.writeStringField("reason", reason);
     }
   }
@@ -53,7 +56,8 @@ final class StoreWriter {
         name -> json.writeRaw(",\"" + name + "\":"));
   }
 
-  private interface Names {
+  /** Writes the name of a field. */
+  interface Names {
     void write(String name) throws IOException;
   }
 
@@ -76,11 +80,16 @@ final class StoreWriter {
       names.write("expires_ms");
       json.writeNumber(Math.max(0, draft.lifetimeS() * 1000 - value.ageMs()));
     }
-    byte[] bytes = record.erased() ? new byte[0] : draft.payload().bytes();
-    names.write(draft.payload().text() ? "text" : "data");
+    payload(
+        json,
+        record.erased() ? new Payload(new byte[0], draft.payload().text()) : draft.payload(),
+        names);
+  }
+
+  static void payload(JsonGenerator json, Payload payload, Names names) throws IOException {
+    byte[] bytes = payload.bytes();
+    names.write(payload.text() ? "text" : "data");
     json.writeString(
-        draft.payload().text()
-            ? new String(bytes, UTF_8)
-            : Base64.getEncoder().encodeToString(bytes));
+        payload.text() ? new String(bytes, UTF_8) : Base64.getEncoder().encodeToString(bytes));
   }
 }

@@ -219,9 +219,9 @@ final class Database {
       throw new StorageFailure(
           "the store " + file + " was written by a newer Harrow; upgrade this node", null);
     }
-    if (version == 0) {
+    if (version < Schema.VERSION) {
       sql.execute("BEGIN");
-      for (String statement : Schema.STATEMENTS) {
+      for (String statement : Schema.upgradeFrom(Math.max(0, version))) {
         sql.execute(statement);
       }
       sql.execute("COMMIT");

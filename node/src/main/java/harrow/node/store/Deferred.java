@@ -1,9 +1,11 @@
 package harrow.node.store;
 
+import harrow.protocol.store.Kept;
 import harrow.protocol.store.Replicas;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Queues what the store says, for the thread that drives the node. */
 public record Deferred(Consumer<Consumer<Replicas.Outputs>> queue) implements Replicas.Outputs {
@@ -20,6 +22,21 @@ public record Deferred(Consumer<Consumer<Replicas.Outputs>> queue) implements Re
   @Override
   public void changed(String group) {
     queue.accept(outputs -> outputs.changed(group));
+  }
+
+  @Override
+  public void kept(String group, Kept.Summary summary) {
+    queue.accept(outputs -> outputs.kept(group, summary));
+  }
+
+  @Override
+  public void sized(String group, long bytes) {
+    queue.accept(outputs -> outputs.sized(group, bytes));
+  }
+
+  @Override
+  public void failing(String group, @Nullable String reason) {
+    queue.accept(outputs -> outputs.failing(group, reason));
   }
 
   @Override

@@ -2,11 +2,12 @@ package harrow.node.store;
 
 import harrow.protocol.store.RecordKind;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The tables of the database. Groups and authors are named by {@link Sealer#idOf}. */
 final class Schema {
   /** SQLite's {@code user_version}. A file with a higher one is left alone. */
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   /** A kind's positions fall into 4,096 blocks, so a million records leave some 250 in each. */
   static final int BLOCK_BITS = RecordKind.POSITION_BITS - 12;
@@ -14,7 +15,7 @@ final class Schema {
   /** The position of a row that only tells watchers of a dropped record. */
   static final int DROPPED = -1;
 
-  static final List<String> STATEMENTS =
+  private static final List<String> RECORDS =
       List.of(
           "CREATE TABLE time (id INTEGER PRIMARY KEY, now_us INTEGER, boot TEXT, uptime_us INTEGER)",
           "CREATE TABLE groups (id INTEGER PRIMARY KEY, clock_lead_us INTEGER, sealed BLOB)",
@@ -46,8 +47,30 @@ final class Schema {
             PRIMARY KEY (grp, author, kind)) WITHOUT ROWID
           """,
           trigger("INSERT", "new", "+"),
-          trigger("DELETE", "old", "-"),
-          "PRAGMA user_version = " + VERSION);
+          trigger("DELETE", "old", "-"));
+
+  /** Kept messages. Their feeds, recipients and receipts are notes. */
+  private static final List<String> POSTS =
+      List.of(
+          """
+          CREATE TABLE posts (grp INTEGER, feed INTEGER, seq INTEGER, time_us INTEGER, due_us INTEGER,
+            arrival INTEGER, unread INTEGER, waits_for INTEGER, key INTEGER, sealed BLOB)
+          """,
+          "CREATE UNIQUE INDEX posts_by_feed ON posts (feed, seq, grp)",
+          "CREATE INDEX posts_by_arrival ON posts (grp, arrival) WHERE arrival IS NOT NULL",
+          "CREATE INDEX posts_by_time ON posts (grp, time_us, feed) WHERE time_us IS NOT NULL",
+          "CREATE INDEX posts_by_due ON posts (grp, due_us)",
+          "CREATE INDEX posts_by_key ON posts (key) WHERE key IS NOT NULL",
+          "CREATE INDEX posts_unread ON posts (grp, arrival) WHERE unread",
+          "CREATE INDEX posts_waiting ON posts (grp, waits_for, time_us) WHERE waits_for IS NOT NULL");
+
+  /** What brings a file from that version, which is 0 for a new one, to the present. */
+  static List<String> upgradeFrom(int version) {
+    return Stream.of(RECORDS, POSTS, List.of("PRAGMA user_version = " + VERSION))
+        .skip(version)
+        .flatMap(List::stream)
+        .toList();
+  }
 
   private Schema() {}
 

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class Sealer {
   private static final int NONCE_BYTES = Integer.BYTES + Long.BYTES;
 
+  static final int OVERHEAD_BYTES = NONCE_BYTES + Aead.TAG_BYTES;
+
   private final Secret secret;
   private final Aead aead;
   private final Entropy entropy;
@@ -26,6 +28,10 @@ final class Sealer {
     Secret key = secret.derive("store cipher");
     aead = new Aead(key);
     key.erase();
+  }
+
+  long random() {
+    return entropy.nextLong();
   }
 
   /** A number that stands for the bytes on this disk, and does not show them. */

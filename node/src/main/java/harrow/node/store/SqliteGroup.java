@@ -7,6 +7,8 @@ import harrow.crypto.Credential;
 import harrow.protocol.store.GroupStorage;
 import harrow.protocol.store.Held;
 import harrow.protocol.store.Item;
+import harrow.protocol.store.NoteKinds;
+import harrow.protocol.store.PostStorage;
 import harrow.protocol.store.Range;
 import harrow.protocol.store.RecordKind;
 import harrow.protocol.store.SignedRecord;
@@ -43,6 +45,7 @@ final class SqliteGroup implements GroupStorage {
   private final StoredAuthors authors;
   private final String name;
   private final long group;
+  private final SqlitePosts posts;
   private final Runnable beforeWriting;
   private final Consumer<String> warn;
   private final Set<Long> damaged = new HashSet<>();
@@ -61,6 +64,12 @@ final class SqliteGroup implements GroupStorage {
     this.beforeWriting = beforeWriting;
     this.warn = warn;
     group = sealer.idOf("group", name.getBytes(UTF_8));
+    posts = new SqlitePosts(database, sealer, group, this::warnOfDamage);
+  }
+
+  @Override
+  public PostStorage posts() {
+    return posts;
   }
 
   @Override
@@ -118,15 +127,19 @@ final class SqliteGroup implements GroupStorage {
     if (damaged.isEmpty()) {
       return false;
     }
+    warnOfDamage();
+    damaged.forEach(arrival -> database.update("DELETE FROM records WHERE arrival = ?", arrival));
+    damaged.clear();
+    return true;
+  }
+
+  private void warnOfDamage() {
     warn.accept(
         "the store "
             + database.file()
             + " had damaged records of "
             + name
             + ", which are fetched again from the other members");
-    damaged.forEach(arrival -> database.update("DELETE FROM records WHERE arrival = ?", arrival));
-    damaged.clear();
-    return true;
   }
 
   @Override
@@ -313,7 +326,9 @@ final class SqliteGroup implements GroupStorage {
     List<byte[]> found =
         database.list("SELECT sealed " + NOTE, row -> row.getBytes(1), group, kind, id);
     byte[] note = found.isEmpty() ? null : sealer.open(found.getFirst(), group, kind, id);
-    if (note == null && !found.isEmpty()) {
+    if (note == null && !found.isEmpty() && kind != NoteKinds.CLAIM) {
+      warnOfDamage();
+    } else if (note == null && !found.isEmpty()) {
       warn.accept(
           "the store "
               + database.file()

@@ -89,7 +89,8 @@ public final class SqliteStorage implements Storage, AutoCloseable {
   void keepTime() {
     try {
       if (database
-          .number("SELECT 1 FROM records INDEXED BY by_due WHERE due_us IS NOT NULL LIMIT 1")
+          .number(
+              "SELECT 1 FROM records INDEXED BY by_due WHERE due_us IS NOT NULL UNION ALL SELECT 1 FROM posts LIMIT 1")
           .isPresent()) {
         database.saveTime();
         commit();

@@ -186,6 +186,7 @@ class HungDiskTest {
               case StoreNotice.Value value -> "value " + value.value().record().draft().key();
               case StoreNotice.Mark mark -> mark.name();
               case StoreNotice.WatchFailed _ -> "watch failed";
+              case KeptNotice kept -> kept.ref() + " " + kept.news().getClass().getSimpleName();
             });
       }
     }

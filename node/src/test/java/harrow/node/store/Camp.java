@@ -78,6 +78,7 @@ final class Camp implements AutoCloseable {
     long bytesIn;
     boolean full;
     UnaryOperator<byte[]> tamper = UnaryOperator.identity();
+    Consumer<byte[]> tap = _ -> {};
     Replicas replicas;
     SqliteStorage storage;
     private int boots;
@@ -180,6 +181,7 @@ final class Camp implements AutoCloseable {
       links.forEach((link, to) -> {
         for (byte[] piece : link.id() == neighbour ? pieces : List.<byte[]>of()) {
           to.bytesIn += piece.length;
+          to.tap.accept(piece);
           if (random.nextDouble() >= loss) {
             inFlight.add(() -> to.tell(replica -> replica.onPiece(neighbour, tamper.apply(piece))));
           }

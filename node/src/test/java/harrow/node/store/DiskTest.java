@@ -88,10 +88,10 @@ class DiskTest {
   void aNewerVersionIsRefusedAndLeftAsItIs() throws Exception {
     Node ana = camp.node("ana");
     ana.put("k", "v");
-    edit(ana, "PRAGMA user_version = 2");
+    edit(ana, "PRAGMA user_version = " + (Schema.VERSION + 1));
     assertThatThrownBy(() -> ana.put("k", "w"))
         .hasMessageEndingWith("was written by a newer Harrow; upgrade this node");
-    edit(ana, "PRAGMA user_version = 1");
+    edit(ana, "PRAGMA user_version = " + Schema.VERSION);
     assertThat(ana.values()).isEqualTo(Map.of("k", "v"));
   }
 

@@ -12,8 +12,18 @@ public interface Bulk {
   /** A piece fits one packet, so an urgent message never waits behind more. */
   int MAX_PIECE_BYTES = 1200;
 
-  /** A view, with the names of its members in the order that all of them have. */
-  record View(long id, List<String> members) {}
+  /**
+   * A view, and this member's place in its tree.
+   *
+   * @param members their names, in the order that all of them have
+   * @param parent empty at the root
+   * @param branches the parent and the children
+   */
+  record View(long id, List<String> members, String parent, Set<String> branches) {
+    public View(long id, List<String> members) {
+      this(id, members, "", Set.of());
+    }
+  }
 
   /** What is heard of the groups that have been opened. No method may call the protocol. */
   interface Listener {
@@ -34,9 +44,17 @@ public interface Bulk {
   /** Names the members that are to be neighbours besides those in an open group's tree. */
   void detour(String group, Set<String> members);
 
-  /** Queues pieces in place of any of that topic that have not left. Lower topics go first. */
+  /**
+   * Queues pieces in place of any of that topic that have not left, or after them if each stands
+   * alone. Lower topics go first.
+   */
   void send(String group, long neighbour, int topic, List<byte[]> pieces);
 
   /** The highest revoked generation of each name. It is the same object until that changes. */
   Map<String, Integer> revoked();
+
+  /**
+   * It is the same object until something changes, and {@link Belonging#UNKNOWN} outside the group.
+   */
+  Belonging belonging(String group);
 }

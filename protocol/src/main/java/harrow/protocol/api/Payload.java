@@ -9,6 +9,13 @@ package harrow.protocol.api;
 public record Payload(byte[] bytes, boolean text, boolean stored) {
   public static final int MAX_BYTES = 64 * 1024;
 
+  /** A kept message has its signatures, its key and its file's name besides a client's bytes. */
+  public static final int MAX_STORED_BYTES = MAX_BYTES + 1024;
+
+  public int maxBytes() {
+    return stored ? MAX_STORED_BYTES : MAX_BYTES;
+  }
+
   public Payload(byte[] bytes, boolean text) {
     this(bytes, text, false);
   }

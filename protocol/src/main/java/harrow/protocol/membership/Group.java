@@ -7,6 +7,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Send;
@@ -22,6 +23,7 @@ import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.ordering.Outbox;
 import harrow.protocol.ordering.View;
+import harrow.protocol.register.Belongings;
 import harrow.protocol.register.Registrar;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
@@ -46,6 +48,7 @@ public final class Group {
   private static final long STEER_US = 250 * MS;
 
   private final Station station;
+  private final Belongings belongings;
   private final Links links;
   private final String name;
   private final Views views;
@@ -77,6 +80,7 @@ public final class Group {
       boolean knowsPeers,
       Observer observer) {
     this.station = station;
+    belongings = new Belongings(station, registrar, name);
     this.links = links;
     this.name = name;
     this.observer = observer;
@@ -366,6 +370,10 @@ public final class Group {
   /** Those of its latest view, even if that has ended. */
   public List<Member> members() {
     return views.current() instanceof View view ? view.roster().members() : List.of();
+  }
+
+  public Belonging belonging() {
+    return belongings.in(viewId(), members());
   }
 
   public Status.Absence absence() {

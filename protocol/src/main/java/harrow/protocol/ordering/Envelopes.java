@@ -155,6 +155,7 @@ final class Envelopes {
     byte[] bytes = pieces.finish(entry, (bits & CONTINUED) != 0, in.raw(in.remaining()));
     Content content =
         new Content(new Payload(bytes, (bits & TEXT) != 0, (bits & STORED) != 0), ages);
+    require(bytes.length <= content.payload.maxBytes(), "payload too long");
     Supplier<byte[]> statement = () -> statement(entry.lane(), entry.counter(), bits, content);
     boolean objection = (bits & OBJECTION) != 0;
     if (!sealedHere) {

@@ -4,7 +4,6 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.api.Event;
-import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
@@ -75,7 +74,7 @@ public final class Outbox {
   /** Sends, holds or refuses. The view is null while there is none to send in. */
   public void offer(Send send, @Nullable View open) {
     Line line = lines.computeIfAbsent(send.priority(), _ -> new Line());
-    if (send.payload().bytes().length > Payload.MAX_BYTES) {
+    if (send.payload().bytes().length > send.payload().maxBytes()) {
       refuse(send, "the payload is larger than 64 KiB");
     } else if (heldAhead(send) > MAX_HELD_WEIGHT) {
       refuse(send, "too many sends are held already; wait for their outcomes");

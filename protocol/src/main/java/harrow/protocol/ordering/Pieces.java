@@ -52,7 +52,7 @@ final class Pieces {
     if (former == null || former.counter + 1 != entry.counter()) {
       throw new MalformedException("a piece is missing");
     }
-    require(former.bytes + piece.length <= Payload.MAX_BYTES, "payload too long");
+    require(former.bytes + piece.length <= Payload.MAX_STORED_BYTES, "payload too long");
     former.pieces.add(piece);
     return new Beginning(entry.counter(), former.pieces, former.bytes + piece.length);
   }

@@ -25,8 +25,12 @@ public final class Authors {
     revoked = generations;
   }
 
-  boolean isRevoked(Credential author) {
-    return revoked.get(author.name()) instanceof Integer upTo && author.generation() <= upTo;
+  public boolean isRevoked(Credential author) {
+    return isRevoked(author.name(), author.generation());
+  }
+
+  boolean isRevoked(String name, int generation) {
+    return revoked.get(name) instanceof Integer upTo && generation <= upTo;
   }
 
   /** Throws {@link MalformedException} unless the authority signed it. */

@@ -3,6 +3,7 @@ package harrow.protocol.store;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.wire.MalformedException.require;
 
+import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Neighbour;
 import harrow.protocol.frame.Frame;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +67,7 @@ public final class BulkLinks implements Service, Bulk {
     final Map<Link, Lane> lanes = new LinkedHashMap<>();
     Set<String> detours = Set.of();
     @Nullable List<Neighbour> reported;
+    List<Link> reportedBranches = List.of();
     long reportedView;
     long reviewUs;
     boolean hasQueued;
@@ -117,7 +120,13 @@ public final class BulkLinks implements Service, Bulk {
       return;
     }
     open.lanes.forEach((link, lane) -> {
-      if (lane.neighbour.id() == neighbour) {
+      if (lane.neighbour.id() == neighbour && Piece.standsAlone(topic)) {
+        if (roomFor(link) > 0) {
+          lane.byTopic.computeIfAbsent(topic, _ -> new ArrayDeque<>()).addAll(pieces);
+          open.hasQueued = true;
+          station.agenda.soon();
+        }
+      } else if (lane.neighbour.id() == neighbour) {
         lane.byTopic.remove(topic);
         int taken = pieces.size() == 1 ? 1 : Math.clamp(roomFor(link), 1, pieces.size());
         lane.byTopic.put(topic, new ArrayDeque<>(pieces.subList(0, taken)));
@@ -142,6 +151,11 @@ public final class BulkLinks implements Service, Bulk {
   @Override
   public Map<String, Integer> revoked() {
     return station.revocations.generations();
+  }
+
+  @Override
+  public Belonging belonging(String name) {
+    return groups.apply(name) instanceof Group group ? group.belonging() : Belonging.UNKNOWN;
   }
 
   @Override
@@ -249,7 +263,8 @@ public final class BulkLinks implements Service, Bulk {
 
   private void review(Opened open) {
     open.reviewUs = station.nowUs() + REVIEW_US;
-    List<Link> wanted = new ArrayList<>(open.group.neighbours());
+    List<Link> branches = open.group.neighbours();
+    List<Link> wanted = new ArrayList<>(branches);
     if (!open.detours.isEmpty()) {
       for (Member member : open.group.members()) {
         if (open.detours.contains(member.name())) {
@@ -273,15 +288,20 @@ public final class BulkLinks implements Service, Bulk {
     long view = open.group.viewId();
     if (listener != null
         && !orphaned
-        && (view != open.reportedView || !neighbours.equals(open.reported))) {
+        && (view != open.reportedView
+            || !neighbours.equals(open.reported)
+            || !branches.equals(open.reportedBranches))) {
       open.reportedView = view;
       open.reported = neighbours;
+      open.reportedBranches = branches;
       paces
           .keySet()
           .removeIf(
               link -> opened.values().stream().noneMatch(each -> each.lanes.containsKey(link)));
       List<String> members = open.group.members().stream().map(Member::name).toList();
-      listener.onNeighbours(open.group.name(), new View(view, members), neighbours);
+      String parent = open.group.isRoot() || branches.isEmpty() ? "" : branches.getFirst().name();
+      Set<String> names = branches.stream().map(Link::name).collect(Collectors.toSet());
+      listener.onNeighbours(open.group.name(), new View(view, members, parent, names), neighbours);
     }
   }
 

@@ -18,7 +18,7 @@ public final class Claims {
   /** A claim that is still held is renewed this often. */
   public static final long RENEWAL_US = LIFETIME_S * SECOND / 3;
 
-  private static final int NOTE_KIND = 0;
+  private static final int NOTE_KIND = NoteKinds.CLAIM;
 
   /**
    * A will's message.

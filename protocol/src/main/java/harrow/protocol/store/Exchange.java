@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +26,11 @@ final class Exchange {
   /** An echo never ends if a member withholds its part, so after this only direct offers count. */
   private static final long ECHO_US = 60 * SECOND;
 
+  private static final Bulk.View NO_VIEW = new Bulk.View(0, List.of());
+
   private final Replicas.Context context;
   private final Records records;
+  private final Supplier<Kept> kept;
 
   /** Near ones come first, so that what the site already holds does not cross its uplink. */
   private final List<Partner> partners = new ArrayList<>();
@@ -38,12 +43,22 @@ final class Exchange {
   private final Map<Partner, Echo.Sources> sums = new HashMap<>();
 
   private List<Echo.Sources> terms = List.of();
+  private Echo.Sources alone = Echo.Sources.NONE;
+  private Bulk.View view = NO_VIEW;
+
+  /**
+   * All that this node has made its neighbours, and those of them that are only for kept messages.
+   */
   private Set<String> detours = Set.of();
+
+  private Set<String> bypasses = Set.of();
+  private Set<String> hubs = Set.of();
   private long echoEndsUs = NEVER;
   private Gathered gathered = Gathered.NOTHING;
   private @Nullable List<Long> fingerprints;
 
-  Exchange(Replicas.Context context, Records records) {
+  Exchange(Replicas.Context context, Records records, Supplier<Kept> kept) {
+    this.kept = kept;
     this.context = context;
     this.records = records;
     echo = new Echo(context.identity().name());
@@ -55,6 +70,7 @@ final class Exchange {
   }
 
   void onNeighbours(Bulk.View view, List<Neighbour> neighbours) {
+    this.view = view;
     echo.onView(view);
     sums.clear();
     echoEndsUs = Math.min(echoEndsUs, records.nowUs() + ECHO_US);
@@ -64,7 +80,7 @@ final class Exchange {
     }
     for (Neighbour neighbour : neighbours) {
       if (partners.stream().noneMatch(partner -> partner.neighbour.equals(neighbour))) {
-        partners.add(new Partner(context, records, neighbour));
+        partners.add(new Partner(context, records, kept.get(), neighbour));
       }
     }
     partners.sort(Comparator.comparing(partner -> partner.neighbour.far()));
@@ -72,6 +88,7 @@ final class Exchange {
 
   void onLeft() {
     partners.clear();
+    view = NO_VIEW;
     echo.onLeft();
     sums.clear();
     detours = Set.of();
@@ -87,6 +104,14 @@ final class Exchange {
     }
   }
 
+  Bulk.View view() {
+    return view;
+  }
+
+  List<Partner> partners() {
+    return partners;
+  }
+
   void announce() {
     partners.forEach(Partner::announce);
   }
@@ -98,7 +123,9 @@ final class Exchange {
   /** How many replies this node awaits from that device. */
   long asksTo(String device) {
     return partners.stream()
-        .filter(each -> each.pull.isAsking() && each.neighbour.name().equals(device))
+        .filter(each ->
+            (each.pull.isAsking() || each.filePull.isAsking())
+                && each.neighbour.name().equals(device))
         .count();
   }
 
@@ -110,17 +137,19 @@ final class Exchange {
    */
   long advance(boolean failing, boolean fetching) {
     fingerprints = null;
-    Supplier<List<Long>> ours = () -> fingerprints(failing);
     partners.forEach(partner -> partner.pull.expire());
+    partners.forEach(partner -> partner.filePull.expire());
     long nextUs = NEVER;
     for (Partner partner : partners) {
       nextUs = Math.min(nextUs, partner.answer());
-      if (partner.pull.takeGain()) {
+      boolean gainedFiles = partner.filePull.takeGain();
+      if (partner.pull.takeGain() || gainedFiles) {
         others(partner).forEach(Partner::announce);
       }
       if (fetching) {
-        partner.compare(() -> fingerprints(false));
-        nextUs = Math.min(nextUs, fetch(partner));
+        partner.compare(() -> fingerprints(partner, false));
+        nextUs = Math.min(nextUs, fetch(partner, Topic.ASK, each -> each.pull));
+        nextUs = Math.min(nextUs, fetch(partner, Topic.FILE_ASK, each -> each.filePull));
       }
     }
     takeDetours(failing);
@@ -128,27 +157,41 @@ final class Exchange {
       gathered = higher(gathered, gatheredHere());
     }
     for (Partner partner : partners) {
-      Topic topic = detours.contains(partner.neighbour.name()) ? Topic.DETOUR : Topic.OFFER;
-      nextUs =
-          Math.min(
-              nextUs,
-              failing
-                  ? partner.offer(
-                      topic, Gathered.RECORDS, echo.sum(List.of()), true, detoursFor(partner), ours)
-                  : partner.offer(
-                      topic,
-                      gatheredBeyond(partner),
-                      sourcesBeyond(partner),
-                      false,
-                      List.of(),
-                      ours));
+      nextUs = Math.min(nextUs, offer(partner, failing));
     }
     boolean echoing = gathered != Gathered.RECORDS && records.nowUs() < echoEndsUs;
     return Math.min(nextUs, echoing ? echoEndsUs : NEVER);
   }
 
-  private long fetch(Partner partner) {
-    if (partner.pull.mayAsk()) {
+  private long offer(Partner partner, boolean failing) {
+    String name = partner.neighbour.name();
+    boolean bypass = bypasses.contains(name);
+    // A bypass closes a ring, in which the members would wait for each other's echoes for ever.
+    boolean endsEcho =
+        failing
+            || ((bypass || partner.turnsToUs())
+                && !view.branches().contains(name)
+                && !hubs.contains(name));
+    return partner.offer(
+        detours.contains(name) ? Topic.DETOUR : Topic.OFFER,
+        endsEcho ? Gathered.RECORDS : gatheredBeyond(partner),
+        endsEcho ? alone() : sourcesBeyond(partner),
+        failing,
+        failing ? detoursFor(partner) : List.of(),
+        bypass,
+        () -> fingerprints(partner, failing));
+  }
+
+  private Echo.Sources alone() {
+    if (alone.view() != view.id() || alone.members().isEmpty()) {
+      alone = echo.sum(List.of());
+    }
+    return alone;
+  }
+
+  private long fetch(Partner partner, Topic topic, Function<Partner, Pull> pulls) {
+    Pull pull = pulls.apply(partner);
+    if (pull.mayAsk()) {
       if (!context.mayAsk().test(partner.neighbour.name())) {
         return records.nowUs() + 100 * MS;
       }
@@ -159,22 +202,30 @@ final class Exchange {
               .filter(other -> partner.neighbour.far() || !other.neighbour.far())
               .toList();
       byte[] ask =
-          partner.pull.ask(
-              serial, range -> rivals.stream().anyMatch(other -> other.pull.isFetching(range)));
+          pull.ask(
+              serial,
+              range -> rivals.stream().anyMatch(other -> pulls.apply(other).isFetching(range)));
       if (ask != null) {
-        partner.send(Topic.ASK, serial, ask);
+        partner.send(topic, serial, ask);
       }
     }
-    return partner.pull.dueUs();
+    return pull.dueUs();
   }
 
   /** A node that is known to be failing must be able to say so, even if it can read nothing. */
-  private List<Long> fingerprints(boolean failing) {
+  private List<Long> fingerprints(Partner partner, boolean failing) {
     try {
       if (fingerprints == null) {
         fingerprints = records.fingerprints();
       }
-      return fingerprints;
+      Feeds feeds = kept.get().posts().feeds;
+      return feeds.all().isEmpty()
+          ? fingerprints
+          : Stream.concat(
+                  fingerprints.stream(),
+                  Stream.of(Feeds.MESSAGES, Feeds.FILES)
+                      .map(range -> feeds.fingerprint(range, partner.neighbour.name())))
+              .toList();
     } catch (StorageFailure e) {
       if (failing) {
         return List.of();
@@ -189,6 +240,16 @@ final class Exchange {
   boolean isInStep() {
     return gatheredHere() == Gathered.RECORDS
         && partners.stream().allMatch(Partner::hasNoMoreToGive);
+  }
+
+  /** Whether this node has all but the files that the members of its present view held. */
+  boolean isSettled() {
+    return partners.stream().allMatch(partner -> partner.hasGivenAllOf(view.id()))
+        && hasAllDetours();
+  }
+
+  private boolean hasAllDetours() {
+    return partners.stream().map(partner -> partner.neighbour.name()).toList().containsAll(detours);
   }
 
   boolean hasCompany() {
@@ -232,12 +293,7 @@ final class Exchange {
   }
 
   private Gathered leastOf(Stream<Partner> sources) {
-    boolean knowsAll =
-        echoEndsUs != NEVER
-            && partners.stream()
-                .map(partner -> partner.neighbour.name())
-                .toList()
-                .containsAll(detours);
+    boolean knowsAll = echoEndsUs != NEVER && hasAllDetours();
     return knowsAll
         ? sources
             .map(each -> each.gathered(echo))
@@ -269,6 +325,15 @@ final class Exchange {
       partners.forEach(partner -> named.addAll(partner.detours()));
       named.remove(context.identity().name());
     }
+    hubs = Set.copyOf(named);
+    Set<String> guests =
+        partners.stream()
+            .filter(Partner::turnsToUs)
+            .map(partner -> partner.neighbour.name())
+            .collect(Collectors.toSet());
+    bypasses =
+        failing || partners.isEmpty() ? Set.of() : kept.get().bypasses(view.parent(), guests);
+    bypasses.stream().filter(name -> !view.branches().contains(name)).forEach(named::add);
     if (!named.equals(detours)) {
       detours = named;
       context.outputs().detour(records.group, named);

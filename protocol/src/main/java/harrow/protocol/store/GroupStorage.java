@@ -72,4 +72,6 @@ public interface GroupStorage {
 
   /** Whether damaged records have been found and removed since this was last asked. */
   boolean removeDamaged();
+
+  PostStorage posts();
 }

@@ -11,9 +11,12 @@ import java.util.List;
  * @param session changes when the sender has forgotten all that the receiver told it
  * @param gathered how much the sender has from the members beyond it
  * @param sources with {@link Gathered#RECORDS}, whose records those are
- * @param fingerprints one for each kind of record, or none if the sender's disk cannot be read
+ * @param fingerprints one for each kind of record or feed, or none if the sender's disk cannot be
+ *     read
  * @param failing whether the sender cannot store, and so passes nothing on
  * @param detours whom to exchange with in its place
+ * @param bypass whether the sender turns to the receiver to get around members that may not hold
+ *     some kept messages (H5)
  */
 record Offer(
     long session,
@@ -22,7 +25,8 @@ record Offer(
     long clockUs,
     List<Long> fingerprints,
     boolean failing,
-    List<String> detours) {
+    List<String> detours,
+    boolean bypass) {
   static final int MAX_DETOURS = 8;
   private static final int MAX_KINDS = 16;
 
@@ -39,7 +43,7 @@ record Offer(
     sources.write(out);
     out.id(clockUs);
     out.list(fingerprints, (each, to) -> to.id(each));
-    return out.flag(failing).list(detours, (each, to) -> to.text(each)).toBytes();
+    return out.flag(failing).list(detours, (each, to) -> to.text(each)).flag(bypass).toBytes();
   }
 
   static Offer read(Reader in) {
@@ -50,6 +54,7 @@ record Offer(
         in.id(),
         in.list(MAX_KINDS, Reader::id),
         in.flag(),
-        in.list(MAX_DETOURS, Contact::readName));
+        in.list(MAX_DETOURS, Contact::readName),
+        in.flag());
   }
 }

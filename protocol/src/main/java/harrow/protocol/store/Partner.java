@@ -3,14 +3,12 @@ package harrow.protocol.store;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
-import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.protocol.api.Neighbour;
 import harrow.protocol.store.Offer.Gathered;
 import harrow.protocol.store.Piece.Topic;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -33,13 +31,10 @@ final class Partner {
 
   private static final long LAST_REPEAT_US = 60 * SECOND;
 
-  /**
-   * After answering an ask, this node rests so many times as long, so that no member can occupy it.
-   */
-  private static final int REST_FACTOR = 3;
-
   final Neighbour neighbour;
   final Pull pull;
+  final Pull filePull;
+  private final Kept kept;
 
   private final Replicas.Context context;
   private final Records records;
@@ -57,6 +52,7 @@ final class Partner {
   private long heardSerial;
   private long theirSession;
   private boolean owesComparison;
+  private boolean owesFileComparison;
 
   /** The offer that the running pull began with. */
   private @Nullable Offer pulling;
@@ -67,16 +63,16 @@ final class Partner {
   private Gathered gathered = Gathered.NOTHING;
   private Echo.Sources sources = Echo.Sources.NONE;
 
-  private long askSerial;
-  private Reassembly ask = new Reassembly();
-  private final List<Query> queries = new ArrayList<>();
-  private long restUntilUs;
+  private final Responder responder = new Responder();
+  private final Responder fileResponder = new Responder();
 
-  Partner(Replicas.Context context, Records records, Neighbour neighbour) {
+  Partner(Replicas.Context context, Records records, Kept kept, Neighbour neighbour) {
+    this.kept = kept;
     this.context = context;
     this.records = records;
     this.neighbour = neighbour;
-    pull = new Pull(records);
+    pull = new Pull(records, kept, neighbour.name());
+    filePull = new Pull(records, kept, neighbour.name());
     session = context.serials().getAsLong();
   }
 
@@ -102,6 +98,15 @@ final class Partner {
     return heard != null && heard.failing();
   }
 
+  boolean turnsToUs() {
+    return heard != null && heard.bypass();
+  }
+
+  /** Whether all has come that it, and those beyond it, held in that view. */
+  boolean hasGivenAllOf(long view) {
+    return pull.hasFailed() || (pull.isDone() && !owesComparison && sources.view() == view);
+  }
+
   List<String> detours() {
     return heard == null ? List.of() : heard.detours();
   }
@@ -114,9 +119,12 @@ final class Partner {
   /** This node has lost or missed records, and the last offer may be too old to show that. */
   void fetchAgain() {
     hasBeenPulled = false;
+    filePull.abandon();
     pull.abandon();
     if (heard != null && !heard.fingerprints().isEmpty()) {
       Arrays.stream(RecordKind.values()).map(RecordKind::range).forEach(pull::add);
+      pull.add(Feeds.MESSAGES);
+      filePull.add(Feeds.FILES);
     }
   }
 
@@ -129,7 +137,11 @@ final class Partner {
         }
       }
       case OFFER, DETOUR -> onOffer(piece.serial(), Offer.read(new Reader(piece.bytes())));
-      case ASK -> onAsk(piece);
+      case POLL -> kept.polls.onPoll(this, new Reader(piece.bytes()));
+      case ANSWER -> kept.polls.onAnswer(piece.bytes());
+      case FILE_ASK -> fileResponder.onAsk(piece);
+      case FILE_REPLY -> filePull.onReply(piece);
+      case ASK -> responder.onAsk(piece);
       case REPLY -> pull.onReply(piece);
     }
   }
@@ -147,6 +159,7 @@ final class Partner {
   private void abandonPull() {
     pulling = null;
     hasBeenPulled = false;
+    filePull.abandon();
     pull.abandon();
   }
 
@@ -164,63 +177,51 @@ final class Partner {
     heard = offer;
     heardSerial = serial;
     owesComparison = true;
+    owesFileComparison = true;
     records.clock.follow(offer.clockUs());
     if (gathered == Gathered.NOTHING && offer.gathered() != Gathered.NOTHING) {
       gathered = Gathered.CLOCKS;
     }
   }
 
-  private void onAsk(Piece piece) {
-    if (piece.serial() > askSerial) {
-      askSerial = piece.serial();
-      ask = new Reassembly();
-      queries.clear();
-    }
-    if (piece.serial() == askSerial) {
-      require(piece.index() <= Query.MAX_ASK_BYTES / Piece.BODY_BYTES, "ask too long");
-      for (byte[] part : ask.add(piece)) {
-        Query query = Query.read(new Reader(part));
-        // So one ask reads no record twice.
-        require(
-            queries.isEmpty() || queries.getLast().range().to() <= query.range().from(),
-            "ranges overlap");
-        require(queries.size() < Query.MAX_IN_ASK, "too many queries");
-        queries.add(query);
-      }
-    }
+  /** Answers the neighbour's asks if that is due, and returns when it will be. */
+  long answer() {
+    return Math.min(answer(responder, Topic.REPLY), answer(fileResponder, Topic.FILE_REPLY));
   }
 
-  /** Answers the neighbour's ask if that is due, and returns when it will be. */
-  long answer() {
-    if (!ask.isComplete() || queries.isEmpty()) {
-      return NEVER;
-    }
-    long beganUs = records.nowUs();
-    if (beganUs < restUntilUs) {
-      return restUntilUs;
-    }
-    List<Query> taken = List.copyOf(queries);
-    queries.clear();
-    send(Topic.REPLY, askSerial, Reply.to(taken, records));
-    restUntilUs = records.nowUs() + REST_FACTOR * (records.nowUs() - beganUs);
-    return NEVER;
+  private long answer(Responder asked, Topic topic) {
+    return asked.answer(
+        records::nowUs,
+        (serial, queries) ->
+            send(topic, serial, Reply.to(queries, records, kept, neighbour.name())));
   }
 
   /** Once the last pull is over, begins one for the kinds in which the latest offer differs. */
   void compare(Supplier<List<Long>> ours) {
     noteEndOfPull();
+    if (owesFileComparison && heard != null && filePull.isDone()) {
+      owesFileComparison = false;
+      pullIfOffered(filePull, heard, Feeds.FILES_KIND, ours);
+    }
     if (owesComparison && heard != null && pull.isDone()) {
-      List<Long> theirs = heard.fingerprints();
-      for (RecordKind kind : RecordKind.values()) {
-        long offered = kind.code() < theirs.size() ? theirs.get(kind.code()) : 0;
-        if (offered != 0 && offered != ours.get().get(kind.code())) {
-          pull.add(kind.range());
-        }
+      for (int kind = 0; kind < Feeds.FILES_KIND; kind++) {
+        pullIfOffered(pull, heard, kind, ours);
       }
       owesComparison = false;
       pulling = heard;
       noteEndOfPull();
     }
+  }
+
+  private static void pullIfOffered(Pull into, Offer offer, int kind, Supplier<List<Long>> ours) {
+    long offered = fingerprint(offer.fingerprints(), kind);
+    if (offered != 0 && offered != fingerprint(ours.get(), kind)) {
+      into.add(Range.ofKind(kind));
+    }
+  }
+
+  private static long fingerprint(List<Long> all, int kind) {
+    return kind < all.size() ? all.get(kind) : 0;
   }
 
   private void noteEndOfPull() {
@@ -242,6 +243,7 @@ final class Partner {
       Echo.Sources from,
       boolean failing,
       List<String> detours,
+      boolean bypass,
       Supplier<List<Long>> ours) {
     long nowUs = records.nowUs();
     boolean news =
@@ -249,6 +251,7 @@ final class Partner {
             || beyond.compareTo(sent.gathered()) > 0
             || (beyond == Gathered.RECORDS && !from.equals(sent.sources()))
             || topic != sentTopic
+            || bypass != sent.bypass()
             || failing != sent.failing()
             || !detours.equals(sent.detours());
     if (sent != null && mayLackRecords && nowUs >= nextOfferUs) {
@@ -256,7 +259,9 @@ final class Partner {
       mayLackRecords = false;
     }
     if (news) {
-      sent = new Offer(session, beyond, from, records.clock.nowUs(), ours.get(), failing, detours);
+      sent =
+          new Offer(
+              session, beyond, from, records.clock.nowUs(), ours.get(), failing, detours, bypass);
       sentTopic = topic;
       sentSerial = context.serials().getAsLong();
       nextOfferUs = nowUs + (neighbour.far() ? FAR_GAP_US : NEAR_GAP_US);

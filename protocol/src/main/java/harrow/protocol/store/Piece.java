@@ -19,7 +19,13 @@ record Piece(Topic topic, long serial, int index, boolean last, byte[] bytes) {
     /** An offer to a member that is not a neighbour in the tree, and should become one (X7). */
     DETOUR,
     ASK,
-    REPLY;
+    REPLY,
+    /** Asks for the receipts of kept messages (H7). */
+    POLL,
+    ANSWER,
+    /** Files are fetched apart, so that nothing else waits behind them (H8). */
+    FILE_ASK,
+    FILE_REPLY;
 
     @SuppressWarnings("EnumOrdinal")
     int code() {
@@ -30,7 +36,7 @@ record Piece(Topic topic, long serial, int index, boolean last, byte[] bytes) {
   static final int BODY_BYTES = Bulk.MAX_PIECE_BYTES - 16;
 
   /** Enough for the longest reply. */
-  private static final int MAX_PIECES = 256;
+  private static final int MAX_PIECES = 384;
 
   static List<byte[]> cut(Topic topic, long serial, byte[] message) {
     List<byte[]> pieces = new ArrayList<>();
@@ -53,6 +59,11 @@ record Piece(Topic topic, long serial, int index, boolean last, byte[] bytes) {
         in.upTo(MAX_PIECES),
         in.flag(),
         in.raw(in.remaining()));
+  }
+
+  /** Whether a message of that topic adds to those that are queued, rather than replace them. */
+  static boolean standsAlone(int topic) {
+    return topic == Topic.POLL.code() || topic == Topic.ANSWER.code();
   }
 
   static boolean isDetour(byte[] bytes) {

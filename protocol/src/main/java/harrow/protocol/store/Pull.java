@@ -32,6 +32,8 @@ final class Pull {
   private static final int MAX_RANGES = 16 * Range.MAX_PARTS * Query.MAX_IN_ASK;
 
   private final Records records;
+  private final Kept kept;
+  private final String neighbour;
 
   /** The ranges that have yet to be asked about, by their starts. No two overlap. */
   private final NavigableMap<Long, Range> pending = new TreeMap<>();
@@ -41,6 +43,7 @@ final class Pull {
 
   private final List<Credential> authors = new ArrayList<>();
   private Reassembly reply = new Reassembly();
+  private FeedIntake intake;
   private long serial;
   private long resumeAt;
   private boolean progressed;
@@ -50,8 +53,11 @@ final class Pull {
   /** When the open ask is given up, or else when the next may be made. */
   private long dueUs;
 
-  Pull(Records records) {
+  Pull(Records records, Kept kept, String neighbour) {
     this.records = records;
+    this.kept = kept;
+    this.neighbour = neighbour;
+    intake = new FeedIntake(kept);
   }
 
   void add(Range range) {
@@ -80,7 +86,7 @@ final class Pull {
     }
     Long first = asked.floorKey(range.from());
     return asked.subMap(first == null ? range.from() : first, range.to()).values().stream()
-        .anyMatch(query -> query instanceof Query.Fetch && query.range().to() > range.from());
+        .anyMatch(query -> !(query instanceof Query.Compare) && query.range().to() > range.from());
   }
 
   /** Gives up an ask whose reply has stood still. */
@@ -112,9 +118,13 @@ final class Pull {
     for (Range range : pending.values().stream().limit(Query.MAX_IN_ASK).toList()) {
       if (!isOnItsWay.test(range)) {
         Query query = queryFor(range);
+        byte[] encoded = query.encode();
+        if (message.size() + encoded.length > Query.MAX_ASK_BYTES - Integer.BYTES) {
+          break;
+        }
         pending.remove(range.from());
         asked.put(range.from(), query);
-        Reassembly.writePart(query.encode(), message);
+        Reassembly.writePart(encoded, message);
       }
     }
     if (asked.isEmpty()) {
@@ -127,10 +137,21 @@ final class Pull {
   }
 
   private Query queryFor(Range range) {
+    if (Feeds.covers(range)) {
+      boolean isFirst = asked.values().stream().noneMatch(Query.Follow.class::isInstance);
+      return kept.posts().feeds.queryFor(range, isFirst) instanceof Query listing
+          ? listing
+          : comparison(range);
+    }
     List<Item> held = records.shelf.items(range, Query.MAX_ITEMS + 1);
     return held.size() <= Query.MAX_ITEMS || range.to() - range.from() == 1
         ? new Query.Fetch(range, held)
-        : new Query.Compare(range, range.split().stream().map(records.shelf::fingerprint).toList());
+        : comparison(range);
+  }
+
+  private Query comparison(Range range) {
+    return new Query.Compare(
+        range, range.split().stream().map(part -> kept.fingerprint(part, neighbour)).toList());
   }
 
   /** Throws {@link MalformedException}, and then the ask is made again when its patience ends. */
@@ -160,10 +181,30 @@ final class Pull {
     switch (in.u8()) {
       case Reply.AUTHOR -> authors.add(records.authors.check(in.raw(in.remaining())));
       case Reply.RECORD -> onRecord(query, in);
+      case Reply.RECIPIENTS -> intake.onRecipients(in);
+      case Reply.HEADER ->
+          note(intake.onHeader(asFollow(query), authors.get(in.upTo(authors.size() - 1)), in));
+      case Reply.FEED -> note(intake.onFeed(asFollow(query), in));
+      case Reply.POST -> note(intake.onPost(asFollow(query), in));
       case Reply.DONE -> onDone(query, in.number());
       // A later build may add parts.
       default -> {}
     }
+  }
+
+  private static Query.Follow asFollow(Query query) {
+    require(query instanceof Query.Follow, "not asked for");
+    return (Query.Follow) query;
+  }
+
+  private void note(FeedIntake.Effect effect) {
+    long position = intake.position() + (effect == FeedIntake.Effect.REFUSAL ? 1 : 0);
+    progressed |=
+        position > resumeAt
+            || effect == FeedIntake.Effect.PROGRESS
+            || effect == FeedIntake.Effect.GAIN;
+    gained |= effect == FeedIntake.Effect.GAIN;
+    resumeAt = Math.max(resumeAt, position);
   }
 
   private void onRecord(Query query, Reader in) {
@@ -201,6 +242,7 @@ final class Pull {
     }
     asked.clear();
     authors.clear();
+    intake = new FeedIntake(kept);
     reply = new Reassembly();
     resumeAt = 0;
   }

@@ -18,6 +18,9 @@ sealed interface Query {
    */
   int MAX_ASK_BYTES = MAX_IN_ASK * 24 * (MAX_ITEMS + 2);
 
+  /** It stands where the flag does that tells the other two kinds apart. */
+  int FOLLOW = 2;
+
   Range range();
 
   /** Asks which parts of the range differ from these fingerprints. */
@@ -26,6 +29,18 @@ sealed interface Query {
   /** Asks for every record of the range that none of these covers. */
   record Fetch(Range range, List<Item> held) implements Query {}
 
+  /**
+   * Asks for the feeds of the range, and for their messages beyond these (H4).
+   *
+   * @param lists some lists of recipients that the asker has, by the low halves of their ids
+   */
+  record Follow(Range range, List<Holding> held, List<Long> lists) implements Query {
+    /** So many take about half a packet, and save the round trip of a comparison. */
+    static final int MAX_FEEDS = 32;
+
+    static final int MAX_LISTS = 16;
+  }
+
   default byte[] encode() {
     Writer out = new Writer(160);
     range().write(out);
@@ -33,11 +48,20 @@ sealed interface Query {
       case Compare compare ->
           out.flag(true).list(compare.fingerprints, (each, to) -> to.id(each)).toBytes();
       case Fetch fetch -> out.flag(false).list(fetch.held, Item::write).toBytes();
+      case Follow follow ->
+          out.u8(FOLLOW)
+              .list(follow.held, Holding::write)
+              .list(follow.lists, (each, to) -> to.id(each))
+              .toBytes();
     };
   }
 
   static Query read(Reader in) {
     Range range = Range.read(in);
+    if (in.skips(FOLLOW)) {
+      return new Follow(
+          range, in.list(Follow.MAX_FEEDS, Holding::read), in.list(Follow.MAX_LISTS, Reader::id));
+    }
     if (!in.flag()) {
       return new Fetch(range, in.list(MAX_ITEMS + 1, Item::read));
     }

@@ -13,6 +13,11 @@ public record Range(long from, long to) {
 
   static final int MAX_PARTS = 1 << SPLIT_BITS;
 
+  /** All the positions of one kind of record or feed. */
+  static Range ofKind(long code) {
+    return new Range(code << RecordKind.POSITION_BITS, (code + 1) << RecordKind.POSITION_BITS);
+  }
+
   /** Cuts it at multiples of a power of 16, so that a storage can keep the sums of such blocks. */
   List<Range> split() {
     int differingBits = Long.SIZE - Long.numberOfLeadingZeros(from ^ (to - 1));

@@ -21,6 +21,6 @@ public enum RecordKind {
   }
 
   public Range range() {
-    return new Range((long) code << POSITION_BITS, (code + 1L) << POSITION_BITS);
+    return Range.ofKind(code);
   }
 }

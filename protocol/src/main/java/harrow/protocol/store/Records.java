@@ -146,6 +146,12 @@ final class Records {
     loadClock();
     changed = true;
     shelf.put(slot, held);
+    saveClock();
+  }
+
+  /** This also puts the group among {@link Storage#groups}. */
+  void saveClock() {
+    loadClock();
     if (clock.leadUs() != savedLeadUs) {
       shelf.saveClockLead(clock.leadUs());
       savedLeadUs = clock.leadUs();
@@ -254,6 +260,10 @@ final class Records {
   /** One for each kind, by its code. */
   List<Long> fingerprints() {
     return Arrays.stream(RecordKind.values()).map(kind -> shelf.fingerprint(kind.range())).toList();
+  }
+
+  boolean hasChanged() {
+    return changed;
   }
 
   /** Ends a transaction, and returns whether any record was changed in it. */

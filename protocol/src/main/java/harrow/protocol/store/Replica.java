@@ -46,6 +46,7 @@ public final class Replica {
   private final Records records;
   private final Exchange exchange;
   private final Claims claims;
+  private final Kept kept;
   private long membership;
   private Gathered reported = Gathered.NOTHING;
   private boolean mayHoldRevoked = true;
@@ -57,12 +58,19 @@ public final class Replica {
   private long restUs;
   private long restUntilUs;
   private long sweepUs;
+  private long bytes = -1;
+  private long reportedBytes;
 
   Replica(Replicas.Context context, String group) {
     this.context = context;
     records = new Records(context, group);
-    exchange = new Exchange(context, records);
+    exchange = new Exchange(context, records, this::kept);
+    kept = new Kept(context, records, exchange);
     claims = new Claims(records, exchange::announce);
+  }
+
+  public Kept kept() {
+    return kept;
   }
 
   public Claims claims() {
@@ -101,7 +109,7 @@ public final class Replica {
   }
 
   boolean awaitsExpiry() {
-    return records.shelf.nextDueUs() != NEVER;
+    return records.shelf.nextDueUs() != NEVER || !kept.posts().feeds.all().isEmpty();
   }
 
   /** The node has delivered a record with that time, whether or not it could be stored. */
@@ -121,7 +129,12 @@ public final class Replica {
     exchange.fetchAgain();
   }
 
-  /** Neighbours may have missed live records: the view has changed, or a message did not go out. */
+  public void onView() {
+    kept.onView();
+    exchange.announce();
+  }
+
+  /** Neighbours may have missed live records, as when a message did not go out. */
   public void announce() {
     exchange.announce();
   }
@@ -135,6 +148,7 @@ public final class Replica {
 
   public void onNeighbours(Bulk.View view, List<Neighbour> neighbours) {
     exchange.onNeighbours(view, neighbours);
+    kept.onNeighbours();
   }
 
   /** Takes any bytes at all, and returns whether they made sense. */
@@ -177,6 +191,7 @@ public final class Replica {
   }
 
   void onRevocation() {
+    kept.onRevocation();
     mayHoldRevoked = true;
   }
 
@@ -202,7 +217,7 @@ public final class Replica {
       expiryUs = records.expire();
       sweepUs = expiryUs <= nowUs ? nowUs : nowUs + SWEEP_GAP_US;
     }
-    long nextUs = exchange.advance(failure != null, true);
+    long nextUs = Math.min(exchange.advance(failure != null, true), kept.advance());
     if (failure != null && exchange.isInStep()) {
       recovered = true;
       nextUs = nowUs;
@@ -214,8 +229,20 @@ public final class Replica {
     return Math.min(nextUs, Math.max(expiryUs, sweepUs));
   }
 
+  void beforeCommit() {
+    kept.save();
+    if (failure == null && (bytes < 0 || records.hasChanged())) {
+      bytes = records.shelf.bytes();
+    }
+  }
+
   /** All that was done since the last commit is on the disk. */
   void onCommit() {
+    kept.onCommit();
+    if (bytes > 0 ? bytes != reportedBytes : reportedBytes > 0) {
+      reportedBytes = Math.max(0, bytes);
+      context.outputs().sized(records.group, reportedBytes);
+    }
     if (records.settle(true) || recovered || reported != exchange.gathered()) {
       context.outputs().changed(records.group);
     }
@@ -227,12 +254,15 @@ public final class Replica {
       recovered = false;
       failure = null;
       restUs = 0;
+      context.outputs().failing(records.group, null);
     }
   }
 
   /** All that was done since the last commit is lost. */
   void onRollback(String reason) {
+    kept.onRollback();
     if (failure == null) {
+      context.outputs().failing(records.group, reason);
       context.outputs().changed(records.group);
     }
     failure = reason;

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's whole store, without threads, clocks or files of its own. One thread drives it: any work
@@ -44,6 +45,15 @@ public final class Replicas {
 
     /** The group's clock has followed those of all the members that this membership can reach. */
     void hasClocks(String group, long membership);
+
+    /** The group's kept messages or their receipts have changed. */
+    default void kept(String group, Kept.Summary summary) {}
+
+    /** The group's values and claims now take so many bytes. */
+    default void sized(String group, long bytes) {}
+
+    /** The disk takes nothing of the group for that reason or, if it is null, does so again. */
+    default void failing(String group, @Nullable String reason) {}
   }
 
   /**
@@ -128,6 +138,7 @@ public final class Replicas {
   public Optional<String> transact(Runnable work) {
     try {
       work.run();
+      touched.forEach(Replica::beforeCommit);
       context.storage.commit();
       unsaid.forEach(Runnable::run);
       touched.forEach(Replica::onCommit);

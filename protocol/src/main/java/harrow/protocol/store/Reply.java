@@ -1,10 +1,13 @@
 package harrow.protocol.store;
 
+import static harrow.protocol.station.Agenda.MS;
+
 import harrow.crypto.Credential;
 import harrow.protocol.wire.Writer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers an ask's queries in order, as far as one reply goes (X6). It keeps nothing afterwards.
@@ -20,25 +23,46 @@ final class Reply {
    */
   static final int DONE = 2;
 
+  /**
+   * A list of recipients comes before the first header that needs it, and a header before its feed.
+   */
+  static final int RECIPIENTS = 3;
+
+  static final int HEADER = 4;
+
+  /** Names the feed of the messages that follow. */
+  static final int FEED = 5;
+
+  static final int POST = 6;
+
+  /** A kept message's time left is rounded up to this. */
+  static final long LIFE_STEP_US = 100 * MS;
+
   /** This much in a round trip of 600 ms is 1.7 Mbit/s. The last record may run over. */
   private static final int MAX_BYTES = 128 << 10;
 
   private final Records records;
+  private final Kept kept;
+  private final String asker;
   private final Writer message = new Writer(256);
   private final Map<Credential, Integer> authors = new HashMap<>();
   private long lastPosition = -1;
   private boolean full;
+  private @Nullable FeedReply feeds;
 
-  private Reply(Records records) {
+  private Reply(Records records, Kept kept, String asker) {
     this.records = records;
+    this.kept = kept;
+    this.asker = asker;
   }
 
-  static byte[] to(List<Query> queries, Records records) {
-    Reply reply = new Reply(records);
+  static byte[] to(List<Query> queries, Records records, Kept kept, String asker) {
+    Reply reply = new Reply(records, kept, asker);
     for (Query query : queries) {
       int differing = 0;
       switch (query) {
         case Query.Compare compare -> differing = reply.compare(compare);
+        case Query.Follow follow -> reply.full = !reply.feeds().answer(follow);
         case Query.Fetch(Range range, List<Item> held) ->
             records.shelf.scan(
                 range, item -> held.stream().noneMatch(theirs -> theirs.covers(item)), reply::add);
@@ -55,7 +79,7 @@ final class Reply {
     List<Range> parts = query.range().split();
     int differing = 0;
     for (int i = 0; i < parts.size(); i++) {
-      long ours = records.shelf.fingerprint(parts.get(i));
+      long ours = kept.fingerprint(parts.get(i), asker);
       differing |= ours != 0 && ours != query.fingerprints().get(i) ? 1 << i : 0;
     }
     return differing;
@@ -68,12 +92,7 @@ final class Reply {
       return !full;
     }
     lastPosition = item.position();
-    Integer author = authors.get(held.author());
-    if (author == null) {
-      author = authors.size();
-      authors.put(held.author(), author);
-      part(new Writer(256).u8(AUTHOR).raw(held.author().encode()));
-    }
+    int author = indexOf(held.author());
     part(
         new Writer(256)
             .u8(RECORD)
@@ -83,7 +102,27 @@ final class Reply {
     return true;
   }
 
-  private void part(Writer part) {
+  private FeedReply feeds() {
+    if (feeds == null) {
+      feeds = new FeedReply(this, kept.posts(), asker);
+    }
+    return feeds;
+  }
+
+  /** Gives the author's credential unless this reply has, and returns its place among them. */
+  int indexOf(Credential author) {
+    if (!authors.containsKey(author)) {
+      authors.put(author, authors.size());
+      part(new Writer(256).u8(AUTHOR).raw(author.encode()));
+    }
+    return authors.getOrDefault(author, 0);
+  }
+
+  boolean isFull() {
+    return message.size() >= MAX_BYTES;
+  }
+
+  void part(Writer part) {
     Reassembly.writePart(part.toBytes(), message);
   }
 }

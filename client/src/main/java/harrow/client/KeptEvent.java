@@ -1,0 +1,21 @@
+package harrow.client;
+
+import java.util.List;
+
+/** What a client is told of a group's kept messages. A cursor is for {@link Keeping#follow}. */
+public sealed interface KeptEvent {
+  /** A message from the node's disk. */
+  record Arrived(KeptMessage message, String cursor) implements KeptEvent {}
+
+  /** A message in its view, for {@link Keeping#listen} alone. */
+  record Live(Event.Message delivery, KeptMessage message) implements KeptEvent {}
+
+  /** Messages of those authors have expired before this client could have them. */
+  record Expired(String group, List<String> authors, String cursor) implements KeptEvent {}
+
+  /** A follower has been told all that the node holds. It comes again after a failure is over. */
+  record UpToDate(String group, String cursor) implements KeptEvent {}
+
+  /** The node's disk has failed, and it keeps trying; or it has refused to be followed. */
+  record Failed(String group, String reason) implements KeptEvent {}
+}

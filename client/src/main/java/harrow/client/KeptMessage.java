@@ -1,0 +1,29 @@
+package harrow.client;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+
+/**
+ * A message that its sender asked to have kept.
+ *
+ * @param id the same at every node, for good
+ * @param from its author's device
+ * @param proved whether {@code from} is; it no longer is once that device has been revoked
+ * @param sent by its author's clock
+ * @param received by this node's clock
+ * @param late whether it came after its view
+ * @param key that under which it replaces its author's earlier message, if any
+ */
+public record KeptMessage(
+    String group,
+    String id,
+    String from,
+    boolean proved,
+    Instant sent,
+    Instant received,
+    boolean late,
+    Duration expiresIn,
+    Optional<String> key,
+    Optional<KeptFile> file,
+    Payload payload) {}

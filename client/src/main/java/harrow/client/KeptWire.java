@@ -1,0 +1,89 @@
+package harrow.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON of kept messages. */
+final class KeptWire {
+  private KeptWire() {}
+
+  static ObjectNode request(String op, String group) {
+    return Wire.request(op).put("group", group).putNull("ref");
+  }
+
+  /** Rounded up. */
+  static long seconds(Duration keep) {
+    return keep.minusNanos(1).toSeconds() + 1;
+  }
+
+  static KeptMessage message(JsonNode json) {
+    return new KeptMessage(
+        Wire.text(json, "group"),
+        Wire.text(json, "id"),
+        Member.parse(Wire.text(json, "from")).name(),
+        json.path("proved").asBoolean(),
+        sent(json),
+        json.has("received_ms")
+            ? Instant.ofEpochMilli(json.get("received_ms").asLong())
+            : Instant.now(),
+        json.path("late").asBoolean(),
+        Duration.ofMillis(json.path("expires_ms").asLong()),
+        Optional.ofNullable(json.get("key")).map(JsonNode::asText),
+        Optional.ofNullable(json.get("file")).map(KeptWire::file),
+        Wire.payload(json));
+  }
+
+  static Instant sent(JsonNode json) {
+    return Instant.ofEpochMilli(json.path("sent_ms").asLong());
+  }
+
+  static KeptFile file(JsonNode json) {
+    return new KeptFile(
+        Wire.text(json, "name"), json.path("bytes").asLong(), Wire.text(json, "sha256"));
+  }
+
+  /** Returns nothing for an event that is of no interest to a listener or a follower. */
+  static Optional<KeptEvent> event(JsonNode json) {
+    String group = Wire.text(json, "group");
+    String cursor = Wire.text(json, "cursor");
+    return Optional.ofNullable(
+        switch (Wire.text(json, "event")) {
+          case "kept", "logged" -> new KeptEvent.Arrived(message(json), cursor);
+          case "gap" -> new KeptEvent.Expired(group, Wire.texts(json, "devices"), cursor);
+          case "log_end" -> new KeptEvent.UpToDate(group, cursor);
+          case "keeping_failed", "error" -> new KeptEvent.Failed(group, Wire.text(json, "reason"));
+          default -> null;
+        });
+  }
+
+  static Receipts receipts(JsonNode json) {
+    Map<String, Long> fileBytes = new TreeMap<>();
+    json.path("file_bytes")
+        .properties()
+        .forEach(each -> fileBytes.put(each.getKey(), each.getValue().asLong()));
+    return new Receipts(
+        Wire.text(json, "group"),
+        Wire.text(json, "id"),
+        Wire.texts(json, "stored"),
+        Wire.texts(json, "waiting"),
+        Collections.unmodifiableMap(fileBytes));
+  }
+
+  /** Why a request has come to nothing, if that is what the answer says. */
+  static Optional<HarrowException> failure(@Nullable JsonNode answer) {
+    if (answer == null) {
+      return Optional.of(new HarrowException(Session.GONE));
+    }
+    return Set.of("error", "outcome").contains(Wire.text(answer, "event"))
+        ? Optional.of(new HarrowException(Wire.text(answer, "reason")))
+        : Optional.empty();
+  }
+}

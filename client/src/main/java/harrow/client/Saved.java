@@ -1,0 +1,12 @@
+package harrow.client;
+
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A kept message is on the node's disk, and will reach those who belong.
+ *
+ * @param outcome how it fares with those who are present; the future never fails, and is never a
+ *     refusal
+ */
+public record Saved(String id, Instant sent, CompletableFuture<Outcome> outcome) {}

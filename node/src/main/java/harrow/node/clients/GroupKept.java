@@ -1,0 +1,213 @@
+package harrow.node.clients;
+
+import static harrow.protocol.wire.MalformedException.require;
+
+import harrow.crypto.Credential;
+import harrow.protocol.api.Belonging;
+import harrow.protocol.api.Event;
+import harrow.protocol.kept.Digest;
+import harrow.protocol.kept.FeedHeader;
+import harrow.protocol.kept.LivePost;
+import harrow.protocol.kept.Spans;
+import harrow.protocol.store.Kept;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Predicate;
+
+/** One group's kept messages, as the driving thread sees them. */
+final class GroupKept {
+  /** For all of a group's clients together. Beyond it, a request is rejected. */
+  private static final int MAX_INQUIRIES = 4096;
+
+  /** Overflow forgets the oldest, which the exchange may then bring to a client a second time. */
+  private static final int MAX_MISSED = 16 << 10;
+
+  /** Overflow forgets the feed that was heard of first. */
+  private static final int MAX_LIVE_FEEDS = 4096;
+
+  private record Asker(Session session, String ref) {}
+
+  final KeptSends sends;
+  private final StoreDesk desk;
+  private final String group;
+  private final Inbox inbox;
+  private final Carrier carrier;
+  private final Map<Asker, Inquiry<?>> inquiries = new LinkedHashMap<>();
+  private final SequencedMap<Digest, Spans> delivered = new LinkedHashMap<>();
+
+  /** Marks of the live messages that clients were given, and the store was not. */
+  private final ArrayDeque<Digest> heardOnly = new ArrayDeque<>();
+
+  private Belonging belonging = Belonging.UNKNOWN;
+  private boolean missedLive;
+  private boolean failed;
+  private boolean wasAsked;
+
+  GroupKept(StoreDesk desk, String group) {
+    this.desk = desk;
+    this.group = group;
+    sends = new KeptSends(desk, group, this);
+    inbox = new Inbox(desk, group);
+    carrier = new Carrier(desk, group);
+  }
+
+  /** Tells the store if that has changed, ahead of whatever it is asked next. */
+  @SuppressWarnings("ReferenceEquality") // It can be long, and is replaced when it changes.
+  Belonging followBelonging() {
+    Belonging latest = desk.belonging(group);
+    if (latest != belonging && latest != Belonging.UNKNOWN) {
+      belonging = latest;
+      desk.tell(group, replica -> replica.kept().onBelonging(latest));
+    }
+    return belonging;
+  }
+
+  boolean wasAsked() {
+    return wasAsked;
+  }
+
+  void inquire(Inquiry<?> inquiry) {
+    Session session = inquiry.session;
+    String ref = inquiry.ref;
+    wasAsked = true;
+    if (inquiries.remove(new Asker(session, ref)) instanceof Inquiry<?> earlier) {
+      earlier.end();
+    }
+    if (inquiries.size() >= MAX_INQUIRIES) {
+      session.tell(new Notice.Rejected("too many requests for kept messages are open", group, ref));
+      return;
+    }
+    inquiries.put(new Asker(session, ref), inquiry);
+    if (desk.isDiskOverdue()) {
+      inquiry.onFailure(StoreQueue.DISK_HANGS);
+    }
+  }
+
+  void cancel(Session session, String ref) {
+    if (inquiries.remove(new Asker(session, ref)) instanceof Inquiry<?> inquiry) {
+      inquiry.end();
+    } else {
+      sends.abandon(session, ref);
+    }
+  }
+
+  /** Returns the message as clients are to hear it, or throws {@link MalformedException}. */
+  Event.Message onLive(Event.Message message, Predicate<Credential> isRevoked) {
+    LivePost live = LivePost.of(message.payload());
+    require(live.header().kind() != FeedHeader.Kind.FILE, "not a message");
+    boolean heard = inbox.clients().stream().anyMatch(Session::hasRoom);
+    if (!(followBelonging().credentialOf(nameOf(message.from())) instanceof Credential author)) {
+      miss(live, heard);
+      return message;
+    }
+    Digest feed = live.header().id(group, author);
+    require(live.post().isSignedBy(author, feed), "not its sender's");
+    if (!desk.offer(
+        group,
+        512 + message.payload().bytes().length,
+        replica -> replica.kept().onLive(author, live, heard))) {
+      miss(live, heard);
+    }
+    // Another member could send it again under its author's name, and only the first copy is news.
+    boolean proved = isFirstCopy(feed, live.post().seq()) && !isRevoked.test(author);
+    return new Event.Message(
+        group,
+        message.view(),
+        message.seq(),
+        message.from(),
+        proved || message.proved(),
+        message.payload(),
+        message.dateMs(),
+        message.sureDateMs());
+  }
+
+  private boolean isFirstCopy(Digest feed, long seq) {
+    Spans seen = delivered.computeIfAbsent(feed, _ -> new Spans());
+    if (delivered.size() > MAX_LIVE_FEEDS) {
+      delivered.pollFirstEntry();
+    }
+    boolean first = !seen.contains(seq);
+    seen.add(seq);
+    return first;
+  }
+
+  private void miss(LivePost live, boolean heard) {
+    missedLive = true;
+    if (heard) {
+      heardOnly.add(live.mark());
+    }
+    if (heardOnly.size() > MAX_MISSED) {
+      heardOnly.remove();
+    }
+    desk.wake();
+  }
+
+  void onChanged() {
+    inquiries.values().forEach(Inquiry::onChanged);
+    inbox.onChanged();
+    if (desk.failureOf(group) instanceof String reason) {
+      warnClients(reason);
+    } else {
+      failed = false;
+    }
+  }
+
+  void onDiskOverdue() {
+    inquiries.values().forEach(inquiry -> inquiry.onFailure(StoreQueue.DISK_HANGS));
+    onChanged();
+  }
+
+  private void warnClients(String reason) {
+    if (!failed && (!delivered.isEmpty() || desk.summary(group).messages() > 0)) {
+      failed = true;
+      inbox
+          .clients()
+          .forEach(client ->
+              client.tell(
+                  new Notice.FromStore(
+                      group, new KeptNotice(null, new KeptNotice.Failed(reason)))));
+    }
+  }
+
+  /** Does what is due, and returns when more will be. */
+  long advance(long nowUs) {
+    if (missedLive && desk.isKeepingUp(group)) {
+      reportMissed();
+    }
+    Kept.Summary summary = desk.summary(group);
+    long nextUs =
+        Math.min(
+            sends.dueUs(nowUs),
+            carrier.advance(nowUs, summary.soleHolder(), desk.tenure(group) != null));
+    if (summary.hasUnread()) {
+      nextUs = Math.min(nextUs, inbox.advance(nowUs));
+    }
+    inquiries.values().removeIf(Inquiry::isOver);
+    for (Inquiry<?> inquiry : inquiries.values()) {
+      nextUs = Math.min(nextUs, inquiry.advance(nowUs));
+    }
+    return nextUs;
+  }
+
+  /** It must come before any piece of the exchange, which may bring those very messages. */
+  void reportMissed() {
+    if (missedLive) {
+      List<Digest> marks = List.copyOf(heardOnly);
+      if (desk.offer(group, 0, replica -> replica.kept().onMissed(marks))) {
+        missedLive = false;
+        heardOnly.clear();
+      }
+    }
+  }
+
+  boolean isIdle() {
+    return !missedLive && inquiries.isEmpty() && sends.isIdle() && carrier.isIdle();
+  }
+
+  static String nameOf(String member) {
+    return member.substring(0, member.lastIndexOf('/'));
+  }
+}

@@ -1,0 +1,45 @@
+package harrow.node.clients;
+
+import harrow.protocol.kept.Cursor;
+import harrow.protocol.kept.MessageId;
+import harrow.protocol.store.PostReader;
+import harrow.protocol.store.Receipts;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one client is told of kept messages. The ref is that of its request, or null if it made
+ * none.
+ */
+public record KeptNotice(@Nullable String ref, News news) implements StoreNotice {
+  /** The matter of a notice. */
+  public sealed interface News {}
+
+  /** A send is on the disk. */
+  public record Saved(MessageId id, long sentUs) implements News {}
+
+  public record Told(PostReader.Entry entry) implements News {}
+
+  /** All that the node holds has been told. A listing has no cursor. */
+  public record End(@Nullable Cursor cursor) implements News {}
+
+  public record Tallied(MessageId id, Receipts.Tally tally) implements News {}
+
+  public record Uploaded(long bytes) implements News {}
+
+  public record Downloaded(PostReader.Slice slice) implements News {}
+
+  /** The disk has failed, so kept messages may come late. The node keeps trying. */
+  public record Failed(String reason) implements News {}
+
+  @Override
+  public long weight() {
+    return (ref == null ? 0 : (long) Character.BYTES * ref.length())
+        + switch (news) {
+          case Told told -> told.entry.weight();
+          case Tallied(MessageId _, Receipts.Tally tally) ->
+              16L * (tally.stored().size() + tally.waiting().size());
+          case Downloaded downloaded -> downloaded.slice.bytes().length;
+          case Saved _, End _, Uploaded _, Failed _ -> 0;
+        };
+  }
+}

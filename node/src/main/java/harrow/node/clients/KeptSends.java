@@ -1,0 +1,245 @@
+package harrow.node.clients;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Belonging;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Result;
+import harrow.protocol.api.Send;
+import harrow.protocol.kept.Body;
+import harrow.protocol.kept.LivePost;
+import harrow.protocol.kept.MessageId;
+import harrow.protocol.store.PostWriter;
+import harrow.protocol.store.Replica;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Takes one group's kept sends to the disk and then into the view (H3). */
+final class KeptSends {
+  /** A membership's first kept send waits this long at most to learn who belongs (H2). */
+  private static final long AWAIT_REGISTER_US = 5 * SECOND;
+
+  /**
+   * While it has met nobody, it waits only for as long as members on its own network take to
+   * answer.
+   */
+  private static final long AWAIT_COMPANY_US = 2 * SECOND;
+
+  private static final long LOOK_US = 50 * MS;
+
+  /** The view is empty unless a device that belongs was in it, besides this one. */
+  private record Live(MessageId id, String sharedView) {}
+
+  private final StoreDesk desk;
+  private final String group;
+  private final GroupKept kept;
+  private final Map<Long, Live> byToken = new HashMap<>();
+  private final Set<Session> uploaders = new HashSet<>();
+
+  private long lookUs;
+
+  KeptSends(StoreDesk desk, String group, GroupKept kept) {
+    this.desk = desk;
+    this.group = group;
+    this.kept = kept;
+  }
+
+  StoreQueue.Write<LivePost> keep(Session session, KeptRequest.Keep request) {
+    Request.Send asked = request.send();
+    Body body = new Body(asked.payload(), request.keepS(), request.key(), null);
+    PostWriter.Manifest manifest =
+        request.file() instanceof KeptRequest.File file
+            ? new PostWriter.Manifest(
+                new PostWriter.Upload(session.id, file.upload()),
+                file.name(),
+                file.bytes(),
+                file.sha256())
+            : null;
+    return new StoreQueue.Write<>() {
+      private Store.Ticket ticket = () -> true;
+      private String sharedView = "";
+      private String author = "";
+
+      /** What is on the disk can no longer be refused, so all that may refuse it comes first. */
+      @Override
+      public @Nullable String obstacle() {
+        if (!(desk.openView(group) instanceof Event.View open)) {
+          return "the group had a view";
+        }
+        return open.members().size() < asked.minMembers() && !isForAnother(open)
+            ? "the view had " + asked.minMembers() + " members"
+            : registerObstacle();
+      }
+
+      private boolean isForAnother(Event.View open) {
+        return !asked.view().isEmpty() && !asked.view().equals(open.view());
+      }
+
+      @Override
+      public void start(Consumer<Store.Answer<LivePost>> done) {
+        Event.View open = Objects.requireNonNull(desk.openView(group));
+        if (isForAnother(open)) {
+          done.accept(new Store.Answer<>(null, "the view that it was meant for has ended", true));
+          return;
+        }
+        author = GroupKept.nameOf(open.me());
+        Belonging belonging = kept.followBelonging();
+        boolean shared =
+            belonging.present().keySet().stream()
+                .anyMatch(
+                    name -> !name.equals(author) && belonging.generations().containsKey(name));
+        sharedView = shared ? open.view() : "";
+        ticket =
+            desk.write(
+                group,
+                replica -> replica.kept().writer().send(body, asked.priority(), manifest),
+                done);
+      }
+
+      @Override
+      public void onStored(LivePost live, Send rest) {
+        MessageId id = live.id(author);
+        tell(session, request, new KeptNotice.Saved(id, live.post().sentUs()));
+        byToken.put(rest.token(), new Live(id, sharedView));
+        desk.sends.identify(rest, id.text());
+        desk.dispatch(session, group, rest.carrying(live.toPayload(), rest.dateMs()));
+        if (manifest != null) {
+          desk.tell(group, Replica::announce);
+        }
+      }
+
+      /** Any outcome but a refusal says that it is on the disk, so it waits for that. */
+      @Override
+      public boolean insists() {
+        return !ticket.cancel();
+      }
+
+      @Override
+      public boolean abandon(boolean started) {
+        return true;
+      }
+    };
+  }
+
+  StoreQueue.Write<Long> upload(Session session, KeptRequest.Upload request) {
+    PostWriter.Upload upload = new PostWriter.Upload(session.id, request.upload());
+    uploaders.add(session);
+    return new StoreQueue.Write<>() {
+      @Override
+      public @Nullable String obstacle() {
+        return request.offset() == 0 ? registerObstacle() : null;
+      }
+
+      @Override
+      public void start(Consumer<Store.Answer<Long>> done) {
+        kept.followBelonging();
+        desk.write(
+            group,
+            replica ->
+                replica
+                    .kept()
+                    .writer()
+                    .upload(
+                        upload,
+                        request.offset(),
+                        request.send().payload().bytes(),
+                        request.keepS()),
+            done);
+      }
+
+      @Override
+      public void onStored(Long bytes, Send send) {
+        desk.sends.forget(send);
+        tell(session, request, new KeptNotice.Uploaded(bytes));
+      }
+
+      @Override
+      public boolean abandon(boolean started) {
+        return true;
+      }
+    };
+  }
+
+  private void tell(Session session, KeptRequest request, KeptNotice.News news) {
+    session.tell(new Notice.FromStore(group, new KeptNotice(request.ref(), news)));
+  }
+
+  /**
+   * An old or empty disk may not know all who belong, and those would never be owed the message.
+   */
+  private @Nullable String registerObstacle() {
+    if (!(desk.tenure(group) instanceof Tenure tenure)) {
+      return "the group had a view";
+    }
+    long nowUs = desk.nowUs();
+    boolean overdue =
+        tenure.companyUs == NEVER
+            ? nowUs >= tenure.firstViewUs + AWAIT_COMPANY_US
+            : nowUs >= tenure.companyUs + AWAIT_REGISTER_US;
+    if (!overdue && !tenure.knowsWhoBelongs && nowUs >= lookUs) {
+      lookUs = nowUs + LOOK_US;
+      tenure.knowsWhoBelongs = desk.absence(group).complete();
+    }
+    return overdue || tenure.knowsWhoBelongs
+        ? null
+        : "the node had learned who belongs to the group";
+  }
+
+  /** When a send that waits for the register should be looked at again. */
+  long dueUs(long nowUs) {
+    return lookUs > nowUs ? lookUs : NEVER;
+  }
+
+  /** A message that is on the disk will leave this node, so it is never said to be refused. */
+  Event.Outcome onOutcome(Event.Outcome outcome) {
+    if (byToken.isEmpty() || !(byToken.remove(outcome.token()) instanceof Live live)) {
+      return outcome;
+    }
+    Result result = outcome.result();
+    desk.tell(
+        group,
+        replica -> {
+          replica
+              .kept()
+              .onOutcome(
+                  live.id,
+                  result instanceof Result.Stable stable && stable.view().equals(live.sharedView));
+          if (!(result instanceof Result.Stable)) {
+            replica.announce();
+          }
+        });
+    return result instanceof Result.Refused
+        ? new Event.Outcome(group, outcome.token(), new Result.Unknown("", false))
+        : outcome;
+  }
+
+  void abandon(Session session, String upload) {
+    if (uploaders.contains(session)) {
+      desk.tell(
+          group,
+          replica ->
+              replica.kept().writer().abandon(new PostWriter.Upload(session.id, upload)::equals));
+    }
+  }
+
+  void dismiss(Predicate<Session> gone) {
+    for (Session session : uploaders.stream().filter(gone).toList()) {
+      uploaders.remove(session);
+      desk.tell(
+          group,
+          replica -> replica.kept().writer().abandon(upload -> upload.client() == session.id));
+    }
+  }
+
+  boolean isIdle() {
+    return byToken.isEmpty() && uploaders.isEmpty();
+  }
+}

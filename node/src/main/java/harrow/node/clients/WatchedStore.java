@@ -1,0 +1,75 @@
+package harrow.node.clients;
+
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.store.Replicas;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Notices a store whose thread has stopped answering, whether or not a client is waiting for it.
+ */
+final class WatchedStore implements Store {
+  /**
+   * It is looked at this often while it has work. Time for which the whole node stood still counts
+   * as one look.
+   */
+  private static final long LOOK_US = SECOND;
+
+  private static final int LOOKS_TO_HANG = 6;
+
+  private final Store store;
+  private int openJobs;
+  private int silentLooks;
+  private long lookUs = NEVER;
+
+  WatchedStore(Store store) {
+    this.store = store;
+  }
+
+  @Override
+  public boolean mayHoldRecords() {
+    return store.mayHoldRecords();
+  }
+
+  @Override
+  public <T> Ticket write(Function<Replicas, T> work, Consumer<Answer<T>> done) {
+    return store.write(work, counted(done));
+  }
+
+  @Override
+  public <T> void read(Function<Replicas, T> work, Consumer<Answer<T>> done) {
+    store.read(work, counted(done));
+  }
+
+  private <T> Consumer<Answer<T>> counted(Consumer<Answer<T>> done) {
+    openJobs++;
+    return answer -> {
+      openJobs--;
+      silentLooks = 0;
+      lookUs = NEVER;
+      done.accept(answer);
+    };
+  }
+
+  @Override
+  public void poll(Replicas.Outputs outputs) {
+    store.poll(outputs);
+  }
+
+  void look(long nowUs) {
+    if (openJobs > 0 && !hangs() && (lookUs == NEVER || nowUs >= lookUs)) {
+      silentLooks++;
+      lookUs = hangs() ? NEVER : nowUs + LOOK_US;
+    }
+  }
+
+  long dueUs(long nowUs) {
+    return openJobs > 0 && silentLooks == 0 ? nowUs + LOOK_US : lookUs;
+  }
+
+  boolean hangs() {
+    return silentLooks > LOOKS_TO_HANG;
+  }
+}

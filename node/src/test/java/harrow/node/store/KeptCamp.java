@@ -1,0 +1,144 @@
+package harrow.node.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import harrow.crypto.Credential;
+import harrow.node.store.Camp.Node;
+import harrow.protocol.api.Belonging;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import harrow.protocol.kept.Body;
+import harrow.protocol.kept.Cursor;
+import harrow.protocol.kept.LivePost;
+import harrow.protocol.store.PostReader;
+import harrow.protocol.store.Replica;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A {@link Camp} whose devices keep messages for each other. */
+abstract class KeptCamp {
+  static final int HOUR_S = 3600;
+
+  Camp camp;
+  Node ana;
+  Node bo;
+  Node cy;
+
+  @BeforeEach
+  void pitch(@TempDir Path directory) {
+    camp = new Camp(directory, 1);
+    ana = camp.node("ana");
+    bo = camp.node("bo");
+    cy = camp.node("cy");
+    meet(List.of(ana, bo, cy), List.of());
+  }
+
+  @AfterEach
+  void strike() {
+    camp.close();
+  }
+
+  /**
+   * All of them learn of a view in which the first belong, and the others have left or never
+   * joined.
+   */
+  void meet(List<Node> belonging, List<Node> passing) {
+    camp.nextView();
+    Map<String, Integer> generations = new HashMap<>();
+    belonging.forEach(
+        node -> generations.put(node.identity.name(), node.identity.credential().generation()));
+    List<Node> all = Stream.concat(belonging.stream(), passing.stream()).toList();
+    SequencedMap<String, Belonging.Present> present = new LinkedHashMap<>();
+    for (Node node : all) {
+      Credential credential = node.identity.credential();
+      present.put(
+          credential.name(), new Belonging.Present(credential.generation(), "", credential));
+    }
+    Set<String> left =
+        passing.stream().map(node -> node.identity.name()).collect(Collectors.toSet());
+    all.forEach(node ->
+        node.tell(
+            replica -> replica.kept().onBelonging(new Belonging(generations, left, present))));
+  }
+
+  /** Its live message goes nowhere. */
+  static LivePost send(Node node, String text, int keepS, String key) {
+    return node.with(replica -> send(node, replica, text, keepS, key));
+  }
+
+  static LivePost send(Node node, String text) {
+    return send(node, text, HOUR_S, "");
+  }
+
+  private static LivePost send(Node node, Replica replica, String text, int keepS, String key) {
+    LivePost live =
+        replica
+            .kept()
+            .writer()
+            .send(
+                new Body(new Payload(text.getBytes(UTF_8), true), keepS, key, null),
+                Priority.NORMAL,
+                null);
+    replica.kept().onOutcome(live.id(node.identity.name()), false);
+    replica.announce();
+    return live;
+  }
+
+  static List<String> sendMany(Node node, String prefix, int count) {
+    List<String> texts =
+        IntStream.range(0, count).mapToObj(i -> "%-200s".formatted(prefix + i)).toList();
+    node.tell(replica -> texts.forEach(text -> send(node, replica, text, HOUR_S, "")));
+    return texts;
+  }
+
+  static void deliver(Node from, LivePost live, Node to) {
+    to.tell(replica -> replica.kept().onLive(from.identity.credential(), live, true));
+  }
+
+  static PostReader.Page<Cursor> after(Node node, Cursor cursor) {
+    return node.with(replica -> replica.kept().reader().after(cursor, Long.MAX_VALUE));
+  }
+
+  /** What a follower is told from the start. */
+  static List<String> told(Node node) {
+    return words(after(node, null));
+  }
+
+  static List<String> unread(Node node) {
+    return words(node.with(replica -> replica.kept().reader().unread(null, Long.MAX_VALUE)));
+  }
+
+  static List<String> held(Node node) {
+    return words(
+        node.with(
+            replica -> replica.kept().reader().byTime(PostReader.Moment.START, Long.MAX_VALUE)));
+  }
+
+  static List<String> words(PostReader.Page<?> page) {
+    return page.entries().stream()
+        .map(entry ->
+            switch (entry) {
+              case PostReader.Message message ->
+                  new String(message.post().body().payload().bytes(), UTF_8);
+              case PostReader.Gap gap -> "gap " + gap.authors();
+            })
+        .toList();
+  }
+
+  void skip(long seconds) {
+    camp.nowUs += seconds * SECOND;
+    camp.settle();
+  }
+}

@@ -1,0 +1,171 @@
+package harrow.node.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harrow.node.store.Camp.Node;
+import harrow.protocol.kept.Cursor;
+import harrow.protocol.kept.MessageId;
+import harrow.protocol.store.Limits;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Kept messages on disks that are old, empty, full or damaged, and under wrong clocks. */
+class KeptDiskTest extends KeptCamp {
+  @Test
+  void anOldDiskRefillsRepeatsNoIdAndSkipsNothingAfterACursor() throws IOException {
+    MessageId first = send(ana, "one").id("ana");
+    camp.link(ana, bo);
+    camp.settle();
+    ana.kill();
+    byte[] backup = Files.readAllBytes(ana.file());
+    restart(ana);
+    MessageId second = send(ana, "two").id("ana");
+    camp.link(ana, bo);
+    camp.settle();
+    Cursor afterTwo = after(ana, null).next();
+    ana.kill();
+    Files.write(ana.file(), backup);
+    restart(ana);
+    MessageId third = send(ana, "three").id("ana");
+    camp.settle();
+    camp.link(ana, bo);
+    camp.settle();
+
+    assertThat(List.of(first, second, third)).doesNotHaveDuplicates();
+    assertThat(told(bo)).containsExactly("one", "two", "three").isEqualTo(held(ana));
+    assertThat(words(after(ana, afterTwo))).contains("three");
+  }
+
+  @Test
+  void aCursorAndWhatWasReadOutlastARestart() {
+    send(ana, "one");
+    camp.link(ana, bo);
+    camp.settle();
+    Cursor cursor = after(bo, null).next();
+    bo.tell(replica -> replica.kept().reader().markRead(cursor));
+    bo.kill();
+    send(ana, "two");
+    restart(bo);
+    camp.link(ana, bo);
+    camp.settle();
+
+    assertThat(words(after(bo, cursor))).containsExactly("two").isEqualTo(unread(bo));
+  }
+
+  @Test
+  void anEmptiedDiskRefillsWithItsOwnMessagesToo() throws IOException {
+    send(ana, "mine");
+    send(bo, "yours");
+    camp.link(ana, bo);
+    camp.settle();
+    ana.kill();
+    Files.delete(ana.file());
+    restart(ana);
+    camp.link(ana, bo);
+    camp.settle();
+
+    assertThat(told(ana)).containsExactlyInAnyOrder("mine", "yours");
+  }
+
+  @Test
+  void noWrongClockExpiresAnythingEarlyOrUpsetsTheOrder() {
+    send(ana, "one");
+    ana.wallErrorUs = -50 * Camp.YEAR_US;
+    send(ana, "two");
+    camp.link(ana, bo);
+    camp.settle();
+    bo.wallErrorUs = 50 * Camp.YEAR_US;
+    bo.reboot();
+    skip(HOUR_S - 60);
+    assertThat(held(bo)).containsExactly("one", "two");
+
+    skip(60);
+    assertThat(held(bo)).isEmpty();
+  }
+
+  @Test
+  void whatExpiredUnreadIsAGap() {
+    Cursor start = after(bo, null).next();
+    deliver(ana, send(ana, "brief", 60, ""), bo);
+    deliver(ana, send(ana, "lasting"), bo);
+    skip(60);
+    camp.link(bo, cy);
+    camp.settle();
+
+    assertThat(unread(cy)).containsExactly("gap [ana]", "lasting");
+    assertThat(unread(bo)).isEmpty();
+    assertThat(words(after(bo, start))).containsExactly("gap [ana]", "lasting");
+  }
+
+  @Test
+  void aFullShareRefusesItsAuthorAloneUntilSomethingExpires() {
+    camp.limits = new Limits(0, 0, 4 << 20, 1 << 20);
+    ana.kill();
+    restart(ana);
+    String large = "x".repeat(60_000);
+    IntStream.range(0, 17).forEach(_ -> send(ana, large));
+    assertThatThrownBy(() -> send(ana, large))
+        .hasMessage("ana has used its 1 MiB for kept messages in ops; wait for some to expire");
+    deliver(bo, send(bo, large), ana);
+    assertThat(held(ana)).hasSize(18);
+
+    skip(HOUR_S);
+    send(ana, large);
+    assertThat(held(ana)).hasSize(1);
+  }
+
+  @Test
+  void aDamagedMessageOrFeedIsFetchedAgain() throws Exception {
+    List<String> orders = sendMany(ana, "order ", 3);
+    camp.link(ana, bo);
+    camp.settle();
+    for (String damage :
+        List.of(
+            "UPDATE posts SET sealed = zeroblob(length(sealed)) WHERE seq = 2",
+            "UPDATE notes SET sealed = x'00'")) {
+      bo.kill();
+      execute(bo, damage);
+      restart(bo);
+      assertThat(held(bo)).hasSizeLessThan(3);
+      camp.link(ana, bo);
+      camp.settle();
+
+      assertThat(held(bo)).isEqualTo(orders);
+      assertThat(bo.warnings.getLast()).contains("had damaged records of ops");
+    }
+  }
+
+  @Test
+  void aStoreOfTheFirstVersionKeepsItsValuesAndTakesMessages() throws Exception {
+    ana.put("road", "open");
+    ana.kill();
+    execute(ana, "DROP TABLE posts");
+    execute(ana, "PRAGMA user_version = 1");
+    restart(ana);
+    send(ana, "order");
+
+    assertThat(ana.values()).isEqualTo(Map.of("road", "open"));
+    assertThat(held(ana)).containsExactly("order");
+  }
+
+  private void restart(Node node) {
+    node.start();
+    meet(List.of(ana, bo, cy), List.of());
+  }
+
+  private static void execute(Node node, String sql) throws IOException, SQLException {
+    try (Connection file = DriverManager.getConnection("jdbc:sqlite:" + node.file());
+        Statement statement = file.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package harrow.protocol.kept;
+
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A place in the order in which one node tells of a group's kept messages (H6).
+ *
+ * @param epoch names a run of the node, so that a restored disk is not taken for the one that gave
+ *     it
+ */
+public record Cursor(long epoch, long arrival) {
+  private static final Pattern FORM = Pattern.compile("([0-9a-f]{16})-([0-9]{1,18})");
+
+  /** Undoes {@link #text}, or throws {@link IllegalArgumentException}. */
+  public static Cursor parse(String text) {
+    Matcher parts = FORM.matcher(text);
+    if (!parts.matches()) {
+      throw new IllegalArgumentException("'after' is not a cursor");
+    }
+    return new Cursor(
+        HexFormat.fromHexDigitsToLong(parts.group(1)), Long.parseLong(parts.group(2)));
+  }
+
+  public String text() {
+    return HexFormat.of().toHexDigits(epoch) + "-" + arrival;
+  }
+}

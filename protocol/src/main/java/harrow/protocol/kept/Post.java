@@ -1,0 +1,91 @@
+package harrow.protocol.kept;
+
+import static harrow.protocol.wire.MalformedException.require;
+
+import harrow.crypto.Credential;
+import harrow.crypto.Hash;
+import harrow.crypto.Identity;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+
+/**
+ * One message of a feed (H1). It holds the hash of the one before, so a signature proves all that
+ * lead up to it.
+ *
+ * @param timeUs its place in its author's order: the wall clock, or just after the author's last
+ * @param previousUs that of the author's last message in any feed, or 0
+ * @param sentUs the author's wall clock
+ * @param signature empty if this copy was proved by a later message of the feed
+ */
+public record Post(
+    long seq, long timeUs, long previousUs, long sentUs, Body body, Digest link, byte[] signature) {
+  private static final String LABEL = "harrow kept message";
+  private static final int LINKED = 1;
+  private static final int SIGNED = 2;
+
+  /** The hash that is signed, and that the next message links to. */
+  public byte[] hash(Digest feed) {
+    Writer out = new Writer(96 + body.payload().bytes().length);
+    feed.write(out);
+    link.write(out.id(seq).id(timeUs).id(previousUs).id(sentUs));
+    body.write(out);
+    return Hash.of(LABEL, out.toBytes());
+  }
+
+  public Digest linkForNext(Digest feed) {
+    return Digest.of(hash(feed));
+  }
+
+  public Post signedBy(Identity author, Digest feed) {
+    return new Post(seq, timeUs, previousUs, sentUs, body, link, author.sign(LABEL, hash(feed)));
+  }
+
+  public boolean isSigned() {
+    return signature.length > 0;
+  }
+
+  public boolean isSignedBy(Credential author, Digest feed) {
+    return isSigned() && author.verify(LABEL, hash(feed), signature);
+  }
+
+  public void write(Writer out, FeedHeader header) {
+    write(out, header, true, isSigned());
+  }
+
+  /** In a run of messages only the first needs its link, and only the last its signature. */
+  public void write(Writer out, FeedHeader header, boolean withLink, boolean withSignature) {
+    out.number((withLink ? LINKED : 0) | (withSignature ? SIGNED : 0)).number(seq);
+    out.number(timeUs - header.baseUs()).number(timeUs - previousUs).number(timeUs - sentUs);
+    body.write(out);
+    if (withLink) {
+      link.write(out);
+    }
+    if (withSignature) {
+      out.raw(signature);
+    }
+  }
+
+  /** It checks no signature. A message that was written without its link is given that one. */
+  public static Post read(Reader in, FeedHeader header, Digest impliedLink) {
+    int form = in.upTo(LINKED | SIGNED);
+    long seq = in.upTo(Spans.MAX_SEQ);
+    long timeUs = header.baseUs() + in.number();
+    long previousUs = timeUs - in.number();
+    long sentUs = timeUs - in.number();
+    require(
+        seq > 0
+            && timeUs >= 0
+            && timeUs <= FeedHeader.MAX_TIME_US
+            && previousUs >= 0
+            && sentUs >= 0,
+        "not a kept message");
+    return new Post(
+        seq,
+        timeUs,
+        previousUs,
+        sentUs,
+        Body.read(in),
+        (form & LINKED) != 0 ? Digest.read(in) : impliedLink,
+        in.raw((form & SIGNED) != 0 ? FeedHeader.SIGNATURE_BYTES : 0));
+  }
+}

@@ -1,0 +1,81 @@
+package harrow.protocol.register;
+
+import harrow.protocol.api.Belonging;
+import harrow.protocol.roster.Member;
+import harrow.protocol.station.Station;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the store who belongs to a group. It does no work until it is asked. */
+public final class Belongings {
+  private final Station station;
+  private final Registrar registrar;
+  private final String group;
+  private @Nullable Register register;
+  private Belonging latest = Belonging.UNKNOWN;
+  private long viewSeen;
+  private long versionSeen = -1;
+  private long arrivalsSeen;
+  private boolean lacksCredentials;
+
+  public Belongings(Station station, Registrar registrar, String group) {
+    this.station = station;
+    this.registrar = registrar;
+    this.group = group;
+  }
+
+  /** It is the same object until something has changed. */
+  public Belonging in(long view, List<Member> members) {
+    if (register == null) {
+      register = registrar.open(group).register;
+    }
+    if (view != viewSeen
+        || register.version() != versionSeen
+        || (lacksCredentials && station.credentials.arrivals() != arrivalsSeen)) {
+      viewSeen = view;
+      versionSeen = register.version();
+      arrivalsSeen = station.credentials.arrivals();
+      latest = read(register, members);
+      lacksCredentials =
+          latest.present().values().stream().anyMatch(each -> each.credential() == null);
+    }
+    return latest;
+  }
+
+  private Belonging read(Register from, List<Member> members) {
+    Map<String, Integer> generations = new HashMap<>();
+    from.sightings().stream()
+        .filter(Sighting::isJoin)
+        .forEach(
+            each -> generations.put(each.credential().device(), each.credential().generation()));
+    from.registrations().stream()
+        .filter(Registration::isJoin)
+        .forEach(each -> generations.put(each.device(), each.credential().generation()));
+    generations.keySet().removeIf(device -> !from.belongs(device));
+    SequencedMap<String, Belonging.Present> present = new LinkedHashMap<>();
+    for (Member member : members) {
+      present.put(
+          member.name(),
+          new Belonging.Present(
+              member.generation(),
+              member.contact().site(),
+              station.credentials.find(member.credential())));
+      // The register notes only a few members whose credentials it lacks.
+      if (Registration.isJoin(member.serial()) && from.find(member.name()) == null) {
+        generations.putIfAbsent(member.name(), member.generation());
+      }
+    }
+    Set<String> left =
+        from.registrations().stream()
+            .map(Registration::device)
+            .filter(device -> !generations.containsKey(device))
+            .collect(Collectors.toSet());
+    return new Belonging(generations, left, present);
+  }
+}

@@ -1,0 +1,62 @@
+package harrow.protocol.store;
+
+import harrow.protocol.api.Belonging;
+import harrow.protocol.kept.Digest;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * Chooses whom to exchange with around members that may not hold some kept messages (H5).
+ *
+ * <p>Such members cut the tree into parts. The top of each part turns to the first recipient of its
+ * site, and that one to the first of the view, which joins the parts up again.
+ */
+final class Bypass {
+  private Bypass() {}
+
+  /**
+   * The members that this node turns to.
+   *
+   * @param parent empty at the root
+   * @param guests those that have turned to this node
+   */
+  static Set<String> choose(Posts posts, String self, String parent, Set<String> guests) {
+    Entitlement entitlement = posts.feeds.entitlement;
+    Map<String, Belonging.Present> present = entitlement.belonging().present();
+    Set<String> chosen = new TreeSet<>();
+    if (!(present.get(self) instanceof Belonging.Present me)) {
+      return chosen;
+    }
+    long nowUs = posts.records.nowUs();
+    List<Digest> lists =
+        posts.feeds.all().stream()
+            .filter(feed -> posts.feeds.isOffered(feed, nowUs))
+            .map(feed -> feed.header.recipients())
+            .distinct()
+            .toList();
+    for (Digest list : lists) {
+      Predicate<String> admitted = member -> entitlement.admits(list, member);
+      if (!entitlement.lists(list, self, me.generation())) {
+        continue;
+      }
+      // An author that is only passing is given nothing, but has something to give.
+      boolean isTop = parent.isEmpty() ? !entitlement.admitsAll(list) : !admitted.test(parent);
+      if (isTop
+          || guests.stream().anyMatch(guest -> entitlement.lists(list, guest, Integer.MAX_VALUE))) {
+        present.entrySet().stream()
+            .filter(each -> each.getValue().site().equals(me.site()))
+            .map(Map.Entry::getKey)
+            .filter(admitted)
+            .findFirst()
+            .filter(first -> !first.equals(self))
+            .or(() -> present.keySet().stream().filter(admitted).findFirst())
+            .ifPresent(chosen::add);
+      }
+    }
+    chosen.remove(self);
+    return chosen;
+  }
+}

@@ -1,0 +1,87 @@
+package harrow.protocol.store;
+
+import harrow.protocol.api.Belonging;
+import harrow.protocol.kept.Digest;
+import harrow.protocol.kept.Recipients;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Holds the feeds' lists of recipients, and says who may be given a feed's messages (H2). */
+final class Entitlement {
+  /** A list of 2,000 takes some 200 kB in memory. Overflow forgets the one used longest ago. */
+  private static final int MAX_LISTS = 4;
+
+  /** Overflow forgets them all, and the lists are read again. */
+  private static final int MAX_ANSWERS = 16 << 10;
+
+  private record Question(Digest list, String name) {}
+
+  private final Records records;
+  private final SequencedMap<Digest, Recipients> lists = new LinkedHashMap<>();
+  private final Map<Question, Integer> answers = new HashMap<>();
+  private final Supplier<Belonging> belonging;
+
+  Entitlement(Records records, Supplier<Belonging> belonging) {
+    this.records = records;
+    this.belonging = belonging;
+  }
+
+  Belonging belonging() {
+    return belonging.get();
+  }
+
+  @Nullable Recipients find(Digest id) {
+    Recipients list = lists.get(id);
+    if (list == null
+        && records.shelf.note(NoteKinds.RECIPIENTS, id.low()) instanceof byte[] bytes) {
+      list = Recipients.parse(bytes);
+    }
+    if (list == null || !list.id().equals(id)) {
+      return null;
+    }
+    lists.putLast(id, list);
+    if (lists.size() > MAX_LISTS) {
+      lists.pollFirstEntry();
+    }
+    return list;
+  }
+
+  void save(Recipients list) {
+    if (records.shelf.note(NoteKinds.RECIPIENTS, list.id().low()) == null) {
+      records.shelf.putNote(NoteKinds.RECIPIENTS, list.id().low(), list.encoded());
+      answers.keySet().removeIf(question -> question.list.equals(list.id()));
+    }
+  }
+
+  void remove(Digest id) {
+    lists.remove(id);
+    records.shelf.removeNote(NoteKinds.RECIPIENTS, id.low());
+  }
+
+  /** Whether the list has that device, or an earlier credential of its name that still stands. */
+  boolean lists(Digest id, String name, int generation) {
+    if (answers.size() >= MAX_ANSWERS) {
+      answers.clear();
+    }
+    int listed =
+        answers.computeIfAbsent(
+            new Question(id, name),
+            _ -> find(id) instanceof Recipients list ? list.generationOf(name) : -1);
+    return listed >= 0 && generation >= listed && !records.authors.isRevoked(name, listed);
+  }
+
+  boolean admitsAll(Digest id) {
+    return belonging().present().keySet().stream().allMatch(member -> admits(id, member));
+  }
+
+  /** Whether a member of the view is listed, and has not left since. */
+  boolean admits(Digest id, String member) {
+    return belonging().present().get(member) instanceof Belonging.Present present
+        && belonging().generations().containsKey(member)
+        && lists(id, member, present.generation());
+  }
+}

@@ -1,0 +1,161 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.crypto.Credential;
+import harrow.protocol.kept.Digest;
+import harrow.protocol.kept.FeedHeader;
+import harrow.protocol.kept.MessageId;
+import harrow.protocol.kept.Spans;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.HashSet;
+import java.util.Set;
+
+/** What this node knows of one feed. {@link Feeds} saves it whenever it is told of a change. */
+final class Feed {
+  /**
+   * A device that is away for up to this long after a feed's last expiry still learns of its loss.
+   */
+  static final long OFFERED_US = 7 * 24 * 3600 * SECOND;
+
+  final FeedHeader header;
+  final Credential author;
+  final Digest id;
+
+  /** Every message that has been on this disk. None is taken twice. */
+  final Spans had = new Spans();
+
+  /** This node's own messages that no other device is known to have. */
+  final Spans unshared = new Spans();
+
+  /**
+   * Those of them that may yet be delivered live. Their open sends bound them, and they are not
+   * saved.
+   */
+  final Set<Long> inFlight = new HashSet<>();
+
+  /** The highest time of any message that it has had, and of any that has been given an arrival. */
+  long latestUs;
+
+  long releasedUs;
+
+  /** These three are sums over the messages that are held now. */
+  long count;
+
+  long bytes;
+  private long sum;
+
+  /**
+   * The highest number that has expired here, or that a neighbour says has. It only raises gaps.
+   */
+  long expiredSeq;
+
+  /** Gaps have been raised for what was lacking up to this number. */
+  long mournedSeq;
+
+  /** The last arrival that has expired, and the last that did so before any client had it. */
+  long lostArrival;
+
+  long lostUnreadArrival;
+
+  /** When some holder last had a message of it. */
+  long activeUs;
+
+  /** Whether it is a file that a client is still handing over. */
+  boolean draft;
+
+  Feed(String group, FeedHeader header, Credential author) {
+    this.header = header;
+    this.author = author;
+    id = header.id(group, author);
+  }
+
+  /** Its name on the disk. */
+  long key() {
+    return id.low();
+  }
+
+  long position() {
+    return (isFile() ? Feeds.FILES : Feeds.MESSAGES).from()
+        + (id.high() >>> (Long.SIZE - RecordKind.POSITION_BITS));
+  }
+
+  boolean isFile() {
+    return header.kind() == FeedHeader.Kind.FILE;
+  }
+
+  MessageId idOf(long seq) {
+    return new MessageId(author.name(), header.nonce(), seq);
+  }
+
+  long idleUs(long nowUs) {
+    return count > 0 ? 0 : Math.max(0, nowUs - activeUs);
+  }
+
+  boolean isDormant(long nowUs) {
+    return idleUs(nowUs) >= OFFERED_US;
+  }
+
+  void onLost(long arrival, boolean unread) {
+    lostArrival = Math.max(lostArrival, arrival);
+    lostUnreadArrival = unread ? Math.max(lostUnreadArrival, arrival) : lostUnreadArrival;
+  }
+
+  /** Counts a message in, with a sign of 1, or out, with -1. */
+  void count(long seq, int size, int sign) {
+    count += sign;
+    bytes += (long) sign * size;
+    sum ^= mix(id.low() + seq);
+  }
+
+  /** A neighbour that may not have its messages compares only whether it knows of the feed. */
+  long fingerprint(boolean withMessages) {
+    return withMessages ? id.high() ^ sum ^ mix(id.low() - expiredSeq) : id.high();
+  }
+
+  /** SplitMix64's finalizer. */
+  private static long mix(long value) {
+    long mixed = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
+    return mixed ^ (mixed >>> 31);
+  }
+
+  byte[] encode(long epochUs) {
+    Writer out = new Writer(512);
+    header.write(out.blob(author.encode()));
+    had.write(out);
+    unshared.write(out);
+    out.id(latestUs)
+        .id(releasedUs)
+        .id(count)
+        .id(bytes)
+        .id(sum)
+        .number(expiredSeq)
+        .number(mournedSeq);
+    return out.number(lostArrival)
+        .number(lostUnreadArrival)
+        .id(activeUs + epochUs)
+        .flag(draft)
+        .toBytes();
+  }
+
+  static Feed read(Reader in, String group, Authors authors, long epochUs) {
+    Credential author = authors.check(in.blob());
+    Feed feed = new Feed(group, FeedHeader.read(in), author);
+    feed.had.addAll(Spans.read(in));
+    feed.unshared.addAll(Spans.read(in));
+    feed.latestUs = in.id();
+    feed.releasedUs = in.id();
+    feed.count = in.id();
+    feed.bytes = in.id();
+    feed.sum = in.id();
+    feed.expiredSeq = in.number();
+    feed.mournedSeq = in.number();
+    feed.lostArrival = in.number();
+    feed.lostUnreadArrival = in.number();
+    feed.activeUs = in.id() - epochUs;
+    feed.draft = in.flag();
+    return feed;
+  }
+}

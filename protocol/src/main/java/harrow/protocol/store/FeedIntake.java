@@ -1,0 +1,153 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.wire.MalformedException.require;
+
+import harrow.crypto.Credential;
+import harrow.protocol.kept.Digest;
+import harrow.protocol.kept.FeedHeader;
+import harrow.protocol.kept.Post;
+import harrow.protocol.kept.Recipients;
+import harrow.protocol.kept.Spans;
+import harrow.protocol.wire.Reader;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks and stores the feeds and kept messages of one reply (H4). Any call may throw {@link
+ * harrow.protocol.wire.MalformedException}.
+ */
+final class FeedIntake {
+  /** Runs grow a little where holders join theirs up. Beyond this, the reply is not honest. */
+  private static final int MAX_RUN_BYTES = 16 * FeedReply.RUN_BYTES;
+
+  /** What a part of the reply has come to. */
+  enum Effect {
+    NONE,
+    /** It was asked for, and has come another way meanwhile. */
+    PROGRESS,
+    GAIN,
+    /** Nothing more of this feed can be taken at present. */
+    REFUSAL
+  }
+
+  private record Unproved(Post post, long leftUs) {}
+
+  private final Kept kept;
+  private final List<Unproved> run = new ArrayList<>();
+  private int runBytes;
+  private @Nullable Recipients list;
+  private @Nullable Digest current;
+  private long position;
+
+  FeedIntake(Kept kept) {
+    this.kept = kept;
+  }
+
+  /** That of the feed which the reply has come to. */
+  long position() {
+    return position;
+  }
+
+  void onRecipients(Reader in) {
+    list = Recipients.parse(in.raw(in.remaining()));
+  }
+
+  Effect onHeader(Query.Follow query, Credential author, Reader in) {
+    Posts posts = kept.posts();
+    Feed feed = new Feed(posts.records.group, FeedHeader.read(in), author);
+    moveTo(query, feed);
+    if (posts.feeds.find(feed.id) != null) {
+      return Effect.NONE;
+    }
+    require(feed.header.isSignedBy(author, posts.records.group), "not its author's");
+    Digest id = feed.header.recipients();
+    Recipients recipients =
+        list != null && list.id().equals(id) ? list : posts.feeds.entitlement.find(id);
+    feed.activeUs = posts.records.nowUs() - Feed.OFFERED_US;
+    return recipients != null
+            && !posts.records.authors.isRevoked(author)
+            && posts.feeds.add(feed, recipients, Posts.SLACK)
+        ? Effect.GAIN
+        : refuse();
+  }
+
+  private void moveTo(Query.Follow query, Feed feed) {
+    require(query.range().contains(feed.position()), "not asked for");
+    position = feed.position();
+  }
+
+  Effect onFeed(Query.Follow query, Reader in) {
+    Posts posts = kept.posts();
+    current = Digest.read(in);
+    endRun();
+    long expiredSeq = in.upTo(Spans.MAX_SEQ);
+    long nowUs = posts.records.nowUs();
+    long activeUs = nowUs - in.upTo(Integer.MAX_VALUE) * SECOND;
+    if (!(posts.feeds.find(current) instanceof Feed feed)) {
+      return Effect.NONE;
+    }
+    moveTo(query, feed);
+    long before = feed.fingerprint(true);
+    boolean wasDormant = feed.isDormant(nowUs);
+    if (wasDormant) {
+      feed.activeUs = Math.max(feed.activeUs, activeUs);
+      posts.feeds.touch(feed);
+    }
+    if (posts.mayHold(feed)) {
+      posts.onExpired(feed, expiredSeq);
+    }
+    return before != feed.fingerprint(true) || wasDormant != feed.isDormant(nowUs)
+        ? Effect.GAIN
+        : Effect.NONE;
+  }
+
+  Effect onPost(Query.Follow query, Reader in) {
+    Posts posts = kept.posts();
+    if (current == null || !(posts.feeds.find(current) instanceof Feed feed)) {
+      return Effect.NONE;
+    }
+    int bytes = in.remaining();
+    long leftUs = in.upTo(Integer.MAX_VALUE) * Reply.LIFE_STEP_US;
+    Digest link = run.isEmpty() ? Digest.NONE : run.getLast().post.linkForNext(feed.id);
+    Post post = Post.read(in, feed.header, link);
+    if (!post.link().equals(link)) {
+      endRun();
+    }
+    run.add(new Unproved(post, leftUs));
+    if (!post.isSigned()) {
+      runBytes += bytes;
+      require(
+          runBytes <= MAX_RUN_BYTES && feed.header.kind() != FeedHeader.Kind.KEYED, "no signature");
+      return Effect.NONE;
+    }
+    require(post.isSignedBy(feed.author, feed.id), "not its author's");
+    boolean wasAsked =
+        query.held().stream()
+            .noneMatch(held -> held.feed().equals(feed.id) && held.had().contains(post.seq()));
+    Effect effect = wasAsked ? Effect.PROGRESS : Effect.NONE;
+    long longestUs = 0;
+    for (Unproved each : run) {
+      // Each must last as long as those that it proves.
+      longestUs = Math.max(longestUs, each.leftUs);
+      if (!feed.had.contains(each.post.seq())) {
+        boolean wasHeard = kept.wasHeard(feed.header, each.post);
+        effect =
+            posts.merge(feed, each.post, longestUs, !wasHeard, !wasHeard) ? Effect.GAIN : refuse();
+      }
+    }
+    endRun();
+    return effect;
+  }
+
+  private Effect refuse() {
+    kept.onRefused();
+    return Effect.REFUSAL;
+  }
+
+  private void endRun() {
+    run.clear();
+    runBytes = 0;
+  }
+}

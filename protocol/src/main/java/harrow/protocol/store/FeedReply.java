@@ -1,0 +1,143 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.kept.Digest;
+import harrow.protocol.kept.FeedHeader;
+import harrow.protocol.kept.Post;
+import harrow.protocol.kept.Recipients;
+import harrow.protocol.kept.Spans;
+import harrow.protocol.wire.Writer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a {@link Reply} that gives a neighbour the feeds and kept messages that it lacks
+ * (H4).
+ */
+final class FeedReply {
+  /** A run of messages shares one signature up to this size, which is also what a cut can waste. */
+  static final int RUN_BYTES = 4 << 10;
+
+  private final Reply reply;
+  private final Posts posts;
+  private final String asker;
+  private final long nowUs;
+
+  /** The lists of recipients that the asker has, by the low halves of their ids. */
+  private final Set<Long> lists = new HashSet<>();
+
+  /** It is written once it is known whether the next message can prove it. */
+  private @Nullable HeldPost pending;
+
+  private int runBytes;
+
+  FeedReply(Reply reply, Posts posts, String asker) {
+    this.reply = reply;
+    this.posts = posts;
+    this.asker = asker;
+    nowUs = posts.records.nowUs();
+  }
+
+  /** Returns whether the answer is whole. */
+  boolean answer(Query.Follow query) {
+    lists.addAll(query.lists());
+    Map<Digest, Holding> held = new HashMap<>();
+    for (Holding holding : query.held()) {
+      held.put(holding.feed(), holding);
+      if (posts.feeds.find(holding.feed()) instanceof Feed feed) {
+        lists.add(feed.header.recipients().low());
+      }
+    }
+    for (Feed feed : posts.feeds.in(query.range())) {
+      if (posts.feeds.isOffered(feed, nowUs)
+          && (reply.isFull() || !answer(feed, held.get(feed.id)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean answer(Feed feed, @Nullable Holding theirs) {
+    boolean entitled = posts.feeds.entitlement.admits(feed.header.recipients(), asker);
+    Spans had = theirs == null ? new Spans() : theirs.had();
+    Spans lacking = entitled && feed.count > 0 ? feed.had.highest(Spans.MAX_SPANS) : new Spans();
+    lacking.removeAll(had);
+    long expiredSeq = entitled ? feed.expiredSeq : 0;
+    if (theirs == null) {
+      introduce(feed);
+    } else if (lacking.isEmpty() && expiredSeq <= theirs.expiredSeq() && !theirs.dormant()) {
+      return true;
+    }
+    Writer state = new Writer(32).u8(Reply.FEED);
+    feed.id.write(state);
+    reply.part(state.number(expiredSeq).number(feed.idleUs(nowUs) / SECOND));
+    for (long from = lacking.nextPresent(0); from <= lacking.last(); ) {
+      long to = lacking.firstAbsent(from);
+      if (reply.isFull()) {
+        return false;
+      }
+      // A message without a signature needs those after it, even if the asker has them.
+      posts.rows.inFeed(
+          feed.key(),
+          from,
+          Long.MAX_VALUE,
+          row -> {
+            boolean wanted =
+                (row.seq() < to && !reply.isFull())
+                    || (pending != null
+                        && !pending.post().isSigned()
+                        && row.seq() == pending.post().seq() + 1);
+            if (wanted) {
+              flush(row.dueUs() > nowUs ? HeldPost.of(feed, row) : null);
+            }
+            return wanted;
+          });
+      flush(null);
+      from = lacking.nextPresent(to);
+    }
+    return lacking.isEmpty() || !reply.isFull();
+  }
+
+  private void introduce(Feed feed) {
+    Digest id = feed.header.recipients();
+    if (lists.add(id.low()) && posts.feeds.entitlement.find(id) instanceof Recipients list) {
+      reply.part(new Writer(256).u8(Reply.RECIPIENTS).raw(list.encoded()));
+    }
+    Writer out = new Writer(128).u8(Reply.HEADER).number(reply.indexOf(feed.author));
+    feed.header.write(out);
+    reply.part(out);
+  }
+
+  /**
+   * Writes the pending message, and puts the next in its place unless the reply has no room for it.
+   */
+  private void flush(@Nullable HeldPost next) {
+    if (pending instanceof HeldPost held) {
+      Post post = held.post();
+      // A keyed message may be replaced, and one with a shorter life would leave the others
+      // unproved.
+      boolean provedByNext =
+          next != null
+              && next.post().seq() == post.seq() + 1
+              && (!post.isSigned()
+                  || (held.feed().header.kind() != FeedHeader.Kind.KEYED
+                      && next.post().body().keepS() == post.body().keepS()
+                      && runBytes + held.row().bytes().length + next.row().bytes().length
+                          < RUN_BYTES));
+      if (provedByNext || post.isSigned()) {
+        Writer out =
+            new Writer(held.row().bytes().length)
+                .u8(Reply.POST)
+                .number(Math.ceilDiv(held.row().dueUs() - nowUs, Reply.LIFE_STEP_US));
+        post.write(out, held.feed().header, runBytes == 0, !provedByNext);
+        reply.part(out);
+      }
+      runBytes = provedByNext ? runBytes + held.row().bytes().length : 0;
+    }
+    pending = runBytes > 0 || !reply.isFull() ? next : null;
+  }
+}

@@ -1,0 +1,290 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.crypto.Credential;
+import harrow.protocol.api.Belonging;
+import harrow.protocol.kept.Digest;
+import harrow.protocol.kept.FeedHeader;
+import harrow.protocol.kept.LivePost;
+import harrow.protocol.kept.MessageId;
+import harrow.protocol.kept.Post;
+import harrow.protocol.kept.Recipients;
+import harrow.protocol.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The kept messages of one {@link Replica}. Any call may throw {@link StorageFailure}. */
+public final class Kept {
+  /** Overflow forgets the oldest, which a client may then be given a second time. */
+  private static final int MAX_HEARD = 16 << 10;
+
+  /** By then the neighbours have stored a live message that this node could not. */
+  private static final long REFETCH_US = SECOND;
+
+  /** What there was no room for is asked for again this often. */
+  private static final long RETRY_US = 60 * SECOND;
+
+  /** The store hears of a view's neighbours within this time of the view. */
+  private static final long NEW_VIEW_US = 250 * MS;
+
+  /**
+   * What the node's own thread needs to know without asking.
+   *
+   * @param hasUnread whether there is something that no client has been given
+   * @param soleHolder whether some message of this node's own may be on no other disk
+   */
+  public record Summary(long messages, long bytes, boolean hasUnread, boolean soleHolder) {
+    public static final Summary NONE = new Summary(0, 0, false, false);
+  }
+
+  /** All that mirrors the disk, and so is thrown away when a transaction fails. */
+  private record Loaded(Posts posts, PostWriter writer, Receipts receipts) {}
+
+  final ReceiptPolls polls;
+  private final Replicas.Context context;
+  private final Records records;
+  private final Exchange exchange;
+
+  /** Messages that clients were given live, and that must reach the disk by the exchange. */
+  private final SequencedSet<Digest> heard = new LinkedHashSet<>();
+
+  private final List<LivePost> uncommitted = new ArrayList<>();
+  private Belonging belonging = Belonging.UNKNOWN;
+  private @Nullable Loaded loaded;
+  private Set<String> bypasses = Set.of();
+  private List<Object> bypassesFor = List.of();
+  private long refetchUs = NEVER;
+  private long unsettledUntilUs;
+  private boolean changed;
+
+  Kept(Replicas.Context context, Records records, Exchange exchange) {
+    this.context = context;
+    this.records = records;
+    this.exchange = exchange;
+    polls =
+        new ReceiptPolls(
+            context.identity(),
+            records,
+            exchange,
+            (feed, receipt) -> receipts().onReceipt(feed, receipt));
+  }
+
+  private Loaded loaded() {
+    if (loaded == null) {
+      Posts posts = new Posts(context, records, () -> belonging);
+      loaded =
+          new Loaded(
+              posts,
+              new PostWriter(context, posts),
+              new Receipts(context.identity().name(), posts, exchange, polls));
+      changed |= !posts.feeds.all().isEmpty();
+    }
+    return loaded;
+  }
+
+  Posts posts() {
+    return loaded().posts;
+  }
+
+  public PostWriter writer() {
+    return loaded().writer;
+  }
+
+  public PostReader reader() {
+    return new PostReader(posts());
+  }
+
+  public Receipts receipts() {
+    return loaded().receipts;
+  }
+
+  public void onBelonging(Belonging latest) {
+    boolean differs = !latest.generations().equals(belonging.generations());
+    belonging = latest;
+    bypassesFor = List.of();
+    if (differs && loaded != null && !loaded.posts.feeds.all().isEmpty()) {
+      changed = true;
+      exchange.announce();
+    }
+  }
+
+  void onRevocation() {
+    bypassesFor = List.of();
+    changed |= loaded != null && !loaded.posts.feeds.all().isEmpty();
+  }
+
+  void onView() {
+    unsettledUntilUs = records.nowUs() + NEW_VIEW_US;
+  }
+
+  void onNeighbours() {
+    if (loaded != null) {
+      loaded.receipts.onNeighbours();
+    }
+  }
+
+  /**
+   * Takes a message that was delivered in its view, and whose signature the caller has checked.
+   *
+   * @param wasHeard whether a client was given it
+   */
+  public void onLive(Credential author, LivePost live, boolean wasHeard) {
+    if (wasHeard) {
+      uncommitted.add(live);
+    }
+    Post post = live.post();
+    Feed feed = feedOf(author, live);
+    if (feed != null && feed.inFlight.remove(post.seq())) {
+      if (wasHeard) {
+        posts().rows.markRead(feed.key(), post.seq());
+      }
+      posts().order.stir(feed);
+    } else if (feed == null
+        || (posts().mayHold(feed) && !posts().merge(feed, post, NEVER, false, !wasHeard))) {
+      onMissed(wasHeard ? List.of(live.mark()) : List.of());
+    }
+  }
+
+  private @Nullable Feed feedOf(Credential author, LivePost live) {
+    Feeds feeds = posts().feeds;
+    Feed feed = new Feed(records.group, live.header(), author);
+    if (feeds.find(feed.id) instanceof Feed known) {
+      return known;
+    }
+    Digest id = feed.header.recipients();
+    try {
+      Recipients list =
+          feeds.entitlement.find(id) instanceof Recipients held
+              ? held
+              : live.recipients().length > 0
+                  ? Recipients.parse(live.recipients())
+                  : Recipients.of(belonging, author);
+      feed.activeUs = records.nowUs();
+      return list.id().equals(id)
+              && feed.header.isSignedBy(author, records.group)
+              && feeds.add(feed, list, Posts.SLACK)
+          ? feed
+          : null;
+    } catch (MalformedException _) {
+      return null;
+    }
+  }
+
+  /**
+   * Some live messages were not stored. Clients were given those with these {@linkplain
+   * LivePost#mark marks}.
+   */
+  public void onMissed(List<Digest> marks) {
+    heard.addAll(marks);
+    while (heard.size() > MAX_HEARD) {
+      heard.removeFirst();
+    }
+    refetchUs = Math.min(refetchUs, records.nowUs() + REFETCH_US);
+  }
+
+  boolean wasHeard(FeedHeader header, Post post) {
+    return !heard.isEmpty() && heard.contains(new LivePost(header, post, new byte[0]).mark());
+  }
+
+  void onRefused() {
+    refetchUs = Math.min(refetchUs, records.nowUs() + RETRY_US);
+  }
+
+  /**
+   * This node's own live message has had its outcome.
+   *
+   * @param shared whether another device that belongs has delivered it
+   */
+  public void onOutcome(MessageId id, boolean shared) {
+    if (posts().feeds.find(id) instanceof Feed feed) {
+      if (feed.inFlight.remove(id.seq())) {
+        posts().order.stir(feed);
+      }
+      if (shared) {
+        feed.unshared.remove(id.seq());
+        posts().feeds.touch(feed);
+      }
+      receipts().onSent(feed);
+    }
+  }
+
+  /**
+   * The fingerprint of any range, of records or of feeds, as it is compared with that neighbour.
+   */
+  long fingerprint(Range range, String neighbour) {
+    return Feeds.covers(range)
+        ? posts().feeds.fingerprint(range, neighbour)
+        : records.shelf.fingerprint(range);
+  }
+
+  /** See {@link Bypass#choose}. */
+  Set<String> bypasses(String parent, Set<String> guests) {
+    List<Object> terms = List.of(parent, guests, posts().feeds.version());
+    if (!terms.equals(bypassesFor)) {
+      bypassesFor = terms;
+      bypasses = Bypass.choose(posts(), context.identity().name(), parent, guests);
+    }
+    return bypasses;
+  }
+
+  /** Does what is due, and returns when more will be. */
+  long advance() {
+    long nowUs = records.nowUs();
+    Posts posts = posts();
+    if (posts.removeDamaged() || nowUs >= refetchUs) {
+      refetchUs = NEVER;
+      exchange.fetchAgain();
+      return nowUs;
+    }
+    long nextUs = Math.min(refetchUs, polls.advance(posts.feeds));
+    if (posts.feeds.all().isEmpty()) {
+      return nextUs;
+    }
+    boolean settled =
+        nowUs >= unsettledUntilUs && refetchUs > nowUs + REFETCH_US && exchange.isSettled();
+    nextUs = Math.min(nextUs, nowUs < unsettledUntilUs ? unsettledUntilUs : NEVER);
+    return Math.min(nextUs, Math.min(posts.advance(settled), receipts().advance()));
+  }
+
+  /** Writes what is only in memory so far. It runs before every commit. */
+  void save() {
+    if (loaded != null) {
+      changed |= loaded.posts.feeds.save();
+      changed |= loaded.posts.arrivals.save();
+      changed |= loaded.receipts.save();
+    }
+  }
+
+  void onCommit() {
+    uncommitted.clear();
+    if (changed && loaded instanceof Loaded(Posts posts, PostWriter _, Receipts receipts)) {
+      changed = false;
+      Arrivals arrivals = posts.arrivals;
+      context
+          .outputs()
+          .kept(
+              records.group,
+              new Summary(
+                  posts.feeds.messages(),
+                  posts.feeds.bytes(),
+                  arrivals.lastUnread() > arrivals.read(),
+                  receipts.isSoleHolder()));
+    }
+  }
+
+  void onRollback() {
+    loaded = null;
+    bypassesFor = List.of();
+    if (!uncommitted.isEmpty()) {
+      onMissed(uncommitted.stream().map(LivePost::mark).toList());
+      uncommitted.clear();
+    }
+  }
+}

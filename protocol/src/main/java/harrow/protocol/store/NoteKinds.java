@@ -1,0 +1,12 @@
+package harrow.protocol.store;
+
+/** The kinds of {@linkplain GroupStorage#notes notes}. The numbers are on users' disks. */
+public final class NoteKinds {
+  public static final int CLAIM = 0;
+  static final int FEED = 1;
+  static final int RECIPIENTS = 2;
+  static final int ARRIVALS = 3;
+  static final int RECEIPTS = 4;
+
+  private NoteKinds() {}
+}

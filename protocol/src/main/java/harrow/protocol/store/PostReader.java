@@ -1,0 +1,206 @@
+package harrow.protocol.store;
+
+import harrow.protocol.kept.Attachment;
+import harrow.protocol.kept.Cursor;
+import harrow.protocol.kept.MessageId;
+import harrow.protocol.kept.Post;
+import harrow.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Reads kept messages for clients, a page at a time (H6). */
+public final class PostReader {
+  /** One thing that a client is told. */
+  public sealed interface Entry {
+    /** About how many bytes of memory it keeps in use. */
+    long weight();
+  }
+
+  /**
+   * A kept message.
+   *
+   * @param proved false if its author has been revoked, since a thief may have signed it
+   * @param cursor null in a listing by time
+   */
+  public record Message(
+      MessageId id,
+      Post post,
+      boolean proved,
+      boolean late,
+      long receivedUs,
+      long leftUs,
+      @Nullable Cursor cursor)
+      implements Entry {
+    @Override
+    public long weight() {
+      return 640L + post.body().payload().bytes().length;
+    }
+  }
+
+  /** Messages of those authors have expired, and the reader will never have them. */
+  public record Gap(List<String> authors, Cursor cursor) implements Entry {
+    @Override
+    public long weight() {
+      return 80L * authors.size();
+    }
+  }
+
+  /** Entries, where the next page begins, and whether there are no more so far. */
+  public record Page<T>(List<Entry> entries, T next, boolean last) {}
+
+  /** A place in the listing by time. */
+  public record Moment(long timeUs, long feed) {
+    public static final Moment START = new Moment(-1, 0);
+  }
+
+  /**
+   * Some of a file.
+   *
+   * @param bytes empty if the part that was asked for has yet to come
+   * @param heldBytes about how much of the file this node has
+   */
+  public record Slice(Attachment file, byte[] bytes, long nextPart, long heldBytes) {}
+
+  private static final int SLICE_BYTES = 3 * Attachment.PART_BYTES;
+
+  private final Posts posts;
+
+  PostReader(Posts posts) {
+    this.posts = posts;
+  }
+
+  /** Every message after the cursor. Without one, only what no client had is a gap. */
+  public Page<Cursor> after(@Nullable Cursor cursor, long maxBytes) {
+    return byArrival(
+        cursor == null ? 0 : posts.arrivals.resolve(cursor), false, cursor == null, maxBytes);
+  }
+
+  /** The messages that no client has been given, from the cursor on if that is further. */
+  public Page<Cursor> unread(@Nullable Cursor cursor, long maxBytes) {
+    return byArrival(
+        Math.max(posts.arrivals.read(), cursor == null ? 0 : posts.arrivals.resolve(cursor)),
+        true,
+        true,
+        maxBytes);
+  }
+
+  public void markRead(Cursor upTo) {
+    posts.arrivals.markRead(upTo);
+  }
+
+  private Page<Cursor> byArrival(
+      long after, boolean unreadOnly, boolean unreadGapsOnly, long maxBytes) {
+    Collector page = new Collector(maxBytes, true, unreadOnly);
+    posts.rows.byArrival(after, unreadOnly, page);
+    long end = page.cutAfter instanceof PostStorage.Row row ? row.arrival() : posts.arrivals.last();
+    Set<String> authors = new TreeSet<>();
+    long firstLost = end;
+    // A page without holes has lost nothing.
+    for (Feed feed : end - after > page.entries.size() ? posts.feeds.all() : List.<Feed>of()) {
+      long lost = unreadGapsOnly ? feed.lostUnreadArrival : feed.lostArrival;
+      if (lost > after && lost <= end) {
+        authors.add(feed.author.name());
+        firstLost = Math.min(firstLost, lost);
+      }
+    }
+    if (!authors.isEmpty()) {
+      long at = firstLost;
+      long before =
+          page.entries.stream()
+              .filter(entry ->
+                  entry instanceof Message message
+                      && message.cursor != null
+                      && message.cursor.arrival() < at)
+              .count();
+      page.entries.add((int) before, new Gap(List.copyOf(authors), posts.arrivals.cursorAt(at)));
+    }
+    return new Page<>(page.entries, posts.arrivals.cursorAt(end), page.cutAfter == null);
+  }
+
+  /** Every message that is held, by the authors' clocks, and so each author's in order. */
+  public Page<Moment> byTime(Moment after, long maxBytes) {
+    Collector page = new Collector(maxBytes, false, false);
+    posts.rows.byTime(after.timeUs, after.feed, page);
+    return page.cutAfter instanceof PostStorage.Row row
+        ? new Page<>(page.entries, new Moment(row.timeUs(), row.feed()), false)
+        : new Page<>(page.entries, after, true);
+  }
+
+  private final class Collector implements Predicate<PostStorage.Row> {
+    final List<Entry> entries = new ArrayList<>();
+    PostStorage.@Nullable Row cutAfter;
+    private final boolean withCursors;
+    private final boolean allLate;
+    private long roomBytes;
+
+    Collector(long roomBytes, boolean withCursors, boolean allLate) {
+      this.roomBytes = roomBytes;
+      this.withCursors = withCursors;
+      this.allLate = allLate;
+    }
+
+    @Override
+    public boolean test(PostStorage.Row row) {
+      if (posts.feeds.find(row.feed()) instanceof Feed feed) {
+        HeldPost held = HeldPost.of(feed, row);
+        entries.add(
+            new Message(
+                feed.idOf(row.seq()),
+                held.post(),
+                !posts.records.authors.isRevoked(feed.author),
+                allLate || held.late(),
+                held.receivedUs(),
+                Math.max(0, row.dueUs() - posts.records.nowUs()),
+                withCursors ? posts.arrivals.cursorAt(row.arrival()) : null));
+        roomBytes -= entries.getLast().weight();
+      }
+      cutAfter = roomBytes > 0 ? null : row;
+      return roomBytes > 0;
+    }
+  }
+
+  /** The file of that message from a part on, counted from 0. It may throw a {@link Refusal}. */
+  public Slice file(MessageId id, long part) {
+    HeldPost message = held(id);
+    if (!(message.post().body().file() instanceof Attachment file)) {
+      throw new Refusal(id.text() + " is a message without a file");
+    }
+    if (!(posts.feeds.find(file.feed()) instanceof Feed feed)
+        || !feed.isFile()
+        || !feed.author.equals(message.feed().author)) {
+      return new Slice(file, new byte[0], part, 0);
+    }
+    Writer bytes = new Writer(SLICE_BYTES);
+    long[] next = {part};
+    posts.rows.inFeed(
+        feed.key(),
+        part + 1,
+        file.parts() + 1L,
+        row -> {
+          if (row.seq() != next[0] + 1) {
+            return false;
+          }
+          next[0]++;
+          return bytes.raw(HeldPost.of(feed, row).post().body().payload().bytes()).size()
+              < SLICE_BYTES;
+        });
+    return new Slice(file, bytes.toBytes(), next[0], file.bytesIn(feed.count));
+  }
+
+  HeldPost held(MessageId id) {
+    if (posts.feeds.find(id) instanceof Feed feed
+        && posts.find(feed, id.seq()) instanceof HeldPost held) {
+      return held;
+    }
+    throw new Refusal(
+        "this node holds no message "
+            + id.text()
+            + " in "
+            + posts.records.group
+            + ": it has expired or been replaced, or has yet to come");
+  }
+}

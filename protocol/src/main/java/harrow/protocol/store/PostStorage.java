@@ -1,0 +1,72 @@
+package harrow.protocol.store;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's kept messages. Any call may throw {@link StorageFailure}. Scans end when {@code take}
+ * returns false.
+ */
+public interface PostStorage {
+  /** The arrival of a message that waits for earlier ones of its author. */
+  long WAITING = -1;
+
+  /** The arrival of a file's part, of which no client is told. */
+  long UNLISTED = 0;
+
+  /**
+   * One message.
+   *
+   * @param dueUs when it expires
+   * @param arrival its place in the order in which clients are told, from 1
+   * @param unread whether no client was given it live
+   */
+  record Row(
+      long feed, long seq, long timeUs, long dueUs, long arrival, boolean unread, byte[] bytes) {}
+
+  /** A row that could not be read, and has been removed. */
+  record Damage(long feed, long seq, int bytes) {}
+
+  /** The key is empty, or else no row of that author has it. */
+  void add(Row row, String author, String key);
+
+  void remove(long feed, long seq);
+
+  void removeFeed(long feed);
+
+  /** Gives a waiting message its arrival. */
+  void place(long feed, long seq, long arrival);
+
+  void markRead(long feed, long seq);
+
+  long lastArrival();
+
+  /** By number, from the first up to but not including the second. */
+  void inFeed(long feed, long fromSeq, long toSeq, Predicate<Row> take);
+
+  void byArrival(long after, boolean unreadOnly, Predicate<Row> take);
+
+  /** All but files' parts, by time and then by feed. */
+  void byTime(long afterUs, long afterFeed, Predicate<Row> take);
+
+  /** An author's waiting messages, by time. */
+  void waiting(String author, Predicate<Row> take);
+
+  List<Long> feedsWithWaiting();
+
+  @Nullable Row withKey(String author, String key);
+
+  /** The earliest first. */
+  void dueBy(long nowUs, Predicate<Row> take);
+
+  long nextDueUs();
+
+  List<Damage> removeDamaged();
+
+  /** What to add to a time of {@link Storage#nowUs}, for it to mean the same in a later run. */
+  long epochUs();
+
+  /** A number that no copy of this disk will draw again. */
+  long random();
+}

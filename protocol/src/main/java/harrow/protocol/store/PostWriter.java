@@ -1,0 +1,246 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.crypto.Identity;
+import harrow.protocol.api.Belonging;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import harrow.protocol.kept.Attachment;
+import harrow.protocol.kept.Body;
+import harrow.protocol.kept.Digest;
+import harrow.protocol.kept.FeedHeader;
+import harrow.protocol.kept.LivePost;
+import harrow.protocol.kept.Post;
+import harrow.protocol.kept.Recipients;
+import harrow.protocol.kept.Spans;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Signs and stores this node's own kept messages and files (H1, H8). Any call may throw a {@link
+ * Refusal}.
+ */
+public final class PostWriter {
+  /** A file must be handed over within this time, by which its parts outlive their message. */
+  private static final int UPLOAD_S = 600;
+
+  private static final int MAX_UPLOADS = 64;
+
+  /** A client's name for a file that it is handing over. */
+  public record Upload(long client, String name) {}
+
+  /** What a client says of the file that it has handed over. */
+  public record Manifest(Upload upload, String name, long bytes, byte[] sha256) {}
+
+  /** A feed that this run is adding to. */
+  private static final class Open {
+    final Feed feed;
+    final Recipients recipients;
+    final long beganUs;
+    Digest link = Digest.NONE;
+    long payloadBytes;
+    int keepS = Body.MAX_KEEP_S;
+
+    Open(Feed feed, Recipients recipients, long beganUs) {
+      this.feed = feed;
+      this.recipients = recipients;
+      this.beganUs = beganUs;
+    }
+  }
+
+  private final Replicas.Context context;
+  private final Identity me;
+  private final Posts posts;
+  private final Map<FeedHeader.Kind, Open> open = new HashMap<>();
+  private final Map<Upload, Open> uploads = new HashMap<>();
+
+  /** The priorities in which a live message has carried the present list of recipients. */
+  private final Set<Priority> introduced = new HashSet<>();
+
+  private Digest introducedList = Digest.NONE;
+  private @Nullable Belonging listedFrom;
+  private @Nullable Recipients recipients;
+
+  PostWriter(Replicas.Context context, Posts posts) {
+    this.context = context;
+    this.posts = posts;
+    me = context.identity();
+  }
+
+  /** Stores a message, and returns it as it is to be sent live. */
+  public LivePost send(Body body, Priority priority, @Nullable Manifest manifest) {
+    requireRoom(body.payload().bytes().length);
+    Open file = manifest == null ? null : uploaded(manifest.upload(), manifest.bytes());
+    if (file != null && file.keepS < body.keepS()) {
+      throw new Refusal("the file's parts were given a shorter keep_s");
+    }
+    Recipients list = file == null ? recipients() : file.recipients;
+    if (posts.feeds.entitlement.find(list.id()) == null) {
+      introducedList = list.id();
+      introduced.clear();
+    }
+    Open to =
+        openFor(body.key().isEmpty() ? FeedHeader.Kind.MESSAGES : FeedHeader.Kind.KEYED, list);
+    Attachment attachment = null;
+    if (manifest != null && file != null) {
+      uploads.remove(manifest.upload());
+      file.feed.draft = false;
+      posts.feeds.touch(file.feed);
+      attachment =
+          new Attachment(
+              manifest.name(),
+              manifest.bytes(),
+              manifest.sha256(),
+              file.feed.id,
+              (int) file.feed.had.last());
+    }
+    Post post = append(to, new Body(body.payload(), body.keepS(), body.key(), attachment));
+    boolean introduces = list.id().equals(introducedList) && introduced.add(priority);
+    return new LivePost(to.feed.header, post, introduces ? list.encoded() : new byte[0]);
+  }
+
+  /**
+   * Stores the next bytes of a file, and returns how many it has. Nobody is offered them before
+   * {@link #send}.
+   */
+  public long upload(Upload upload, long offset, byte[] bytes, int keepS) {
+    if (offset + bytes.length > Attachment.MAX_BYTES) {
+      throw new Refusal("a file has at most " + (Attachment.MAX_BYTES >> 20) + " MiB");
+    }
+    requireRoom(bytes.length);
+    Open file = uploaded(upload, offset);
+    file.keepS = Math.min(file.keepS, keepS);
+    for (int from = 0; from < bytes.length; from += Attachment.PART_BYTES) {
+      byte[] part =
+          Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + Attachment.PART_BYTES));
+      append(file, new Body(new Payload(part, false), keepS + UPLOAD_S, "", null));
+    }
+    return file.payloadBytes;
+  }
+
+  private Open uploaded(Upload upload, long bytes) {
+    if (bytes == 0 && !uploads.containsKey(upload)) {
+      if (uploads.size() >= MAX_UPLOADS) {
+        throw new Refusal(MAX_UPLOADS + " files are being handed over already");
+      }
+      uploads.put(upload, begin(FeedHeader.Kind.FILE, recipients()));
+    }
+    if (!(uploads.get(upload) instanceof Open file)
+        || file.payloadBytes != bytes
+        || !isKnown(file)) {
+      throw new Refusal(
+          "this node does not hold the file's first " + bytes + " bytes; begin again");
+    }
+    if (posts.records.nowUs() - file.beganUs > UPLOAD_S * SECOND) {
+      throw new Refusal("a file must be handed over within " + UPLOAD_S + " s");
+    }
+    return file;
+  }
+
+  /** Destroys the files that will never be sent. */
+  public void abandon(Predicate<Upload> which) {
+    for (Upload upload : uploads.keySet().stream().filter(which).toList()) {
+      if (uploads.remove(upload) instanceof Open file && isKnown(file)) {
+        posts.feeds.remove(file.feed);
+      }
+    }
+  }
+
+  private boolean isKnown(Open opened) {
+    return opened.feed.equals(posts.feeds.find(opened.feed.id));
+  }
+
+  private void requireRoom(int bytes) {
+    if (posts.records.authors.isRevoked(me.credential())) {
+      throw new Refusal("this device has been revoked");
+    }
+    if (posts.feeds.lackOfRoom(me.name(), bytes, 1) instanceof String reason) {
+      throw new Refusal(reason);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It can be long, and is replaced when it changes.
+  private Recipients recipients() {
+    Belonging belonging = posts.feeds.entitlement.belonging();
+    if (recipients == null || belonging != listedFrom) {
+      listedFrom = belonging;
+      recipients = Recipients.of(belonging, me.credential());
+      if (!belonging.generations().containsKey(me.name())) {
+        // A visitor may be gone before anybody could fetch the list from it.
+        introducedList = recipients.id();
+        introduced.clear();
+      }
+    }
+    return recipients;
+  }
+
+  private Open openFor(FeedHeader.Kind kind, Recipients list) {
+    if (open.get(kind) instanceof Open last
+        && last.recipients.id().equals(list.id())
+        && isKnown(last)
+        && last.feed.had.last() < Spans.MAX_SEQ) {
+      return last;
+    }
+    Open next = begin(kind, list);
+    open.put(kind, next);
+    return next;
+  }
+
+  private Open begin(FeedHeader.Kind kind, Recipients list) {
+    String group = posts.records.group;
+    if (list.encoded().length > Recipients.MAX_BYTES) {
+      throw new Refusal("the names of those who belong to " + group + " are too long to list");
+    }
+    Feed feed =
+        new Feed(
+            group,
+            FeedHeader.sign(me, group, kind, posts.rows.random(), wallUs(), list.id()),
+            me.credential());
+    feed.draft = kind == FeedHeader.Kind.FILE;
+    feed.activeUs = posts.records.nowUs();
+    if (!posts.feeds.add(feed, list, 1)) {
+      throw new Refusal(
+          group
+              + " has too many files, or kept messages for too many different sets of devices; wait for some to expire");
+    }
+    return new Open(feed, list, posts.records.nowUs());
+  }
+
+  private long wallUs() {
+    return Math.clamp(context.storage().wallUs(), 1, FeedHeader.MAX_TIME_US / 2);
+  }
+
+  private Post append(Open to, Body body) {
+    Feed feed = to.feed;
+    long latestUs = 0;
+    long previousUs = 0;
+    for (Feed own : feed.isFile() ? List.<Feed>of() : posts.feeds.of(me.name())) {
+      if (!own.isFile()) {
+        latestUs = Math.max(latestUs, own.latestUs);
+        previousUs = own.count > 0 ? Math.max(previousUs, own.latestUs) : previousUs;
+      }
+    }
+    long sentUs = wallUs();
+    long timeUs = Math.max(Math.max(sentUs, feed.header.baseUs()), latestUs + 1);
+    Post post =
+        new Post(feed.had.last() + 1, timeUs, previousUs, sentUs, body, to.link, new byte[0])
+            .signedBy(me, feed.id);
+    to.link = post.linkForNext(feed.id);
+    to.payloadBytes += body.payload().bytes().length;
+    if (to.recipients.names().size() > 1) {
+      feed.unshared.add(post.seq());
+    }
+    if (!feed.isFile()) {
+      feed.inFlight.add(post.seq());
+    }
+    posts.add(feed, post, body.keepS() * SECOND, false, true);
+    return post;
+  }
+}

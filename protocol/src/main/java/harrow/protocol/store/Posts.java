@@ -1,0 +1,201 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.crypto.Credential;
+import harrow.protocol.api.Belonging;
+import harrow.protocol.kept.FeedHeader;
+import harrow.protocol.kept.Post;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One group's kept messages, and the rules for what may enter and what must go (H5, H9). */
+final class Posts {
+  /** Sides of a split fill their stores separately, and must still come to hold the same. */
+  static final int SLACK = 2;
+
+  /** Expiry gives way to other work after this much. */
+  private static final int SWEEP_BYTES = 512 << 10;
+
+  /** Messages that expire at different times are destroyed together, at most this late. */
+  private static final long SWEEP_GAP_US = SECOND;
+
+  private static final long FORGET_GAP_US = 3600 * SECOND;
+
+  final Records records;
+  final PostStorage rows;
+  final Feeds feeds;
+  final Arrivals arrivals;
+  final AuthorOrder order;
+  private final Replicas.Context context;
+
+  /** The feeds in which messages may have expired before they came here. */
+  private final Set<Feed> bereft = new LinkedHashSet<>();
+
+  private long dueUs;
+  private long sweepUs;
+  private long forgetUs;
+
+  Posts(Replicas.Context context, Records records, Supplier<Belonging> belonging) {
+    this.context = context;
+    this.records = records;
+    rows = records.shelf.posts();
+    feeds = new Feeds(records, new Entitlement(records, belonging), context.limits());
+    arrivals = new Arrivals(records.shelf);
+    order = new AuthorOrder(records, feeds, arrivals);
+    dueUs = rows.nextDueUs();
+    feeds.all().stream().filter(feed -> feed.expiredSeq > feed.mournedSeq).forEach(bereft::add);
+  }
+
+  /** Whether this device is among a feed's recipients. */
+  boolean mayHold(Feed feed) {
+    Credential me = context.identity().credential();
+    return feeds.entitlement.lists(feed.header.recipients(), me.name(), me.generation());
+  }
+
+  /**
+   * Takes another node's copy, which has been proved. Returns false if it is not to be had at
+   * present.
+   */
+  boolean merge(Feed feed, Post post, long leftUs, boolean late, boolean unread) {
+    if (feed.had.contains(post.seq())) {
+      return true;
+    }
+    if (!mayHold(feed) || records.authors.isRevoked(feed.author)) {
+      return false;
+    }
+    if (feeds.lackOfRoom(feed.author.name(), post.body().payload().bytes().length, SLACK)
+        instanceof String reason) {
+      context.warn().accept("kept messages of " + feed.author.name() + " are not taken: " + reason);
+      return false;
+    }
+    add(feed, post, leftUs, late, unread);
+    return true;
+  }
+
+  void add(Feed feed, Post post, long leftUs, boolean late, boolean unread) {
+    String author = feed.author.name();
+    String key = feed.header.kind() == FeedHeader.Kind.KEYED ? post.body().key() : "";
+    feed.had.add(post.seq());
+    feed.latestUs = Math.max(feed.latestUs, post.timeUs());
+    feeds.touch(feed);
+    if (!key.isEmpty() && rows.withKey(author, key) instanceof PostStorage.Row other) {
+      if (other.timeUs() >= post.timeUs()) {
+        return;
+      }
+      remove(other);
+    }
+    long arrival = feed.isFile() ? PostStorage.UNLISTED : order.admit(feed, post, late, unread);
+    byte[] bytes = HeldPost.encode(feed, post, context.storage().wallUs(), late);
+    long itsDueUs = records.nowUs() + Math.min(leftUs, post.body().keepS() * SECOND);
+    rows.add(
+        new PostStorage.Row(
+            feed.key(),
+            post.seq(),
+            post.timeUs(),
+            itsDueUs,
+            arrival,
+            unread && !feed.isFile(),
+            bytes),
+        author,
+        key);
+    feeds.count(feed, post.seq(), bytes.length, 1);
+    dueUs = Math.min(dueUs, itsDueUs);
+  }
+
+  private void remove(PostStorage.Row row) {
+    rows.remove(row.feed(), row.seq());
+    if (feeds.find(row.feed()) instanceof Feed feed) {
+      feed.unshared.remove(row.seq());
+      feeds.count(feed, row.seq(), row.bytes().length, -1);
+    }
+  }
+
+  @Nullable HeldPost find(Feed feed, long seq) {
+    List<HeldPost> found = new ArrayList<>(1);
+    rows.inFeed(feed.key(), seq, seq + 1, row -> found.add(HeldPost.of(feed, row)));
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  /** A message with that number has expired, here or at a neighbour. */
+  void onExpired(Feed feed, long seq) {
+    if (seq > feed.expiredSeq && feed.header.kind() == FeedHeader.Kind.MESSAGES) {
+      feed.expiredSeq = seq;
+      feeds.touch(feed);
+      bereft.add(feed);
+    }
+  }
+
+  /** Returns whether damaged messages have been removed, and should be fetched again. */
+  boolean removeDamaged() {
+    List<PostStorage.Damage> damaged = rows.removeDamaged();
+    for (PostStorage.Damage row : damaged) {
+      if (feeds.find(row.feed()) instanceof Feed feed) {
+        feed.had.remove(row.seq());
+        feed.unshared.remove(row.seq());
+        feeds.count(feed, row.seq(), row.bytes(), -1);
+      }
+    }
+    return !damaged.isEmpty();
+  }
+
+  /** See {@link AuthorOrder#advance}. */
+  long advance(boolean settled) {
+    long nowUs = records.nowUs();
+    long nextUs = order.advance(settled);
+    if (nowUs >= Math.max(dueUs, sweepUs)) {
+      expire(nowUs);
+      dueUs = rows.nextDueUs();
+      sweepUs = dueUs <= nowUs ? nowUs : nowUs + SWEEP_GAP_US;
+    }
+    if (settled) {
+      bereft.forEach(this::raiseGap);
+      bereft.clear();
+    }
+    if (nowUs >= forgetUs) {
+      // It is remembered for as long again as it was offered, so no neighbour teaches it afresh.
+      forgetUs = nowUs + FORGET_GAP_US;
+      feeds.all().stream()
+          .filter(feed -> feed.idleUs(nowUs) >= 2 * Feed.OFFERED_US)
+          .toList()
+          .forEach(feeds::remove);
+    }
+    return Math.min(nextUs, Math.max(dueUs, sweepUs));
+  }
+
+  private void expire(long nowUs) {
+    List<PostStorage.Row> due = new ArrayList<>();
+    int[] bytes = {0};
+    rows.dueBy(
+        nowUs,
+        row -> {
+          bytes[0] += row.bytes().length;
+          return due.add(row) && bytes[0] < SWEEP_BYTES;
+        });
+    for (PostStorage.Row row : due) {
+      remove(row);
+      if (feeds.find(row.feed()) instanceof Feed feed && !feed.isFile()) {
+        long arrival =
+            row.arrival() == PostStorage.WAITING
+                ? order.release(feed, row.timeUs(), row.unread())
+                : row.arrival();
+        feed.onLost(arrival, row.unread() && arrival > arrivals.read());
+        onExpired(feed, row.seq());
+      }
+    }
+  }
+
+  private void raiseGap(Feed feed) {
+    if (feed.equals(feeds.find(feed.key()))) {
+      if (feed.had.firstAbsent(feed.mournedSeq + 1) <= feed.expiredSeq) {
+        feed.onLost(arrivals.next(true), true);
+      }
+      feed.mournedSeq = feed.expiredSeq;
+      feeds.touch(feed);
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.crypto.Identity;
+import harrow.protocol.kept.Digest;
+import harrow.protocol.kept.Receipt;
+import harrow.protocol.kept.Spans;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries polls for receipts out over the neighbours, and each signed answer back the way that its
+ * poll came (H7).
+ */
+final class ReceiptPolls {
+  /** A poll can overtake its message, so a member waits this long for that before it answers. */
+  private static final long PATIENCE_US = 2 * SECOND;
+
+  /** Overflow forgets the oldest, whose answers are then dropped. */
+  private static final int MAX_POLLS = 1024;
+
+  /** Each costs a signature, so a neighbour's polls beyond this are dropped. */
+  private static final int MAX_POLLS_A_SECOND = 200;
+
+  private static final int MAX_MEMBERS = 1 << 13;
+
+  /** It came from no neighbour if it is this node's own. */
+  private static final class Poll {
+    final @Nullable Partner from;
+    final Digest feed;
+    final long seq;
+    final long dueUs;
+    int answersLeft;
+
+    Poll(@Nullable Partner from, Digest feed, long seq, long dueUs, int answersLeft) {
+      this.from = from;
+      this.feed = feed;
+      this.seq = seq;
+      this.dueUs = dueUs;
+      this.answersLeft = answersLeft;
+    }
+  }
+
+  private final Identity me;
+  private final Records records;
+  private final Exchange exchange;
+  private final BiConsumer<Digest, Receipt> collector;
+  private final SequencedMap<Long, Poll> seen = new LinkedHashMap<>();
+  private final Map<Long, Poll> unanswered = new LinkedHashMap<>();
+  private final Map<Partner, Integer> counts = new HashMap<>();
+  private long countedSinceUs;
+
+  ReceiptPolls(
+      Identity me, Records records, Exchange exchange, BiConsumer<Digest, Receipt> collector) {
+    this.me = me;
+    this.records = records;
+    this.exchange = exchange;
+    this.collector = collector;
+  }
+
+  /** Asks those members of the view what they have of the feed, and returns how many they are. */
+  int ask(Digest feed, long seq, Predicate<String> whom) {
+    List<String> members = exchange.view().members();
+    BitSet places = new BitSet();
+    IntStream.range(0, members.size())
+        .filter(place -> whom.test(members.get(place)))
+        .forEach(places::set);
+    int asked = places.cardinality();
+    if (asked > 0) {
+      spread(records.shelf.posts().random(), new Poll(null, feed, seq, 0, asked), places);
+    }
+    return asked;
+  }
+
+  private void spread(long id, Poll poll, BitSet places) {
+    seen.put(id, poll);
+    if (seen.size() > MAX_POLLS) {
+      unanswered.remove(seen.pollFirstEntry().getKey());
+    }
+    List<String> members = exchange.view().members();
+    List<Partner> onward =
+        exchange.partners().stream().filter(partner -> !partner.equals(poll.from)).toList();
+    List<Partner> asked =
+        onward.stream()
+            .filter(partner -> isAsked(partner.neighbour.name(), members, places))
+            .toList();
+    Writer out = new Writer(64).id(id).id(exchange.view().id());
+    poll.feed.write(out);
+    byte[] message = out.number(poll.seq).blob(places.toByteArray()).toBytes();
+    (asked.size() == places.cardinality() ? asked : onward)
+        .forEach(partner -> partner.send(Piece.Topic.POLL, 0, message));
+  }
+
+  private static boolean isAsked(String name, List<String> members, BitSet places) {
+    int place = members.indexOf(name);
+    return place >= 0 && places.get(place);
+  }
+
+  void onPoll(Partner from, Reader in) {
+    long id = in.id();
+    long view = in.id();
+    Digest feed = Digest.read(in);
+    long seq = in.upTo(Spans.MAX_SEQ);
+    BitSet places = BitSet.valueOf(in.raw(in.upTo(MAX_MEMBERS / Byte.SIZE)));
+    long nowUs = records.nowUs();
+    if (nowUs - countedSinceUs >= SECOND) {
+      countedSinceUs = nowUs;
+      counts.clear();
+    }
+    if (view != exchange.view().id()
+        || seen.containsKey(id)
+        || counts.merge(from, 1, Integer::sum) > MAX_POLLS_A_SECOND) {
+      return;
+    }
+    Poll poll = new Poll(from, feed, seq, nowUs + PATIENCE_US, places.cardinality());
+    List<String> members = exchange.view().members();
+    if (isAsked(me.name(), members, places)) {
+      places.clear(members.indexOf(me.name()));
+      unanswered.put(id, poll);
+    }
+    spread(id, poll, places);
+  }
+
+  void onAnswer(byte[] answer) {
+    Reader in = new Reader(answer);
+    if (seen.get(in.id()) instanceof Poll poll && poll.answersLeft > 0) {
+      poll.answersLeft--;
+      if (poll.from == null) {
+        collector.accept(poll.feed, Receipt.read(in));
+      } else {
+        poll.from.send(Piece.Topic.ANSWER, 0, answer);
+      }
+    }
+  }
+
+  /** Gives the answers that are due, and returns when more will be. */
+  long advance(Feeds feeds) {
+    unanswered
+        .entrySet()
+        .removeIf(each -> {
+          Poll poll = each.getValue();
+          Spans had = feeds.find(poll.feed) instanceof Feed feed ? feed.had : new Spans();
+          boolean due = had.contains(poll.seq) || records.nowUs() >= poll.dueUs;
+          if (due && !had.isEmpty() && poll.from != null) {
+            Writer out = new Writer(128).id(each.getKey());
+            Receipt.sign(me, poll.feed, had).write(out);
+            poll.from.send(Piece.Topic.ANSWER, 0, out.toBytes());
+          }
+          return due;
+        });
+    return unanswered.values().stream().mapToLong(poll -> poll.dueUs).min().orElse(NEVER);
+  }
+}
