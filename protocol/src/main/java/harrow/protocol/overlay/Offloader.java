@@ -141,9 +141,13 @@ public final class Offloader {
       if (delegation.assign(member) instanceof Member delegate) {
         child.redirectedUs = station.nowUs();
         new LoadFrame.Redirect(tree.group(), view, roster.indexOf(delegate)).sendTo(child.link);
-        station.counters.count(Counter.CHILDREN_REDIRECTED);
       }
     });
+    int moved = delegation.assigned();
+    if (moved > 0) {
+      station.counters.add(Counter.CHILDREN_REDIRECTED, moved);
+      station.effects.offloaded(tree.group(), station.load.busyPercent(), movable.size(), moved);
+    }
   }
 
   private SortedMap<Member, Tree.Child> movable() {

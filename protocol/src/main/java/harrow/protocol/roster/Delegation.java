@@ -24,6 +24,10 @@ public final class Delegation {
     share = Math.ceilDiv(children - delegates.size(), Math.max(1, delegates.size()));
   }
 
+  public int assigned() {
+    return IntStream.of(dealt).sum();
+  }
+
   /** Null if that child stays. It goes only to one that outranks it, so that no loop can form. */
   public @Nullable Member assign(Member child) {
     if (delegates.contains(child)) {
