@@ -19,6 +19,9 @@ public final class Load {
 
   private long countedUntilUs;
 
+  /** When the latest stretch of work or waiting ended that was longer than a span. */
+  private long stalledUs = Agenda.LONG_AGO;
+
   // Sums over the present span.
   private long spanStartUs;
   private long workUs;
@@ -70,14 +73,22 @@ public final class Load {
     waitUs += uncounted(untilUs, forUs);
   }
 
-  /** No time counts twice, and one pause counts for no more than a span. */
+  /**
+   * No time counts twice, and one pause counts for no more than a span. One that soon follows
+   * another counts in full, since a starved node has nothing but pauses.
+   */
   private long uncounted(long untilUs, long forUs) {
     long newUs = Math.min(forUs, untilUs - countedUntilUs);
     if (newUs <= 0) {
       return 0;
     }
     countedUntilUs = untilUs;
-    return Math.min(newUs, SPAN_US);
+    if (newUs <= SPAN_US) {
+      return newUs;
+    }
+    boolean again = untilUs - newUs - stalledUs < MEMORY_US;
+    stalledUs = untilUs;
+    return again ? newUs : SPAN_US;
   }
 
   /** Returns whether a span has ended, and so changed the averages. */

@@ -20,6 +20,15 @@ class LoadTest {
   }
 
   @Test
+  void aNodeWhoseEveryCycleIsLongIsFull() {
+    for (long nowUs = 500 * MS; nowUs <= 10 * SECOND; nowUs += 500 * MS) {
+      load.onWork(nowUs, 500 * MS);
+      load.onPoll(nowUs);
+    }
+    assertThat(load.busyPercent()).isEqualTo(100);
+  }
+
+  @Test
   void onePauseDoesNotMakeAMachineFull() {
     load.onWait(SECOND, SECOND);
     load.onPoll(SECOND);
