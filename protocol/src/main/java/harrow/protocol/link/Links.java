@@ -105,6 +105,7 @@ public final class Links {
     this.station = station;
     this.listener = listener;
     uplink = new Uplink(station.nowUs());
+    station.agenda.takeSlipFrom(uplink.slip::totalUs);
     hints = new HintQueue(station.agenda, uplink.hints);
     active = new ActiveLinks(station.agenda);
     scheduler = new Scheduler(station, uplink);
@@ -311,11 +312,6 @@ public final class Links {
   /** How far apart a far link keeps its small packets just now, or 0 if the uplink has room. */
   public long gapUs() {
     return uplink.gapUs();
-  }
-
-  /** O17: how far this node's clock and its peers' have so far been seen to slip apart. */
-  public long clockSlipUs() {
-    return uplink.slip.totalUs();
   }
 
   /** What this node may send through its site's uplink. */

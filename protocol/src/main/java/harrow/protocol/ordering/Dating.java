@@ -8,7 +8,6 @@ import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
-import java.util.function.LongSupplier;
 
 /**
  * Carries a message's date from its sender's clock to each member's, though no clock is right
@@ -38,16 +37,14 @@ final class Dating {
   }
 
   private final Agenda agenda;
-  private final LongSupplier slipUs;
   private final long slipBeforeUs;
   private final long beganUs;
   private final boolean sequencer;
   private long submittedUs;
   private long settledUs = Agenda.NEVER;
 
-  Dating(Agenda agenda, LongSupplier slipUs, boolean sequencer) {
-    this.slipUs = slipUs;
-    slipBeforeUs = slipUs.getAsLong();
+  Dating(Agenda agenda, boolean sequencer) {
+    slipBeforeUs = agenda.slipUs();
     this.sequencer = sequencer;
     this.agenda = agenda;
     beganUs = cameUs();
@@ -95,7 +92,7 @@ final class Dating {
   }
 
   private long slippedUs() {
-    return Math.min(slipUs.getAsLong() - slipBeforeUs, MOST_MS / 2 * MS);
+    return Math.min(agenda.slipUs() - slipBeforeUs, MOST_MS / 2 * MS);
   }
 
   /** A datagram may have lain in the socket of a node that was paused. */

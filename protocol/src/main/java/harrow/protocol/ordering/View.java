@@ -164,7 +164,7 @@ public final class View {
     marked.stream().forEach(place -> log.append(Entry.marker(place, 0)));
     Signatures signatures = new Signatures(context, roster);
     envelopes = new Envelopes(signatures, key, roster.size(), me);
-    dating = new Dating(station.agenda, context.links::clockSlipUs, isSequencer());
+    dating = new Dating(station.agenda, isSequencer());
     stability =
         new Stability(
             new Stability.Scope(station, context.links, context.group, id, roster, me, sequencer),

@@ -1,5 +1,7 @@
 package harrow.protocol.station;
 
+import java.util.function.LongSupplier;
+
 /**
  * The time, and when the node must next look at its state.
  *
@@ -40,6 +42,7 @@ public final class Agenda {
   private final Pressure pressure;
   private long nowUs;
   private boolean polling;
+  private LongSupplier slipUs = () -> 0;
 
   /** Two token buckets, each kept as the time at which it next has a token. */
   private long nextPollUs = LONG_AGO;
@@ -244,5 +247,14 @@ public final class Agenda {
   /** No poll but an urgent one can come before this time. */
   public long nextPollUs() {
     return nextPollUs;
+  }
+
+  public void takeSlipFrom(LongSupplier measuredUs) {
+    slipUs = measuredUs;
+  }
+
+  /** O17: how far this node's clock and its peers' have so far been seen to slip apart. */
+  public long slipUs() {
+    return slipUs.getAsLong();
   }
 }
