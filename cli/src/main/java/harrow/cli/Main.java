@@ -6,9 +6,12 @@ import harrow.cli.inspect.NetcheckCommand;
 import harrow.cli.inspect.StatusCommand;
 import harrow.cli.lab.LabCommand;
 import harrow.cli.talk.ChatCommand;
+import harrow.cli.talk.GetCommand;
 import harrow.cli.talk.LeaveCommand;
+import harrow.cli.talk.LogCommand;
 import harrow.cli.talk.MqttCommand;
 import harrow.cli.talk.PubCommand;
+import harrow.cli.talk.ReceiptsCommand;
 import harrow.cli.talk.SubCommand;
 import harrow.cli.web.WebCommand;
 import harrow.protocol.api.Protocol;
@@ -41,6 +44,9 @@ public final class Main {
           ChatCommand.class,
           PubCommand.class,
           SubCommand.class,
+          LogCommand.class,
+          ReceiptsCommand.class,
+          GetCommand.class,
           LeaveCommand.class,
           StatusCommand.class,
           NetcheckCommand.class,

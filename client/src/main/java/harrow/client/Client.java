@@ -153,10 +153,10 @@ public final class Client implements AutoCloseable {
             .thenAccept(result -> {
               if (!saved.isDone()) {
                 saved.completeExceptionally(
-                    new HarrowException(
-                        result instanceof Outcome.Refused(String reason)
-                            ? reason
-                            : "the node went away, and may or may not have kept it"));
+                    result instanceof Outcome.Refused(String reason)
+                        ? new HarrowException(reason, true)
+                        : new HarrowException(
+                            "the node went away, and may or may not have kept it"));
               }
               outcome.complete(result);
             });

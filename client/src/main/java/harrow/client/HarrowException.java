@@ -4,7 +4,22 @@ package harrow.client;
 public final class HarrowException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  private final boolean refusal;
+
   HarrowException(String message) {
+    this(message, false);
+  }
+
+  HarrowException(String message, boolean refusal) {
     super(message);
+    this.refusal = refusal;
+  }
+
+  /**
+   * Returns whether a kept send is sure not to have been kept, so that sending it again repeats
+   * nothing.
+   */
+  public boolean isRefusal() {
+    return refusal;
   }
 }

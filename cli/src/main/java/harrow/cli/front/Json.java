@@ -1,5 +1,7 @@
 package harrow.cli.front;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -40,6 +42,11 @@ public final class Json {
             found.group().chars().mapToObj("\\\\u%04x"::formatted).collect(Collectors.joining()));
   }
 
+  /** JSON is UTF-8 whatever the locale. */
+  public static void print(ObjectNode json) {
+    System.out.writeBytes((line(json) + "\n").getBytes(UTF_8));
+  }
+
   public static ObjectNode event(Event event) {
     ObjectNode json = tagged("event", event);
     if (event instanceof Event.Forgery forgery && forgery.seq() == 0) {
@@ -49,7 +56,11 @@ public final class Json {
       return json;
     }
     json.remove("payload");
-    return switch (message.payload()) {
+    return withPayload(json, message.payload());
+  }
+
+  static ObjectNode withPayload(ObjectNode json, Payload payload) {
+    return switch (payload) {
       case Payload.Text(String text) -> json.put("text", text);
       case Payload.Data(byte[] bytes) -> json.put("data", bytes);
     };

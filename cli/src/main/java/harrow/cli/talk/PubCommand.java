@@ -2,18 +2,24 @@ package harrow.cli.talk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import harrow.cli.front.Ink;
 import harrow.cli.front.Json;
+import harrow.cli.front.KeptWords;
+import harrow.cli.front.Lifetime;
 import harrow.cli.front.NodeOption;
 import harrow.cli.front.Words;
 import harrow.client.Client;
 import harrow.client.Event;
+import harrow.client.HarrowException;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Priority;
+import harrow.client.Saved;
 import harrow.client.Send;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -34,7 +40,8 @@ import picocli.CommandLine.Parameters;
     description = {
       "Without MESSAGE, sends each line of standard input.",
       "Names those who are missing from the group, and so did not get it.",
-      "Looks for the others for up to 10 s first, and exits 0 only if --min-members hold every message."
+      "Looks for the others for up to 10 s first, and exits 0 only if --min-members hold every message.",
+      "With --keep the missing get it later, so it is enough that this node has saved it for somebody."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -42,7 +49,9 @@ import picocli.CommandLine.Parameters;
       "  harrow pub ops --min-members 3 'all teams: check in'",
       "  harrow pub ops -- \"$text\"    # even if it starts with a dash",
       "  tail -f gauge.log | harrow pub sensors",
-      "  harrow pub maps --whole < route.gpx"
+      "  harrow pub maps --whole < route.gpx",
+      "  harrow pub ops --keep 24h 'all convoys: avoid the ford'",
+      "  harrow pub maps --keep 7d --file valley.pdf"
     })
 public final class PubCommand implements Callable<Integer> {
   private static final int RESENDS = 5;
@@ -88,11 +97,35 @@ public final class PubCommand implements Callable<Integer> {
   @Option(names = "--resend", description = "Send again what ends unknown; sub drops repeats.")
   private boolean resend;
 
+  // Off by default: a kept message is written to every member's disk, where a thief can read it
+  // until it expires. It gains that nobody who belongs misses it. Turn it on for what must be known
+  // late rather than never. See journal/kept-messages.md.
+  @Option(
+      names = "--keep",
+      paramLabel = "TIME",
+      converter = Lifetime.class,
+      description =
+          "Have every member keep it on disk for those who are away, for a time such as 30m, 24h or 7d.")
+  private @Nullable Duration keep;
+
+  @Option(
+      names = "--key",
+      paramLabel = "KEY",
+      description = "With --keep: replace this device's last message with that key.")
+  private @Nullable String key;
+
+  @Option(
+      names = "--file",
+      paramLabel = "PATH",
+      description = "With --keep: send a file of up to 100 MiB, with MESSAGE as its caption.")
+  private @Nullable Path path;
+
   @Option(names = "--json", description = "Print each outcome as a line of JSON.")
   private boolean json;
 
   @Mixin private final NodeOption node = new NodeOption();
 
+  private @Nullable FileSend file;
   private final Phaser open = new Phaser(1);
   private final Stay stay = new Stay();
   private Narrator narrator = new Narrator(_ -> List.of(), _ -> false);
@@ -114,6 +147,14 @@ public final class PubCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "the message is not text in this locale: send it on standard input, which takes any bytes");
     }
+    if ((key != null || path != null) && keep == null) {
+      throw new IllegalArgumentException("--key and --file need --keep, such as --keep 24h");
+    }
+    if ((keep != null && resend) || (path != null && (key != null || whole))) {
+      throw new IllegalArgumentException(
+          "--keep goes without --resend, and --file without --key or --whole");
+    }
+    file = path == null ? null : FileSend.of(path);
     try (Client aside = node.connect(_ -> {})) {
       narrator = Narrator.asking(aside);
       quorum = new Quorum(needed);
@@ -155,6 +196,8 @@ public final class PubCommand implements Callable<Integer> {
   private void sendAll(Client client) throws IOException, InterruptedException {
     if (words != null) {
       send(client, String.join(" ", words).getBytes(UTF_8), 0);
+    } else if (file != null) {
+      send(client, new byte[0], 0);
     } else if (whole) {
       send(client, System.in.readNBytes(Payload.MAX_BYTES + 1), 0);
     } else {
@@ -199,28 +242,74 @@ public final class PubCommand implements Callable<Integer> {
             resend ? RESENDS : 0,
             priority,
             Optional.ofNullable(view));
+    if (keep != null && file != null) {
+      sendFile(client, file, file.handOver(client, send, keep));
+      return;
+    }
     open.register();
-    var _ = client.send(send).thenAccept(outcome -> report(line, outcome));
+    if (keep == null) {
+      var _ = client.send(send).thenAccept(outcome -> report(line, outcome, null));
+      return;
+    }
+    var _ =
+        (key == null ? client.keeping().send(send, keep) : client.keeping().send(send, keep, key))
+            .whenComplete((saved, failure) -> {
+              if (failure == null) {
+                var _ = saved.outcome().thenAccept(outcome -> report(line, outcome, saved.id()));
+              } else {
+                report(
+                    line,
+                    failure instanceof HarrowException no && no.isRefusal()
+                        ? new Outcome.Refused(String.valueOf(no.getMessage()))
+                        : new Outcome.Unknown(),
+                    null);
+              }
+            });
   }
 
-  private void report(long line, Outcome outcome) {
-    boolean confirmed = outcome instanceof Outcome.Confirmed;
+  private void sendFile(Client client, FileSend sent, Saved saved)
+      throws IOException, InterruptedException {
+    Outcome outcome = NodeOption.await(saved.outcome());
+    open.register();
+    report(0, outcome, saved.id());
+    if (Ink.writesToTerminal()
+        && !json
+        && outcome instanceof Outcome.Confirmed confirmed
+        && !confirmed.alone()) {
+      sent.follow(client, group, saved.id(), Words.names(confirmed.reached()));
+    }
+  }
+
+  /** The id is that of a message that has been kept. */
+  private void report(long line, Outcome outcome, @Nullable String id) {
+    boolean isEnoughToKeep = id != null && minMembers == null;
+    boolean confirmed = outcome instanceof Outcome.Confirmed || isEnoughToKeep;
     if (!confirmed) {
       allConfirmed = false;
     }
-    if (outcome instanceof Outcome.Confirmed sent && !quorum.holds(sent)) {
-      fellShort.incrementAndGet();
-    }
+
     boolean complete = narrator.knowsAllAway(group, outcome);
     List<String> away = narrator.away(group, outcome);
+    if (outcome instanceof Outcome.Confirmed sent
+        && !quorum.holds(sent)
+        && !(isEnoughToKeep && away.size() + sent.missing().size() > 0)) {
+      fellShort.incrementAndGet();
+    }
     if (json) {
       var result = Json.outcome(outcome).put("group", group);
+      if (id != null) {
+        result.put("id", id);
+      }
       away.forEach(result.putArray("away")::add);
       result.put("away_complete", complete);
       System.out.println(Json.line(line == 0 ? result : result.put("line", line)));
     } else {
       (confirmed ? System.out : System.err)
-          .println(label(line) + Words.outcome(outcome, away, complete));
+          .println(
+              label(line)
+                  + (id == null
+                      ? Words.outcome(outcome, away, complete)
+                      : KeptWords.outcome(outcome, away) + "; id " + id));
     }
     open.arriveAndDeregister();
   }

@@ -1,18 +1,24 @@
 package harrow.cli.talk;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.cli.front.Ink;
 import harrow.cli.front.Json;
+import harrow.cli.front.KeptWords;
 import harrow.cli.front.NodeOption;
 import harrow.cli.front.Words;
 import harrow.client.Client;
 import harrow.client.Event;
+import harrow.client.KeptEvent;
+import harrow.client.KeptMessage;
+import harrow.client.Payload;
 import harrow.client.Repeats;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,7 +30,8 @@ import picocli.CommandLine.Parameters;
     header = "Print a group's messages as they arrive.",
     description = {
       "A terminal shows each message on one line, with its sender; a pipe gets only the messages,"
-          + " unchanged, each followed by a newline. Joins, leaves, splits and merges are told on standard error, and so is every gap in which messages may have been missed."
+          + " unchanged, each followed by a newline. Joins, leaves, splits and merges are told on standard error, and so is every gap in which messages may have been missed.",
+      "Kept messages that no program on this node has had come first, marked as late."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -51,6 +58,13 @@ public final class SubCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print messages, views and gaps as lines of JSON.")
   private boolean json;
 
+  @Option(
+      names = "--resume",
+      paramLabel = "FILE",
+      description =
+          "Print every kept message after the place saved in FILE, in its author's order, and keep that place up to date.")
+  private @Nullable Path resume;
+
   @Mixin private final NodeOption node = new NodeOption();
 
   private final boolean terminal = Ink.writesToTerminal();
@@ -62,9 +76,13 @@ public final class SubCommand implements Callable<Integer> {
     if (remaining < 1) {
       throw new IllegalArgumentException("--count starts at 1");
     }
+    if (resume != null && groups.size() > 1) {
+      throw new IllegalArgumentException("--resume keeps the place in one group");
+    }
     try (Client aside = node.connect(_ -> {})) {
       Narrator narrator = Narrator.asking(aside);
       try (Client client = node.connect(event -> show(event, narrator))) {
+        takeKept(client);
         for (var joined : groups.stream().map(client::join).toList()) {
           NodeOption.await(joined);
         }
@@ -72,6 +90,62 @@ public final class SubCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  private void takeKept(Client client) throws IOException {
+    if (resume == null) {
+      groups.forEach(group -> client.keeping().listen(group, this::showKept));
+      return;
+    }
+    Bookmark bookmark = new Bookmark(resume);
+    var _ =
+        client
+            .keeping()
+            .follow(groups.getFirst(), bookmark.read(), event -> showAndMark(event, bookmark));
+  }
+
+  private void showAndMark(KeptEvent event, Bookmark bookmark) {
+    if (done.isDone()) {
+      return;
+    }
+    try {
+      String cursor =
+          switch (event) {
+            case KeptEvent.Arrived arrived -> arrived.cursor();
+            case KeptEvent.Expired gap -> gap.cursor();
+            case KeptEvent.UpToDate end -> end.cursor();
+            case KeptEvent.Failed failed -> throw new IOException(failed.reason());
+            case KeptEvent.Live _ ->
+                throw new IllegalStateException("a follower hears nothing live");
+          };
+      showKept(event);
+      if (!System.out.checkError()) {
+        bookmark.write(cursor);
+      }
+    } catch (IOException e) {
+      done.completeExceptionally(e);
+    }
+    endIfDone();
+  }
+
+  private void showKept(KeptEvent event) {
+    if (done.isDone()) {
+      return;
+    }
+    switch (event) {
+      case KeptEvent.Arrived arrived -> print(arrived.message(), event);
+      case KeptEvent.Live live -> print(live.message(), event);
+      default -> {
+        if (json) {
+          Json.print(KeptWords.json(event));
+        } else {
+          KeptWords.warning(event).map(Ink.WARN::on).ifPresent(System.err::println);
+        }
+      }
+    }
+    if (resume == null) {
+      endIfDone();
+    }
   }
 
   private void show(Event event, Narrator narrator) {
@@ -82,7 +156,7 @@ public final class SubCommand implements Callable<Integer> {
       var _ = narrator.tell(message);
       repeats.admit(message).ifPresent(this::print);
     } else if (json) {
-      write(Json.line(Json.event(event)));
+      Json.print(Json.event(event));
     } else {
       narrator
           .tell(event)
@@ -91,6 +165,10 @@ public final class SubCommand implements Callable<Integer> {
     if (event instanceof Event.Left left && !left.nodeWentAway()) {
       done.completeExceptionally(Stay.putOut(left));
     }
+    endIfDone();
+  }
+
+  private void endIfDone() {
     // Main tells a full disk from a pipe whose reader has seen enough.
     if (remaining == 0 || System.out.checkError()) {
       done.complete(null);
@@ -98,21 +176,45 @@ public final class SubCommand implements Callable<Integer> {
   }
 
   private void print(Event.Message message) {
+    print(
+        message.group(),
+        message.payload(),
+        () -> Json.event(message),
+        () -> Ink.BOLD.on(Words.sender(message)) + " " + Words.payload(message.payload()));
+  }
+
+  private void print(KeptMessage message, KeptEvent event) {
+    if (message.late() && !json && !showsSenders()) {
+      System.err.println(
+          "Late: %s sent this at %s.".formatted(message.from(), KeptWords.time(message.sent())));
+    }
+    print(
+        message.group(),
+        message.payload(),
+        () -> KeptWords.json(event),
+        () ->
+            KeptWords.lateness(message)
+                + Ink.BOLD.on(KeptWords.sender(message))
+                + " "
+                + KeptWords.body(message));
+  }
+
+  private void print(
+      String group, Payload payload, Supplier<ObjectNode> fields, Supplier<String> words) {
     remaining--;
     if (json) {
-      write(Json.line(Json.event(message)));
-    } else if (terminal || (showSender && !raw)) {
-      String where = groups.size() > 1 ? Ink.FAINT.on("[" + message.group() + "] ") : "";
-      String sender = Ink.BOLD.on(Words.sender(message));
-      System.out.println(where + sender + " " + Words.payload(message.payload()));
+      Json.print(fields.get());
+    } else if (showsSenders()) {
+      String where = groups.size() > 1 ? Ink.FAINT.on("[" + group + "] ") : "";
+
+      System.out.println(where + words.get());
     } else {
-      System.out.writeBytes(message.payload().bytes());
+      System.out.writeBytes(payload.bytes());
       System.out.print(raw ? "" : "\n");
     }
   }
 
-  /** JSON is UTF-8 whatever the locale. */
-  private static void write(String line) {
-    System.out.writeBytes((line + "\n").getBytes(UTF_8));
+  private boolean showsSenders() {
+    return terminal || (showSender && !raw);
   }
 }

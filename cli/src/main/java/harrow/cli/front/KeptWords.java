@@ -1,0 +1,149 @@
+package harrow.cli.front;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import harrow.client.KeptEvent;
+import harrow.client.KeptMessage;
+import harrow.client.Outcome;
+import harrow.client.Receipts;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Kept messages and their receipts, for people and as JSON. */
+public final class KeptWords {
+  private static final DateTimeFormatter TIME =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss").withZone(ZoneId.systemDefault());
+
+  private KeptWords() {}
+
+  public static String time(Instant instant) {
+    return TIME.format(instant);
+  }
+
+  public static String sender(KeptMessage message) {
+    return message.from() + (message.proved() ? ":" : " (unproved):");
+  }
+
+  /** Its key, its text and its file, on one line. */
+  public static String body(KeptMessage message) {
+    String key = message.key().map(name -> Words.plain(name) + " = ").orElse("");
+    String file =
+        message
+            .file()
+            .map(each ->
+                " [file %s, %s: harrow get %s %s]"
+                    .formatted(
+                        Words.plain(each.name()),
+                        size(each.bytes()),
+                        message.group(),
+                        message.id()))
+            .orElse("");
+    return key + Words.payload(message.payload()) + file;
+  }
+
+  /** A warning, and a space after it, for a message that may no longer be true. */
+  public static String lateness(KeptMessage message) {
+    return message.late() ? Ink.WARN.on("(late, sent " + time(message.sent()) + ")") + " " : "";
+  }
+
+  /** What a person must be told of an event that is no message. */
+  public static Optional<String> warning(KeptEvent event) {
+    return switch (event) {
+      case KeptEvent.Expired gap ->
+          Optional.of(
+              "Kept messages from %s in %s expired before you got them."
+                  .formatted(Words.list(gap.authors()), gap.group()));
+      case KeptEvent.Failed failed ->
+          Optional.of(
+              "You may be missing kept messages in %s: %s."
+                  .formatted(failed.group(), failed.reason()));
+      case KeptEvent.Arrived _, KeptEvent.Live _, KeptEvent.UpToDate _ -> Optional.empty();
+    };
+  }
+
+  /** What became of a kept send, given those who were away. */
+  public static String outcome(Outcome outcome, List<String> away) {
+    if (!(outcome instanceof Outcome.Confirmed sent)) {
+      return Ink.WARN.on("kept: it is on this node's disk, and on its way to the others");
+    }
+    List<String> reached = Words.names(sent.reached());
+    List<String> owed =
+        Stream.concat(Words.names(sent.missing()).stream(), away.stream())
+            .filter(name -> !reached.contains(name))
+            .distinct()
+            .sorted()
+            .toList();
+    if (owed.isEmpty()) {
+      return sent.alone()
+          ? Ink.WARN.on("kept, but for nobody else: this node knows of no other member")
+          : Ink.GOOD.on("kept: reached " + reached.size() + " members");
+    }
+    return Ink.WARN.on(
+        "kept: "
+            + (sent.alone()
+                ? "only on this node's disk so far"
+                : "reached " + reached.size() + " members")
+            + "; owed to "
+            + Words.list(owed));
+  }
+
+  public static String receipts(Receipts receipts) {
+    String stored = "on the disks of " + String.join(", ", receipts.stored());
+    List<String> waiting =
+        receipts.waiting().stream()
+            .map(name ->
+                receipts.fileBytes().get(name) instanceof Long bytes
+                    ? name + " (has " + size(bytes) + ")"
+                    : name)
+            .toList();
+    return waiting.isEmpty()
+        ? Ink.GOOD.on(stored + "; owed to nobody")
+        : Ink.WARN.on(stored + "; no receipt from " + String.join(", ", waiting));
+  }
+
+  public static String size(long bytes) {
+    return bytes < 1000
+        ? Words.count(bytes, "byte")
+        : bytes < 1_000_000
+            ? bytes / 1000 + " kB"
+            : String.format(Locale.ROOT, "%.1f MB", bytes / 1e6);
+  }
+
+  public static ObjectNode json(KeptMessage message) {
+    ObjectNode json =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("group", message.group())
+            .put("id", message.id())
+            .put("from", message.from())
+            .put("proved", message.proved())
+            .put("late", message.late())
+            .put("sent_ms", message.sent().toEpochMilli())
+            .put("received_ms", message.received().toEpochMilli())
+            .put("expires_ms", message.expiresIn().toMillis());
+    message.key().ifPresent(key -> json.put("key", key));
+    message.file().ifPresent(file -> json.set("file", Json.of(file)));
+    return Json.withPayload(json, message.payload());
+  }
+
+  public static ObjectNode json(KeptEvent event) {
+    ObjectNode json = JsonNodeFactory.instance.objectNode();
+    return switch (event) {
+      case KeptEvent.Arrived arrived -> json.put("event", "kept").setAll(json(arrived.message()));
+      case KeptEvent.Live live ->
+          Json.event(live.delivery()).setAll(json(live.message()).<ObjectNode>without("from"));
+      case KeptEvent.Expired gap ->
+          json.put("event", "gap")
+              .put("group", gap.group())
+              .put("reason", "expired")
+              .putPOJO("devices", gap.authors());
+      case KeptEvent.UpToDate end -> json.put("event", "log_end").setAll(Json.of(end));
+      case KeptEvent.Failed failed -> json.put("event", "keeping_failed").setAll(Json.of(failed));
+    };
+  }
+}

@@ -1,0 +1,122 @@
+package harrow.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import harrow.cli.node.Machine.Device;
+import harrow.cli.node.Machine.Ended;
+import harrow.client.KeptFile;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands for kept messages, on real nodes. */
+@Timeout(180)
+class KeptCommandsIT {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  @TempDir Path directory;
+  private Machine machine;
+  private Device hq;
+  private Device convoy;
+
+  /** Headquarters only ever passes through the group. It meets the convoy, which then goes away. */
+  @BeforeEach
+  void meet() throws Exception {
+    machine = new Machine(directory);
+    hq = machine.device("hq").start();
+    convoy = machine.device("convoy").with("group", "ops").with("peer", hq.listen).start();
+    assertThat(harrow(hq, "", "pub", "ops", "hello").status()).isZero();
+    convoy.kill();
+  }
+
+  @AfterEach
+  void stop() {
+    machine.close();
+  }
+
+  @Test
+  void ordersReachAConvoyAfterPubHasEndedAndItsNodeWasKilled() throws Exception {
+    Ended sent = harrow(hq, "one\ntwo\nthree\n", "pub", "ops", "--keep", "24h", "--hold", "5");
+    assertThat(sent.status()).as(sent.output()).isZero();
+    assertThat(sent.output())
+        .contains("line 3: kept: only on this node's disk so far; owed to convoy; id hq.");
+    String id = sent.output().substring(sent.output().lastIndexOf(' ')).strip();
+    assertThat(harrow(hq, "", "receipts", "ops", id))
+        .isEqualTo(new Ended(1, "on the disks of hq; no receipt from convoy\n"));
+    hq.kill();
+    hq.start();
+    convoy.start();
+
+    String place = directory.resolve("place").toString();
+    assertThat(
+            harrow(convoy, "", "sub", "ops", "--from", "--count", "2", "--resume", place).output())
+        .containsSubsequence("(late, sent ", "hq: one", "hq: two")
+        .doesNotContain("three");
+    assertThat(
+            harrow(convoy, "", "sub", "ops", "--from", "--count", "1", "--resume", place).output())
+        .contains("hq: three");
+    assertThat(harrow(convoy, "", "sub", "ops", "--json", "--count", "3").output())
+        .containsSubsequence("\"event\":\"kept\"", "\"text\":\"one\"", id);
+    List<String> log = harrow(convoy, "", "log", "ops", "--json").output().lines().toList();
+    assertThat(log).hasSize(3);
+    assertThat(log.getLast())
+        .contains("\"id\":\"" + id + "\",\"from\":\"hq\"", "\"text\":\"three\"");
+    assertThat(harrow(hq, "", "receipts", "ops", id, "--watch").output())
+        .endsWith("on the disks of convoy, hq; owed to nobody\n");
+  }
+
+  @Test
+  void aFileGoesByOneCommandAndALargerThanTheLimitIsRefused() throws Exception {
+    byte[] bytes = new byte[1_000_000];
+    new Random(1).nextBytes(bytes);
+    Path map = Files.write(directory.resolve("map.pdf"), bytes);
+    Ended sent =
+        harrow(
+            hq,
+            "",
+            "pub",
+            "ops",
+            "--keep",
+            "1h",
+            "--hold",
+            "5",
+            "--json",
+            "--file",
+            map.toString());
+    String id = JSON.readTree(sent.output()).path("id").asText();
+    Path copy = directory.resolve("copy.pdf");
+    Ended got = harrow(convoy.start(), "", "get", "ops", id, "--out", copy.toString());
+
+    assertThat(got.status()).as(got.output()).isZero();
+    assertThat(Files.mismatch(map, copy)).isEqualTo(-1);
+    assertThat(harrow(convoy, "", "log", "ops").output())
+        .contains("[file map.pdf, 1.0 MB: harrow get ops " + id + "]");
+
+    try (RandomAccessFile large = new RandomAccessFile(map.toFile(), "rw")) {
+      large.setLength(KeptFile.MAX_BYTES + 1);
+    }
+    assertThat(harrow(hq, "", "pub", "ops", "--keep", "1h", "--file", map.toString()))
+        .isEqualTo(
+            new Ended(
+                1,
+                "harrow pub: "
+                    + map
+                    + " is too large: it has 104857601 bytes, and the limit is 100 MiB\n"));
+  }
+
+  private Ended harrow(Device device, String input, String... words) throws Exception {
+    List<String> command = new ArrayList<>(List.of(machine.launcher));
+    command.addAll(List.of(words));
+    command.add("--socket=" + device.socket);
+    return machine.run(input, command.toArray(String[]::new));
+  }
+}
