@@ -45,6 +45,7 @@ public final class Node {
    * @throws IllegalStateException if an invariant broke, after which nothing more was sent
    */
   public static void run(Settings settings, Log log) throws IOException {
+    warmUp();
     Clock clock = new Clock();
     try (Termination termination = new Termination();
         StateDirectory state =
@@ -105,7 +106,6 @@ public final class Node {
             }
           });
           names.follow(peer -> seek(loop, switchboard.protocol(), peer, settings));
-          warmUp();
           try {
             loop.run();
             store.finish();

@@ -56,14 +56,31 @@ public final class Desugar {
   /** Takes the jar that it is run from, and the path of the new one. */
   public static void main(String[] arguments) throws IOException {
     Path copy = Files.copy(Path.of(arguments[0]), Path.of(arguments[1]));
-    try (FileSystem jar = FileSystems.newFileSystem(copy);
-        Stream<Path> files = Files.walk(jar.getPath("harrow"))) {
-      for (Path file : files.filter(each -> each.toString().endsWith(".class")).toList()) {
+    try (FileSystem jar = FileSystems.newFileSystem(copy)) {
+      for (Path file : classesIn(jar.getPath("picocli"))) {
+        Files.write(file, withStackMaps(Files.readAllBytes(file)));
+      }
+      for (Path file : classesIn(jar.getPath("harrow"))) {
         for (var made : rewrite(Files.readAllBytes(file)).entrySet()) {
           Files.write(jar.getPath(made.getKey() + ".class"), made.getValue());
         }
       }
     }
+  }
+
+  private static List<Path> classesIn(Path directory) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files.filter(each -> each.toString().endsWith(".class")).toList();
+    }
+  }
+
+  /** Picocli is built for Java 5, and the ahead-of-time cache takes no class from before Java 6. */
+  private static byte[] withStackMaps(byte[] bytes) {
+    ClassTransform newer =
+        ClassTransform.endHandler(out -> out.withVersion(ClassFile.JAVA_8_VERSION, 0));
+    return FILES.transformClass(
+        FILES.parse(bytes),
+        ClassTransform.transformingMethodBodies(CodeBuilder::with).andThen(newer));
   }
 
   /** The class and those made for its lambdas, by internal name, or none if it needs no change. */

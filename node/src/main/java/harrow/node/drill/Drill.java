@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Takes a few make-believe nodes through traffic, splits, heals and crashes, on simulated time.
+ * Takes a few make-believe nodes through traffic, a split, a heal and a crash, on simulated time.
  *
  * <p>The JVM loads, links and compiles code when it is first used. For the code of a view change
  * that would be in a fault, on all nodes at once, while messages wait (journal/warm-start.md). The
@@ -62,11 +62,9 @@ public final class Drill {
 
   private boolean play() {
     boolean sound = regroup(_ -> false);
-    for (int i = 0; i < SITES; i++) {
-      Recruit chosen = recruits.get(i);
-      sound &= regroup(recruit -> recruit.site().equals(chosen.site()));
-      sound &= regroup(_ -> false);
-    }
+    String site = recruits.getLast().site();
+    sound &= regroup(recruit -> recruit.site().equals(site));
+    sound &= regroup(_ -> false);
     Recruit crashed = recruits.getFirst();
     sound &= regroup(crashed::equals);
     recruits.set(0, enlist(0));
