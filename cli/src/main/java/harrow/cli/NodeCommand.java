@@ -44,6 +44,16 @@ final class NodeCommand implements Callable<Integer> {
       description = "Another node to start from. Give a few; the rest are found.")
   private List<String> peers = new ArrayList<>();
 
+  // Off by default: it spends this machine's bandwidth on others, and keeps it out of every group.
+  // It joins up sites that are each behind a NAT, which otherwise cannot meet. Turn it on at one or
+  // two machines with public addresses. See journal/routes.md.
+  @Option(
+      names = "--relay",
+      description =
+          "Pass on packets, unread, between devices that name this node with --peer and cannot"
+              + " reach each other. It joins no group, and also listens on TCP, at 443 too.")
+  private boolean relay;
+
   @Option(
       names = "--site",
       paramLabel = "NAME",
@@ -122,7 +132,17 @@ final class NodeCommand implements Callable<Integer> {
   private int run(Log log) throws IOException {
     Options flags =
         new Options(
-            credentials, listen, site, peers, state, socket, groups, signedGroups, metrics, uplink);
+            credentials,
+            listen,
+            site,
+            peers,
+            state,
+            socket,
+            groups,
+            signedGroups,
+            metrics,
+            uplink,
+            relay);
     Settings settings = Settings.check(config == null ? flags : flags.or(ConfigFile.read(config)));
     settings.checkPeerFamilies(log::warn);
     if (Suites.isFallback()) {

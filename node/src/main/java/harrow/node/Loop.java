@@ -2,6 +2,7 @@ package harrow.node;
 
 import harrow.node.clients.Switchboard;
 import harrow.node.socket.ClientSocket;
+import harrow.node.tcp.TcpPort;
 import harrow.node.udp.Rest;
 import harrow.node.udp.UdpPort;
 import java.io.IOException;
@@ -40,6 +41,13 @@ final class Loop {
   void submit(LongConsumer errand) {
     errands.add(errand);
     selector.wakeup();
+  }
+
+  /** From any thread: has the loop take what has come over TCP. */
+  void drain(TcpPort tcp) {
+    submit(nowUs ->
+        tcp.drainTo(
+            (from, bytes) -> switchboard.protocol().receive(nowUs, from, bytes, bytes.length)));
   }
 
   /** Runs until the node has left its groups. */

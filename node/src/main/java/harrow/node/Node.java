@@ -16,6 +16,7 @@ import harrow.node.socket.Self;
 import harrow.node.state.StateDirectory;
 import harrow.node.store.MachineTime;
 import harrow.node.store.StoreThread;
+import harrow.node.tcp.TcpPort;
 import harrow.node.udp.Interfaces;
 import harrow.node.udp.UdpPort;
 import harrow.protocol.Engine;
@@ -47,6 +48,7 @@ public final class Node {
   public static void run(Settings settings, Log log) throws IOException {
     warmUp();
     Clock clock = new Clock();
+    CompletableFuture<Loop> running = new CompletableFuture<>();
     try (Termination termination = new Termination();
         StateDirectory state =
             StateDirectory.open(settings.state(), log::warn)
@@ -62,12 +64,15 @@ public final class Node {
         Interfaces interfaces = new Interfaces(settings.listen());
         UdpPort udp =
             UdpPort.bind(settings.listen(), settings.zones(), interfaces, selector, log::warn);
+        TcpPort tcp = new TcpPort(port -> running.join().drain(port));
         PeerNames names = new PeerNames(settings.peerNames(), settings.listen(), log::warn)) {
       List<Address> peers =
           Stream.concat(settings.peers().stream(), names.first().stream())
               .filter(peer -> isAnother(peer, settings))
               .toList();
-      CompletableFuture<Loop> running = new CompletableFuture<>();
+      if (settings.relay()) {
+        listenForTcp(tcp, settings, log);
+      }
       Switchboard switchboard =
           new Switchboard(
               listeners ->
@@ -75,6 +80,7 @@ public final class Node {
                       settings,
                       new World(
                           udp,
+                          tcp,
                           interfaces,
                           clock,
                           state,
@@ -111,6 +117,7 @@ public final class Node {
             store.finish();
             if (!clients.hasStopped()) {
               log.info("stopping once clients have read the rest: clients=" + clients.clients());
+              tcp.close();
               makeWay(udp, state, metrics);
             }
             loop.finish(termination::prolong);
@@ -146,7 +153,8 @@ public final class Node {
             world.seeds(),
             settings.signedGroups(),
             unresolved,
-            settings.uplink());
+            settings.uplink(),
+            settings.relay());
     Engine engine = new Engine(own, memory, Entropy.system(), world, nowUs);
     Set<String> taken = Set.copyOf(engine.status(nowUs).revoked());
     long lost =
@@ -162,6 +170,19 @@ public final class Node {
                   + " revocations in the state directory that are damaged, or another authority's");
     }
     return engine;
+  }
+
+  /** Most devices need only UDP, so a relay runs even if it cannot have a TCP port. */
+  private static void listenForTcp(TcpPort tcp, Settings settings, Log log) {
+    for (Address at : settings.listen().overTcp()) {
+      try {
+        tcp.listen(at);
+      } catch (IOException e) {
+        log.warn(
+            "cannot listen on %s, which devices without UDP may need: %s"
+                .formatted(at, e.getMessage()));
+      }
+    }
   }
 
   /** A {@link Clock} serves one thread, so the store has its own. */

@@ -1,6 +1,7 @@
 package harrow.node;
 
 import harrow.node.state.StateDirectory;
+import harrow.node.tcp.TcpPort;
 import harrow.node.udp.Interfaces;
 import harrow.node.udp.UdpPort;
 import harrow.protocol.api.Address;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 /** Where the protocol's effects go. */
 record World(
     UdpPort udp,
+    TcpPort tcp,
     Interfaces interfaces,
     Clock clock,
     StateDirectory state,
@@ -30,7 +32,16 @@ record World(
 
   @Override
   public void transmit(Address to, byte[] datagram, int length) {
-    udp.send(to, datagram, length);
+    if (to.isTcp()) {
+      tcp.send(to, datagram, length);
+    } else {
+      udp.send(to, datagram, length);
+    }
+  }
+
+  @Override
+  public boolean hasTcp() {
+    return true;
   }
 
   @Override

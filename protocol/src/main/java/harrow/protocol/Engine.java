@@ -40,6 +40,7 @@ public final class Engine implements Protocol {
    * @param signedGroups patterns of the groups in which every message must be signed by its sender
    * @param unresolved how many more peers it was given, by names whose addresses are not known yet
    * @param uplink what the operator has declared of the site's uplink, if anything
+   * @param relay whether it passes on other devices' datagrams, and joins no group
    */
   public record Settings(
       Identity identity,
@@ -48,7 +49,19 @@ public final class Engine implements Protocol {
       List<Address> seeds,
       List<String> signedGroups,
       int unresolved,
-      UplinkRate uplink) {
+      UplinkRate uplink,
+      boolean relay) {
+    public Settings(
+        Identity identity,
+        Address listen,
+        String site,
+        List<Address> seeds,
+        List<String> signedGroups,
+        int unresolved,
+        UplinkRate uplink) {
+      this(identity, listen, site, seeds, signedGroups, unresolved, uplink, false);
+    }
+
     public Settings(
         Identity identity,
         Address listen,
@@ -66,6 +79,10 @@ public final class Engine implements Protocol {
         List<Address> seeds,
         List<String> signedGroups) {
       this(identity, listen, site, seeds, signedGroups, 0);
+    }
+
+    public Settings asRelay(boolean on) {
+      return new Settings(identity, listen, site, seeds, signedGroups, unresolved, uplink, on);
     }
   }
 
@@ -114,6 +131,7 @@ public final class Engine implements Protocol {
     this.settings = settings;
     Contact contact = new Contact(settings.identity.name(), settings.site, settings.listen);
     station = new Station(settings.identity, contact, entropy, effects, nowUs);
+    station.isRelay = settings.relay;
     persistence = new Persistence(station, settings.seeds, memory);
     List<Address> peers = persistence.peersBut(settings.listen);
     knowsPeers = !peers.isEmpty();
@@ -127,7 +145,9 @@ public final class Engine implements Protocol {
     links.budget().controller.expect(settings.uplink);
     groups = dispatcher.groups;
     probes = new Probes(links);
-    directory = new Directory(station, links, peers, !memory.names().isEmpty(), groups::introduce);
+    directory =
+        new Directory(
+            station, links, settings.seeds, peers, !memory.names().isEmpty(), groups::introduce);
 
     // The services, in the order in which they are called.
     dispatcher.add(new Discovery(station, links, directory));
@@ -175,6 +195,9 @@ public final class Engine implements Protocol {
 
   @Override
   public void visit(long nowUs, String name) {
+    if (settings.relay) {
+      throw new IllegalArgumentException("this node is a relay, and a relay is in no group");
+    }
     moveTo(nowUs);
     boolean signed = settings.signedGroups.stream().anyMatch(glob -> Names.matches(glob, name));
     boolean hasPeers = knowsPeers || !links.all().isEmpty();

@@ -104,7 +104,6 @@ final class RunCommand implements Callable<Integer> {
       scenario = scenario.withHazards(ScenarioParser.parseMachines(SavedText.read(machines)));
     }
     Plan plan = Plan.of(seed == null ? scenario : scenario.withSeed(seed), load);
-    scenario.refuseRelays();
     if (way == Way.HOSTS && scenario.routed()) {
       throw new IllegalArgumentException("nat, readdress and move need --on sim or --on netns");
     }

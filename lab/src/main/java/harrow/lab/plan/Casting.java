@@ -63,7 +63,8 @@ final class Casting {
                 site.index(),
                 label,
                 seeds(site, i, next, known),
-                uplinkKbitS));
+                uplinkKbitS,
+                i < site.relays()));
       }
     }
     List<Plan.Group> groups = new ArrayList<>();

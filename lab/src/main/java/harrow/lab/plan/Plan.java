@@ -44,10 +44,13 @@ public record Plan(
       int site,
       String label,
       List<Integer> seeds,
-      OptionalDouble uplinkKbitS) {
+      OptionalDouble uplinkKbitS,
+      boolean relay) {
     /** The same node after a move. Its label is then stale. */
     public Node in(int otherSite) {
-      return otherSite == site ? this : new Node(index, name, otherSite, label, seeds, uplinkKbitS);
+      return otherSite == site
+          ? this
+          : new Node(index, name, otherSite, label, seeds, uplinkKbitS, relay);
     }
   }
 

@@ -49,6 +49,9 @@ public record NodeCommand(List<String> words, int memoryMb) {
               "--uplink",
               Math.clamp(Math.round(node.uplinkKbitS().getAsDouble()), 8, 999_999) + "kbit"));
     }
+    if (node.relay()) {
+      line.add("--relay");
+    }
     node.seeds().forEach(seed -> line.addAll(List.of("--peer", endpoints.get(seed).toString())));
     ProcessBuilder builder = new ProcessBuilder(line);
     builder.environment().put("HARROW_LAB_NODE", node.name());

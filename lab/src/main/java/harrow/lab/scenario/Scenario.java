@@ -77,16 +77,6 @@ public record Scenario(
                 action -> action instanceof Action.Readdress || action instanceof Action.Move);
   }
 
-  /** The plan and the checker know of relays, but no stage can start one. */
-  public void refuseRelays() {
-    for (Sites entry : sites) {
-      if (entry.relays() > 0) {
-        throw new ScenarioException(
-            entry.key() + ".relays", "cannot be run, because harrow node has no --relay yet");
-      }
-    }
-  }
-
   /** Every link entry that is ever in force, those of {@code degrade} events included. */
   public List<Link> everyLink() {
     List<Link> all = new ArrayList<>(links);

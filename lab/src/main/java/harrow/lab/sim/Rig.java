@@ -52,7 +52,8 @@ public interface Rig {
             boot.seeds(),
             List.of(),
             0,
-            uplink);
+            uplink,
+            boot.node().relay());
     return new Engine(
         settings,
         boot.memory(),

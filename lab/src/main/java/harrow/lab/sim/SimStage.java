@@ -37,7 +37,6 @@ final class SimStage implements Stage {
   private volatile boolean failed;
 
   SimStage(Plan plan, Rig rig) {
-    plan.scenario().refuseRelays();
     Sharding sharding = Sharding.of(plan);
     lookaheadUs = sharding.lookaheadUs();
     curves = new CurveCache(CACHE_ENTRIES_PER_NODE * plan.nodes().size());

@@ -51,7 +51,8 @@ public final class ConfigFile {
             list("groups"),
             list("signed_groups"),
             text("metrics"),
-            text("uplink"));
+            text("uplink"),
+            flag("relay"));
     for (var entry : table.properties()) {
       if (!known.contains(entry.getKey())) {
         throw problem(entry.getKey(), "is not a setting; they are " + String.join(", ", known));
@@ -71,6 +72,14 @@ public final class ConfigFile {
       throw problem(key, "must be a string");
     }
     return table.path(key).textValue();
+  }
+
+  private boolean flag(String key) throws IOException {
+    known.add(key);
+    if (table.has(key) && !table.get(key).isBoolean()) {
+      throw problem(key, "must be true or false");
+    }
+    return table.path(key).booleanValue();
   }
 
   private List<String> list(String key) throws IOException {

@@ -15,7 +15,8 @@ public record Options(
     List<String> groups,
     List<String> signedGroups,
     @Nullable String metrics,
-    @Nullable String uplink) {
+    @Nullable String uplink,
+    boolean relay) {
 
   /** These, and the other's wherever these are silent. */
   public Options or(Options other) {
@@ -29,6 +30,7 @@ public record Options(
         !groups.isEmpty() ? groups : other.groups,
         !signedGroups.isEmpty() ? signedGroups : other.signedGroups,
         metrics != null ? metrics : other.metrics,
-        uplink != null ? uplink : other.uplink);
+        uplink != null ? uplink : other.uplink,
+        relay || other.relay);
   }
 }

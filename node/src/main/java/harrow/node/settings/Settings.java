@@ -48,7 +48,8 @@ public record Settings(
     List<String> groups,
     List<String> signedGroups,
     Optional<Address> metrics,
-    UplinkRate uplink) {
+    UplinkRate uplink,
+    boolean relay) {
   /** A rate as tc writes it. */
   private static final Pattern RATE =
       Pattern.compile("([0-9]{1,6}(?:\\.[0-9]{1,6})?) ?([kmg])bit(?:/s)?");
@@ -64,6 +65,9 @@ public record Settings(
       throw new IOException("give --credentials DIR, which 'harrow ca issue' makes, or --config");
     }
     Identity identity = CredentialFiles.loadIdentity(options.credentials());
+    if (options.relay() && !options.groups().isEmpty()) {
+      throw new IOException("a relay is in no group: leave out --group, or --relay");
+    }
     options.signedGroups().forEach(Names::checkGlob);
     for (String group : options.groups()) {
       if (!identity.credential().grants(Names.checkGroup(group))) {
@@ -90,7 +94,8 @@ public record Settings(
         List.copyOf(options.groups()),
         List.copyOf(options.signedGroups()),
         metrics(options.metrics()),
-        uplink(options.uplink()));
+        uplink(options.uplink()),
+        options.relay());
   }
 
   /** A port that is bound to IPv4 can send nothing to IPv6, which would pass for a cut. */

@@ -48,7 +48,8 @@ class SettingsTest {
             List.of(),
             List.of(),
             "9740",
-            null);
+            null,
+            false);
 
     assertThatThrownBy(() -> Settings.check(options)).hasMessageContaining("not an address");
   }
@@ -86,7 +87,8 @@ class SettingsTest {
             List.of(),
             List.of(),
             null,
-            null));
+            null,
+            false));
   }
 
   @Test

@@ -1,10 +1,72 @@
 package harrow.protocol.api;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 
-/** A UDP endpoint as plain numbers. IPv4 is held in its IPv6-mapped form. */
+/**
+ * Where a datagram goes, as plain numbers. Mostly that is a UDP endpoint, with IPv4 held in its
+ * IPv6-mapped form. It may also be a TCP endpoint, or a device behind one of this node's relays
+ * (W1). Those two kinds have no meaning at another node, and are never sent to one.
+ */
 public record Address(long high, long low, int port) {
   private static final long V4_PREFIX = 0xffffL << 32;
+
+  /** Stands for the address of a peer that has only ever been met through a relay. */
+  public static final Address UNKNOWN = v4(0, 0);
+
+  /** The port for which nearly every firewall lets TCP out. */
+  public static final int HTTPS_PORT = 443;
+
+  /** RFC 6666 keeps 100::/64 for packets that are to be discarded, so no machine is there. */
+  private static final long RELAYED_PREFIX = 0x0100L << 48;
+
+  /** It is set in the port, above the 16 bits of its number. */
+  private static final int TCP = 1 << 16;
+
+  /** A device, by way of the relay to which this node has given that number. */
+  public static Address relayed(int relay, long device) {
+    return new Address(RELAYED_PREFIX, device, relay);
+  }
+
+  public boolean isRelayed() {
+    return high == RELAYED_PREFIX;
+  }
+
+  /** Of a relayed address. */
+  public int relay() {
+    return port;
+  }
+
+  /** Of a relayed address. */
+  public long device() {
+    return low;
+  }
+
+  public boolean isTcp() {
+    return (port & TCP) != 0;
+  }
+
+  /** Whether it is one machine's UDP endpoint. */
+  public boolean isDirect() {
+    return !isRelayed() && !isTcp() && !isWildcard();
+  }
+
+  /** The TCP endpoint of the same number. */
+  public Address tcp() {
+    return new Address(high, low, port | TCP);
+  }
+
+  /** The UDP endpoint of the same number. */
+  public Address udp() {
+    return isTcp() ? new Address(high, low, port & ~TCP) : this;
+  }
+
+  /** W8: where a relay that has this UDP endpoint listens for TCP. */
+  public List<Address> overTcp() {
+    return port == HTTPS_PORT || isLoopback()
+        ? List.of(tcp())
+        : List.of(tcp(), new Address(high, low, HTTPS_PORT).tcp());
+  }
 
   public static Address v4(int ip, int port) {
     return new Address(0, V4_PREFIX | Integer.toUnsignedLong(ip), port);
@@ -34,7 +96,7 @@ public record Address(long high, long low, int port) {
 
   /** One machine has all of its ports, and in IPv6 a whole /64. */
   public long machine() {
-    return isV4() ? low : high;
+    return isV4() || isRelayed() ? low : high;
   }
 
   /** The 4 or 16 bytes of the IP address, in network order. */
@@ -46,6 +108,9 @@ public record Address(long high, long low, int port) {
 
   @Override
   public String toString() {
+    if (isTcp()) {
+      return udp() + "/tcp";
+    }
     if (isV4()) {
       return (low >> 24 & 255)
           + "."

@@ -5,6 +5,11 @@ public enum Counter {
   PACKETS_SENT("Datagrams sent."),
   PACKETS_RECEIVED("Datagrams received."),
   BYTES_SENT("Bytes of UDP payload sent."),
+  BYTES_SENT_BY_RELAY("The part of those bytes that was sent to a relay, for another device."),
+  ROUTE_CHANGES("Times that a link has moved to another address, or to or from a relay."),
+  PACKETS_FORWARDED("Datagrams that this relay has passed on."),
+  PACKETS_NOT_FORWARDED(
+      "Datagrams that this relay dropped: the sender was over its rate, or the receiver unknown."),
   PACKETS_MALFORMED("Datagrams dropped because they could not be parsed."),
   PACKETS_FORGED("Datagrams dropped because they failed authentication."),
   PACKETS_STRAY("Datagrams dropped because their address has no such session, as after a restart."),

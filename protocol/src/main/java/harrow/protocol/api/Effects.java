@@ -7,6 +7,11 @@ public interface Effects {
   /** Sends a datagram. The array is reused as soon as this returns. */
   void transmit(Address to, byte[] datagram, int length);
 
+  /** Whether {@link #transmit} also takes TCP addresses, and connects to them (W8). */
+  default boolean hasTcp() {
+    return false;
+  }
+
   /** How far the clock has run on since the protocol was told that time. */
   default long lagUs(long toldUs) {
     return 0;

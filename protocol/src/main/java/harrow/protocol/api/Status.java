@@ -86,7 +86,32 @@ public record Status(
       Reach reach,
       long roundTripUs,
       int packetBytes,
-      List<String> grants) {}
+      List<String> grants,
+      Way way) {
+    /** One that no packet has been exchanged with. */
+    public Peer(
+        String name,
+        String site,
+        Address address,
+        Reach reach,
+        long roundTripUs,
+        int packetBytes,
+        List<String> grants) {
+      this(name, site, address, reach, roundTripUs, packetBytes, grants, Way.UNUSED);
+    }
+  }
+
+  /**
+   * How packets go to a peer.
+   *
+   * @param through the name of the relay that passes them on, or nothing
+   * @param tcp whether they leave this node over TCP
+   * @param toRelay whether the peer is itself a relay
+   * @param bytesADay both ways and with IP headers, at the rate of the last few minutes
+   */
+  public record Way(String through, boolean tcp, boolean toRelay, long bytesADay) {
+    public static final Way UNUSED = new Way("", false, false, 0);
+  }
 
   /** What is known of the way to a peer. */
   public enum Reach {

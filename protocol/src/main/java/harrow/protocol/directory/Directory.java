@@ -78,6 +78,7 @@ public final class Directory {
   public Directory(
       Station station,
       Links links,
+      List<Address> seeds,
       List<Address> peers,
       boolean knewPeers,
       BiConsumer<String, Contact> introduce) {
@@ -85,7 +86,7 @@ public final class Directory {
     this.links = links;
     this.introduce = introduce;
     claimedAt = station.contact().address();
-    neighbours = new Neighbours(station, links, peers);
+    neighbours = new Neighbours(station, links, seeds, peers);
     introductions = new Introductions(station, links);
     reserves = new Reserves(station, links);
     backbone = new Backbone(station, neighbours, reserves);
@@ -283,6 +284,7 @@ public final class Directory {
   public void onAnswer(Link link) {
     backbone.onAnswer(link);
     if (neighbours.isGiven(link)) {
+      links.relays().adopt(link);
       introductions.ask(link);
     }
   }

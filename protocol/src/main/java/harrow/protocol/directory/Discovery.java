@@ -4,12 +4,14 @@ import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.NodeFrame;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.link.Relays;
 import harrow.protocol.service.Service;
 import harrow.protocol.station.Station;
 
 /** What a node finds out for itself: its address, its site, and who else is there (D1 to D10). */
 public final class Discovery implements Service {
   private final Directory directory;
+  private final Relays relays;
   private final OwnAddress ownAddress;
   private final SiteFinder siteFinder;
   private final UplinkGossip uplinkGossip;
@@ -17,6 +19,7 @@ public final class Discovery implements Service {
 
   public Discovery(Station station, Links links, Directory directory) {
     this.directory = directory;
+    relays = links.relays();
     ownAddress = new OwnAddress(station);
     siteFinder = new SiteFinder(station, links);
     uplinkGossip = new UplinkGossip(station, links);
@@ -25,6 +28,7 @@ public final class Discovery implements Service {
 
   @Override
   public void poll() {
+    relays.poll();
     ownAddress.poll();
     directory.poll();
     uplinkGossip.poll();
@@ -34,7 +38,10 @@ public final class Discovery implements Service {
   @Override
   public void onFrame(Link from, Frame frame) {
     switch (frame) {
-      case NodeFrame.Preamble preamble -> ownAddress.onSeenAt(from, preamble.seenAt());
+      case NodeFrame.Preamble preamble -> {
+        ownAddress.onSeenAt(from, preamble.seenAt());
+        relays.onSeenAt(from, preamble.seenAt());
+      }
       case NodeFrame.Beacon beacon -> directory.onBeacon(from, beacon);
       case NodeFrame.Introduction others -> directory.onIntroduction(from, others);
       case NodeFrame.Claim claim -> directory.onClaim(from, claim);

@@ -33,8 +33,12 @@ final class Neighbours {
   /** The rest of a heal's time is for the directory, the greeting and the merge. */
   private static final long UNMET_ROUND_US = 4 * SECOND;
 
+  /** While another far peer answers, TCP is tried only this often. */
+  private static final long TCP_AT_LEISURE_US = 60 * SECOND;
+
   private final Station station;
   private final Links links;
+  private final List<Address> seeds;
   private final List<Address> addresses;
 
   /** For each of those that a name has led to, all of that name's. */
@@ -50,13 +54,17 @@ final class Neighbours {
   private int localTurn;
   private long unmetUs = LONG_AGO;
   private int unmetTurn;
+  private long tcpUs;
+  private int tcpTurn;
 
-  Neighbours(Station station, Links links, List<Address> addresses) {
+  Neighbours(Station station, Links links, List<Address> seeds, List<Address> addresses) {
+    this.seeds = seeds;
     this.station = station;
     this.links = links;
     this.addresses = new ArrayList<>(addresses);
     atStart = addresses.size();
     dialUs = station.nowUs();
+    tcpUs = station.effects.hasTcp() ? dialUs + FIRST_RETRY_US : NEVER;
   }
 
   /** Dials every address a few times at start-up. After that each waits for its turn. */
@@ -77,6 +85,25 @@ final class Neighbours {
     }
     if (dialUs == NEVER && station.nowUs() >= unmetUs) {
       tryNextUnmet();
+    }
+    if (station.nowUs() >= tcpUs) {
+      tryNextOverTcp();
+    }
+  }
+
+  /** W8: a far peer that has never answered may be a relay, and UDP may be blocked. */
+  private void tryNextOverTcp() {
+    List<Address> far =
+        addresses.stream()
+            .filter(address -> seeds.contains(address) || siblings.containsKey(address))
+            .filter(address -> !address.isLoopback() && !station.isOnLocalNetwork(address))
+            .toList();
+    List<Address> unmet =
+        far.stream().filter(address -> links.at(address) == null && isUnreached(address)).toList();
+    boolean pressing = !unmet.isEmpty() && far.stream().noneMatch(this::answers);
+    tcpUs = station.nowUs() + (pressing ? UNMET_ROUND_US / unmet.size() : TCP_AT_LEISURE_US);
+    if (!unmet.isEmpty()) {
+      links.dialOverTcp(unmet.get(tcpTurn++ % unmet.size()));
     }
   }
 
@@ -115,6 +142,7 @@ final class Neighbours {
           siblings.remove(addresses.remove(atStart));
         }
         links.probe(address);
+        tcpUs = tcpUs == NEVER ? NEVER : Math.min(tcpUs, station.nowUs() + FIRST_RETRY_US);
       }
     }
     return peer.stream().anyMatch(this::answers);

@@ -3,6 +3,7 @@ package harrow.protocol.link;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 
 import harrow.crypto.Credential;
+import harrow.protocol.api.Address;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Status;
 import harrow.protocol.session.Session;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>Who is there: {@link Peer}, {@link SessionSet} and {@link NameContest}.
+ *   <li>The way there: {@link Route}.
  *   <li>Whether it answers: {@link Prober}, {@link Reachability} and {@link Watch}.
  *   <li>Frames: {@link FlowControl}, {@link SendQueue} and {@link Stream}.
  *   <li>Packets: {@link Poller} and {@link Sender} going out, {@link Receiver} and {@link Path}
@@ -34,6 +36,7 @@ public final class Link implements Channel {
   final SessionSet sessions;
   final NameContest contest = new NameContest();
   final Reachability reachability = new Reachability();
+  final Route route;
   final Path path;
   final Watch watch;
   final Sender sender;
@@ -63,7 +66,8 @@ public final class Link implements Channel {
     this.links = links;
     agenda = links.station.agenda;
     peer = new Peer(contact);
-    sessions = new SessionSet(links.sessions, peer);
+    sessions = new SessionSet(links.sessions, links.routes.relays, peer);
+    route = new Route(links.routes, links.station, this, contact.address());
     path = new Path(links.uplink);
     watch = new Watch(agenda, path, links.uplink, links.nearHealth);
     sender = new Sender(links.station, links.uplink, path, watch, links.scratch);
@@ -367,6 +371,11 @@ public final class Link implements Channel {
     return peer.contact();
   }
 
+  /** Where this node sees the peer. Through a relay it does not. */
+  public Address seenAt() {
+    return route.address().isRelayed() ? Address.UNKNOWN : contact().address();
+  }
+
   @Override
   public String name() {
     return contact().name();
@@ -467,7 +476,8 @@ public final class Link implements Channel {
   Status.Peer status() {
     Status.Reach reach =
         reachability.reach(agenda.nowUs(), sessions.heardUs(), longRttUs(), isLively());
-    return peer.status(reach, path.estimator().smoothedRttUs(), path.mtu.bytes());
+    return peer.status(
+        reach, path.estimator().smoothedRttUs(), path.mtu.bytes(), links.routes.wayOf(this));
   }
 
   @Override

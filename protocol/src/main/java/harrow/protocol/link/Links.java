@@ -77,6 +77,7 @@ public final class Links {
   final Sessions sessions;
   final Listener listener;
   final Uplink uplink;
+  final Routes routes;
 
   /** The group whose turn it is, or whose frame is being acted on (L17). */
   @Nullable String actingFor;
@@ -110,7 +111,8 @@ public final class Links {
     active = new ActiveLinks(station.agenda);
     scheduler = new Scheduler(station, uplink);
     peers = new PeerTable(station, contact -> new Link(this, contact));
-    byte[] greeting = new Writer(32).text(station.label()).toBytes();
+    routes = new Routes(station, uplink, peers);
+    byte[] greeting = new Greeting(station.label(), station.isRelay).encode();
     sessions =
         new Sessions(
             station.identity,
@@ -118,7 +120,7 @@ public final class Links {
             greeting,
             station.entropy,
             station.counters,
-            new SessionHost(this, peers, new Routes(station, uplink, peers)));
+            new SessionHost(this, peers, routes));
   }
 
   /** The link to a node, which may not have been tried yet. */
@@ -200,6 +202,20 @@ public final class Links {
     }
   }
 
+  void bind(Address proved, Link link) {
+    unprovedAddresses.remove(proved);
+    peers.bind(proved, link);
+  }
+
+  public Relays relays() {
+    return routes.relays;
+  }
+
+  /** W8: dials that address over TCP, in case a relay is there and UDP is blocked. */
+  public void dialOverTcp(Address given) {
+    given.overTcp().forEach(tcp -> sessions.dialFor(station.nowUs(), tcp, given));
+  }
+
   public Collection<Link> all() {
     return peers.all();
   }
@@ -208,7 +224,12 @@ public final class Links {
     station.counters.count(Counter.PACKETS_RECEIVED);
     station.load.onPacket(length);
     station.agenda.onInput();
-    sessions.receive(station.nowUs(), from, datagram, length);
+    if (from.isRelayed()) {
+      // Its source is forged, since no machine has such an address.
+      station.counters.count(Counter.PACKETS_MALFORMED);
+    } else {
+      sessions.receive(station.nowUs(), from, datagram, length);
+    }
   }
 
   /** Gives up the links whose time has come, and passes on the hints whose turn has. */

@@ -63,6 +63,7 @@ final class Path implements Outbound.Fates {
   private int lost;
   private int largeArrived;
   private int largeLost;
+  private int fruitlessReceipts;
   private int arrivedSinceReport;
   private int lostSinceReport;
 
@@ -78,13 +79,14 @@ final class Path implements Outbound.Fates {
     near = sameSite;
   }
 
-  /** The peer has restarted, on another clock and perhaps in another place. */
+  /** The peer has restarted, on another clock and perhaps in another place, or the route is new. */
   void startOver() {
     peerStamp = Header.NONE;
     clockOffset = Header.NONE;
     peerClock = uplink.slip.new Offset();
     labelled = near = false;
     quickWanted = 1;
+    fruitlessReceipts = 0;
     estimator = new PathEstimator();
     review();
   }
@@ -203,6 +205,7 @@ final class Path implements Outbound.Fates {
     }
     lost = afterOutage ? 0 : lost;
     if (arrived + lost > 0) {
+      fruitlessReceipts = arrived > 0 ? 0 : fruitlessReceipts + 1;
       window.onAcknowledgement(
           nowUs,
           new CongestionWindow.Sample(
@@ -211,6 +214,11 @@ final class Path implements Outbound.Fates {
     if (measuresUplink()) {
       report(nowUs);
     }
+  }
+
+  /** W4: whether the peer answers, and yet none of the last few chunks or their repairs arrived. */
+  boolean isFruitless() {
+    return fruitlessReceipts > 4;
   }
 
   /** The window is the second line of defence, so it bears half as much again as the uplink. */

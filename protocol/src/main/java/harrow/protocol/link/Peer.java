@@ -1,10 +1,14 @@
 package harrow.protocol.link;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import harrow.crypto.Credential;
+import harrow.crypto.Hash;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Status;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Contact;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,23 +25,28 @@ final class Peer {
   private Contact contact;
   private @Nullable Credential credential;
   private long boot;
+  private long device;
+  private boolean relay;
 
   Peer(Contact contact) {
     this.contact = contact;
   }
 
   /**
-   * Only a handshake changes what one has proved (L1). A hint may be older than the proof or newer,
-   * and nothing says which, so its address is tried as well. Returns whether that is a new one.
+   * No hint changes what the peer has proved (L1). A hint may be older than the proof or newer, and
+   * nothing says which, so its address is tried as well. Returns whether that is a new one.
    */
   boolean hinted(Contact hint) {
     Address other = hint.address();
+    if (other.equals(Address.UNKNOWN)) {
+      return false;
+    }
     boolean isNew = !other.equals(contact.address()) && !hints.remove(other);
     if (credential == null) {
       other = contact.address();
       contact = hint;
     }
-    if (!other.equals(contact.address())) {
+    if (!other.equals(contact.address()) && !other.equals(Address.UNKNOWN)) {
       hints.add(other);
       if (hints.size() > MAX_HINTS) {
         hints.remove();
@@ -48,8 +57,35 @@ final class Peer {
 
   /** Visits every address that is worth a dial, the proved one first. */
   void forEachAddress(Consumer<Address> visit) {
-    visit.accept(contact.address());
+    if (!contact.address().equals(Address.UNKNOWN)) {
+      visit.accept(contact.address());
+    }
     hints.forEach(visit);
+  }
+
+  /** The peer has answered a challenge there, or has said through a relay that it is there. */
+  void movedTo(Address address) {
+    contact = new Contact(contact.name(), contact.site(), address);
+    hints.remove(address);
+  }
+
+  /** The number by which relays know the device of that name (W6). */
+  static long deviceOf(String name) {
+    return ByteBuffer.wrap(Hash.of("device", name.getBytes(US_ASCII))).getLong();
+  }
+
+  long device() {
+    device = device != 0 ? device : deviceOf(contact.name());
+    return device;
+  }
+
+  /** Whether its last handshake said that it is a relay. */
+  boolean isRelay() {
+    return relay;
+  }
+
+  void setRelay(boolean isRelay) {
+    relay = isRelay;
   }
 
   void proved(Contact newContact, Credential newCredential, long newBoot) {
@@ -104,7 +140,7 @@ final class Peer {
     return boot;
   }
 
-  Status.Peer status(Status.Reach reach, long roundTripUs, int packetBytes) {
+  Status.Peer status(Status.Reach reach, long roundTripUs, int packetBytes, Status.Way way) {
     return new Status.Peer(
         contact.name(),
         contact.site(),
@@ -112,6 +148,7 @@ final class Peer {
         reach,
         credential == null ? 0 : roundTripUs,
         credential == null ? 0 : packetBytes,
-        credential == null ? List.of() : credential.grants());
+        credential == null ? List.of() : credential.grants(),
+        way);
   }
 }

@@ -3,6 +3,7 @@ package harrow.protocol.link;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Address;
+import harrow.protocol.session.Session;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import java.util.Collection;
@@ -29,6 +30,11 @@ final class PeerTable {
 
   private final Map<Address, Link> byAddress = new HashMap<>();
 
+  /**
+   * Those of {@link #byName} by the number that relays know them by. It is made when first used.
+   */
+  private @Nullable Map<Long, Link> byDevice;
+
   private int unproved;
 
   PeerTable(Station station, Function<Contact, Link> newLink) {
@@ -43,12 +49,19 @@ final class PeerTable {
       link = newLink.apply(contact);
       byName.put(contact.name(), link);
       unproved++;
+      if (byDevice != null) {
+        byDevice.put(link.peer.device(), link);
+      }
     } else {
       link.hint(contact);
     }
     if (contact.local() instanceof Address local
         && (contact.twoNetworks() || mayShareNetwork(contact.address(), local))) {
       link.hint(new Contact(contact.name(), contact.site(), local));
+    }
+    if (contact.twoNetworks() && contact.local() instanceof Address second) {
+      link.route.consider(contact.address());
+      link.route.consider(second);
     }
     if (station.loopback() instanceof Address mine && mayShareMachine(contact, mine)) {
       Address theirs = new Address(mine.high(), mine.low(), contact.inner().port());
@@ -72,7 +85,7 @@ final class PeerTable {
    * D10: a private address is worth a dial only from behind the same NAT, or from its subnet, or if
    * the peer has only been seen from its own machine.
    */
-  private boolean mayShareNetwork(Address outside, Address local) {
+  boolean mayShareNetwork(Address outside, Address local) {
     Address mine = station.contact().address();
     return (outside.high() == mine.high() && outside.low() == mine.low())
         || outside.isLoopback()
@@ -88,7 +101,25 @@ final class PeerTable {
   }
 
   @Nullable Link at(Address address) {
-    return byAddress.get(address);
+    return address.isRelayed() ? device(address.device()) : byAddress.get(address.udp());
+  }
+
+  @Nullable Link device(long device) {
+    if (byDevice == null) {
+      byDevice = new HashMap<>();
+      for (Link link : all()) {
+        byDevice.put(link.peer.device(), link);
+      }
+    }
+    return byDevice.get(device);
+  }
+
+  /** The UDP address of a peer with which there is that new session, as far as it is known. */
+  Address addressOf(String name, Session session) {
+    if (session.address().isRelayed()) {
+      return find(name) instanceof Link known ? known.contact().address() : Address.UNKNOWN;
+    }
+    return session.address().isTcp() ? session.dialled().udp() : session.address();
   }
 
   Collection<Link> all() {
@@ -114,14 +145,17 @@ final class PeerTable {
 
   /** Forgets the hints that came to nothing, and closes the sessions that have long been idle. */
   void sweep(long nowUs) {
-    all()
+    if (all()
         .removeIf(link ->
             link.credential() == null
                 && link.slot == ActiveLinks.NO_SLOT
-                && nowUs - link.usedUs() > IDLE_HINT_US);
+                && nowUs - link.usedUs() > IDLE_HINT_US)) {
+      byDevice = null;
+    }
     unproved = 0;
     for (Link link : all()) {
       unproved += link.credential() == null ? 1 : 0;
+      link.route.meter.age(nowUs);
       if (nowUs - link.usedUs() > IDLE_SESSION_US) {
         link.hangUp();
       }

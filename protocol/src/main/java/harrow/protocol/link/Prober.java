@@ -112,12 +112,14 @@ final class Prober {
     Invariant.check(isWanted(), "a probe is sent only on request");
     boolean briefly = request == Request.BRIEF && !detecting;
     request = Request.NONE;
+    link.route.onProbe();
     reachability.onProbeSent(agenda.nowUs());
     ask(briefly);
   }
 
   /** Sends the failure detector's own probe, if one is due. */
   void askIfDue() {
+    link.route.poll();
     if (probeAtUs() <= agenda.nowUs()) {
       request = isWanted() ? Request.FULL : request;
       ask(false);

@@ -93,7 +93,8 @@ public final class Probes {
                 peer.reach(),
                 peer.roundTripUs(),
                 peer.packetBytes(),
-                peer.grants()));
+                peer.grants(),
+                peer.way()));
       }
     }
     return aliases;

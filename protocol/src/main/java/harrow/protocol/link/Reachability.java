@@ -108,6 +108,10 @@ final class Reachability {
     return !isDown() && nowUs - answeredUs < LIVELY_US;
   }
 
+  long confirmedUs() {
+    return confirmedUs;
+  }
+
   long probedUs() {
     return probedUs;
   }

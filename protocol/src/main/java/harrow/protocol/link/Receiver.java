@@ -28,6 +28,9 @@ final class Receiver {
 
   private long highestEpoch;
 
+  /** Whether a change of route has passed for an answer since the peer last echoed a packet. */
+  private boolean reprieved;
+
   Receiver(Links links, Link link) {
     this.links = links;
     this.link = link;
@@ -81,14 +84,10 @@ final class Receiver {
     peer.proved(proved, session.credential(), session.run());
     links.station.credentials.add(session.credential());
     link.weighGrants();
-    String label = links.station.label();
-    if (!label.isEmpty() && !proved.site().isEmpty()) {
-      path.label(label.equals(proved.site()));
-    }
+    Address former = link.route.address();
+    boolean taken = link.route.onHandshake(session.address());
     sessions.heard(nowUs, session);
-    if (roundTripUs > 0) {
-      path.onHandshake(nowUs, roundTripUs, agenda.resumedUs(), agenda.pressure() > 0);
-    }
+    follow(former, taken ? roundTripUs : 0);
     // Whoever began it, a new session is news. The responder hears of it by our first packet.
     reachability.expectAnswer();
     prober.cancel();
@@ -101,6 +100,62 @@ final class Receiver {
       links.listener.onMoved(link);
     }
     answered(nowUs - (roundTripUs > 0 ? roundTripUs : link.longRttUs()));
+  }
+
+  void onChallenge(Session session, Address from, RoutePacket.Challenge challenge) {
+    watch.detector.onHeard(agenda.nowUs());
+    if (link.route.address().isRelayed() && !challenge.offers().isEmpty()) {
+      peer.movedTo(challenge.offers().getFirst());
+    }
+    link.route.onChallenge(session, from, challenge);
+  }
+
+  void onResponse(Address from, RoutePacket.Response response) {
+    long sentUs = link.route.onResponse(from, response);
+    if (peer.isRelay() && sentUs != Agenda.LONG_AGO) {
+      reachability.onAnswer(agenda.nowUs(), sentUs);
+    }
+  }
+
+  /** W3: the link has a new route, on which a challenge that was sent then has been answered. */
+  void onRerouted(Address former, long sentUs, long roundTripUs) {
+    Address route = link.route.address();
+    follow(former, roundTripUs);
+    links.activate(link);
+    agenda.output();
+    prober.probeAgain();
+    // A relay keeps the address that the operator gave, whichever of its TCP ports is in use.
+    if (route.isDirect() || (route.isTcp() && !peer.isRelay())) {
+      links.bind(route.udp(), link);
+      boolean moved = !route.udp().equals(link.contact().address());
+      peer.movedTo(route.udp());
+      if (moved && (link.isInUse() || links.station.isRelay)) {
+        links.listener.onMoved(link);
+      }
+    }
+    if (!reprieved) {
+      // Only once, or routes that pass nothing but challenges could put off a verdict for ever.
+      reprieved = true;
+      answered(sentUs);
+    }
+  }
+
+  /** Points the sessions at the link's route. What was measured on a way that differs is void. */
+  private void follow(Address former, long roundTripUs) {
+    Address route = link.route.address();
+    sessions.moveTo(route);
+    links.routes.relays.onSuccess(route);
+    if (!route.equals(former) && !(route.isDirect() && former.isDirect())) {
+      path.startOver();
+      path.mtu.reserve(route.isRelayed() ? RoutePacket.Relayed.OVERHEAD_BYTES : 0);
+    }
+    String label = links.station.label();
+    if (!label.isEmpty() && !link.contact().site().isEmpty()) {
+      path.label(label.equals(link.contact().site()));
+    }
+    if (roundTripUs > 0) {
+      path.onHandshake(agenda.nowUs(), roundTripUs, agenda.resumedUs(), agenda.pressure() > 0);
+    }
   }
 
   void receive(Session session, byte[] packet, int offset, int length) {
@@ -116,8 +171,9 @@ final class Receiver {
     if (header.epoch() > link.stream().epoch) {
       link.reset(header.epoch());
     }
-    boolean afterOutage = link.isSuspect();
+    boolean afterOutage = link.isSuspect() || link.route.hasJustMoved();
     if (path.onHeader(nowUs, header, session.skipped() < 0, agenda.resumedUs(), agenda.waitUs())) {
+      reprieved = false;
       answered(path.echoedUs());
       if (path.seemsNear()) {
         prober.probeAgain();

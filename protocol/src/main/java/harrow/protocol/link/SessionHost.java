@@ -31,7 +31,12 @@ final class SessionHost implements Sessions.Host {
 
   @Override
   public void transmit(Address to, byte[] datagram, int length) {
-    routes.transmit(to, datagram, length);
+    routes.transmit(peers.at(to), to, datagram, length);
+  }
+
+  @Override
+  public void transmit(Session session, byte[] datagram, int length) {
+    routes.transmit((Link) session.attachment(), session.address(), datagram, length);
   }
 
   @Override
@@ -42,10 +47,13 @@ final class SessionHost implements Sessions.Host {
   @Override
   public void established(long nowUs, Session session, long roundTripUs) {
     String name = session.credential().name();
-    Reader greeting = new Reader(session.greeting());
-    Contact contact;
+    Address route = session.address();
+    Greeting greeting;
     try {
-      contact = new Contact(name, greeting.text(), session.address());
+      greeting = Greeting.decode(session.greeting());
+      MalformedException.require(
+          !route.isRelayed() || (route.device() == Peer.deviceOf(name) && !greeting.relay()),
+          "not whom the relay named");
       MalformedException.require(
           !name.equals(station.identity.name()) && !links.isRevoked(session.credential()),
           "not a peer");
@@ -55,15 +63,79 @@ final class SessionHost implements Sessions.Host {
       links.sessions.close(session);
       return;
     }
+    Contact contact = new Contact(name, greeting.label(), peers.addressOf(name, session));
     Link link = peers.to(contact);
-
     session.attachment(link);
-    links.unprovedAddresses.remove(session.address());
-    peers.bind(session.address(), link);
-    if (peers.bindAlias(session.dialled(), link)) {
+    link.peer.setRelay(greeting.relay());
+    if (!route.isRelayed()) {
+      links.bind(contact.address(), link);
+    }
+    if (route.isDirect() && peers.bindAlias(session.dialled(), link)) {
       links.unprovedAddresses.remove(session.dialled());
     }
     link.receiver.established(session, contact, roundTripUs);
+  }
+
+  @Override
+  public void arrived(Session session, Address from, int length) {
+    if (session.attachment() instanceof Link link) {
+      link.route.meter.add(routes.wireBytes(from, length));
+      link.route.onPacket(from);
+    }
+  }
+
+  @Override
+  public void duplicated(Session session) {
+    if (session.attachment() instanceof Link link) {
+      link.route.onDuplicate();
+    }
+  }
+
+  @Override
+  public void receivedRouting(Session session, Address from, byte[] plain, int length) {
+    if (!(session.attachment() instanceof Link link)) {
+      return;
+    }
+    RoutePacket packet;
+    try {
+      packet = RoutePacket.read(new Reader(plain, 0, length));
+    } catch (MalformedException e) {
+      station.counters.count(Counter.FRAMES_REJECTED);
+      return;
+    }
+    if (station.isRelay || !(packet instanceof RoutePacket.Relayed)) {
+      link.route.meter.add(routes.wireBytes(from, length + Session.OVERHEAD_BYTES));
+    }
+    link.sessions.heard(station.nowUs(), session);
+    switch (packet) {
+      case null -> station.counters.count(Counter.UNKNOWN_SKIPPED);
+      case RoutePacket.Challenge challenge -> link.receiver.onChallenge(session, from, challenge);
+      case RoutePacket.Response response -> link.receiver.onResponse(from, response);
+      case RoutePacket.Relayed relayed -> onRelayed(link, from, relayed);
+    }
+  }
+
+  /** W6: only a relay passes datagrams on, and a node takes them only from its own relays. */
+  private void onRelayed(Link link, Address from, RoutePacket.Relayed packet) {
+    int relay = routes.relays.numberOf(link);
+    if (from.isRelayed() || (relay < 0 && !station.isRelay)) {
+      station.counters.count(Counter.FRAMES_REJECTED);
+      return;
+    }
+    link.route.onPacket(from);
+    if (station.isRelay) {
+      routes.forwarder.forward(link, packet);
+      return;
+    }
+    Address sender = Address.relayed(relay, packet.device());
+    if (routes.halves.join(sender, packet.datagram()) instanceof byte[] datagram) {
+      links.sessions.receive(station.nowUs(), sender, datagram, datagram.length);
+    }
+  }
+
+  @Override
+  public boolean servesMany() {
+    return station.isRelay;
   }
 
   @Override
@@ -97,7 +169,11 @@ final class SessionHost implements Sessions.Host {
 
   @Override
   public void refused(Address address, Status.Reach why) {
-    links.unprovedAddresses.refused(station.nowUs(), address, why);
+    if (!address.isRelayed()) {
+      links.unprovedAddresses.refused(station.nowUs(), address.udp(), why);
+    } else if (peers.at(address) instanceof Link link) {
+      links.unprovedAddresses.refused(station.nowUs(), link.contact().address(), why);
+    }
   }
 
   @Override
@@ -105,7 +181,7 @@ final class SessionHost implements Sessions.Host {
     if (peers.at(address) instanceof Link link) {
       link.reachability.onUnheard(station.nowUs());
     } else {
-      links.unprovedAddresses.refused(station.nowUs(), address, Status.Reach.ONE_WAY);
+      refused(address, Status.Reach.ONE_WAY);
     }
   }
 

@@ -3,6 +3,7 @@ package harrow.protocol.link;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
 
+import harrow.protocol.api.Address;
 import harrow.protocol.session.Session;
 import harrow.protocol.session.Sessions;
 import harrow.protocol.station.Promised;
@@ -25,6 +26,7 @@ final class SessionSet {
   private static final int BOOTS_REMEMBERED = 64;
 
   private final Sessions sessions;
+  private final Relays relays;
   private final Peer peer;
   private final ArrayDeque<Session> open = new ArrayDeque<>(MAX_SESSIONS + 1);
   private final ArrayDeque<Long> retired = new ArrayDeque<>(0);
@@ -33,7 +35,11 @@ final class SessionSet {
   private long ignoredSinceUs = NEVER;
   private int dialsUnheard;
 
-  SessionSet(Sessions sessions, Peer peer) {
+  /** The dials through a relay since the last answer. Each takes the next relay. */
+  private int relayedDials;
+
+  SessionSet(Sessions sessions, Relays relays, Peer peer) {
+    this.relays = relays;
     this.sessions = sessions;
     this.peer = peer;
   }
@@ -50,10 +56,10 @@ final class SessionSet {
     heardUs = nowUs;
   }
 
-  /** Merely hearing the peer is not enough: it drops what comes from a new address of ours (S7). */
+  /** Merely hearing the peer is not enough, since it may not hear us. */
   void onAnswered() {
     ignoredSinceUs = NEVER;
-    dialsUnheard = 0;
+    dialsUnheard = relayedDials = 0;
   }
 
   /** Dials have backed off for the addresses that were known, and not for this one. */
@@ -105,13 +111,24 @@ final class SessionSet {
         current() == null && nowUs - dialledUs > 2 * (FIRST_REDIAL_US << MAX_DOUBLINGS);
     dialsUnheard = afresh ? 1 : dialsUnheard + 1;
     dialledUs = nowUs;
-    peer.forEachAddress(address -> {
-      if (briefly) {
-        sessions.dialBriefly(nowUs, address);
-      } else {
-        sessions.dial(nowUs, address);
-      }
-    });
+    peer.forEachAddress(address -> dial(nowUs, address, briefly));
+    if (relays.shouldDial(peer, dialsUnheard > 1)
+        && relays.wayTo(peer, relayedDials++) instanceof Address relayed) {
+      dial(nowUs, relayed, briefly);
+    }
+  }
+
+  private void dial(long nowUs, Address address, boolean briefly) {
+    if (briefly) {
+      sessions.dialBriefly(nowUs, address);
+    } else {
+      sessions.dial(nowUs, address);
+    }
+  }
+
+  /** All sessions of a link share its route. */
+  void moveTo(Address route) {
+    open.forEach(session -> session.moveTo(route));
   }
 
   /** The process of that boot id is gone, and its sessions with it. */

@@ -21,6 +21,7 @@ public final class PathMtu {
   private static final long RAISE_US = 600 * SECOND;
 
   private int bytes = Promised.LEAST_DATAGRAM_BYTES;
+  private int reservedBytes;
   private int wastedBytes;
   private int failedProbes;
   private int largeLosses;
@@ -38,7 +39,7 @@ public final class PathMtu {
   /** The size of the probe that is worth sending now, or 0. */
   public int probeBytes(long nowUs, long timeoutUs) {
     int step = nowUs - probedUs > RAISE_US ? 0 : failedProbes / TRIES;
-    int size = step < SIZES.length ? SIZES[step] : 0;
+    int size = step < SIZES.length ? SIZES[step] - reservedBytes : 0;
     return size > bytes && wastedBytes >= size && nowUs - probedUs > timeoutUs ? size : 0;
   }
 
@@ -50,7 +51,7 @@ public final class PathMtu {
   }
 
   public void onConfirmed(int size) {
-    bytes = Math.clamp(size, bytes, Protocol.MAX_DATAGRAM_BYTES);
+    bytes = Math.clamp(size, bytes, Protocol.MAX_DATAGRAM_BYTES - reservedBytes);
     largeLosses = 0;
   }
 
@@ -60,6 +61,12 @@ public final class PathMtu {
     if (largeLosses >= TRIES) {
       startOver();
     }
+  }
+
+  /** The path is a new one, on which each datagram grows by that much. */
+  public void reserve(int headerBytes) {
+    reservedBytes = headerBytes;
+    startOver();
   }
 
   /** Forgets the size, so that the search begins again. */

@@ -102,7 +102,7 @@ public final class RevocationExchange {
       link.onHoldBegun();
       asked.add(link);
     }
-    return new Preamble(link.contact().address(), digest);
+    return new Preamble(link.seenAt(), digest);
   }
 
   /** Sends every peer the digest, which it settles only once it has all that this node knows. */

@@ -180,10 +180,14 @@ final class Dialer {
       endpoint.refuse(answered.to, reasonIn(packet));
     } else {
       endpoint.host.delayed(answered.to);
-      dial(nowUs, from, null, true);
-      if (dials.get(from) instanceof Dial following) {
-        following.asked = answered.to;
-      }
+      dialFor(nowUs, from, answered.to, true);
+    }
+  }
+
+  void dialFor(long nowUs, Address to, Address asked, boolean hinted) {
+    dial(nowUs, to, null, hinted);
+    if (dials.get(to) instanceof Dial dial) {
+      dial.asked = asked;
     }
   }
 

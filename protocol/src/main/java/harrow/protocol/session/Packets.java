@@ -14,6 +14,7 @@ import harrow.protocol.api.Protocol;
  * refusal     type 1, echo 8, reason 1, oldest version 1
  * no session  type 1
  * transport   type 1, receiver's index 2, counter 4, ciphertext, tag 16
+ * routing     the same
  * </pre>
  *
  * An initiation or a response that is too long for a narrow path is cut into {@link Pieces}.
@@ -36,6 +37,9 @@ final class Packets {
   static final byte TRANSPORT = 8;
 
   static final int PHASES = 8;
+
+  /** The same for a routing packet, which has counters of its own (W1). */
+  static final byte ROUTING = 24;
 
   static final int ECHO_BYTES = 8;
   static final int COOKIE_BYTES = 16;
@@ -70,6 +74,10 @@ final class Packets {
 
   static boolean isTransport(byte type) {
     return type >= TRANSPORT && type < TRANSPORT + PHASES;
+  }
+
+  static boolean isRouting(byte type) {
+    return type >= ROUTING && type < ROUTING + PHASES;
   }
 
   static int readUnsignedShort(byte[] bytes, int at) {

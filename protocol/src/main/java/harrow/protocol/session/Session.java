@@ -7,12 +7,11 @@ import harrow.crypto.Aead;
 import harrow.crypto.Credential;
 import harrow.crypto.RunKey;
 import harrow.protocol.api.Address;
-import harrow.protocol.api.Counter;
 import harrow.protocol.api.Invariant;
 import harrow.protocol.api.Protocol;
 import org.jspecify.annotations.Nullable;
 
-/** Keys shared with one run of one device at one address. */
+/** Keys shared with one run of one device. */
 public final class Session {
   /** What a transport packet adds to its plaintext. */
   public static final int OVERHEAD_BYTES = TRANSPORT_BODY + Aead.TAG_BYTES;
@@ -21,7 +20,11 @@ public final class Session {
 
   private static final long COUNTER_END = 1L << Integer.SIZE;
 
-  private static final long MOVE_GAP_US = 1_000_000;
+  enum Opening {
+    AUTHENTIC,
+    REPLAYED,
+    FORGED
+  }
 
   /** The other end, as its handshake message described it. */
   record Remote(Address address, Credential credential, Hello hello) {}
@@ -30,14 +33,15 @@ public final class Session {
   private final int index;
   private final boolean initiator;
   private final TransportKeys keys;
-  private final Address address;
+  private Address address;
   private final Credential credential;
   private final long run;
   private final byte[] greeting;
   private final int remoteIndex;
   private final ReplayWindow window = new ReplayWindow();
   private long nextCounter;
-  private long nextMoveUs = Long.MIN_VALUE;
+  private @Nullable ReplayWindow routingWindow;
+  private long nextRoutingCounter;
   private int skipped;
   private boolean closed;
   private @Nullable Object attachment;
@@ -75,8 +79,13 @@ public final class Session {
     return greeting.clone();
   }
 
+  /** Where its packets go. At first it is where its handshake went. */
   public Address address() {
     return address;
+  }
+
+  public void moveTo(Address route) {
+    address = route;
   }
 
   /** The address that led to it, which is another if the peer answered from this one (S16). */
@@ -91,7 +100,7 @@ public final class Session {
 
   /** True once half of the counters are spent: time to dial another (S8). */
   public boolean worn() {
-    return nextCounter >= COUNTER_END / 2;
+    return Math.max(nextCounter, nextRoutingCounter) >= COUNTER_END / 2;
   }
 
   /**
@@ -122,45 +131,47 @@ public final class Session {
     if (closed || nextCounter == COUNTER_END) {
       return;
     }
+    seal(Packets.TRANSPORT, nextCounter++, plain, length, endpoint.outgoing);
+    endpoint.host.transmit(this, endpoint.outgoing, length + OVERHEAD_BYTES);
+  }
+
+  /** Makes a routing packet, to be sent by any route. Returns its length, or 0 if there is none. */
+  public int sealRouting(byte[] plain, int length, byte[] packet) {
+    if (closed || nextRoutingCounter == COUNTER_END || length > MAX_PLAINTEXT_BYTES) {
+      return 0;
+    }
+    seal(Packets.ROUTING, nextRoutingCounter++, plain, length, packet);
+    return length + OVERHEAD_BYTES;
+  }
+
+  private void seal(byte type, long counter, byte[] plain, int length, byte[] packet) {
     Invariant.check(unproven == null, "nothing is sent to a peer that has not proved itself");
-    long counter = nextCounter++;
-    byte[] packet = endpoint.outgoing;
     Packets.writeShort(packet, Packets.TRANSPORT_INDEX, remoteIndex);
     Packets.writeInt(packet, TRANSPORT_COUNTER, (int) counter);
-    keys.seal(counter, plain, length, packet);
-    endpoint.host.transmit(address, packet, length + OVERHEAD_BYTES);
+    keys.seal(type, counter, plain, length, packet);
   }
 
-  /** Decrypts a transport packet into {@code plain}, or counts why not (S7). */
-  boolean open(long nowUs, byte[] packet, int length, byte[] plain) {
+  /** Decrypts a transport or routing packet into {@code plain}, or says why not (S7). */
+  Opening open(long nowUs, byte[] packet, int length, byte[] plain) {
     long counter = Integer.toUnsignedLong(Packets.readInt(packet, TRANSPORT_COUNTER));
-    if (!window.fresh(counter)) {
-      endpoint.counters.count(Counter.PACKETS_REPLAYED);
-      return false;
+    boolean routing = Packets.isRouting(packet[0]);
+    ReplayWindow seen = routing ? routingWindow() : window;
+    if (!seen.fresh(counter)) {
+      return Opening.REPLAYED;
     }
     if (!keys.open(nowUs, counter, packet, length, plain)) {
-      endpoint.counters.count(Counter.PACKETS_FORGED);
-      // After a long sleep of either end, the keys are too many phases apart (S12).
-      endpoint.host.doubted(address);
-      return false;
+      return Opening.FORGED;
     }
-    skipped = window.mark(counter);
-    return true;
+    int missing = seen.mark(counter);
+    skipped = routing ? skipped : missing;
+    return Opening.AUTHENTIC;
   }
 
-  /**
-   * S17: whether a packet from another address shows that the peer has moved. It is still dropped,
-   * and may be a copy, so this is true only once in a while.
-   */
-  boolean showsMove(long nowUs, byte[] packet, int length, byte[] plain) {
-    long counter = Integer.toUnsignedLong(Packets.readInt(packet, TRANSPORT_COUNTER));
-    if (nowUs < nextMoveUs
-        || !window.fresh(counter)
-        || !keys.open(nowUs, counter, packet, length, plain)) {
-      return false;
+  private ReplayWindow routingWindow() {
+    if (routingWindow == null) {
+      routingWindow = new ReplayWindow();
     }
-    nextMoveUs = nowUs + MOVE_GAP_US;
-    return true;
+    return routingWindow;
   }
 
   void age(long nowUs) {

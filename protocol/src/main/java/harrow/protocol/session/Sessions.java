@@ -32,6 +32,11 @@ public final class Sessions {
     /** The array is reused as soon as this returns. */
     void transmit(Address to, byte[] datagram, int length);
 
+    /** The same for a session's packet. */
+    default void transmit(Session session, byte[] datagram, int length) {
+      transmit(session.address(), datagram, length);
+    }
+
     /** The same for a reply, which the host may drop. */
     default void reply(Address to, byte[] datagram, Reply kind) {
       transmit(to, datagram, datagram.length);
@@ -47,6 +52,20 @@ public final class Sessions {
 
     /** The array is reused as soon as this returns. */
     void received(long nowUs, Session session, byte[] plain, int offset, int length);
+
+    /** The same for a routing packet. */
+    default void receivedRouting(Session session, Address from, byte[] plain, int length) {}
+
+    /** The transport packet that is received next has come from there. That may be forged. */
+    default void arrived(Session session, Address from, int length) {}
+
+    /** A packet that was seen before has come from the session's own address. It can be forged. */
+    default void duplicated(Session session) {}
+
+    /** Whether thousands may hold a session with an earlier run of this node (S17). */
+    default boolean servesMany() {
+      return false;
+    }
 
     /**
      * A handshake with that address failed on its version, or on a credential, theirs or ours. This
@@ -124,6 +143,11 @@ public final class Sessions {
     dialer.dial(nowUs, alias, known);
   }
 
+  /** The same, by another way to whoever is at the address that is wanted. */
+  public void dialFor(long nowUs, Address way, Address wanted) {
+    dialer.dialFor(nowUs, way, wanted, false);
+  }
+
   /** The same, for an address from which an unproved dial has come. It may be forged (S9). */
   public void dialBack(long nowUs, Address address) {
     dialer.dial(nowUs, address, null, true);
@@ -141,7 +165,7 @@ public final class Sessions {
       endpoint.counters.count(Counter.PACKETS_MALFORMED);
       return;
     }
-    if (Packets.isTransport(datagram[0])) {
+    if (isSealed(datagram)) {
       transport(nowUs, from, datagram, length);
       return;
     }
@@ -153,6 +177,11 @@ public final class Sessions {
       case Packets.NO_SESSION -> endpoint.host.doubted(from);
       default -> endpoint.counters.count(Counter.PACKETS_MALFORMED);
     }
+  }
+
+  /** Whether a datagram is of a kind that only a proved peer is sent. */
+  public static boolean isSealed(byte[] datagram) {
+    return Packets.isTransport(datagram[0]) || Packets.isRouting(datagram[0]);
   }
 
   /** Erases the session's keys, and tells the peer nothing. Closing twice is harmless. */
@@ -184,26 +213,49 @@ public final class Sessions {
     }
     Session session =
         endpoint.table.get(Packets.readUnsignedShort(packet, Packets.TRANSPORT_INDEX));
-    if (session == null || !session.address().equals(from)) {
-      endpoint.counters.count(Counter.PACKETS_STRAY);
-      if (notices.take(nowUs, from, !knowsPeer)
-          || (session != null
-              && session.showsMove(nowUs, packet, length, plain)
-              && notices.takeForMover(nowUs))) {
-        endpoint.host.reply(from, new byte[] {Packets.NO_SESSION}, Reply.NOTICE);
-      }
+    // A handshake proves its address too, so it must end where it began (S5).
+    if (session == null || (session.unproven != null && !session.address().equals(from))) {
+      onStray(nowUs, from);
       return;
     }
-    if (!session.open(nowUs, packet, length, plain)) {
+    Session.Opening opening = session.open(nowUs, packet, length, plain);
+    if (opening != Session.Opening.AUTHENTIC) {
+      drop(nowUs, session, from, opening);
       return;
     }
     if (session.unproven != null) {
       boolean first = Packets.readInt(packet, Packets.TRANSPORT_COUNTER) == 0;
       responder.prove(nowUs, session.unproven, first);
     }
-    if (!session.closed()) {
-      knowsPeer = true;
+    if (session.closed()) {
+      return;
+    }
+    knowsPeer = true;
+    if (Packets.isRouting(packet[0])) {
+      endpoint.host.receivedRouting(session, from, plain, length - Session.OVERHEAD_BYTES);
+    } else {
+      endpoint.host.arrived(session, from, length);
       endpoint.host.received(nowUs, session, plain, 0, length - Session.OVERHEAD_BYTES);
+    }
+  }
+
+  private void drop(long nowUs, Session session, Address from, Session.Opening why) {
+    if (!session.address().equals(from)) {
+      onStray(nowUs, from);
+    } else if (why == Session.Opening.REPLAYED) {
+      endpoint.counters.count(Counter.PACKETS_REPLAYED);
+      endpoint.host.duplicated(session);
+    } else {
+      endpoint.counters.count(Counter.PACKETS_FORGED);
+      // After a long sleep of either end, the keys are too many phases apart (S12).
+      endpoint.host.doubted(from);
+    }
+  }
+
+  private void onStray(long nowUs, Address from) {
+    endpoint.counters.count(Counter.PACKETS_STRAY);
+    if (notices.take(nowUs, from, !knowsPeer || endpoint.host.servesMany())) {
+      endpoint.host.reply(from, new byte[] {Packets.NO_SESSION}, Reply.NOTICE);
     }
   }
 }

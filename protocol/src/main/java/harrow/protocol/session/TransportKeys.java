@@ -25,7 +25,7 @@ final class TransportKeys {
 
   private int phase;
   private long phaseBeganUs;
-  private long lastSealed = -1;
+  private final long[] lastSealed = {-1, -1};
 
   /** Only the holders of the two run keys know their secret (S13). Erases both arguments. */
   TransportKeys(long nowUs, Noise.Keys keys, Secret betweenRuns) {
@@ -37,13 +37,19 @@ final class TransportKeys {
   }
 
   /** Writes the packet's first byte, and its body. The rest of the header must be there. */
-  void seal(long counter, byte[] plain, int length, byte[] packet) {
-    Invariant.check(counter > lastSealed, "no nonce is used twice");
-    lastSealed = counter;
-    packet[0] = (byte) (Packets.TRANSPORT + phase);
+  void seal(byte type, long counter, byte[] plain, int length, byte[] packet) {
+    packet[0] = (byte) (type + phase);
+    int lane = laneOf(packet);
+    Invariant.check(counter > lastSealed[lane], "no nonce is used twice");
+    lastSealed[lane] = counter;
     sending
         .cipher()
-        .seal(0, counter, packet, 0, TRANSPORT_BODY, plain, 0, length, packet, TRANSPORT_BODY);
+        .seal(lane, counter, packet, 0, TRANSPORT_BODY, plain, 0, length, packet, TRANSPORT_BODY);
+  }
+
+  /** The part of the nonce that keeps the two kinds of packet apart. */
+  private static int laneOf(byte[] packet) {
+    return Packets.isRouting(packet[0]) ? 1 : 0;
   }
 
   /** Only an authentic packet moves the phase. */
@@ -95,6 +101,15 @@ final class TransportKeys {
   private static boolean open(Aead cipher, long counter, byte[] packet, int length, byte[] plain) {
     int sealed = length - TRANSPORT_BODY;
     return cipher.open(
-        0, counter, packet, 0, TRANSPORT_BODY, packet, TRANSPORT_BODY, sealed, plain, 0);
+        laneOf(packet),
+        counter,
+        packet,
+        0,
+        TRANSPORT_BODY,
+        packet,
+        TRANSPORT_BODY,
+        sealed,
+        plain,
+        0);
   }
 }

@@ -49,6 +49,9 @@ public final class Station {
   /** How many members it lets into a view (T14). Tests lower it, to do without thousands. */
   public int maxMembers = Promised.MAX_MEMBERS;
 
+  /** Whether this node is a relay (W6). It is set before the links are made. */
+  public boolean isRelay;
+
   private final String label;
   private Contact contact;
   private boolean hasLeftAddress;

@@ -119,7 +119,9 @@ public final class Reader {
   public Address address() {
     byte[] ip = blob();
     require(ip.length == 4 || ip.length == 16, "not an address");
-    return Address.of(ip, (int) fixed(2));
+    Address address = Address.of(ip, (int) fixed(2));
+    require(!address.isRelayed(), "not a machine's address");
+    return address;
   }
 
   public BitSet bits(int maxBits) {

@@ -1,0 +1,198 @@
+package harrow.protocol.link;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Address;
+import harrow.protocol.api.LocalNetwork;
+import harrow.protocol.session.Session;
+import harrow.protocol.station.Promised;
+import harrow.protocol.station.Station;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The relays that this node uses. It stays in touch with each, so that others can reach it (W7).
+ */
+public final class Relays {
+  /** A further one takes the place of one that is lost, or else is not used. */
+  private static final int MAX_RELAYS = 4;
+
+  /** A NAT may forget a mapping after 30 s, and a heal has 10 s to find one that has changed. */
+  private static final long KEEPALIVE_US = 8 * SECOND;
+
+  /** The longest pause between two tries while no relay answers. */
+  private static final long RETRY_US = SECOND;
+
+  private final class Relay {
+    final Link link;
+
+    /** Where the relay sees this node. */
+    @Nullable Address seenAt;
+
+    long askedUs = LONG_AGO;
+
+    /** When the oldest question was asked that the relay has not answered. */
+    long waitingSinceUs = NEVER;
+
+    Relay(Link link) {
+      this.link = link;
+    }
+
+    boolean isWaiting() {
+      return waitingSinceUs != NEVER && link.reachability.confirmedUs() < waitingSinceUs;
+    }
+
+    boolean isUp() {
+      return link.hasSession()
+          && !(isWaiting()
+              && station.nowUs() - waitingSinceUs > 2 * Promised.FADE_US + link.longRttUs());
+    }
+
+    void ask() {
+      if (isWaiting() || !(link.sessions.current() instanceof Session session) || session.worn()) {
+        link.route.search();
+        link.probe();
+      } else {
+        link.route.keepAlive();
+      }
+      waitingSinceUs = isWaiting() ? waitingSinceUs : station.nowUs();
+      askedUs = station.nowUs();
+    }
+  }
+
+  private final Station station;
+
+  /** A relay's place here is its number in the addresses that lead through it. */
+  private final List<Relay> relays = new ArrayList<>(0);
+
+  /** The number of the relay that last led to a peer. */
+  private int favourite;
+
+  Relays(Station station) {
+    this.station = station;
+  }
+
+  /** Uses that peer as a relay, if it is one. The operator must have named it. */
+  public void adopt(Link link) {
+    if (!link.peer.isRelay() || station.isRelay || numberOf(link) >= 0) {
+      return;
+    }
+    if (relays.size() < MAX_RELAYS) {
+      relays.add(new Relay(link));
+    } else {
+      relays.stream()
+          .filter(relay -> !relay.isUp())
+          .findFirst()
+          .ifPresent(lost -> relays.set(relays.indexOf(lost), new Relay(link)));
+    }
+  }
+
+  public void onSeenAt(Link link, Address address) {
+    int number = numberOf(link);
+    if (number >= 0) {
+      relays.get(number).seenAt = address;
+    }
+  }
+
+  /** Whether any relay answers. */
+  public boolean isAnyUp() {
+    return relays.stream().anyMatch(Relay::isUp);
+  }
+
+  public void poll() {
+    for (int i = 0; i < relays.size(); i++) {
+      Relay relay = relays.get(i);
+      if (!relay.link.isRevoked() && station.agenda.due(askAtUs(relay))) {
+        relay.ask();
+        station.agenda.wakeAt(askAtUs(relay));
+      }
+    }
+  }
+
+  private long askAtUs(Relay relay) {
+    if (!relay.isWaiting()) {
+      return relay.link.reachability.confirmedUs() + KEEPALIVE_US;
+    }
+    long firstUs = relay.link.longRttUs() + Watch.ACK_DELAY_US;
+    long mostUs = relay.isUp() || !isAnyUp() ? RETRY_US : KEEPALIVE_US / 2;
+    return relay.askedUs
+        + Math.max(firstUs, Math.min(relay.askedUs - relay.waitingSinceUs, mostUs));
+  }
+
+  /**
+   * Visits the way to a peer through each relay that answers. The cause of the search may be that
+   * this node has a new address, so the relays are made to look for that.
+   */
+  void forEachWayTo(Peer peer, Consumer<Address> visit) {
+    for (int number = 0; number < relays.size(); number++) {
+      Relay relay = relays.get(number);
+      if (relay.isUp()) {
+        visit.accept(Address.relayed(number, peer.device()));
+        if (!relay.isWaiting() && station.nowUs() - relay.askedUs >= RETRY_US) {
+          relay.ask();
+          station.agenda.wakeAt(askAtUs(relay));
+        }
+      }
+    }
+  }
+
+  /** A peer that seems to be on this machine's own network has one dial to answer there first. */
+  boolean shouldDial(Peer peer, boolean again) {
+    return !relays.isEmpty()
+        && !peer.isRelay()
+        && (again || !station.isOnLocalNetwork(peer.contact().inner()));
+  }
+
+  /** The way by which to dial a peer that has left so many dials unanswered, if there is any. */
+  @Nullable Address wayTo(Peer peer, int failures) {
+    for (int i = 0; i < relays.size(); i++) {
+      int number = (favourite + failures + i) % relays.size();
+      if (relays.get(number).isUp()) {
+        return Address.relayed(number, peer.device());
+      }
+    }
+    return null;
+  }
+
+  /** That address has led to a peer. */
+  void onSuccess(Address route) {
+    favourite = route.isRelayed() ? route.relay() : favourite;
+  }
+
+  /**
+   * W5: what a challenge to that address offers. Through a relay, it is where that relay sees this
+   * node, and then the machine's own addresses.
+   */
+  List<Address> offersBy(Address route) {
+    if (!route.isRelayed() || !(relays.get(route.relay()).seenAt instanceof Address outside)) {
+      return List.of();
+    }
+    Stream<Address> own = station.effects.localNetworks().stream().map(LocalNetwork::address);
+    return Stream.concat(Stream.of(outside), own)
+        .distinct()
+        .limit(RoutePacket.Challenge.MAX_OFFERS)
+        .toList();
+  }
+
+  boolean isEmpty() {
+    return relays.isEmpty();
+  }
+
+  /** Negative if this node does not use that peer as a relay. */
+  int numberOf(Link link) {
+    int number = relays.size() - 1;
+    while (number >= 0 && relays.get(number).link != link) {
+      number--;
+    }
+    return number;
+  }
+
+  @Nullable Link linkOf(int number) {
+    return number < relays.size() ? relays.get(number).link : null;
+  }
+}

@@ -1,0 +1,61 @@
+package harrow.protocol.link;
+
+import harrow.protocol.api.Address;
+import harrow.protocol.session.Session;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a session carries about routes, beside its link's packets (W1). None is sent twice. */
+public sealed interface RoutePacket {
+  void write(Writer out);
+
+  /** Null for a kind that a later build has added. Throws {@code MalformedException}. */
+  static @Nullable RoutePacket read(Reader in) {
+    return switch (in.u8()) {
+      case 0 -> new Challenge(in.id(), in.flag(), in.list(Challenge.MAX_OFFERS, Reader::address));
+      case 1 -> new Response(in.id());
+      case 2 -> new Relayed(in.id(), in.raw(in.remaining()));
+      default -> null;
+    };
+  }
+
+  /**
+   * Asks whether the route that it is sent on leads to the peer, like QUIC's PATH_CHALLENGE.
+   *
+   * @param mutual whether the peer should test its own route as well
+   * @param offers where the sender might be reached directly
+   */
+  record Challenge(long token, boolean mutual, List<Address> offers) implements RoutePacket {
+    static final int MAX_OFFERS = 3;
+
+    @Override
+    public void write(Writer out) {
+      out.u8(0).id(token).flag(mutual).list(offers, (offer, w) -> w.address(offer));
+    }
+  }
+
+  /** Returns a challenge's token. */
+  record Response(long token) implements RoutePacket {
+    @Override
+    public void write(Writer out) {
+      out.u8(1).id(token);
+    }
+  }
+
+  /**
+   * A datagram between two devices, which the relay cannot open.
+   *
+   * @param device on the way to the relay its receiver, and on the way from there its sender
+   */
+  record Relayed(long device, byte[] datagram) implements RoutePacket {
+    /** What a datagram grows by on its way through a relay. */
+    static final int OVERHEAD_BYTES = Session.OVERHEAD_BYTES + 1 + Long.BYTES;
+
+    @Override
+    public void write(Writer out) {
+      out.u8(2).id(device).raw(datagram);
+    }
+  }
+}
