@@ -103,5 +103,28 @@ public record Status(
       String reach,
       double rttMs,
       int packetBytes,
-      List<String> grants) {}
+      List<String> grants,
+      Way way) {
+    /** One that no packet has been exchanged with. */
+    public Peer(
+        String name,
+        String site,
+        String address,
+        String reach,
+        double rttMs,
+        int packetBytes,
+        List<String> grants) {
+      this(name, site, address, reach, rttMs, packetBytes, grants, new Way("", false, false, 0));
+    }
+  }
+
+  /**
+   * How packets go to a peer.
+   *
+   * @param through the name of the relay that passes them on, or empty if they go directly
+   * @param tcp whether they leave this node over TCP, because UDP does not get through
+   * @param toRelay whether the peer is itself a relay
+   * @param bytesADay both ways and with IP headers, at the rate of the last few minutes
+   */
+  public record Way(String through, boolean tcp, boolean toRelay, long bytesADay) {}
 }

@@ -180,7 +180,12 @@ final class Wire {
         text(json, "reach"),
         json.path("rtt_ms").asDouble(),
         json.path("packet_bytes").asInt(),
-        texts(json, "grants"));
+        texts(json, "grants"),
+        new Status.Way(
+            text(json, "through"),
+            json.path("tcp").asBoolean(),
+            json.path("relay").asBoolean(),
+            json.path("bytes_a_day").asLong()));
   }
 
   static String text(JsonNode json, String field) {

@@ -267,6 +267,14 @@ public final class Engine implements Protocol {
   public void probe(long nowUs, Address address) {
     moveTo(nowUs);
     probes.request(address);
+    if (links.relays().isAnyUp()) {
+      // A relay finds a member by its name, and not by its address.
+      groups.all().stream()
+          .flatMap(group -> group.members().stream())
+          .filter(member -> member.contact().address().equals(address))
+          .filter(member -> !member.name().equals(station.identity.name()))
+          .forEach(member -> links.to(member.contact()));
+    }
     // A member that has moved is named in the view by where it is now.
     if (links.at(address) instanceof Link link && !link.isLively()) {
       groups.all().stream()

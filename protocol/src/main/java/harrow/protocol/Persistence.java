@@ -73,12 +73,17 @@ final class Persistence {
     return station.nowUs() - rememberedUs >= REMEMBER_GAP_US;
   }
 
+  /** The address of a peer that is reached through a relay would lead nowhere. */
+  private static boolean isWorthKeeping(Link link) {
+    return link.isLively() && link.seenAt().isDirect();
+  }
+
   /** Keeps the peers that are up, and behind them the old ones, which may be back by next time. */
   void remember(Links links, Directory directory) {
     rememberedUs = station.nowUs();
     Set<Address> peers = new LinkedHashSet<>();
     links.all().stream()
-        .filter(Link::isLively)
+        .filter(Persistence::isWorthKeeping)
         .forEach(link -> peers.add(link.contact().address()));
     peers.addAll(memory.peers());
     seeds.forEach(peers::remove);
@@ -92,7 +97,7 @@ final class Persistence {
     Map<Address, String> names = new HashMap<>(memory.names());
     directory.reserves().forEach(contact -> names.putIfAbsent(contact.address(), contact.name()));
     links.all().stream()
-        .filter(Link::isLively)
+        .filter(Persistence::isWorthKeeping)
         .forEach(link -> names.put(link.contact().address(), link.name()));
     names.keySet().removeIf(address -> !kept.contains(address) && !seeds.contains(address));
     List<byte[]> statements = new ArrayList<>(station.revocations.statements());

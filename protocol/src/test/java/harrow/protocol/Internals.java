@@ -10,10 +10,12 @@ import harrow.protocol.keytree.ViewKey;
 import harrow.protocol.link.Links;
 import harrow.protocol.membership.Group;
 import harrow.protocol.ordering.View;
+import harrow.protocol.session.Session;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import java.lang.reflect.Field;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,6 +57,11 @@ public final class Internals {
 
   public static Aead cipher(View view) {
     return read(key(view), "cipher");
+  }
+
+  /** The session in which it would now send to that peer. */
+  public Session session(String peer) {
+    return Internals.<Deque<Session>>read(links().find(peer), "sessions", "open").peekLast();
   }
 
   /** Every key with which it could open a packet of any session. */

@@ -9,17 +9,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import picocli.CommandLine;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 
 /** What {@code issue} and {@code sign} share: the grants, and where the result goes. */
 final class Enrolment {
   @Option(
       names = "--groups",
-      required = true,
       split = ",",
       paramLabel = "PATTERN",
       description = "Groups that it may join; * and ? are wildcards. Repeatable.")
   private List<String> grants = new ArrayList<>();
+
+  @Option(
+      names = "--relay",
+      description = "In place of --groups: grant none, as a relay needs none.")
+  private boolean relay;
 
   @Option(names = "--out", paramLabel = "DIR", description = "Write DIR/NAME/. Default: here.")
   private Path out = Path.of("");
@@ -34,6 +40,13 @@ final class Enrolment {
   void preload(CertificateAuthority ca, List<String> names) throws IOException {
     if (!noPreload) {
       BundleFiles.savePeers(names.stream().map(this::directoryOf).toList(), ca.peersFor(grants()));
+    }
+  }
+
+  /** To be called before anything is changed. */
+  void check(CommandLine command) {
+    if (relay != grants.isEmpty()) {
+      throw new ParameterException(command, "Give either --groups=PATTERN, or --relay");
     }
   }
 

@@ -43,6 +43,7 @@ final class IssueCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    enrolment.check(spec.commandLine());
     Entropy entropy = Entropy.system();
     List<Identity> issued = new ArrayList<>();
     try (OpenAuthority open = new OpenAuthority(directory)) {

@@ -37,6 +37,7 @@ final class SignCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    enrolment.check(spec.commandLine());
     KeyRequest request = CredentialFiles.loadRequest(file);
     Path out = enrolment.directoryOf(request.name());
     // The request chooses the name, and so the directory: it must not spoil another device's.

@@ -1,7 +1,6 @@
 package harrow.cli.inspect;
 
 import harrow.client.Status;
-import harrow.protocol.api.Protocol;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -17,6 +16,7 @@ record Diagnosis(
     String verdict,
     double rttMs,
     int packetBytes,
+    Status.Way way,
     String explanation) {
   static final String TWIN_CURE = "switch one off, or enrol each under a name of its own";
 
@@ -60,7 +60,7 @@ record Diagnosis(
   }
 
   private Diagnosis as(String name, String verdict, String explanation) {
-    return new Diagnosis(name, address, verdict, rttMs, packetBytes, explanation);
+    return new Diagnosis(name, address, verdict, rttMs, packetBytes, way, explanation);
   }
 
   private static Diagnosis ofLink(Status self, Status.Peer peer, List<String> groups) {
@@ -99,8 +99,28 @@ record Diagnosis(
           about(
               peer,
               "no_answer",
-              "check that its node runs at that address and that UDP passes both ways; then run netcheck there too");
+              "check that its node runs at that address and that UDP passes both ways; then run netcheck there too"
+                  + relayAdvice(self, peer));
     };
+  }
+
+  /** What relays have to do with a peer's silence. */
+  private static String relayAdvice(Status self, Status.Peer peer) {
+    if (peer.way().toRelay()) {
+      return "; it is a relay, so TCP to its port or to 443 would also do";
+    }
+    if (peer.name().isEmpty() && self.givenPeers().contains(peer.address())) {
+      return "";
+    }
+    List<Status.Peer> relays = self.peers().stream().filter(each -> each.way().toRelay()).toList();
+    return relays.stream()
+        .filter(relay -> List.of("up", "idle", "probing").contains(relay.reach()))
+        .map(relay -> "; if it is behind a NAT, it too needs --peer " + relay.address())
+        .findFirst()
+        .orElse(
+            relays.isEmpty()
+                ? "; if both are behind NAT, run `harrow node --relay` on a public machine, and name that with --peer at both"
+                : "; no relay answers, so mend that first");
   }
 
   boolean ok() {
@@ -121,14 +141,15 @@ record Diagnosis(
     return about(
         peer,
         "ok",
-        "round trip %s; packets of %d bytes get through%s; it may join %s"
+        "round trip %s; packets of %d bytes get through%s; it may join %s; the way is %s, at %s a day%s"
             .formatted(
                 StatusPage.millis(peer.rttMs()),
                 peer.packetBytes(),
-                peer.packetBytes() < Protocol.MAX_DATAGRAM_BYTES
-                    ? " (larger ones were lost, or not tried)"
-                    : "",
-                String.join(" ", peer.grants())));
+                Findings.mayCarryMore(peer) ? " (larger ones were lost, or not tried)" : "",
+                String.join(" ", peer.grants()),
+                StatusPage.way(peer.way()),
+                StatusPage.megabytes(peer.way().bytesADay()),
+                peer.way().tcp() ? "; UDP is blocked, and would be quicker" : ""));
   }
 
   private static boolean grants(List<String> patterns, String group) {
@@ -141,6 +162,12 @@ record Diagnosis(
 
   private static Diagnosis about(Status.Peer peer, String verdict, String explanation) {
     return new Diagnosis(
-        peer.name(), peer.address(), verdict, peer.rttMs(), peer.packetBytes(), explanation);
+        peer.name(),
+        peer.address(),
+        verdict,
+        peer.rttMs(),
+        peer.packetBytes(),
+        peer.way(),
+        explanation);
   }
 }

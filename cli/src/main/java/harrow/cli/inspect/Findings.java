@@ -2,6 +2,7 @@ package harrow.cli.inspect;
 
 import harrow.client.Status;
 import harrow.protocol.api.Protocol;
+import harrow.protocol.link.RoutePacket;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,8 +60,9 @@ final class Findings {
   }
 
   /** The node tries large packets while it probes, and that takes several round trips. */
-  private static boolean mayCarryMore(Status.Peer peer) {
-    return peer.reach().equals("up") && peer.packetBytes() < Protocol.MAX_DATAGRAM_BYTES;
+  static boolean mayCarryMore(Status.Peer peer) {
+    int header = peer.way().through().isEmpty() ? 0 : RoutePacket.Relayed.OVERHEAD_BYTES;
+    return peer.reach().equals("up") && peer.packetBytes() + header < Protocol.MAX_DATAGRAM_BYTES;
   }
 
   private static int weight(Status.Peer peer) {

@@ -25,6 +25,7 @@ import picocli.CommandLine.Parameters;
       "Tells apart: no answer, one way only, another authority, another version, revoked, not granted, and a twin.",
       "A member that is reached only through others, as behind a NAT, is indirect, and no fault.",
       "Shows the round trip, and the largest UDP payload that gets through: 548, 1232 or 1452 bytes.",
+      "Says whether the way is direct, through a relay or over TCP, and what it costs a day.",
       "Exits 0 only if all is well."
     },
     footerHeading = "%nExamples:%n",

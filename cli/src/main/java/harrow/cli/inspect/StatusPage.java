@@ -130,7 +130,7 @@ record StatusPage(Status status, boolean all) {
       return List.of("No peers known. Give the node one with --peer IP:PORT.");
     }
     List<List<String>> rows = new ArrayList<>();
-    rows.add(heading("PEER", "SITE", "ADDRESS", "ROUND TRIP", "PACKETS", "LINK"));
+    rows.add(heading("PEER", "SITE", "ADDRESS", "ROUND TRIP", "PACKETS", "LINK", "A DAY", "WAY"));
     status.peers().stream()
         .sorted(
             Comparator.comparing((Status.Peer peer) -> peer.reach().equals("idle"))
@@ -143,6 +143,9 @@ record StatusPage(Status status, boolean all) {
     if (hidden > 0) {
       lines.add(Ink.FAINT.on("and " + hidden + " more: see --all"));
     }
+    long total = status.peers().stream().mapToLong(peer -> peer.way().bytesADay()).sum();
+    lines.add(
+        Ink.FAINT.on(megabytes(total) + " a day in all, at the rate of the last few minutes"));
     return lines;
   }
 
@@ -159,7 +162,19 @@ record StatusPage(Status status, boolean all) {
         peer.address(),
         peer.rttMs() > 0 && ink != Ink.BAD ? millis(peer.rttMs()) : "-",
         peer.packetBytes() > 0 && ink != Ink.BAD ? peer.packetBytes() + " B" : "-",
-        ink.on(peer.reach().replace('_', ' ')));
+        ink.on(peer.reach().replace('_', ' ')),
+        peer.way().bytesADay() > 0 ? megabytes(peer.way().bytesADay()) : "-",
+        peer.packetBytes() > 0 && ink != Ink.BAD ? way(peer.way()) : "-");
+  }
+
+  static String way(Status.Way way) {
+    return (way.through().isEmpty() ? "direct" : "through " + Words.plain(way.through()))
+        + (way.tcp() ? ", over TCP" : "")
+        + (way.toRelay() ? " (a relay)" : "");
+  }
+
+  static String megabytes(long bytes) {
+    return String.format(Locale.ROOT, bytes < 1e7 ? "%.1f MB" : "%.0f MB", bytes / 1e6);
   }
 
   static String millis(double ms) {

@@ -80,6 +80,7 @@ record Target(String name, List<String> addresses, boolean needed) {
                 .map(Status.Peer::address),
             status.groups().stream()
                 .flatMap(group -> Stream.ofNullable(group.addresses().get(name))))
+        .filter(address -> !address.equals(Address.UNKNOWN.toString()))
         .distinct()
         .toList();
   }

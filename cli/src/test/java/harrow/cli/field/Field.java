@@ -100,6 +100,24 @@ final class Field implements AutoCloseable {
     }
   }
 
+  /**
+   * Moves a laptop to 10.0.0.2 behind a new router, which has that address on the switch and is
+   * returned. The flags are those of nftables' masquerade, such as {@code fully-random}.
+   */
+  Laptop putBehindNat(Laptop inside, String outside, String flags) {
+    Laptop router = new Laptop("nat-" + inside.name, outside);
+    inside.run("ip link delete eth0");
+    router.run("ip link add name lan up type veth peer name eth0 netns " + inside.pid);
+    router.run("ip address add 10.0.0.1/24 dev lan; echo 1 > /proc/sys/net/ipv4/ip_forward");
+    router.run(
+        "nft 'table ip nat { chain out { type nat hook postrouting priority 100; oif eth0 masquerade %s; }; }'"
+            .formatted(flags));
+    router.drop("iif eth0");
+    inside.run("ip address add 10.0.0.2/24 dev eth0; ip link set eth0 up");
+    inside.run("ip route add default via 10.0.0.1");
+    return router;
+  }
+
   /** Cuts one laptop off from the others, both ways. */
   void isolate(Laptop lost) {
     laptops().forEach(laptop -> laptop.drop(laptop == lost ? "iif eth0" : "ip saddr " + lost.ip));

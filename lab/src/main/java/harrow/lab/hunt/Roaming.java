@@ -10,27 +10,29 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
- * Adds NATs, new addresses and moves to an invented scenario, from a random stream of its own. The
- * first node, whose address all are told, stays public and keeps that address, or else the others
- * might have no way to find each other at all.
+ * Adds NATs, relays, new addresses and moves to an invented scenario, from a random stream of its
+ * own. The first node, whose address all are told, stays public and keeps that address, or else the
+ * others might have no way to find each other at all.
  */
 final class Roaming {
   private final SplittableRandom random;
   private final List<String> sites;
   private final List<String> movable;
   private final List<String> behindNat;
+  private final int relays;
 
   Roaming(Plan plan) {
     sites = plan.sites().stream().map(Plan.Site::name).toList();
     random = plan.dice().stream("roaming", 0);
     movable = plan.nodes().stream().skip(1).map(Plan.Node::name).toList();
+    relays = Math.max(0, plan.dice().stream("relays", 0).nextInt(-1, 3));
     double share = random.nextInt(3) / 2.0;
     BitSet nats = new BitSet();
     IntStream.range(1, sites.size()).filter(_ -> random.nextDouble() < share).forEach(nats::set);
     for (Plan.Group group : plan.groups()) {
       int[] spanned = group.members().stream().mapToInt(plan::siteOf).distinct().toArray();
-      if (spanned.length > 1 && IntStream.of(spanned).allMatch(nats::get)) {
-        // Without a public member the group could never form.
+      if (relays == 0 && spanned.length > 1 && IntStream.of(spanned).allMatch(nats::get)) {
+        // Without a public member or a relay the group could never form.
         nats.clear(spanned[0]);
       }
     }
@@ -52,6 +54,12 @@ final class Roaming {
         behindNat.contains(String.valueOf(entry.keys().get("name")))
             ? entry.with("nat", true)
             : entry);
+    if (relays > 0) {
+      entries.replaceAll(
+          entry -> entry.header().equals("[[group]]") ? entry.with("from", sites) : entry);
+      entries.add(
+          Entry.of("[[site]]").with("name", "cloud").with("nodes", relays).with("relays", relays));
+    }
     for (int left = random.nextInt(behindNat.isEmpty() ? 1 : 0, 4); left > 0; left--) {
       entries.add(event(untilS));
     }

@@ -42,6 +42,12 @@ class RoamingTest {
       all.append(draft.toml());
     }
     assertThat(all)
-        .contains("nat = true", "\"readdress\"\nsites", "\"readdress\"\nnodes", "\"move\"");
+        .contains(
+            "nat = true",
+            "relays = 1",
+            "relays = 2",
+            "\"readdress\"\nsites",
+            "\"readdress\"\nnodes",
+            "\"move\"");
   }
 }

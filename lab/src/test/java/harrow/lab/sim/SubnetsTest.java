@@ -1,12 +1,12 @@
 package harrow.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harrow.lab.network.Placement;
 import harrow.lab.plan.Plan;
 import harrow.lab.scenario.ScenarioParser;
 import harrow.protocol.api.Address;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -114,10 +114,18 @@ class SubnetsTest {
   }
 
   @Test
-  void relaysAreRefused() {
+  void aSitesFirstNodesAreStartedAsItsRelays() {
     Plan plan =
         Plan.of(ScenarioParser.parse(CAST.replace("nodes = 2}", "nodes = 2, relays = 1}")), 1);
-    assertThatThrownBy(() -> Simulation.run(plan, Rig.ENGINE))
-        .hasMessage("site[1].relays: cannot be run, because harrow node has no --relay yet");
+    List<String> relays = new ArrayList<>();
+    Simulation.run(
+        plan,
+        (boot, _, effects) -> {
+          if (boot.node().relay()) {
+            relays.add(boot.node().name());
+          }
+          return nodes.get(boot.node().index()).start(boot, effects);
+        });
+    assertThat(relays).containsExactly("hq.0");
   }
 }

@@ -248,6 +248,10 @@ public final class NoticeWriter {
     json.writeNumberField("rtt_ms", peer.roundTripUs() / 1000.0);
     json.writeNumberField("packet_bytes", peer.packetBytes());
     strings("grants", peer.grants());
+    json.writeStringField("through", peer.way().through());
+    json.writeBooleanField("tcp", peer.way().tcp());
+    json.writeBooleanField("relay", peer.way().toRelay());
+    json.writeNumberField("bytes_a_day", peer.way().bytesADay());
     json.writeEndObject();
   }
 

@@ -1,14 +1,10 @@
 package harrow.protocol.link;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import harrow.crypto.Credential;
-import harrow.crypto.Hash;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Status;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Contact;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -69,13 +65,8 @@ final class Peer {
     hints.remove(address);
   }
 
-  /** The number by which relays know the device of that name (W6). */
-  static long deviceOf(String name) {
-    return ByteBuffer.wrap(Hash.of("device", name.getBytes(US_ASCII))).getLong();
-  }
-
   long device() {
-    device = device != 0 ? device : deviceOf(contact.name());
+    device = device != 0 ? device : RoutePacket.Relayed.deviceOf(contact.name());
     return device;
   }
 

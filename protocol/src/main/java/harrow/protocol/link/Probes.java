@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Probes the addresses that netcheck asks about, and finds the largest packet that each path
@@ -66,7 +67,7 @@ public final class Probes {
                 .formatted(MOST_TARGETS));
       }
       // The path may have changed since a large packet last tried it.
-      if (links.at(address) instanceof Link link) {
+      if (linkAt(address) instanceof Link link) {
         link.forgetPacketSize();
       }
       targets.computeIfAbsent(address, Target::new).wasListed =
@@ -124,12 +125,12 @@ public final class Probes {
   }
 
   private long turnUs(Target target) {
-    boolean answers = links.at(target.address) instanceof Link link && !link.isSilent();
+    boolean answers = linkAt(target.address) instanceof Link link && !link.isSilent();
     return target.askedUs + (answers ? HEAD_START_US : 0);
   }
 
   private void ask(Target target) {
-    Link link = links.at(target.address);
+    Link link = linkAt(target.address);
     int bytes = link == null ? Uplink.DIAL_BYTES : costOfAsking(link);
     if (target.askedUs == LONG_AGO) {
       // The first probe never waits, or old news would pass for its answer. The padded ones pay.
@@ -140,7 +141,22 @@ public final class Probes {
       return;
     }
     target.askedUs = roundUs;
-    links.probe(target.address);
+    if (link != null && links.at(target.address) == null) {
+      link.probe();
+    } else {
+      links.probe(target.address);
+    }
+  }
+
+  /** A peer that has not proved that address may still be reached, through a relay. */
+  private @Nullable Link linkAt(Address address) {
+    Link proved = links.at(address);
+    return proved != null || links.relays().isEmpty()
+        ? proved
+        : links.all().stream()
+            .filter(link -> link.contact().address().equals(address))
+            .findFirst()
+            .orElse(null);
   }
 
   /** An answer draws a frame from the directory, and receipts. A link paces its own dials. */
@@ -149,7 +165,7 @@ public final class Probes {
   }
 
   private void measure(Target target) {
-    if (links.at(target.address) instanceof Link link
+    if (linkAt(target.address) instanceof Link link
         && (!link.isFar() || (measuringBytes > 0 && link.isLively()))) {
       int bytes = link.measure();
       if (bytes > 0 && link.isFar()) {

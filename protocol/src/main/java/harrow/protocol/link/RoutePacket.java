@@ -1,9 +1,13 @@
 package harrow.protocol.link;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import harrow.crypto.Hash;
 import harrow.protocol.api.Address;
 import harrow.protocol.session.Session;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +55,12 @@ public sealed interface RoutePacket {
    */
   record Relayed(long device, byte[] datagram) implements RoutePacket {
     /** What a datagram grows by on its way through a relay. */
-    static final int OVERHEAD_BYTES = Session.OVERHEAD_BYTES + 1 + Long.BYTES;
+    public static final int OVERHEAD_BYTES = Session.OVERHEAD_BYTES + 1 + Long.BYTES;
+
+    /** The number by which relays know the device of that name. */
+    public static long deviceOf(String name) {
+      return ByteBuffer.wrap(Hash.of("device", name.getBytes(US_ASCII))).getLong();
+    }
 
     @Override
     public void write(Writer out) {

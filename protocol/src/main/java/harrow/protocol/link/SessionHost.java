@@ -52,7 +52,8 @@ final class SessionHost implements Sessions.Host {
     try {
       greeting = Greeting.decode(session.greeting());
       MalformedException.require(
-          !route.isRelayed() || (route.device() == Peer.deviceOf(name) && !greeting.relay()),
+          !route.isRelayed()
+              || (route.device() == RoutePacket.Relayed.deviceOf(name) && !greeting.relay()),
           "not whom the relay named");
       MalformedException.require(
           !name.equals(station.identity.name()) && !links.isRevoked(session.credential()),

@@ -34,6 +34,9 @@ final class Machine extends Node {
   /** How many of its peers' names have not resolved when its node starts. */
   int unresolved;
 
+  /** Whether its node is started as a relay. */
+  boolean relay;
+
   int viewsInstalled;
   int sendsNotStable;
 
@@ -58,7 +61,7 @@ final class Machine extends Node {
         Stream.of(peers).map(peer -> isHousemate(peer) ? peer.loopback() : peer.address()).toList();
     var settings =
         new Engine.Settings(identity, Address.v4(0, 7400), site, seeds, List.of(), unresolved);
-    boot(settings, Entropy.seeded(field.entropy.nextLong()));
+    boot(settings.asRelay(relay), Entropy.seeded(field.entropy.nextLong()));
     wakeIn(0);
     return this;
   }

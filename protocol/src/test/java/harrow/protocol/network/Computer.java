@@ -98,6 +98,13 @@ public class Computer {
     dock(address);
   }
 
+  /** Its NAT has that address from now on, and has forgotten all that it knew. */
+  public final void replaceNat(Address address) {
+    outside = address;
+    natMappings.clear();
+    sentToUs.clear();
+  }
+
   public final LocalNetwork network() {
     return new LocalNetwork(address(), Integer.SIZE - HOST_BITS);
   }

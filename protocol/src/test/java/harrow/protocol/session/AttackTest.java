@@ -62,16 +62,27 @@ class AttackTest {
   }
 
   @Test
-  void aPacketThatIsChangedOrMovedIsDroppedAndDoesNotSpoilTheRealOne() {
+  void aPacketThatIsChangedIsDroppedAndDoesNotSpoilTheRealOne() {
     ann.connect(0, bob);
     byte[] packet = ann.say("real");
     for (int i = 0; i < packet.length; i++) {
       byte[] changed = packet.clone();
       changed[i] ^= 0x40;
-      bob.hear(1, ann, changed).hear(1, ann, Arrays.copyOf(packet, i));
+      bob.hear(1, ann, changed).hear(1, ann, Arrays.copyOf(packet, i)).hear(1, eve, changed);
     }
-    assertThat(bob.hear(1, eve, packet).heard).isEmpty();
+    assertThat(bob.heard).isEmpty();
     assertThat(bob.hear(2, ann, packet).heard).containsExactly("real");
+  }
+
+  @Test
+  void aCopyFromElsewhereIsHeardOnceAndDoesNotMoveTheSession() {
+    ann.connect(0, bob);
+    byte[] packet = ann.say("real");
+
+    bob.hear(1, eve, packet).hear(2, ann, packet).hear(3, eve, packet);
+
+    assertThat(bob.heard).containsExactly("real");
+    assertThat(bob.established.getLast().address()).isEqualTo(ann.address);
   }
 
   @Test
@@ -216,7 +227,7 @@ class AttackTest {
     byte[] packet = new byte[Session.OVERHEAD_BYTES];
     Packets.writeShort(packet, Packets.TRANSPORT_INDEX, firstIndexOf(bob));
     new TransportKeys(0, copy, runKey.agree(bob.runKey.publicKey()).orElseThrow())
-        .seal(0, new byte[0], 0, packet);
+        .seal(Packets.TRANSPORT, 0, new byte[0], 0, packet);
     return packet;
   }
 

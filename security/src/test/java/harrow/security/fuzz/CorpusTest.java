@@ -28,7 +28,7 @@ class CorpusTest {
       classes = {
         DatagramFuzzer.class, PacketFuzzer.class, FrameFuzzer.class, MemberFuzzer.class,
         CredentialFuzzer.class, FileFuzzer.class, StateFuzzer.class, SocketFuzzer.class,
-        MqttFuzzer.class, StoreFuzzer.class
+        MqttFuzzer.class, StoreFuzzer.class, RouteFuzzer.class
       })
   void survivesItsCorpus(Class<?> fuzzer) throws Exception {
     Method target = fuzzer.getMethod("fuzzerTestOneInput", byte[].class);

@@ -11,11 +11,13 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
+import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Send;
 import harrow.protocol.network.Node;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.station.Contact;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -119,6 +121,13 @@ public final class Host extends Node {
 
   public long count(Counter counter) {
     return status().counters().get(counter.name().toLowerCase(Locale.ROOT));
+  }
+
+  /** Any bytes, sealed as a routing packet of its session with that peer. */
+  public byte[] sealRouting(Host peer, byte[] plain) {
+    byte[] packet = new byte[Protocol.MAX_DATAGRAM_BYTES];
+    return Arrays.copyOf(
+        packet, internals().session(peer.name()).sealRouting(plain, plain.length, packet));
   }
 
   public Memory disk() {

@@ -91,6 +91,15 @@ public final class Mesh extends Network {
     return host;
   }
 
+  /** Starts a relay, which is granted no group and is told of nobody. */
+  public Host startRelay(String name) {
+    Address address = Address.v4(0x0a000001 + hosts.size(), 7400);
+    var settings = new Engine.Settings(enrol(name), address, "cloud", List.of(), List.of());
+    Host host = new Host(this, settings.asRelay(true));
+    seat(host);
+    return host;
+  }
+
   /**
    * Members of {@link #GROUP} without labels, in one view and best first: the first is the root.
    */

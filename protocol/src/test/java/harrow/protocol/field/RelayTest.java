@@ -1,0 +1,209 @@
+package harrow.protocol.field;
+
+import static harrow.protocol.field.Field.GROUP;
+import static harrow.protocol.field.Field.MINUTE;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.station.Promised.HEAL_US;
+import static harrow.protocol.station.Promised.SPLIT_US;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Result;
+import harrow.protocol.api.Send;
+import harrow.protocol.api.Status;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** W1 to W7: members behind NATs, the relays that join them, and routes that fail. */
+class RelayTest {
+  private final Field field = new Field(1);
+  private final List<Machine> relays = new ArrayList<>();
+  private final List<Machine> members = new ArrayList<>();
+  private int nats;
+
+  @ParameterizedTest
+  @CsvSource({"1500, 1420", "1280, 1200", "576, 548"})
+  void twoCarrierNatsMeetThroughARelayInPacketsThatFit(int mtu, int packetBytes) {
+    field.setMtu(mtu);
+    meet(1, true);
+    Machine ana = members.getFirst();
+
+    Payload large = new Payload(new byte[60_000], false);
+    for (int i = 0; i < 8; i++) {
+      ana.engine().send(ana.clockUs(), GROUP, new Send(i, 1, large, 30_000, 0));
+      field.run(3 * SECOND);
+    }
+
+    assertThat(ana.results()).hasSize(8).allMatch(Result.Stable.class::isInstance);
+    assertThat(peer(ana, "ben").way().through()).isEqualTo("relay-0");
+    assertThat(peer(ana, "ben").packetBytes()).isEqualTo(packetBytes);
+  }
+
+  @Test
+  void aRelayJoinsNoGroup() {
+    assertThatThrownBy(() -> relay().join(GROUP)).hasMessageContaining("a relay is in no group");
+  }
+
+  @Test
+  void behindEasyNatsUnderOneByteInTwentyIsRelayed() {
+    meet(1, false);
+
+    talk(20 * SECOND);
+
+    for (Machine member : members) {
+      assertThat(count(member, "bytes_sent_by_relay")).isLessThan(count(member, "bytes_sent") / 20);
+    }
+  }
+
+  @Test
+  void aCutOfTheDirectWayEndsNoViewAndThatWayIsTakenAgainOnceItHeals() {
+    meet(1, false);
+    Machine ana = members.getFirst();
+
+    assertNoViewEnds(() -> field.cut((one, other) -> one == ana && other == members.getLast()));
+    assertThat(peer(ana, "ben").way().through()).isEqualTo("relay-0");
+    assertNoViewEnds(field::heal);
+    assertThat(peer(ana, "ben").way().through()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newAddressesForBothNatsEndNoView(boolean carriers) {
+    meet(1, carriers);
+
+    assertNoViewEnds(() -> members.forEach(member -> member.replaceNat(newNat())));
+  }
+
+  @Test
+  void norDoesOneWithoutAnyRelayOrANewHandshake() {
+    Machine hub = field.add("hub", "town").start().join(GROUP);
+    members.add(hub);
+    relays.add(hub);
+    Machine ana = member("ana", true);
+    field.run(HEAL_US);
+    long handshakes = count(hub, "handshakes");
+
+    assertNoViewEnds(() -> ana.replaceNat(newNat()));
+
+    assertThat(count(hub, "handshakes")).isEqualTo(handshakes);
+    assertThat(peer(hub, "ana").address()).isEqualTo(ana.addressSeenFrom(hub, hub.address()));
+  }
+
+  @Test
+  void twoOfOneNetworkThatBothMoveFindEachOtherByWayOfTheRelay() {
+    Machine relay = relay();
+    for (String name : List.of("ana", "ben")) {
+      members.add(field.add(name, "camp").start(relay).join(GROUP));
+    }
+    field.run(HEAL_US);
+
+    assertNoViewEnds(() -> members.forEach(Machine::move));
+
+    assertThat(peer(members.getFirst(), "ben").way().through()).isEmpty();
+  }
+
+  @Test
+  void eachOfTwoRelaysCanDieInTurn() {
+    meet(2, true);
+
+    for (Machine relay : relays) {
+      assertNoViewEnds(relay::kill);
+      assertNoViewEnds(relay::start);
+    }
+  }
+
+  @Test
+  void theLossOfTheOnlyRelayIsASplitAndItsReturnAHeal() {
+    meet(1, true);
+
+    relays.getFirst().kill();
+    field.run(SPLIT_US);
+    members.forEach(member -> field.awaitView(0, List.of(member)));
+    field.run(5 * MINUTE);
+    relays.getFirst().start();
+
+    field.awaitView(HEAL_US, members);
+  }
+
+  @Test
+  void theBytesADayAreWhatTheNetworkCarries() {
+    meet(1, true);
+    field.run(5 * MINUTE);
+    Machine ana = members.getFirst();
+    Machine relay = relays.getFirst();
+    long[] bytes = {0};
+    ana.tap = (_, datagram) -> bytes[0] += datagram.length + 28;
+    relay.tap = (to, datagram) -> bytes[0] += ana.isAt(to, relay) ? datagram.length + 28 : 0;
+
+    field.run(4 * MINUTE);
+
+    long said = ana.status().peers().stream().mapToLong(peer -> peer.way().bytesADay()).sum();
+    assertThat(said / (bytes[0] * 360.0)).isBetween(0.95, 1.05);
+  }
+
+  private void meet(int relayCount, boolean carriers) {
+    while (relays.size() < relayCount) {
+      relay();
+    }
+    member("ana", carriers);
+    member("ben", carriers);
+    field.awaitView(HEAL_US, members);
+  }
+
+  private Machine relay() {
+    Machine relay = field.add("relay-" + relays.size(), "cloud");
+    relay.relay = true;
+    relays.add(relay.start());
+    return relay;
+  }
+
+  private Machine member(String name, boolean carrier) {
+    Machine member = field.add(name, "camp-" + name);
+    member.outside = newNat();
+    member.onlyDials = true;
+    member.symmetricNat = carrier;
+    members.add(member.start(relays.toArray(Machine[]::new)).join(GROUP));
+    return member;
+  }
+
+  private Address newNat() {
+    return Address.v4(0xcb007101 + nats++, 30_000);
+  }
+
+  private void assertNoViewEnds(Runnable fault) {
+    talk(2 * SECOND);
+    List<Integer> before = members.stream().map(member -> member.viewsInstalled).toList();
+    fault.run();
+    talk(HEAL_US);
+    field.await(
+        2 * SECOND,
+        "all stable",
+        () -> members.stream().allMatch(each -> each.sendsNotStable == 0));
+    field.awaitView(0, members);
+    assertThat(members).map(member -> member.viewsInstalled).isEqualTo(before);
+  }
+
+  private void talk(long forUs) {
+    for (long endUs = field.nowUs() + forUs; field.nowUs() < endUs; field.run(50 * MS)) {
+      members.forEach(Machine::send);
+    }
+  }
+
+  private static Status.Peer peer(Machine of, String name) {
+    return of.status().peers().stream()
+        .filter(peer -> peer.name().equals(name))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static long count(Machine machine, String counter) {
+    return machine.status().counters().get(counter);
+  }
+}
