@@ -14,7 +14,7 @@ import harrow.protocol.wire.Writer;
 import java.nio.ByteBuffer;
 
 /**
- * Brings together the backbones of one local network when no known address works any more (D9). A
+ * Brings together the backbones of one local network when no address was given, or none works any more (D9). A
  * dial would show this node's name to the whole network, so it broadcasts a knock and is dialled.
  *
  * <pre>
@@ -62,7 +62,8 @@ public final class Knocker {
       return;
     }
     lookedUs = station.nowUs();
-    if (neighbours.hasUnreached()
+    if ((neighbours.hasNoneGiven() && !station.isRelay)
+ || neighbours.hasUnreached()
         || (knewPeers && links.all().isEmpty())
         || links.all().stream().anyMatch(Knocker::isMissed)) {
       for (LocalNetwork network : station.effects.localNetworks()) {

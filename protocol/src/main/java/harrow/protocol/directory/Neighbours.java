@@ -179,6 +179,10 @@ final class Neighbours {
     links.probe(address);
   }
 
+  boolean hasNoneGiven() {
+    return seeds.isEmpty() && siblings.isEmpty();
+  }
+
   boolean hasUnreached() {
     return addresses.stream().anyMatch(this::isUnreached);
   }

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** D9: every machine of a local network gets a new address at once. */
+/** D9: the machines of a local network know no address, or all get new ones at once. */
 class NewRouterTest {
   private final Field field = new Field(1);
   private final List<byte[]> knocks = new ArrayList<>();
@@ -32,6 +32,33 @@ class NewRouterTest {
 
     field.run(HEAL_US);
     field.awaitView(0, members);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 12, 30})
+  void newNodesMeetWithinFiveSecondsWithNoPeerGiven(int count) {
+    for (int i = 0; i < count; i++) {
+      recordKnocks(field.add("n" + i, "site-0").start().join(GROUP));
+    }
+
+    field.awaitView(5 * SECOND, field.machines);
+
+    assertThat(knocks).as("too short for a name or a group").allMatch(knock -> knock.length == 17);
+  }
+
+  @Test
+  void soDoTwoTeamsThatHaveNeverHeardOfEachOther() {
+    List<Machine> all = field.machines;
+    field.cut((one, other) -> all.indexOf(one) / 3 != all.indexOf(other) / 3);
+    for (int i = 0; i < 6; i++) {
+      field.add("n" + i, "site-0").start().join(GROUP);
+    }
+    field.run(MINUTE);
+    field.awaitView(0, all.subList(0, 3));
+
+    field.heal();
+
+    field.awaitView(5 * SECOND, all);
   }
 
   @Test
@@ -75,6 +102,7 @@ class NewRouterTest {
   @Test
   void knocksAreRareAndOnlyWhileSomebodyIsMissing() {
     List<Machine> members = field.group(1, 6);
+    members.getFirst().engine().seek(field.nowUs(), members.get(1).address());
     members.forEach(this::recordKnocks);
     field.run(MINUTE);
     assertThat(knocks).isEmpty();
