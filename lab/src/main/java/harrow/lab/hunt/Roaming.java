@@ -59,11 +59,29 @@ final class Roaming {
           entry -> entry.header().equals("[[group]]") ? entry.with("from", sites) : entry);
       entries.add(
           Entry.of("[[site]]").with("name", "cloud").with("nodes", relays).with("relays", relays));
+      entries.add(halfway(tables));
     }
     for (int left = random.nextInt(behindNat.isEmpty() ? 1 : 0, 4); left > 0; left--) {
       entries.add(event(untilS));
     }
     return entries;
+  }
+
+  /**
+   * Puts the relays halfway, so that a way through them is within the limits if a direct one is.
+   */
+  private static Entry halfway(List<Entry> tables) {
+    Entry link =
+        tables.stream()
+            .filter(entry -> entry.keys().containsKey("between"))
+            .findFirst()
+            .orElseThrow();
+    for (String key : List.of("rtt_ms", "jitter_ms", "loss_percent")) {
+      if (link.keys().get(key) instanceof Number whole) {
+        link = link.with(key, whole.doubleValue() / 2);
+      }
+    }
+    return link.with("between", List.of("cloud", "*"));
   }
 
   private Entry event(double untilS) {

@@ -14,8 +14,9 @@ import harrow.protocol.wire.Writer;
 import java.nio.ByteBuffer;
 
 /**
- * Brings together the backbones of one local network when no address was given, or none works any more (D9). A
- * dial would show this node's name to the whole network, so it broadcasts a knock and is dialled.
+ * Brings together the backbones of one local network when no address was given, or none works any
+ * more (D9). A dial would show this node's name to the whole network, so it broadcasts a knock and
+ * is dialled.
  *
  * <pre>
  * knock  type 1, the backbone's root 8, tag 8
@@ -63,7 +64,7 @@ public final class Knocker {
     }
     lookedUs = station.nowUs();
     if ((neighbours.hasNoneGiven() && !station.isRelay)
- || neighbours.hasUnreached()
+        || neighbours.hasUnreached()
         || (knewPeers && links.all().isEmpty())
         || links.all().stream().anyMatch(Knocker::isMissed)) {
       for (LocalNetwork network : station.effects.localNetworks()) {

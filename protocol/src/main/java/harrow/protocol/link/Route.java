@@ -33,6 +33,9 @@ final class Route {
    */
   private static final long LONG_HOLD_DOWN_US = 600 * SECOND;
 
+  /** Loss seldom takes so many probes in a row and spares the challenges that went beside them. */
+  private static final int HOLLOW_ROUNDS = 3;
+
   final Meter meter;
 
   private final Routes routes;
@@ -46,6 +49,13 @@ final class Route {
 
   /** When the peer was last seen to send from the address in use. */
   private long heardUs = LONG_AGO;
+
+  /**
+   * The round trips in a row in which the route answered a challenge and the link stayed silent.
+   */
+  private int hollowRounds;
+
+  private long hollowUs = LONG_AGO;
 
   Route(Routes routes, Station station, Link link, Address first) {
     this.routes = routes;
@@ -184,6 +194,7 @@ final class Route {
           noteSource(from);
         }
         if (candidate.address.equals(address)) {
+          onConfirmed(candidate.confirmedUs);
           return candidate.confirmedUs;
         }
         decide(candidate);
@@ -196,6 +207,18 @@ final class Route {
       }
     }
     return LONG_AGO;
+  }
+
+  private void onConfirmed(long sentUs) {
+    if (!link.isSilent() || link.reachability.confirmedUs() >= hollowUs) {
+      hollowRounds = 0;
+    }
+    if (link.isSilent() && sentUs >= hollowUs + CHALLENGE_GAP_US / 2) {
+      hollowUs = station.nowUs();
+      if (++hollowRounds < HOLLOW_ROUNDS) {
+        link.probe();
+      }
+    }
   }
 
   /** A relay may pass challenges and nothing else, so they say nothing of where the peer sends. */
@@ -242,6 +265,7 @@ final class Route {
   private void take(Address next) {
     address = next;
     heardUs = station.nowUs();
+    hollowRounds = 0;
     upgrades.reset();
     candidates.forEach(candidate -> candidate.wins = 0);
   }
@@ -288,7 +312,10 @@ final class Route {
 
   /** Whether the link's own packets have had time to show that this route does not carry them. */
   private boolean isFailing() {
-    return !hasJustMoved() && (link.isSilent() || link.path.isFruitless());
+    return (hollowRounds >= HOLLOW_ROUNDS
+            && link.isSilent()
+            && link.reachability.confirmedUs() < hollowUs)
+        || (link.path.isFruitless() && !hasJustMoved());
   }
 
   private static boolean isShorter(Address one, Address other) {

@@ -64,12 +64,7 @@ class OnePairTest {
       tookUs.add(sides.field.nowUs() - healedUs);
     }
 
-    // In 16 draws, B270 made at most two of the ten late, and none took 20 s.
     List<Long> late = tookUs.stream().filter(us -> us > HEAL_US).toList();
-    assertThat(late)
-        .as("more than the open bug explains")
-        .hasSizeLessThan(4)
-        .allMatch(us -> us < 22 * SECOND);
     assertThat(late).as("heals that took over 10 s").isEmpty();
   }
 

@@ -57,15 +57,26 @@ public final class RelayBench {
   public static void main(String[] words) throws Exception {
     Path home = Path.of(words[1]);
     CertificateAuthority ca = CertificateAuthority.create(Entropy.system());
-    CredentialFiles.saveIdentity(home.resolve("keys"), ca.issue("relay", List.of(), Entropy.system()));
+    CredentialFiles.saveIdentity(
+        home.resolve("keys"), ca.issue("relay", List.of(), Entropy.system()));
     Address address = Address.v4(0x7f000001, Ports.claim());
     Process process =
-        new ProcessBuilder("taskset", "-c", words[2], words[0], "node", "--relay", "--listen=" + address,
-                "--credentials=" + home.resolve("keys"), "--state=" + home.resolve("state"), "--socket=" + home.resolve("socket"))
+        new ProcessBuilder(
+                "taskset",
+                "-c",
+                words[2],
+                words[0],
+                "node",
+                "--relay",
+                "--listen=" + address,
+                "--credentials=" + home.resolve("keys"),
+                "--state=" + home.resolve("state"),
+                "--socket=" + home.resolve("socket"))
             .inheritIO()
             .start();
     try {
-      new RelayBench(address, Integer.parseInt(words[3]), Integer.parseInt(words[4])).run(ca, process);
+      new RelayBench(address, Integer.parseInt(words[3]), Integer.parseInt(words[4]))
+          .run(ca, process);
     } finally {
       process.destroy();
       process.waitFor();
@@ -78,11 +89,13 @@ public final class RelayBench {
       for (int i = thread; i < numbers.length; i += THREADS) {
         devices.add(new Device(ca.issue("d" + i, List.of("ops"), Entropy.system()), i));
       }
-      Thread.ofPlatform().daemon().start(() -> {
-        while (true) {
-          devices.forEach(Device::turn);
-        }
-      });
+      Thread.ofPlatform()
+          .daemon()
+          .start(() -> {
+            while (true) {
+              devices.forEach(Device::turn);
+            }
+          });
     }
     while (nowUs() < QUIET_US + 50 * SECOND) {
       long beganUs = nowUs();
@@ -120,7 +133,9 @@ public final class RelayBench {
 
     Device(Identity identity, int index) throws IOException {
       channel.bind(Addresses.toSocket(Address.v4(0x7f010001 + index, 0))).configureBlocking(false);
-      var settings = new Engine.Settings(identity, Address.v4(0, 1), "site-" + index, List.of(relay), List.of());
+      var settings =
+          new Engine.Settings(
+              identity, Address.v4(0, 1), "site-" + index, List.of(relay), List.of());
       engine = new Engine(settings, Memory.EMPTY, Entropy.system(), this, nowUs());
     }
 
@@ -152,7 +167,10 @@ public final class RelayBench {
         // A few devices are sent far more than the rest.
         long to = numbers[(int) (numbers.length * Math.pow(random.nextDouble(), 1.5))];
         new Relayed(to, new byte[BYTES]).write(plain.clear());
-        transmit(relay, buffer.array(), session.sealRouting(plain.array(), plain.size(), buffer.array()));
+        transmit(
+            relay,
+            buffer.array(),
+            session.sealRouting(plain.array(), plain.size(), buffer.array()));
         sent.increment();
       }
     }
