@@ -416,6 +416,7 @@ public final class Link implements Channel {
   void reset(long newEpoch) {
     boolean used = isInUse();
     stream = new Stream(newEpoch);
+    path.straggler.forget();
     if (used) {
       agenda.urgent();
       links.stir();

@@ -30,6 +30,7 @@ final class Path implements Outbound.Fates {
 
   final PathMtu mtu = new PathMtu();
   final CongestionWindow window = new CongestionWindow();
+  final Straggler straggler = new Straggler();
   final SlowStart slowStart = new SlowStart();
 
   /** L15: what such a peer shows of delay and loss concerns its own link alone. */
@@ -63,7 +64,6 @@ final class Path implements Outbound.Fates {
   private int lost;
   private int largeArrived;
   private int largeLost;
-  private int fruitlessReceipts;
   private int arrivedSinceReport;
   private int lostSinceReport;
 
@@ -86,7 +86,7 @@ final class Path implements Outbound.Fates {
     peerClock = uplink.slip.new Offset();
     labelled = near = false;
     quickWanted = 1;
-    fruitlessReceipts = 0;
+    straggler.forget();
     estimator = new PathEstimator();
     review();
   }
@@ -205,7 +205,6 @@ final class Path implements Outbound.Fates {
     }
     lost = afterOutage ? 0 : lost;
     if (arrived + lost > 0) {
-      fruitlessReceipts = arrived > 0 ? 0 : fruitlessReceipts + 1;
       window.onAcknowledgement(
           nowUs,
           new CongestionWindow.Sample(
@@ -214,11 +213,6 @@ final class Path implements Outbound.Fates {
     if (measuresUplink()) {
       report(nowUs);
     }
-  }
-
-  /** W4: whether the peer answers, and yet none of the last few chunks or their repairs arrived. */
-  boolean isFruitless() {
-    return fruitlessReceipts > 4;
   }
 
   /** The window is the second line of defence, so it bears half as much again as the uplink. */
@@ -259,6 +253,7 @@ final class Path implements Outbound.Fates {
 
   @Override
   public void onArrived(Outbound.Sent sent) {
+    straggler.onArrived(sent);
     arrived++;
     arrivedBytes += sent.chunk.length();
     largeArrived += sent.inLargePacket ? 1 : 0;
@@ -270,6 +265,7 @@ final class Path implements Outbound.Fates {
 
   @Override
   public void onLost(Outbound.Sent sent) {
+    straggler.onLost(sent);
     lost++;
     largeLost += sent.inLargePacket ? 1 : 0;
   }

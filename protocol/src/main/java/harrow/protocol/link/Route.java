@@ -99,8 +99,10 @@ final class Route {
     }
     if (isInDoubt()) {
       search();
+      station.agenda.wakeAt(station.nowUs() + CHALLENGE_GAP_US);
     } else {
       upgradeIfDue();
+      station.agenda.wakeAt(link.watch.detector.overdueAtUs());
     }
   }
 
@@ -180,8 +182,9 @@ final class Route {
       compare(candidate(from));
     }
     for (Address offer : challenge.offers()) {
+      // The route in use is not challenged for this. If it is relayed, that would be another offer.
       if (routes.isWorthTrying(offer, challenge.offers().getFirst())) {
-        compare(candidate(offer));
+        challenge(candidate(offer), false);
       }
     }
   }
@@ -307,7 +310,7 @@ final class Route {
   }
 
   private boolean isInDoubt() {
-    return link.watch.isOverdue() || link.isSilent() || link.path.isFruitless();
+    return link.watch.isOverdue() || link.isSilent() || isFruitless();
   }
 
   /** Whether the link's own packets have had time to show that this route does not carry them. */
@@ -315,7 +318,12 @@ final class Route {
     return (hollowRounds >= HOLLOW_ROUNDS
             && link.isSilent()
             && link.reachability.confirmedUs() < hollowUs)
-        || (link.path.isFruitless() && !hasJustMoved());
+        || (isFruitless() && !hasJustMoved());
+  }
+
+  /** Whether the peer answers, and yet a chunk never arrives. A relay is sooner blamed for that. */
+  private boolean isFruitless() {
+    return link.path.straggler.losses() >= (address.isRelayed() ? 3 : 6);
   }
 
   private static boolean isShorter(Address one, Address other) {

@@ -146,6 +146,7 @@ class RelayTest {
 
     long said = ana.status().peers().stream().mapToLong(peer -> peer.way().bytesADay()).sum();
     assertThat(said / (bytes[0] * 360.0)).isBetween(0.95, 1.05);
+    assertThat(said).as("holes are not punched without end").isLessThan(40_000_000);
   }
 
   private void meet(int relayCount, boolean carriers) {
