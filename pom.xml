@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>harrow</groupId>
   <artifactId>harrow</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>A secure group channel for networks that split.</description>
 

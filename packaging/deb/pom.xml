@@ -53,6 +53,17 @@
               <linkName>/usr/bin/harrow</linkName>
               <linkTarget>../lib/harrow/bin/harrow</linkTarget>
             </data>
+            <data>
+              <type>template</type>
+              <paths>
+                <path>/usr/share/doc</path>
+              </paths>
+            </data>
+            <data>
+              <type>link</type>
+              <linkName>/usr/share/doc/harrow</linkName>
+              <linkTarget>../../lib/harrow/share/doc</linkTarget>
+            </data>
           </dataSet>
         </configuration>
       </plugin>

@@ -17,6 +17,7 @@ final class Field implements AutoCloseable {
   static final Path ROOT = LAUNCHER.getParent();
 
   private final Path dir;
+  private final Path bin;
   private final List<Job> jobs = new ArrayList<>();
   private final long hub;
   final Laptop ana;
@@ -24,6 +25,12 @@ final class Field implements AutoCloseable {
   final Laptop cho;
 
   Field(Path dir) {
+    this(dir, ROOT);
+  }
+
+  /** Takes the directory in which the laptops find {@code harrow}. */
+  Field(Path dir, Path bin) {
+    this.bin = bin;
     this.dir = dir;
     hub = hold(List.of("unshare", "--user", "--map-root-user", "--net", "--mount"));
     start(enter(hub), "ip link add name switch up type bridge").succeeds();
@@ -166,7 +173,7 @@ final class Field implements AutoCloseable {
       var env = builder.redirectOutput(out.toFile()).redirectError(err.toFile()).environment();
       env.remove("HARROW_SOCKET");
       env.put(
-          "PATH", String.join(File.pathSeparator, ROOT.toString(), env.get("PATH"), "/usr/sbin"));
+          "PATH", String.join(File.pathSeparator, bin.toString(), env.get("PATH"), "/usr/sbin"));
       env.put("HOME", dir.toString());
       env.put("XDG_STATE_HOME", dir.resolve("state").toString());
       env.put("XDG_RUNTIME_DIR", "/run/user");

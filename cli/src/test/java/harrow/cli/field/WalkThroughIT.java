@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Types each {@code name$} line of the README on that laptop, and expects what the README shows.
  */
-class WalkThroughIT {
+public class WalkThroughIT {
   private static final Pattern STEP =
       Pattern.compile("(?m)^(ana|ben|cho)\\$ (.*)\\n((?:(?!```|\\w+\\$ ).*\\n)*)");
   private static final Pattern VARYING =
@@ -25,10 +25,15 @@ class WalkThroughIT {
 
   @Test
   void theReadmeWorksAsWritten(@TempDir Path dir) throws IOException {
+    walkThrough(dir, Field.ROOT);
+  }
+
+  /** Takes the directory in which the laptops find {@code harrow}. */
+  public static void walkThrough(Path dir, Path bin) throws IOException {
     List<MatchResult> steps =
         STEP.matcher(Files.readString(Field.ROOT.resolve("README.md"))).results().toList();
     assertThat(steps).hasSizeGreaterThan(10);
-    try (Field field = new Field(dir)) {
+    try (Field field = new Field(dir, bin)) {
       for (MatchResult step : steps) {
         Laptop laptop =
             field.laptops().stream().filter(l -> l.name.equals(step.group(1))).findAny().get();
