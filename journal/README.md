@@ -34,6 +34,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Between sites: a star, shared forwarding, or both](between-sites.md)
 - [A trunk, or direct links](trunk-or-direct-links.md)
 - [Couriers: share the copies, and leave the tree alone](couriers.md)
+- [Busy parents: move the edges, and not the copies](busy-parents.md)
 - [Calling the roll before the verdict](head-start.md)
 - [One silent link speaks for a site, and what a storm is made of](lookout.md)
 - [Cuts through sites, at 600 ms](cuts-through-sites.md)
