@@ -2,7 +2,7 @@ package harrow.client;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node knows at one moment.
@@ -60,7 +60,7 @@ public record Status(
    * @param waitingFor names whose answer a rekey is waiting for
    * @param unlisted names that keep taking part in the group without coming into a view, and so may
    *     be holding it up
-   * @param bottleneck empty unless the group's messages are late
+   * @param bottleneck null unless the group's messages are late
    * @param addresses where the view says that each name is, though there may be no link to it
    */
   public record Group(
@@ -76,7 +76,7 @@ public record Status(
       String heldBecause,
       List<String> waitingFor,
       List<String> unlisted,
-      Optional<Bottleneck> bottleneck,
+      @Nullable Bottleneck bottleneck,
       Map<String, String> addresses) {}
 
   /**

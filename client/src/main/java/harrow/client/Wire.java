@@ -8,7 +8,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -166,10 +165,12 @@ final class Wire {
         text(json, "held_because"),
         texts(json, "waiting_for"),
         texts(json, "unlisted"),
-        Optional.ofNullable(json.get("bottleneck"))
-            .map(
-                by -> new Status.Bottleneck(text(by, "cause"), text(by, "node"), text(by, "peer"))),
+        json.has("bottleneck") ? bottleneck(json.get("bottleneck")) : null,
         Collections.unmodifiableMap(addresses));
+  }
+
+  private static Status.Bottleneck bottleneck(JsonNode json) {
+    return new Status.Bottleneck(text(json, "cause"), text(json, "node"), text(json, "peer"));
   }
 
   private static Status.Peer peer(JsonNode json) {

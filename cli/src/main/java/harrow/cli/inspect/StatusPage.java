@@ -104,7 +104,9 @@ record StatusPage(Status status, boolean all) {
       if (!group.unlisted().isEmpty()) {
         rows.add(note(Ink.BAD.on("taking part, but in no view: " + names(group.unlisted()))));
       }
-      group.bottleneck().ifPresent(by -> rows.add(note(Ink.WARN.on(heldBackBy(by)))));
+      if (group.bottleneck() instanceof Status.Bottleneck by) {
+        rows.add(note(Ink.WARN.on(heldBackBy(by))));
+      }
       if (group.heldSends() > 0) {
         rows.add(
             note(

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,7 +54,7 @@ class NetcheckTest {
                   "",
                   List.of(),
                   List.of(),
-                  Optional.empty(),
+                  null,
                   VIEW)),
           peers,
           given,
