@@ -28,7 +28,8 @@ public sealed interface RegisterFrame extends Frame.ForGroup {
         new Kind(
             4,
             Updates.class,
-            in -> new Updates(in.text(), in.flag(), in.list(Updates.MOST, Reader::blob))));
+            in -> new Updates(in.text(), in.flag(), in.list(Updates.MOST, Reader::blob))),
+        new Kind(5, Inquiry.class, in -> new Inquiry(in.text(), in.id(), in.id())));
   }
 
   /** Sixteen groups of the greatest size, and half a frame. */
@@ -72,6 +73,14 @@ public sealed interface RegisterFrame extends Frame.ForGroup {
     @Override
     public void write(Writer out) {
       out.flag(done).list(fingerprints, (fingerprint, w) -> w.id(fingerprint));
+    }
+  }
+
+  /** To a member that is no neighbour: this is a digest of whom I miss from that roster (G10). */
+  record Inquiry(String group, long roster, long absent) implements RegisterFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(roster).id(absent);
     }
   }
 

@@ -133,6 +133,10 @@ final class Neighbour {
         var _ = new Sketch(0, summary.sketch());
         onDescription(frame);
       }
+      case RegisterFrame.Inquiry _ -> {
+        // It was sent before the two were neighbours, and their comparison answers it.
+        return;
+      }
       case Want want -> {
         Set<Long> lacking = new HashSet<>(want.fingerprints());
         if (!lacking.isEmpty()) {

@@ -25,6 +25,7 @@ public final class RegisterExchange {
   private final Register register;
   private final OwnRegistration own;
   private final Disputes disputes;
+  private final CrossCheck crossCheck;
   private final LinkedHashMap<Link, Neighbour> neighbours = new LinkedHashMap<>();
 
   /** The edges over which a comparison has been begun. */
@@ -58,6 +59,7 @@ public final class RegisterExchange {
     this.tree = tree;
     own = registrar.open(group);
     register = own.register;
+    crossCheck = registrar.crossCheck(group);
     disputes = registrar.disputes(group);
     register.listen(device -> neighbours.values().forEach(each -> each.owe(device)));
   }
@@ -65,6 +67,7 @@ public final class RegisterExchange {
   /** The membership is over. */
   public void close() {
     register.listen(null);
+    crossCheck.onView(Roster.EMPTY);
   }
 
   /** The serial number with which a view should list this device. */
@@ -81,6 +84,7 @@ public final class RegisterExchange {
     shared.onDecided(
         roster, witnesses, register.absentFrom(roster).hasUnsigned(), station.credentials);
     roster = decided;
+    crossCheck.onView(decided);
     disputes.onListed(decided);
     register.witnessLost(
         unwitnessed.stream().filter(each -> decided.indexOf(each.name()) < 0).toList());
@@ -92,15 +96,24 @@ public final class RegisterExchange {
   public void receive(Link from, RegisterFrame frame) {
     if (tree.edge(from) != null || tree.child(from) != null) {
       neighbour(from).receive(frame);
+    } else if (frame instanceof RegisterFrame.Inquiry inquiry && versionSeen >= 0) {
+      crossCheck.onInquiry(from, inquiry, absent.names());
+    } else if (frame instanceof RegisterFrame.Updates updates) {
+      crossCheck.onUpdates(from, updates);
     }
   }
 
   private Neighbour neighbour(Link link) {
     return neighbours.computeIfAbsent(
-        link, _ -> new Neighbour(station, registrar, register, link, roster, shared, isBehind));
+        link,
+        _ -> {
+          crossCheck.forget(link);
+          return new Neighbour(station, registrar, register, link, roster, shared, isBehind);
+        });
   }
 
   public void onReset(Link link) {
+    crossCheck.forget(link);
     if (neighbours.remove(link) instanceof Neighbour lost) {
       lost.salvage();
     }
@@ -122,6 +135,10 @@ public final class RegisterExchange {
     }
     isBehind = !hasCaughtUp || neighbours.values().stream().anyMatch(Neighbour::mayKnowMore);
     tell(isCalm);
+    if (isCalm && !isBehind) {
+      crossCheck.chooseWitnesses(neighbours.keySet());
+    }
+    crossCheck.poll(isCalm, absent.names());
     return changed;
   }
 
@@ -190,6 +207,7 @@ public final class RegisterExchange {
     boolean complete =
         hasCaughtUp
             && !now.hasUnnamed()
+            && !crossCheck.mayKnowMore()
             && neighbours.values().stream().noneMatch(Neighbour::mayKnowMore);
     List<String> passing =
         view.members().stream()

@@ -29,15 +29,17 @@ public final class Registrar implements Service {
   private static final String SIGHTED = "sighted";
 
   /** One group's register, and the version of it that the disk has been given. */
-  private static final class Kept {
+  private final class Kept {
     final Register register;
     final OwnRegistration own;
     final Disputes disputes;
+    final CrossCheck crossCheck;
     long savedVersion;
 
-    Kept(Station station, Links links, String group) {
+    Kept(String group) {
       register = new Register(station, group);
       disputes = new Disputes(station, links, register);
+      crossCheck = new CrossCheck(station, links, Registrar.this, register);
       own = new OwnRegistration(station, register);
     }
   }
@@ -81,10 +83,13 @@ public final class Registrar implements Service {
   }
 
   private Kept restored(String group) {
-    Kept kept = new Kept(station, links, group);
+    Kept kept = new Kept(group);
     restore(table(SIGHTED, group), record -> kept.register.put(Sighting.parse(record)));
     restore(table(SIGNED, group), record -> kept.register.put(new Registration(record)));
     var _ = kept.register.dropRevoked();
+    if (kept.register.registrations().size() > 1) {
+      kept.crossCheck.onRestored();
+    }
     return kept;
   }
 
@@ -117,12 +122,16 @@ public final class Registrar implements Service {
     return use(group).disputes;
   }
 
+  CrossCheck crossCheck(String group) {
+    return use(group).crossCheck;
+  }
+
   private Kept use(String group) {
     Kept kept = byGroup.remove(group);
     if (byGroup.size() >= MAX_REGISTERS) {
       forgetOldest();
     }
-    kept = kept != null ? kept : new Kept(station, links, group);
+    kept = kept != null ? kept : new Kept(group);
     byGroup.put(group, kept);
     return kept;
   }

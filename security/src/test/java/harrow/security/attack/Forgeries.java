@@ -139,6 +139,7 @@ final class Forgeries {
             new RegisterFrame.Digest(GROUP, true, 9, new byte[16]),
             new RegisterFrame.Summary(GROUP, new byte[36]),
             new RegisterFrame.Listing(GROUP, true, List.of()),
+            new RegisterFrame.Inquiry(GROUP, 1, 1),
             new RegisterFrame.Want(GROUP, false, List.of(1L)),
             new RegisterFrame.Updates(GROUP, false, List.of()),
             new Alarm(GROUP, view, all),

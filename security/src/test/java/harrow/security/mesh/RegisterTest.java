@@ -26,7 +26,9 @@ import harrow.protocol.roster.Member;
 import harrow.protocol.station.Contact;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -294,6 +296,38 @@ class RegisterTest {
     parties.add(
         new Party(new Holding(0, 0, 0, new BitSet()), new Delta(0, new BitSet(), List.of(joiner))));
     return new Answer(GROUP, answer.attempt(), answer.blinded(), parties, answer.bases());
+  }
+
+  /** G10. Its neighbours pass on no registration, and say that they are done. */
+  @ParameterizedTest
+  @ValueSource(strings = {"site-0", "site-1", "far"})
+  void aParentCannotWithholdNamesFromANewNodeThatHasAnotherPeer(String site) {
+    hosts.add(1, mesh.start(mesh.enrol("fifth", GROUP), "site-0").join(GROUP));
+    settle();
+    Host lost = loseOne();
+    Host newcomer = mesh.start(mesh.enrol("new", GROUP), site);
+    Set<String> witnesses = new HashSet<>();
+    for (Host host : hosts) {
+      new Implant(host)
+          .rewrite(
+              RegisterFrame.Inquiry.class,
+              inquiry -> {
+                witnesses.add(host.name());
+                return inquiry;
+              });
+    }
+    new Implant(newcomer)
+        .tamper((from, frame) ->
+            List.of(
+                frame instanceof Updates && !witnesses.contains(from)
+                    ? new Updates(GROUP, true, List.of())
+                    : frame));
+
+    hosts.add(newcomer.join(GROUP));
+    settle();
+    mesh.runFor(10 * SECOND);
+
+    assertAllMiss(lost.name());
   }
 
   @Test
