@@ -88,6 +88,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Attacking the engine from inside its links](attacks.md)
 - [Attacks on the receipts](attacks-on-receipts.md)
 - [Attacks on the store, the register and gaps](attacks-on-store-and-register.md)
+- [The last wrong answers: slipping clocks, late wills, false sightings and withheld names](last-wrong-answers.md)
 - [Getting round the fixes](getting-round-the-fixes.md)
 - [What the second hunt found](hunt.md)
 - [Past runs of the outside checks](promise-runs.md)

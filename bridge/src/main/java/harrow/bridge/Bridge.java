@@ -23,6 +23,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -61,10 +62,17 @@ public final class Bridge implements AutoCloseable {
   private final Broker broker;
   private final NodeGroups groups;
   private final ChannelFuture bound;
+  private Optional<SessionFiles> files = Optional.empty();
+  private final Optional<Autosave> autosave;
   private Access access;
 
-  /** What the operator has chosen. */
-  public record Settings(InetSocketAddress listen, Access access, LocalTopics local) {}
+  /**
+   * What the operator has chosen.
+   *
+   * @param state the directory in which sessions outlast the bridge, if they are to
+   */
+  public record Settings(
+      InetSocketAddress listen, Access access, LocalTopics local, Optional<Path> state) {}
 
   private Bridge(EventLoopGroup loop, Path socket, Settings settings, Consumer<String> log)
       throws IOException {
@@ -77,9 +85,13 @@ public final class Bridge implements AutoCloseable {
 
     broker = new Broker(log, groups, Uptime::nowMs, settings.local(), new Spare(Spare.MOST_BYTES));
     eventRoom.release(MOST_EVENTS_QUEUED);
+    autosave =
+        settings.state().isPresent()
+            ? Optional.of(restore(settings.state().get()))
+            : Optional.empty();
     var _ =
         loop.scheduleWithFixedDelay(
-            () -> failOnBug(broker::tick), 0, Broker.TICK_MS, TimeUnit.MILLISECONDS);
+            () -> failOnBug(this::tick), 0, Broker.TICK_MS, TimeUnit.MILLISECONDS);
     bound =
         new ServerBootstrap()
             .group(loop)
@@ -97,6 +109,30 @@ public final class Bridge implements AutoCloseable {
             .awaitUninterruptibly();
     bound.channel().closeFuture().addListener(_ -> failure.complete("its port has closed"));
     loop.terminationFuture().addListener(_ -> failure.complete("its event loop has ended"));
+  }
+
+  private Autosave restore(Path state) throws IOException {
+    try {
+      files = Optional.of(new SessionFiles(state));
+      Autosave saver =
+          new Autosave(broker, files.get(), Thread::startVirtualThread, System::currentTimeMillis);
+      // Netty throws the task's own exception.
+      return loop.submit(
+              () -> {
+                saver.restore();
+                return saver;
+              })
+          .syncUninterruptibly()
+          .getNow();
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private void tick() {
+    broker.tick();
+    autosave.ifPresent(Autosave::tick);
   }
 
   /**
@@ -219,12 +255,17 @@ public final class Bridge implements AutoCloseable {
     if (!drained.completeOnTimeout(false, Broker.LONGEST_STOP_MS, TimeUnit.MILLISECONDS).join()) {
       broker.log(Broker.STOPPING + ", and the publications that have not gone out are lost");
     }
+    if (autosave.isPresent()
+        && !loop.submit(autosave.get()::flush).awaitUninterruptibly(Broker.LONGEST_STOP_MS)) {
+      broker.log(Broker.STOPPING + ", and some sessions are saved only as they were earlier");
+    }
   }
 
   @Override
   public void close() {
     groups.close();
     end(loop);
+    files.ifPresent(SessionFiles::close);
   }
 
   private static void end(EventLoopGroup loop) {

@@ -201,6 +201,13 @@ final class Broker {
     }
   }
 
+  /** Joins a group that an earlier run was in. */
+  void resume(String group) {
+    if (used.add(group)) {
+      rejoin(group);
+    }
+  }
+
   private void rejoin(String group) {
     var _ =
         join(group)

@@ -123,6 +123,7 @@ final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
 
   private void accept() {
     Session session = broker.sessions().open(clientId, greeting.isClean());
+    session.expireAfter(1000 * sessionExpiryS);
     Subscriber subscriber = new Subscriber(this, session, broker);
     accepted = new Accepted(session, new Publisher(this, session, subscriber, broker), subscriber);
     session.whenFull(() -> {

@@ -24,6 +24,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,9 @@ final class Inbox {
   private static final int LAST_PACKET_ID = 65_535;
 
   private record Entry(Dated dated, int qos, boolean retain, int bytes) {}
+
+  /** A publication that the client must get at least once, and may not have had. */
+  record Owed(Dated dated, int qos, boolean retain) {}
 
   /** A connection, with the limits of its CONNECT. */
   private record Outlet(Channel channel, long window, long mostPacketBytes) {}
@@ -67,6 +71,7 @@ final class Inbox {
   private @Nullable Outlet outlet;
   private long bytes;
   private int lastId;
+  private long revision;
 
   /**
    * @param tooLarge told of what is over the client's Maximum Packet Size (MQTT-3.1.2-25)
@@ -108,6 +113,30 @@ final class Inbox {
     return bytes;
   }
 
+  /** Grows whenever {@link #owed} may have changed. */
+  long revision() {
+    return revision;
+  }
+
+  /** Without the retained messages that a subscription began with, which the store has. */
+  List<Owed> owed() {
+    Stream<Entry> sent =
+        unacknowledged.entrySet().stream()
+            .filter(each -> !released.contains(each.getKey()))
+            .map(Map.Entry::getValue);
+    return Stream.concat(sent, waiting.stream())
+        .filter(entry -> entry.qos() > 0 && entry.bytes() > REFERENCE_BYTES)
+        .map(entry -> new Owed(entry.dated(), entry.qos(), entry.retain()))
+        .toList();
+  }
+
+  /** Takes what an earlier run owed, before any connection. */
+  void restore(Owed owed) {
+    int entryBytes = ENTRY_BYTES + owed.dated().publication().packetBytes(owed.qos());
+    waiting.add(new Entry(owed.dated(), owed.qos(), owed.retain(), entryBytes));
+    bytes += entryBytes;
+  }
+
   void noteGap(String group, String description) {
     gaps.put(group, description);
   }
@@ -126,6 +155,7 @@ final class Inbox {
     }
     waiting.add(new Entry(new Dated(publication, clock.getAsLong()), qos, retain, entryBytes));
     bytes += entryBytes;
+    revision += qos > 0 ? 1 : 0;
     drain();
     return true;
   }
@@ -145,6 +175,7 @@ final class Inbox {
   void received(int packetId) {
     if (unacknowledged.containsKey(packetId)) {
       released.add(packetId);
+      revision++;
     }
     if (outlet != null) {
       release(outlet, packetId);
@@ -155,6 +186,7 @@ final class Inbox {
     released.remove(packetId);
     toResend.remove(packetId);
     if (unacknowledged.remove(packetId) instanceof Entry entry) {
+      revision++;
       bytes -= entry.bytes();
     }
   }

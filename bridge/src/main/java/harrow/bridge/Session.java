@@ -26,6 +26,9 @@ final class Session {
   /** Whether it has been connected before, and has missed nothing that it was owed since. */
   private boolean whole;
 
+  private long expiryMs;
+  private long changes;
+
   Session(String clientId, String origin, Inbox inbox) {
     this.clientId = clientId;
     this.origin = origin;
@@ -44,6 +47,25 @@ final class Session {
     }
     whole = true;
     return present;
+  }
+
+  /** A connection has begun or ended, and this is how long the session is to outlast it. */
+  void expireAfter(long ms) {
+    expiryMs = ms;
+    changes++;
+  }
+
+  long expiryMs() {
+    return expiryMs;
+  }
+
+  boolean isStored() {
+    return expiryMs > 0;
+  }
+
+  /** Grows whenever what is saved of it may have changed. */
+  long revision() {
+    return changes + subscriptions.revision() + inbox.revision();
   }
 
   void whenFull(Runnable action) {

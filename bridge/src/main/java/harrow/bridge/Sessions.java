@@ -49,6 +49,7 @@ final class Sessions {
 
   void close(Session session, long expiryS) {
     session.inbox.detach();
+    session.expireAfter(1000 * expiryS);
     if (expiryS == 0) {
       discard(session);
       return;
@@ -57,6 +58,33 @@ final class Sessions {
         broker.log(
             session.clientId + " is away, and misses what is beyond the 16 MiB kept for it"));
     away.put(session.clientId, new Away(session, broker.nowMs() + 1000 * expiryS));
+  }
+
+  SavedSession copy(Session session) {
+    return new SavedSession(
+        session.clientId,
+        broker.groups().stream().filter(session.subscriptions::needs).toList(),
+        session.expiryMs(),
+        away.get(session.clientId) instanceof Away gone ? gone.untilMs() : 0,
+        session.subscriptions.copy(),
+        session.inbox.owed());
+  }
+
+  /** Takes the sessions of an earlier run. Each has missed whatever came while no bridge ran. */
+  void restore(List<SavedSession> sessions) {
+    for (SavedSession saved : sessions) {
+      if (saved.awayUntilMs() > broker.nowMs()) {
+        Session session = open(saved.clientId(), true);
+        session.expireAfter(saved.expiryMs());
+        saved.filters().forEach(session.subscriptions::add);
+        saved.owed().forEach(session.inbox::restore);
+        away.put(session.clientId, new Away(session, saved.awayUntilMs()));
+        for (String group : saved.groups()) {
+          session.inbox.noteGap(group, "rejoin");
+          broker.resume(group);
+        }
+      }
+    }
   }
 
   List<Session> all() {

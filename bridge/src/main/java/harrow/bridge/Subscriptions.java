@@ -19,6 +19,7 @@ final class Subscriptions {
   private final Map<String, MqttSubscriptionOption> exact = new LinkedHashMap<>();
   private final Map<String, MqttSubscriptionOption> wildcards = new LinkedHashMap<>();
   private long bytes;
+  private long revision;
 
   boolean has(String filter) {
     return tableOf(filter).containsKey(filter);
@@ -33,13 +34,24 @@ final class Subscriptions {
       bytes += filter.length();
     }
     tableOf(filter).put(filter, option);
+    revision++;
     return true;
   }
 
   boolean remove(String filter) {
     boolean had = tableOf(filter).remove(filter) != null;
     bytes -= had ? filter.length() : 0;
+    revision++;
     return had;
+  }
+
+  /** Grows with every change. */
+  long revision() {
+    return revision;
+  }
+
+  Map<String, MqttSubscriptionOption> copy() {
+    return entries().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   long bytes() {

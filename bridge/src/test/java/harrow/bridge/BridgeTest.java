@@ -18,6 +18,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -91,7 +92,8 @@ class BridgeTest {
       throws IOException {
     server.bind(UnixDomainSocketAddress.of(path));
     var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    var settings = new Bridge.Settings(listen, Access.OPEN, new LocalTopics(List.of()));
+    var settings =
+        new Bridge.Settings(listen, Access.OPEN, new LocalTopics(List.of()), Optional.empty());
     var starting = new FutureTask<>(() -> Bridge.start(path, settings, _ -> {}));
     Thread.ofPlatform().start(starting);
     return starting;

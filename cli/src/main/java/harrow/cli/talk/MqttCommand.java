@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -70,13 +71,24 @@ public final class MqttCommand implements Callable<Integer> {
       description = "Keep these topics at this bridge, out of any group. May be repeated.")
   private List<String> local = new ArrayList<>();
 
+  // Off by default: it puts queued messages on a disk unencrypted, as nothing else in Harrow does.
+  // With it a client that is away keeps its session across a restart of the bridge. Turn it on
+  // where that disk is encrypted or guarded. See journal/last-wrong-answers.md.
+  @Option(
+      names = "--state",
+      paramLabel = "DIR",
+      description = "Keep stored sessions here across restarts, unencrypted.")
+  private @Nullable Path state;
+
   @Mixin private final TlsOptions tls = new TlsOptions();
   @Mixin private final NodeOption node = new NodeOption();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     InetSocketAddress address = Serving.address(listen, "127.0.0.1:1883");
-    var settings = new Bridge.Settings(address, access(address), new LocalTopics(local));
+    var settings =
+        new Bridge.Settings(
+            address, access(address), new LocalTopics(local), Optional.ofNullable(state));
     Spool log = new Spool(System.err);
     CompletableFuture<Bridge> started = new CompletableFuture<>();
     Signal.handle(

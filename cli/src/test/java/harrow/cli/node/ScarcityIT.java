@@ -128,6 +128,33 @@ class ScarcityIT {
   }
 
   @Test
+  void aBridgeKeepsItsSessionsAcrossARestartAndItsDirectoryFromAnother() throws Exception {
+    Device ana = machine.device("ana").start();
+    String address = Machine.freeTcpAddress();
+    String[] command = {
+      machine.launcher,
+      "mqtt",
+      "--socket=" + ana.socket,
+      "--listen=" + address,
+      "--state=" + ana.home
+    };
+    Process bridge = startUntil("is served", command);
+    String stored = "100d00044d51545404000000000161";
+    Socket valve = dial(address);
+    assertThat(say(valve, stored + "8208000100036f707301", 9)).isEqualTo(CONNACK + "9003000101");
+    assertThat(say(valve, "e000", 1)).isEmpty();
+    String order = "3208" + "00036f7073" + "0001" + "31";
+    assertThat(say(dial(address), CONNECT + order, 8)).isEqualTo(CONNACK + PUBACK);
+    assertThat(startUntil("another bridge is using", command).waitFor()).isNotZero();
+
+    bridge.toHandle().destroy();
+    bridge.waitFor();
+    startUntil("is served", command);
+
+    assertThat(say(dial(address), stored, 14)).isEqualTo(CONNACK + order);
+  }
+
+  @Test
   void aBridgeThatCannotBeInItsGroupEnds() throws Exception {
     Device ana = machine.device("ana").start();
     Process bridge =

@@ -1,0 +1,99 @@
+package harrow.bridge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import harrow.bridge.SavedSession.Moment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A directory with one file for each stored session. One bridge holds it at a time. */
+final class SessionFiles implements AutoCloseable {
+  private final Path directory;
+  private final FileChannel lock;
+
+  SessionFiles(Path state) throws IOException {
+    directory = state.resolve("mqtt-sessions");
+    try {
+      Files.createDirectories(directory);
+      Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+      lock = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
+    } catch (IOException e) {
+      throw new IOException("cannot keep sessions in " + directory + " (" + e + ")", e);
+    }
+    if (lock.tryLock() == null) {
+      lock.close();
+      throw new IOException("another bridge is using " + state + ": choose another --state");
+    }
+  }
+
+  /** A file that cannot be read is set aside, and its client begins a new session. */
+  List<SavedSession> read(Moment now, Consumer<String> log) throws IOException {
+    List<SavedSession> sessions = new ArrayList<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.json")) {
+      for (Path file : files) {
+        try {
+          sessions.add(SavedSession.decode(Files.readAllBytes(file), now));
+        } catch (IOException | IllegalArgumentException e) {
+          Path aside = Files.move(file, Path.of(file + ".unreadable"), ATOMIC_MOVE);
+          log.accept("a session cannot be read, and is now " + aside + ": " + e.getMessage());
+        }
+      }
+    }
+    return sessions;
+  }
+
+  /** Each file is whole after a crash, and all are synced when this returns. */
+  void write(List<SavedSession> changed, Collection<String> ended, Moment now) throws IOException {
+    for (String clientId : ended) {
+      Files.deleteIfExists(fileOf(clientId));
+    }
+    Path draft = directory.resolve("draft");
+    for (SavedSession session : changed) {
+      Files.write(draft, session.encode(now), CREATE, TRUNCATE_EXISTING, WRITE);
+      sync(draft);
+      Files.move(draft, fileOf(session.clientId()), ATOMIC_MOVE);
+    }
+    sync(directory);
+  }
+
+  private static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  /** A client's id may be any text, of any length. */
+  private Path fileOf(String clientId) {
+    try {
+      byte[] hash = MessageDigest.getInstance("SHA-256").digest(clientId.getBytes(UTF_8));
+      return directory.resolve(HexFormat.of().formatHex(hash) + ".json");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      lock.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package harrow.bridge;
+
+import static harrow.bridge.Rig.ACCEPTED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Sessions that outlast the bridge. */
+class AutosaveTest {
+  private static final String STORED = "100d 00044d515454 04 00 0000 000161";
+  private static final String FOR_A_MINUTE = "1013 00044d515454 05 00 0000 05 110000003c 000161";
+  private static final long START_MS = 1_000_000;
+
+  @TempDir private Path state;
+  @AutoClose private SessionFiles files;
+  private Rig rig;
+  private Autosave autosave;
+
+  @BeforeEach
+  void start() throws IOException {
+    restartAt(START_MS, START_MS);
+  }
+
+  /** It is told that the session is new, since it has missed what came while no bridge ran. */
+  @Test
+  void aClientGetsWhatItWasOwedBeforeACrashAndWhatHasComeSince() throws IOException {
+    rig.say(STORED + "8206 0001 000167 01");
+    rig.deliver("1");
+    rig.deliver("2");
+    autosave.tick();
+    rig.say("40020001 e000");
+    rig.deliver("3");
+    for (int second = 0; second < 2; second++) {
+      autosave.tick();
+      rig.pass(1000);
+    }
+
+    start();
+    rig.deliver("4");
+
+    assertThat(rig.joined).containsExactly("g");
+    assertThat(rig.say(STORED))
+        .isEqualTo(ACCEPTED + "3206000167000132" + "3206000167000233" + "3206000167000334");
+  }
+
+  @Test
+  void aQos2MessageThatItHasReceivedIsNotSentAgain() throws IOException {
+    rig.say(STORED + "8206 0001 000167 02");
+    rig.deliver("{\"mqtt\":\"g\",\"text\":\"1\",\"qos\":2}");
+    rig.deliver("{\"mqtt\":\"g\",\"data\":\"/wo=\",\"qos\":2}");
+    rig.say("50020001");
+    stop();
+
+    start();
+
+    assertThat(rig.say(STORED)).isEqualTo(ACCEPTED + "34070001670001ff0a");
+  }
+
+  /**
+   * The last three follow a restart of the machine, and in the very last its clock has gone back.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "1006000, 1006000, 0200000003",
+    "1009000, 1009000, ''",
+    "2000, 1006000, 0200000003",
+    "2000, 1009000, ''",
+    "2000, 2000, ''"
+  })
+  void aMessageAgesWhileTheBridgeIsDown(long uptimeMs, long wallMs, String expiry)
+      throws IOException {
+    rig.say(FOR_A_MINUTE + "8207 0001 00 000167 01" + "e000");
+    rig.deliver("{\"mqtt\":\"g\",\"text\":\"open\",\"expiry_s\":9}");
+    rig.deliver("lasting");
+    stop();
+
+    restartAt(uptimeMs, wallMs);
+
+    String heard = rig.say(FOR_A_MINUTE);
+    assertThat(heard).contains(expiry, Rig.hex("rejoin")).endsWith(Rig.hex("lasting"));
+    assertThat(heard.contains(Rig.hex("open"))).isEqualTo(!expiry.isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"e000, 59999, 1", "e000, 60000, 0", "'', 600000, 1"})
+  void soDoesTheSessionOfAClientThatWasAway(String disconnect, long downMs, int left)
+      throws IOException {
+    rig.say(FOR_A_MINUTE + disconnect);
+    stop();
+
+    restartAt(START_MS + downMs, START_MS + downMs);
+    stop();
+
+    assertThat(rig.broker.sessions().all()).hasSize(left);
+    assertThat(filesEndingIn(".json")).hasSize(left);
+  }
+
+  @Test
+  void aCleanStartDeletesTheFile() throws IOException {
+    rig.say(STORED);
+    stop();
+    assertThat(filesEndingIn(".json")).hasSize(1);
+
+    rig.connect(Rig.CONNECT_3);
+    stop();
+
+    assertThat(filesEndingIn(".json")).isEmpty();
+  }
+
+  @Test
+  void aDamagedFileIsNamedAndSetAside() throws IOException {
+    rig.say(STORED);
+    stop();
+    Path file = filesEndingIn(".json").getFirst();
+    Files.writeString(file, Files.readString(file).substring(0, 30));
+
+    start();
+
+    assertThat(rig.log).singleElement().asString().contains(file + ".unreadable");
+    assertThat(filesEndingIn(".unreadable")).hasSize(1);
+  }
+
+  @Test
+  void aDiskThatFailsIsLoggedOnceAndTriedAgain() throws IOException {
+    Path obstacle = Files.createDirectory(state.resolve("mqtt-sessions/draft"));
+    rig.say(STORED);
+    stop();
+    stop();
+    assertThat(rig.log).singleElement().asString().startsWith("sessions cannot be saved");
+
+    Files.delete(obstacle);
+    stop();
+
+    assertThat(filesEndingIn(".json")).hasSize(1);
+  }
+
+  private void stop() {
+    autosave.flush();
+  }
+
+  private void restartAt(long uptimeMs, long wallMs) throws IOException {
+    if (files != null) {
+      files.close();
+    }
+    files = new SessionFiles(state);
+    rig = new Rig();
+    rig.nowMs = uptimeMs;
+    autosave = new Autosave(rig.broker, files, Runnable::run, () -> wallMs);
+    autosave.restore();
+  }
+
+  private List<Path> filesEndingIn(String suffix) throws IOException {
+    try (Stream<Path> all = Files.walk(state)) {
+      return all.filter(file -> file.toString().endsWith(suffix)).toList();
+    }
+  }
+}
