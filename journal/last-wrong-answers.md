@@ -35,6 +35,7 @@ A member could list a device with a serial number that no leave would reach.
 
 A count of the absent in the view's terms would bind only a thief that is not the root, and any member can become that. Having members tell every newcomer would cost bytes in each partial heal.
 So the new node asks, once in the life of its disk and over sessions that it already has (G10). Its list does not wait for the answer, since a node with a single peer would then never have a complete one.
+At first an inquiry waited out congestion. In `quiet-radio` all nodes then asked together after two minutes, and the worst uplink of 12 draws rose from 51.6 to 53.9 kbit/s. Such nodes now ask only within their sites.
 
 ## What was not built
 

@@ -55,6 +55,9 @@ final class CrossCheck {
   private final Set<String> checkedWith = new HashSet<>();
   private boolean isNeeded = true;
 
+  /** It stays set, or all the nodes of a thin site would ask when their congestion is forgotten. */
+  private boolean uplinkIsThin;
+
   // The rest is of one view, and has an entry for each of its members at most.
   private Roster roster = Roster.EMPTY;
   private boolean hasChosen;
@@ -95,8 +98,10 @@ final class CrossCheck {
     }
     hasChosen = true;
     for (Link link : List.copyOf(links.all())) {
+      uplinkIsThin |= link.isCongested();
       if (checkedWith.size() + witnesses.size() < WITNESSES
           && link.hasSession()
+          && !(link.isFar() && uplinkIsThin)
           && !link.isDown()
           && roster.indexOf(link.name()) >= 0
           && !neighbours.contains(link)
@@ -132,8 +137,13 @@ final class CrossCheck {
     if (witnesses.isEmpty() && owed.isEmpty()) {
       return;
     }
+    uplinkIsThin |=
+        witnesses
+            .entrySet()
+            .removeIf(
+                each -> each.getValue().answer == Answer.UNASKED && each.getKey().isCongested());
     witnesses.forEach((link, witness) -> {
-      if (witness.answer == Answer.UNASKED && isCalm && !link.isCongested() && hasRoom(link)) {
+      if (witness.answer == Answer.UNASKED && isCalm && hasRoom(link)) {
         witness.answer = Answer.AWAITED;
         new Inquiry(register.group, roster.id(), digestOf(absent)).sendTo(link);
         charge(link, INQUIRY_BYTES);
