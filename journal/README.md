@@ -22,6 +22,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 ### Keys and trust
 
 - [The key tree: folded into the roll call, or built after it](key-tree.md)
+- [Deputies: a warrant for each name](deputies.md)
 - [The link handshake](link-handshake.md)
 - [Keys in memory, and who holds a seat](keys-in-memory.md)
 - [Holding sends after a verdict](holding-after-a-verdict.md)

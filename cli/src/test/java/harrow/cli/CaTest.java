@@ -181,6 +181,47 @@ class CaTest {
     assertThat(home.resolve("keys").toFile().list()).containsExactlyInAnyOrder("ana", "ben");
   }
 
+  @Test
+  void aLockedKeySignsOnlyWithItsPassphraseHoweverThatWasSaved() throws IOException {
+    String open = Files.readString(home.resolve("ca/authority.key"));
+    JsonNode before = show("~/ca");
+    Files.writeString(home.resolve("right"), "r\u00edo grande");
+    Files.writeString(home.resolve("windows"), "\ufeffri\u0301o grande \r\n");
+    Files.writeString(home.resolve("wrong"), "rio grande");
+    succeed("passphrase ~/ca --new-passphrase-file ~/right");
+    assertThat(home.resolve("ca/authority.key")).content().startsWith("harrow-locked-");
+
+    String issue = "issue ~/ca --groups ops --out ~/keys cho";
+    assertThat(run(issue).err()).hasLineCount(1).contains("a passphrase is needed");
+    assertThat(run(issue + " --passphrase-file ~/wrong").err())
+        .hasLineCount(1)
+        .contains("is wrong");
+    assertThat(run("init ~/ca").err()).contains("already holds an authority");
+    assertThat(show("~/ca")).isEqualTo(before);
+    succeed(issue + " --passphrase-file ~/windows");
+    succeed("passphrase ~/ca --remove --passphrase-file ~/right");
+    assertThat(home.resolve("ca/authority.key")).hasContent(open);
+  }
+
+  @Test
+  void aDeputySaysWhatItMayNotDo() throws IOException {
+    assertThat(run("appoint ~/ca north --groups ops-* --out ~ ben cho").err())
+        .contains("will also void the present credentials of ben");
+    assertThat(run("issue ~/north --groups medics --out ~/keys cho").err()).contains("only ops-*");
+    assertThat(run("issue ~/north --groups ops-1 --out ~/keys cho dev").err())
+        .contains("for 'dev'");
+    assertThat(run("revoke ~/north --out ~ --credential ~/keys/ana/credential").err())
+        .contains("not appointed for 'ana'");
+    assertThat(run("appoint ~/north south --groups ops-1 --out ~ cho").err())
+        .contains("only the authority");
+    assertThat(run("revoke ~/ca --out ~ --deputy south").err()).contains("no deputy called south");
+    assertThat(show("~/north").get("enrolled")).hasToString("[\"ben\"]");
+
+    Path record = home.resolve("ca/deputies/north");
+    Files.write(record, Files.readAllLines(record).subList(0, 2));
+    assertThat(run("revoke ~/ca --out ~ --deputy north").err()).contains("is damaged");
+  }
+
   private Identity identity(String directory) throws IOException {
     return CredentialFiles.loadIdentity(home.resolve(directory));
   }

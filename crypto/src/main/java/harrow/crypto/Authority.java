@@ -1,6 +1,7 @@
 package harrow.crypto;
 
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 
 /** The public half of an authority: all that a node needs to judge credentials and revocations. */
@@ -11,9 +12,14 @@ public final class Authority {
     this.publicKey = publicKey;
   }
 
-  /** Empty unless the bytes are a credential that this authority signed. */
+  /**
+   * Empty unless the bytes are a credential that this authority, or a deputy within its warrant,
+   * signed.
+   */
   public Optional<Credential> check(byte[] encoded) {
-    return Credential.parse(encoded).filter(_ -> Statement.signedBy(publicKey, encoded));
+    return Credential.parse(encoded)
+        .filter(it ->
+            vouchesFor(Statement.CREDENTIAL, encoded, it.name(), it.generation(), it.grants()));
   }
 
   /** The same for {@link Credential#encodeWithoutDhKey}. It passes only with the key it names. */
@@ -21,14 +27,33 @@ public final class Authority {
     return Credential.withDhKey(withoutDhKey, dhKey).flatMap(this::check);
   }
 
-  /** Empty unless the bytes are a revocation that this authority signed. */
+  /**
+   * Empty unless the bytes are a revocation that this authority, or a deputy within its warrant,
+   * signed.
+   */
   public Optional<Revocation> checkRevocation(byte[] encoded) {
-    return Revocation.parse(encoded).filter(_ -> Statement.signedBy(publicKey, encoded));
+    return Revocation.parse(encoded)
+        .filter(
+            it -> vouchesFor(Statement.REVOCATION, encoded, it.name(), it.generation(), List.of()));
   }
 
   /** Empty unless the bytes are a bundle that this authority signed. It keeps the array. */
   Optional<Bundle> checkBundle(byte[] encoded) {
     return Bundle.parse(encoded).filter(_ -> Statement.signedBy(publicKey, encoded));
+  }
+
+  Optional<Warrant> checkWarrant(byte[] encoded) {
+    return Warrant.parse(encoded).filter(_ -> Statement.signedBy(publicKey, encoded));
+  }
+
+  private boolean vouchesFor(
+      Statement kind, byte[] encoded, String name, int generation, List<String> grants) {
+    if (kind.warrantIn(encoded).orElse(null) instanceof Warrant warrant) {
+      return warrant.allows(name, generation, grants)
+          && Statement.signedBy(publicKey, warrant.encoded)
+          && Statement.signedBy(warrant.deputyKey, encoded);
+    }
+    return Statement.signedBy(publicKey, encoded);
   }
 
   /** Tells this authority from any other, in 32 hexadecimal digits. */

@@ -1,14 +1,19 @@
 package harrow.crypto;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** The offline authority. It vouches for names and grants, and never sees a group key. */
+/**
+ * The offline authority, or its deputy. It vouches for names and grants, and never sees a group
+ * key.
+ */
 public final class CertificateAuthority {
   /**
    * Where a name stands.
@@ -24,17 +29,35 @@ public final class CertificateAuthority {
    */
   private static final int BLOCK = 100;
 
+  /** A deputy can revoke and issue each of its names so many times over. */
+  private static final int DEPUTY_BLOCKS = 10;
+
+  /** Ending a deputy takes a revocation for each, which every node then keeps. */
+  private static final int MAX_DEPUTY_NAMES = 256;
+
   private final Secret seed;
   private final SigningKey key;
   private final Authority authority;
   private final SortedMap<String, Entry> ledger;
   private final List<Credential> issued = new ArrayList<>();
 
+  /** Empty unless this is a deputy. */
+  private final Map<String, Warrant> warrants = new TreeMap<>();
+
   CertificateAuthority(Secret seed, Map<String, Entry> ledger) {
     this.seed = seed;
     this.key = new SigningKey(seed);
     this.authority = new Authority(key.publicKey());
     this.ledger = new TreeMap<>(ledger);
+  }
+
+  CertificateAuthority(
+      Secret seed, Map<String, Entry> ledger, Authority authority, List<Warrant> warrants) {
+    this.seed = seed;
+    this.key = new SigningKey(seed);
+    this.authority = authority;
+    this.ledger = new TreeMap<>(ledger);
+    warrants.forEach(warrant -> this.warrants.put(warrant.name(), warrant));
   }
 
   public static CertificateAuthority create(Entropy entropy) {
@@ -55,7 +78,9 @@ public final class CertificateAuthority {
   public Credential sign(KeyRequest request, List<String> grants) {
     // A view lists a name and a generation, so no two credentials may share both (R3).
     int generation = ledger.get(request.name()) instanceof Entry last ? last.generation() + 1 : 0;
-    Credential credential = Credential.sign(key, request, generation, grants);
+    Credential credential =
+        Credential.sign(
+            key, warrantFor(request.name(), generation, grants), request, generation, grants);
     ledger.put(request.name(), new Entry(generation, false));
     issued.add(credential);
     return credential;
@@ -93,9 +118,10 @@ public final class CertificateAuthority {
       // A mistyped name would otherwise look like success, and leave the stolen device in.
       throw new IllegalArgumentException("this authority has issued nothing to '" + name + "'");
     }
-    int generation = (last.generation() / BLOCK + 1) * BLOCK - 1;
+    int generation = endOfBlock(last.generation());
+    Optional<Warrant> warrant = warrantFor(name, generation, List.of());
     ledger.put(name, new Entry(generation, true));
-    return Revocation.sign(key, name, generation);
+    return Revocation.sign(key, warrant, name, generation);
   }
 
   /** Like {@link #revoke(String)}, but works even if the ledger has lost the credential. */
@@ -107,14 +133,87 @@ public final class CertificateAuthority {
    * Voids at least the generations up to this one, which an old copy of the ledger may not know.
    */
   public Revocation revoke(String name, int generation) {
-    ledger.merge(
-        Names.checkNode(name),
-        new Entry(generation, true),
-        (known, shown) -> known.generation() > shown.generation() ? known : shown);
+    noteRevoked(Names.checkNode(name), generation);
     return revoke(name);
   }
 
-  /** Every name that has been issued. */
+  /**
+   * Makes a deputy for these names. The generations that it may use count as issued here, so that
+   * whatever this authority later says of a name outranks all that the deputy can.
+   */
+  public CertificateAuthority appoint(List<String> names, List<String> grants, Entropy entropy) {
+    requireNoDeputy();
+    if (names.isEmpty() || names.size() > MAX_DEPUTY_NAMES) {
+      throw new IllegalArgumentException("a deputy has 1 to " + MAX_DEPUTY_NAMES + " names");
+    }
+    Secret deputySeed = Secret.random(entropy);
+    byte[] deputyKey = new SigningKey(deputySeed).publicKey();
+    Map<String, Entry> sofar = new TreeMap<>(ledger);
+    sofar.keySet().retainAll(names);
+    List<Warrant> given = new ArrayList<>();
+    for (String name : names) {
+      int used = sofar.get(name) instanceof Entry last ? last.generation() : 0;
+      given.add(
+          Warrant.sign(key, name, endOfBlock(used) + DEPUTY_BLOCKS * BLOCK, deputyKey, grants));
+    }
+    given.forEach(each -> ledger.put(each.name(), new Entry(each.lastGeneration(), false)));
+    return new CertificateAuthority(deputySeed, sofar, authority, given);
+  }
+
+  /** Voids all that a deputy has signed or can sign for a name, and nothing issued here since. */
+  public Revocation revoke(Warrant warrant) {
+    requireNoDeputy();
+    noteRevoked(warrant.name(), warrant.lastGeneration());
+    return Revocation.sign(key, Optional.empty(), warrant.name(), warrant.lastGeneration());
+  }
+
+  public boolean isDeputy() {
+    return !warrants.isEmpty();
+  }
+
+  public List<Warrant> warrants() {
+    return List.copyOf(warrants.values());
+  }
+
+  boolean ownsItsWarrants() {
+    return warrants.values().stream().allMatch(it -> Arrays.equals(it.deputyKey, key.publicKey()));
+  }
+
+  private Optional<Warrant> warrantFor(String name, int generation, List<String> grants) {
+    if (!isDeputy()) {
+      return Optional.empty();
+    }
+    Warrant warrant = warrants.get(name);
+    if (warrant == null) {
+      throw new IllegalArgumentException("this deputy was not appointed for '" + name + "'");
+    } else if (generation > warrant.lastGeneration()) {
+      throw new IllegalArgumentException(
+          "only the authority can sign generation " + generation + " of '" + name + "'");
+    } else if (!warrant.allows(name, generation, grants)) {
+      throw new IllegalArgumentException(
+          "this deputy may grant only " + String.join(", ", warrant.grants()));
+    }
+    return Optional.of(warrant);
+  }
+
+  private void requireNoDeputy() {
+    if (isDeputy()) {
+      throw new IllegalArgumentException("only the authority can appoint or revoke a deputy");
+    }
+  }
+
+  private void noteRevoked(String name, int generation) {
+    ledger.merge(
+        name,
+        new Entry(generation, true),
+        (known, shown) -> known.generation() > shown.generation() ? known : shown);
+  }
+
+  private static int endOfBlock(int generation) {
+    return (generation / BLOCK + 1) * BLOCK - 1;
+  }
+
+  /** Every name that has been issued, or given to a deputy. */
   public SortedMap<String, Entry> ledger() {
     return Collections.unmodifiableSortedMap(ledger);
   }

@@ -1,7 +1,6 @@
 package harrow.crypto;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -34,21 +33,21 @@ public final class Credential {
     generation = fields.getInt();
     dhKey = Statement.getBytes(fields, Suite.KEY_BYTES);
     verifyingKey = Statement.getBytes(fields, Suite.KEY_BYTES);
-    List<String> globs = new ArrayList<>();
-    while (fields.hasRemaining()) {
-      globs.add(Names.checkGlob(Statement.getText(fields)));
-    }
-    grants = List.copyOf(globs);
+    grants = Statement.getGlobs(fields);
     shortId = Integer.toUnsignedLong(ByteBuffer.wrap(digest()).getInt());
   }
 
   static Credential sign(
-      SigningKey authority, KeyRequest request, int generation, List<String> grants) {
+      SigningKey key,
+      Optional<Warrant> warrant,
+      KeyRequest request,
+      int generation,
+      List<String> grants) {
     int size = 1 + request.name().length() + Integer.BYTES + 2 * Suite.KEY_BYTES;
     for (String grant : grants) {
       size += 1 + Names.checkGlob(grant).length();
     }
-    if (size + Statement.OVERHEAD_BYTES > MAX_BYTES) {
+    if (size + Statement.OVERHEAD_BYTES + Statement.bytesFor(warrant) > MAX_BYTES) {
       throw new IllegalArgumentException(
           grants.size() + " grants do not fit in one credential: use patterns such as 'ops-*'");
     }
@@ -56,7 +55,7 @@ public final class Credential {
     Statement.putText(fields, request.name());
     fields.putInt(generation).put(request.dhKey()).put(request.verifyingKey());
     grants.forEach(grant -> Statement.putText(fields, grant));
-    return parse(Statement.CREDENTIAL.sign(authority, fields)).orElseThrow();
+    return parse(Statement.CREDENTIAL.sign(key, fields, warrant)).orElseThrow();
   }
 
   static Optional<Credential> parse(byte[] encoded) {
@@ -95,8 +94,7 @@ public final class Credential {
 
   /** Whether each of the other's grants lies within one of these. */
   public boolean grantsAllOf(Credential other) {
-    return other.grants.stream()
-        .allMatch(theirs -> grants.stream().anyMatch(mine -> Names.covers(mine, theirs)));
+    return Names.coverAll(grants, other.grants);
   }
 
   /** The holder's static X25519 key, which authenticates its links. */

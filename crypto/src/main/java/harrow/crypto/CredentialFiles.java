@@ -3,10 +3,12 @@ package harrow.crypto;
 import static harrow.crypto.TextFiles.PUBLIC;
 
 import harrow.crypto.CertificateAuthority.Entry;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,6 +26,8 @@ public final class CredentialFiles {
   public static final String AUTHORITY = "authority";
   public static final String AUTHORITY_KEY = "authority.key";
 
+  private static final String OPEN_KEY = "authority-key";
+  private static final String LOCKED_KEY = "locked-authority-key";
   private static final String LEDGER = "ledger";
   private static final int MAX_LEDGER_BYTES = 64 << 20;
 
@@ -70,9 +74,67 @@ public final class CredentialFiles {
     return new Authority(readKey(directory.resolve(AUTHORITY), AUTHORITY));
   }
 
+  /** Loads an authority or a deputy whose key has no passphrase. */
   public static CertificateAuthority loadCa(Path directory) throws CredentialException {
-    CertificateAuthority ca =
-        new CertificateAuthority(readSeed(directory), readLedger(directory.resolve(LEDGER)));
+    return assemble(directory, readSeed(directory));
+  }
+
+  public static CertificateAuthority loadCa(Path directory, Passphrase.Source source)
+      throws IOException {
+    if (!isLocked(directory)) {
+      return loadCa(directory);
+    }
+    Path file = directory.resolve(AUTHORITY_KEY);
+    byte[] locked = TextFiles.readLine(file, LOCKED_KEY);
+    if (!Passphrase.isWellFormed(locked)) {
+      throw TextFiles.damaged(file);
+    }
+    return assemble(
+        directory,
+        source
+            .ask()
+            .unlock(locked)
+            .orElseThrow(() ->
+                new CredentialException("the passphrase is wrong, or " + file + " is damaged")));
+  }
+
+  public static boolean isLocked(Path directory) throws CredentialException {
+    return kindOf(directory.resolve(AUTHORITY_KEY)).equals(LOCKED_KEY);
+  }
+
+  /** Replaces the key file of an authority that was loaded from there. */
+  public static void relock(Path directory, CertificateAuthority ca, Optional<Passphrase> lock)
+      throws CredentialException {
+    TextFiles.writeLine(
+        directory.resolve(AUTHORITY_KEY), keyKind(lock), atRest(ca, lock), TextFiles.OWNER_ONLY);
+  }
+
+  private static String keyKind(Optional<Passphrase> lock) {
+    return lock.isPresent() ? LOCKED_KEY : OPEN_KEY;
+  }
+
+  private static byte[] atRest(CertificateAuthority ca, Optional<Passphrase> lock) {
+    return lock.isPresent() ? lock.get().lock(ca.seed()) : ca.seed().bytes();
+  }
+
+  public static Map<String, Entry> loadLedger(Path directory) throws CredentialException {
+    return readLedger(directory.resolve(LEDGER));
+  }
+
+  private static CertificateAuthority assemble(Path directory, Secret seed)
+      throws CredentialException {
+    Path warrants = directory.resolve(WarrantFiles.OWN);
+    if (Files.exists(warrants)) {
+      Authority authority = loadAuthority(directory);
+      var deputy =
+          new CertificateAuthority(
+              seed, loadLedger(directory), authority, WarrantFiles.load(warrants, authority));
+      if (!deputy.ownsItsWarrants()) {
+        throw TextFiles.damaged(directory.resolve(AUTHORITY_KEY));
+      }
+      return deputy;
+    }
+    CertificateAuthority ca = new CertificateAuthority(seed, loadLedger(directory));
     // The public half follows from the key, so a backup can do without it.
     if (Files.exists(directory.resolve(AUTHORITY))
         && !ca.authority().fingerprint().equals(loadAuthority(directory).fingerprint())) {
@@ -89,19 +151,27 @@ public final class CredentialFiles {
         throw new CredentialException(directory + " already holds an authority");
       }
       saveLedger(directory, ca);
-    } else if (isAuthoritys(directory)) {
-      throw keyIsAway(directory);
     } else {
-      createCa(directory, ca);
+      createCa(directory, ca, Optional.empty());
     }
   }
 
-  private static void createCa(Path directory, CertificateAuthority ca) throws CredentialException {
+  /** Saves a new authority or deputy. Never replaces another's files. */
+  public static void createCa(Path directory, CertificateAuthority ca, Optional<Passphrase> lock)
+      throws CredentialException {
+    if (Files.exists(directory.resolve(AUTHORITY_KEY))) {
+      throw new CredentialException(directory + " already holds an authority");
+    } else if (isAuthoritys(directory)) {
+      throw keyIsAway(directory);
+    }
     // The key goes first, since only one of two commands can make it.
     Path keyFile = directory.resolve(AUTHORITY_KEY);
-    TextFiles.createKey(keyFile, "authority-key", ca.seed().bytes());
+    TextFiles.createKey(keyFile, keyKind(lock), atRest(ca, lock));
     try {
       saveAuthority(directory, ca.authority());
+      if (ca.isDeputy()) {
+        WarrantFiles.save(directory.resolve(WarrantFiles.OWN), ca.warrants());
+      }
       saveLedger(directory, ca);
     } catch (CredentialException e) {
       // Nothing has been signed with it, and it would stop the next try.
@@ -111,10 +181,11 @@ public final class CredentialFiles {
   }
 
   private static Secret readSeed(Path directory) throws CredentialException {
-    return new Secret(readKey(directory.resolve(AUTHORITY_KEY), "authority-key"));
+    return new Secret(readKey(directory.resolve(AUTHORITY_KEY), OPEN_KEY));
   }
 
-  private static void saveLedger(Path directory, CertificateAuthority ca)
+  /** For an authority that was loaded from there. */
+  public static void saveLedger(Path directory, CertificateAuthority ca)
       throws CredentialException {
     StringBuilder ledger = new StringBuilder();
     ca.ledger()

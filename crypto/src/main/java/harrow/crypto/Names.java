@@ -62,6 +62,11 @@ public final class Names {
         || (matches(glob, other) && !(glob.contains("?") && other.contains("*")));
   }
 
+  /** Whether each of the others lies within one of the globs. */
+  static boolean coverAll(List<String> globs, List<String> others) {
+    return others.stream().allMatch(other -> globs.stream().anyMatch(glob -> covers(glob, other)));
+  }
+
   /** Whether some name could match a glob of each list. It may err towards yes. */
   static boolean overlap(List<String> globs, List<String> others) {
     return globs.stream().anyMatch(glob -> others.stream().anyMatch(other -> overlap(glob, other)));

@@ -22,11 +22,11 @@ public final class Revocation {
     generation = fields.getInt();
   }
 
-  static Revocation sign(SigningKey authority, String name, int generation) {
+  static Revocation sign(SigningKey key, Optional<Warrant> warrant, String name, int generation) {
     ByteBuffer fields = ByteBuffer.allocate(1 + Names.checkNode(name).length() + Integer.BYTES);
     Statement.putText(fields, name);
     fields.putInt(generation);
-    return parse(Statement.REVOCATION.sign(authority, fields)).orElseThrow();
+    return parse(Statement.REVOCATION.sign(key, fields, warrant)).orElseThrow();
   }
 
   static Optional<Revocation> parse(byte[] encoded) {
@@ -45,6 +45,17 @@ public final class Revocation {
   /** The last generation that is void. */
   public int generation() {
     return generation;
+  }
+
+  /**
+   * Which of two for one name is kept. All nodes must keep the same, and a deputy can sign many of
+   * one generation, so the authority's own is the last word on it.
+   */
+  public boolean supersedes(Revocation other) {
+    // The authority's kind is the lower byte.
+    return generation == other.generation
+        ? Arrays.compare(encoded, other.encoded) < 0
+        : generation > other.generation;
   }
 
   public boolean covers(Credential credential) {

@@ -19,7 +19,7 @@ import java.util.Base64;
  * being pasted into a message.
  */
 public final class TextFiles {
-  private static final String OWNER_ONLY = "rw-------";
+  static final String OWNER_ONLY = "rw-------";
   static final String PUBLIC = "rw-r--r--";
 
   private static final String PREFIX = "harrow-";

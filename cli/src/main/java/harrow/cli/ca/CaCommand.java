@@ -24,6 +24,8 @@ import picocli.CommandLine.Command;
       SignCommand.class,
       RevokeCommand.class,
       AnnounceCommand.class,
+      AppointCommand.class,
+      PassphraseCommand.class,
       ShowCommand.class
     })
 public final class CaCommand {}

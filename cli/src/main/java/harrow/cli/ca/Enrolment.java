@@ -38,7 +38,7 @@ final class Enrolment {
 
   /** Puts beside each of those new credentials all that could share a group with it. */
   void preload(CertificateAuthority ca, List<String> names) throws IOException {
-    if (!noPreload) {
+    if (!noPreload && !ca.isDeputy()) {
       BundleFiles.savePeers(names.stream().map(this::directoryOf).toList(), ca.peersFor(grants()));
     }
   }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
@@ -25,6 +26,8 @@ final class InitCommand implements Callable<Integer> {
   @Parameters(paramLabel = "CA_DIR", description = "Where to keep it.")
   private Path directory;
 
+  @Mixin private final Passphrases.New passphrase = new Passphrases.New();
+
   @Override
   public Integer call() throws IOException {
     if (Files.exists(directory.resolve(CredentialFiles.CREDENTIAL))
@@ -32,7 +35,7 @@ final class InitCommand implements Callable<Integer> {
       throw new IOException(directory + " belongs to a device: choose another directory");
     }
     CertificateAuthority ca = CertificateAuthority.create(Entropy.system());
-    CredentialFiles.saveCa(directory, ca);
+    CredentialFiles.createCa(directory, ca, passphrase.ifWanted());
     spec.commandLine()
         .getOut()
         .println("made authority " + ca.authority().fingerprint() + " in " + directory);

@@ -40,13 +40,14 @@ final class IssueCommand implements Callable<Integer> {
   private List<String> names = new ArrayList<>();
 
   @Mixin private final Enrolment enrolment = new Enrolment();
+  @Mixin private final Passphrases.Current passphrase = new Passphrases.Current();
 
   @Override
   public Integer call() throws IOException {
     enrolment.check(spec.commandLine());
     Entropy entropy = Entropy.system();
     List<Identity> issued = new ArrayList<>();
-    try (OpenAuthority open = new OpenAuthority(directory)) {
+    try (OpenAuthority open = new OpenAuthority(directory, passphrase)) {
       for (String name : names) {
         Enrolment.requireVacant(enrolment.directoryOf(Names.checkNode(name)));
       }

@@ -19,7 +19,7 @@ final class OpenAuthority implements AutoCloseable {
   private final FileChannel lock;
   private final CertificateAuthority ca;
 
-  OpenAuthority(Path directory) throws IOException {
+  OpenAuthority(Path directory, Passphrases.Current passphrase) throws IOException {
     if (!Files.exists(directory.resolve(CredentialFiles.AUTHORITY_KEY))) {
       throw CredentialFiles.isAuthoritys(directory)
           ? CredentialFiles.keyIsAway(directory)
@@ -29,7 +29,7 @@ final class OpenAuthority implements AutoCloseable {
     lock = FileChannel.open(directory.resolve(".lock"), CREATE, WRITE);
     try {
       lock.lock();
-      ca = CredentialFiles.loadCa(directory);
+      ca = CredentialFiles.loadCa(directory, passphrase);
     } catch (IOException e) {
       lock.close();
       throw e;
@@ -42,11 +42,15 @@ final class OpenAuthority implements AutoCloseable {
 
   /** Comes before anything is handed out, so that whatever was issued can be revoked. */
   void saveLedger() throws IOException {
-    CredentialFiles.saveCa(directory, ca);
+    CredentialFiles.saveLedger(directory, ca);
   }
 
   /** Adds what has been issued since it was opened to the credentials that it keeps. */
   void saveIssued(PrintWriter err) throws IOException {
+    if (ca.isDeputy()) {
+      // Only the authority can sign a bundle.
+      return;
+    }
     Path file = directory.resolve(BundleFiles.ISSUED);
     try {
       ca.recall(BundleFiles.load(file, ca.authority()));

@@ -4,8 +4,10 @@ import harrow.crypto.CertificateAuthority;
 import harrow.crypto.CertificateAuthority.Entry;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.Revocation;
+import harrow.crypto.WarrantFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -57,15 +60,23 @@ final class RevokeCommand implements Callable<Integer> {
       description = "Revoke NAME up to generation N at least, for when CA_DIR is an old copy.")
   private @Nullable Integer generation;
 
+  @Option(
+      names = "--deputy",
+      paramLabel = "DEPUTY",
+      description = "End this deputy, and void its names but for what CA_DIR has issued since.")
+  private List<String> deputies = new ArrayList<>();
+
   @Option(names = "--out", paramLabel = "DIR", description = "Where to write. Default: here.")
   private Path out = Path.of("");
 
   @Option(names = "--socket", paramLabel = "PATH", description = "Also hand it to this node.")
   private @Nullable Path socket;
 
+  @Mixin private final Passphrases.Current passphrase = new Passphrases.Current();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (names.isEmpty() && credentials.isEmpty()) {
+    if (names.isEmpty() && credentials.isEmpty() && deputies.isEmpty()) {
       throw new ParameterException(spec.commandLine(), "name a device to revoke");
     }
     if (generation != null
@@ -137,7 +148,7 @@ final class RevokeCommand implements Callable<Integer> {
   }
 
   private Revoked revoke() throws IOException {
-    try (OpenAuthority open = new OpenAuthority(directory)) {
+    try (OpenAuthority open = new OpenAuthority(directory, passphrase)) {
       CertificateAuthority ca = open.ca();
       List<Revocation> revocations = new ArrayList<>();
       Map<String, Entry> before = Map.copyOf(ca.ledger());
@@ -153,6 +164,18 @@ final class RevokeCommand implements Callable<Integer> {
       for (Path file : credentials) {
         revocations.add(ca.revoke(CredentialFiles.loadCredential(file, ca.authority())));
       }
+      for (String deputy : deputies) {
+        Path record = WarrantFiles.ofDeputy(directory, deputy);
+        if (Files.notExists(record)) {
+          throw new IOException(directory + " has appointed no deputy called " + deputy);
+        }
+        WarrantFiles.load(record, ca.authority()).forEach(it -> revocations.add(ca.revoke(it)));
+      }
+      // Two for one name share a file, which must end up with the later.
+      revocations.removeIf(one ->
+          revocations.stream()
+              .anyMatch(other ->
+                  other.name().equals(one.name()) && other.generation() > one.generation()));
       open.saveLedger();
       return new Revoked(before, revocations);
     }

@@ -4,11 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.cli.front.Json;
 import harrow.crypto.Authority;
-import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Credential;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.KeyRequest;
 import harrow.crypto.Revocation;
+import harrow.crypto.Warrant;
+import harrow.crypto.WarrantFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -41,6 +42,14 @@ final class ShowCommand implements Callable<Integer> {
 
   record OfAuthority(
       String kind, String fingerprint, List<String> enrolled, List<String> revoked) {}
+
+  record OfDeputy(
+      String kind,
+      String authority,
+      List<String> groups,
+      List<String> names,
+      List<String> enrolled,
+      List<String> revoked) {}
 
   record OfRequest(String kind, String name, String fingerprint) {}
 
@@ -78,9 +87,7 @@ final class ShowCommand implements Callable<Integer> {
 
   private Record ofDirectory() throws IOException {
     if (holds(CredentialFiles.AUTHORITY_KEY)) {
-      CertificateAuthority ca = CredentialFiles.loadCa(path);
-      return new OfAuthority(
-          "authority", ca.authority().fingerprint(), names(ca, false), names(ca, true));
+      return ofAuthority();
     }
     if (!holds(CredentialFiles.CREDENTIAL) && holds(CredentialFiles.REQUEST)) {
       return ofRequest(path.resolve(CredentialFiles.REQUEST));
@@ -90,6 +97,24 @@ final class ShowCommand implements Callable<Integer> {
       CredentialFiles.loadIdentity(path);
     }
     return ofCredential(path.resolve(CredentialFiles.CREDENTIAL));
+  }
+
+  private Record ofAuthority() throws IOException {
+    Authority authority =
+        CredentialFiles.isLocked(path)
+            ? CredentialFiles.loadAuthority(path)
+            : CredentialFiles.loadCa(path).authority();
+    if (!holds(WarrantFiles.OWN)) {
+      return new OfAuthority("authority", authority.fingerprint(), names(false), names(true));
+    }
+    List<Warrant> warrants = WarrantFiles.load(path.resolve(WarrantFiles.OWN), authority);
+    return new OfDeputy(
+        "deputy",
+        authority.fingerprint(),
+        warrants.getFirst().grants(),
+        warrants.stream().map(Warrant::name).toList(),
+        names(false),
+        names(true));
   }
 
   private Record ofFile() throws IOException {
@@ -136,8 +161,8 @@ final class ShowCommand implements Callable<Integer> {
     return Files.exists(path.resolve(file));
   }
 
-  private static List<String> names(CertificateAuthority ca, boolean revoked) {
-    return ca.ledger().entrySet().stream()
+  private List<String> names(boolean revoked) throws IOException {
+    return CredentialFiles.loadLedger(path).entrySet().stream()
         .filter(entry -> entry.getValue().revoked() == revoked)
         .map(Map.Entry::getKey)
         .toList();

@@ -34,6 +34,7 @@ final class SignCommand implements Callable<Integer> {
   private Path file;
 
   @Mixin private final Enrolment enrolment = new Enrolment();
+  @Mixin private final Passphrases.Current passphrase = new Passphrases.Current();
 
   @Override
   public Integer call() throws IOException {
@@ -44,7 +45,7 @@ final class SignCommand implements Callable<Integer> {
     if (CredentialFiles.holdsAnotherKey(out, request)) {
       throw new IOException(out + " holds another key: choose another --out");
     }
-    try (OpenAuthority open = new OpenAuthority(directory)) {
+    try (OpenAuthority open = new OpenAuthority(directory, passphrase)) {
       Enrolment.warnIfEnrolled(open.ca(), request.name(), spec.commandLine().getErr());
       Credential credential = open.ca().sign(request, enrolment.grants());
       open.saveLedger();

@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The newest revocation known for each name. Only the authority can make it grow. */
+/** The newest revocation known for each name. The authority bounds the names. */
 public final class Revocations {
   /** What came of offering a statement. */
   public enum Verdict {
@@ -27,11 +27,14 @@ public final class Revocations {
 
   private static final int DIGEST_BYTES = 16;
 
+  /** A deputy can sign any number. Beyond this many, they are checked again each time. */
+  private static final int MAX_OUTDATED = 1 << 14;
+
   private final Authority authority;
   private final Map<String, Revocation> byName = new TreeMap<>();
   private final Map<Long, Revocation> byFingerprint = new TreeMap<>();
 
-  /** The fingerprints of true statements that later ones cover. The authority bounds them. */
+  /** The fingerprints of true statements that later ones cover. */
   private final Set<Long> outdated = new HashSet<>();
 
   private byte @Nullable [] digest = new byte[0];
@@ -53,8 +56,10 @@ public final class Revocations {
       return Verdict.FORGED;
     }
     Revocation revocation = checked.get();
-    if (covers(revocation.name(), revocation.generation())) {
-      outdated.add(fingerprint);
+    if (byName.get(revocation.name()) instanceof Revocation held && !revocation.supersedes(held)) {
+      if (outdated.size() < MAX_OUTDATED) {
+        outdated.add(fingerprint);
+      }
       return Verdict.KNOWN;
     }
     Revocation superseded = byName.put(revocation.name(), revocation);

@@ -1,0 +1,91 @@
+package harrow.cli.ca;
+
+import harrow.cli.front.Words;
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.CertificateAuthority.Entry;
+import harrow.crypto.CredentialFiles;
+import harrow.crypto.Entropy;
+import harrow.crypto.WarrantFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "appoint",
+    header = "Let a deputy enrol, grant and revoke some names in the field.",
+    description = {
+      "DIR/DEPUTY/ holds a secret key. Use it as CA_DIR with issue, sign and revoke.",
+      "`harrow ca revoke CA_DIR --deputy DEPUTY` ends it, and voids all that it issued."
+    },
+    footerHeading = "%nExample:%n",
+    footer = "  harrow ca appoint ca north --groups 'ops-*' north-{01..40}")
+@SuppressWarnings("NullAway.Init") // Picocli fills the fields.
+final class AppointCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Parameters(index = "0", paramLabel = "CA_DIR", description = "From `harrow ca init`.")
+  private Path directory;
+
+  @Parameters(index = "1", paramLabel = "DEPUTY", description = "What to call the deputy.")
+  private String deputy;
+
+  @Parameters(
+      index = "2..*",
+      arity = "1..*",
+      paramLabel = "NAME",
+      description = "The names that it may enrol and revoke, in use or spare.")
+  private List<String> names = new ArrayList<>();
+
+  @Option(
+      names = "--groups",
+      required = true,
+      split = ",",
+      paramLabel = "PATTERN",
+      description = "Groups that it may grant. Repeatable.")
+  private List<String> grants = new ArrayList<>();
+
+  @Option(names = "--out", paramLabel = "DIR", description = "Write DIR/DEPUTY/. Default: here.")
+  private Path out = Path.of("");
+
+  @Mixin private final Passphrases.Current passphrase = new Passphrases.Current();
+  @Mixin private final Passphrases.New deputys = new Passphrases.New();
+
+  @Override
+  public Integer call() throws IOException {
+    Path record = WarrantFiles.ofDeputy(directory, deputy);
+    Path home = out.resolve(deputy);
+    try (OpenAuthority open = new OpenAuthority(directory, passphrase)) {
+      Enrolment.requireVacant(home);
+      if (Files.exists(record)) {
+        throw new IOException("there has been a deputy called " + deputy + ": choose another name");
+      }
+      List<String> inUse =
+          names.stream()
+              .filter(name -> open.ca().ledger().get(name) instanceof Entry it && !it.revoked())
+              .toList();
+      CertificateAuthority appointed = open.ca().appoint(names, grants, Entropy.system());
+      var lock = deputys.ifWanted();
+      open.saveLedger();
+      WarrantFiles.save(record, appointed.warrants());
+      CredentialFiles.createCa(home, appointed, lock);
+      spec.commandLine().getOut().println("appointed " + deputy + " in " + home);
+      if (!inUse.isEmpty()) {
+        spec.commandLine()
+            .getErr()
+            .println(
+                "warning: revoking this deputy will also void the present credentials of "
+                    + Words.list(inUse));
+      }
+    }
+    return 0;
+  }
+}
