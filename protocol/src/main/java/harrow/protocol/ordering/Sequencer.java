@@ -104,7 +104,8 @@ final class Sequencer {
 
   /** Numbers what there is room and appetite for, and returns whether more is waiting. */
   boolean poll(long nowUs, long roundTripUs, long appetite) {
-    stableRate.reach(nowUs, log.acknowledgedWeight(), log.carried(), !congested);
+    stableRate.reach(
+        nowUs, log.acknowledgedWeight(), log.carried(), !congested && hasMoreThanBulk());
     long backlogUs = backlogUs(nowUs, roundTripUs);
     double room = room(backlogUs, MIN_BACKLOG_WEIGHT);
     // The flushes of all groups share a link, and bulk is not worth a late key.
