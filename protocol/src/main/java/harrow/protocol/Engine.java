@@ -142,7 +142,10 @@ public final class Engine implements Protocol {
             .toList();
     dispatcher = new Dispatcher(station, given, settings.unresolved, this::remember);
     links = dispatcher.links;
-    links.budget().controller.expect(settings.uplink);
+    links
+        .budget()
+        .controller
+        .expect(settings.uplink.isKnown() ? settings.uplink : persistence.uplinkRate());
     groups = dispatcher.groups;
     probes = new Probes(links);
     directory =

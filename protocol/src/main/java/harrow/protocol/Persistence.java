@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Memory;
+import harrow.protocol.congestion.UplinkRate;
 import harrow.protocol.directory.Directory;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
@@ -69,6 +70,22 @@ final class Persistence {
     station.effects.remember(memory);
   }
 
+  /** What an earlier run measured of the uplink. */
+  UplinkRate uplinkRate() {
+    return memory.uplinkRate() > 0
+        ? new UplinkRate(memory.uplinkRate(), UplinkRate.Source.REMEMBERED)
+        : UplinkRate.UNKNOWN;
+  }
+
+  /** The disk is not troubled until the rate has halved or doubled. */
+  private long rateToKeep(UplinkRate now) {
+    long kept = memory.uplinkRate();
+    long rate = (long) now.bytesPerSecond();
+    return now.source() == UplinkRate.Source.MEASURED && (rate / 2 > kept || rate < kept / 2)
+        ? rate
+        : kept;
+  }
+
   boolean isDue() {
     return station.nowUs() - rememberedUs >= REMEMBER_GAP_US;
   }
@@ -102,8 +119,10 @@ final class Persistence {
     names.keySet().removeIf(address -> !kept.contains(address) && !seeds.contains(address));
     List<byte[]> statements = new ArrayList<>(station.revocations.statements());
     statements.addAll(foreign);
-    Memory latest = new Memory(kept, statements, names, memory.tables());
+    long rate = rateToKeep(links.budget().uplinkRate());
+    Memory latest = new Memory(kept, statements, names, memory.tables(), rate);
     if (!memory.peers().containsAll(kept)
+        || rate != memory.uplinkRate()
         || !memory.names().equals(names)
         || !station.revocations.isSaved()) {
       memory = latest;

@@ -18,6 +18,9 @@ public final class MemoryFormat {
   private static final String NAME = "name ";
   private static final String REVOCATION = "revocation ";
 
+  /** Version 1 of this line gives bytes a second. */
+  private static final String UPLINK = "uplink 1 ";
+
   private MemoryFormat() {}
 
   public static byte[] encode(Memory memory) {
@@ -31,6 +34,9 @@ public final class MemoryFormat {
         text.append(NAME).append(peer).append(' ').append(name).append('\n');
       }
     }
+    if (memory.uplinkRate() > 0) {
+      text.append(UPLINK).append(Math.min(memory.uplinkRate(), Integer.MAX_VALUE)).append('\n');
+    }
     return text.toString().getBytes(US_ASCII);
   }
 
@@ -39,6 +45,7 @@ public final class MemoryFormat {
     List<Address> peers = new ArrayList<>();
     List<byte[]> revocations = new ArrayList<>();
     Map<Address, String> names = new HashMap<>();
+    int uplinkRate = 0;
     int damaged = 0;
     for (String line : (Iterable<String>) new String(bytes, US_ASCII).lines()::iterator) {
       try {
@@ -50,6 +57,8 @@ public final class MemoryFormat {
           names.put(Addresses.parse(words[1]), words[2]);
         } else if (line.startsWith(REVOCATION)) {
           revocations.add(Base64.getDecoder().decode(line.substring(REVOCATION.length())));
+        } else if (line.startsWith(UPLINK)) {
+          uplinkRate = Math.max(0, Integer.parseInt(line.substring(UPLINK.length())));
         } else {
           damaged++;
         }
@@ -60,6 +69,7 @@ public final class MemoryFormat {
     if (damaged > 0) {
       warn.accept("ignored " + damaged + " damaged lines in the state directory");
     }
-    return new Memory(List.copyOf(peers), List.copyOf(revocations), names);
+    return new Memory(List.copyOf(peers), List.copyOf(revocations), names)
+        .withUplinkRate(uplinkRate);
   }
 }

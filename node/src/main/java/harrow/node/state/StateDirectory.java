@@ -107,12 +107,14 @@ public final class StateDirectory implements Closeable {
     Set<Address> peers = new LinkedHashSet<>();
     Map<ByteBuffer, byte[]> revocations = new LinkedHashMap<>();
     Map<Address, String> names = new LinkedHashMap<>();
+    long uplinkRate = 0;
     List<Path> sources = Aside.with(file);
     for (Path source : sources) {
       try {
         Optional<Version> version = versionOf(source);
         Memory memory = version.isEmpty() ? Memory.EMPTY : read(source);
         known = source.equals(file) ? version : known;
+        uplinkRate = source.equals(file) ? memory.uplinkRate() : uplinkRate;
         peers.addAll(memory.peers());
         memory.names().forEach(names::putIfAbsent);
         memory
@@ -132,7 +134,9 @@ public final class StateDirectory implements Closeable {
     int inState = revocations.size();
     List<byte[]> copies = spare == null ? List.of() : spare.load();
     copies.forEach(statement -> revocations.put(ByteBuffer.wrap(statement), statement));
-    Memory merged = new Memory(List.copyOf(peers), List.copyOf(revocations.values()), names);
+    Memory merged =
+        new Memory(List.copyOf(peers), List.copyOf(revocations.values()), names)
+            .withUplinkRate(uplinkRate);
     latest = merged;
     if (sources.size() > 1 || revocations.size() > inState) {
       // So that what was set aside may be deleted, once it has been read.

@@ -10,12 +10,14 @@ import java.util.Map;
  * @param names who was last at some of those addresses, for the status alone
  * @param tables the records of each group's register, and the credentials that have been learned.
  *     The disk may hand back records that have since been replaced, ahead of what replaced them.
+ * @param uplinkRate the bytes a second that the site's uplink was measured to carry, or 0
  */
 public record Memory(
     List<Address> peers,
     List<byte[]> revocations,
     Map<Address, String> names,
-    Map<String, List<byte[]>> tables) {
+    Map<String, List<byte[]>> tables,
+    long uplinkRate) {
   public static final Memory EMPTY = new Memory(List.of(), List.of());
 
   public Memory(List<Address> peers, List<byte[]> revocations) {
@@ -23,14 +25,18 @@ public record Memory(
   }
 
   public Memory(List<Address> peers, List<byte[]> revocations, Map<Address, String> names) {
-    this(peers, revocations, names, Map.of());
+    this(peers, revocations, names, Map.of(), 0);
   }
 
   public Memory withPeers(List<Address> others) {
-    return new Memory(others, revocations, names, tables);
+    return new Memory(others, revocations, names, tables, uplinkRate);
   }
 
   public Memory withTables(Map<String, List<byte[]>> others) {
-    return new Memory(peers, revocations, names, others);
+    return new Memory(peers, revocations, names, others, uplinkRate);
+  }
+
+  public Memory withUplinkRate(long other) {
+    return new Memory(peers, revocations, names, tables, other);
   }
 }

@@ -3,6 +3,7 @@ package harrow.protocol.congestion;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.path.PathEstimator;
 import harrow.protocol.station.Promised;
 
 /**
@@ -10,8 +11,12 @@ import harrow.protocol.station.Promised;
  * our own uplink has carried to others says nothing of a thin way into this peer's site.
  */
 public final class SlowStart {
+  private static final long NO_QUEUE_US = PathEstimator.JITTER_US / 2;
+
   private final DeliveryRate delivery = new DeliveryRate();
   private double capacity = Promised.LEAST_UPLINK_RATE;
+  private double ventured;
+  private long venturedUs = LONG_AGO;
   private long paidUpUs = LONG_AGO;
 
   /** Bytes that passed the bottleneck at that time have arrived. */
@@ -21,6 +26,22 @@ public final class SlowStart {
 
   public void update(long nowUs) {
     capacity = Math.max(capacity, delivery.peak(nowUs, capacity));
+  }
+
+  /**
+   * A packet that was sent at that time queued for so long. While none does, the pace climbs
+   * towards the peer's expected rate, by steps that could each queue for half a fade at most.
+   */
+  public void onQueue(long nowUs, long sentUs, long queueUs, double peerRate, double expected) {
+    ventured = Math.min(ventured, expected);
+    if (queueUs > Budget.QUEUE_US) {
+      ventured = 0;
+    } else if (queueUs < NO_QUEUE_US && sentUs > venturedUs && !hasSpare(nowUs)) {
+      double step =
+          1 + Budget.TRUSTED_US / (double) Math.max(nowUs - sentUs, UplinkController.REPORT_US);
+      ventured = Math.min(expected, step * rate(peerRate));
+      venturedUs = nowUs;
+    }
   }
 
   /** The way into a site is taken to be no thinner than its way out, which the peer tells. */
@@ -35,7 +56,12 @@ public final class SlowStart {
   }
 
   private double rate(double peerRate) {
-    return Math.max(2 * capacity, peerRate);
+    return Math.max(Math.max(2 * capacity, ventured), peerRate);
+  }
+
+  /** Whether the link's messages are well within that pace. */
+  public boolean hasSpare(long nowUs) {
+    return paidUpUs - nowUs < Budget.QUEUE_US / 2;
   }
 
   /** From when more may be sent. */

@@ -67,25 +67,36 @@ public final class UplinkController {
   private long congestedUs = LONG_AGO;
   private double congestedCapacity;
   private boolean doubted;
+
+  /** Whether there has been congestion since the expected rate was given. */
+  private boolean refuted;
+
   private long queuedUs = LONG_AGO;
   private long decreasedUs = LONG_AGO;
   private long saturatedUs = LONG_AGO;
   private long updatedUs = LONG_AGO;
 
-  /** The uplink is said to carry that, though this run has yet to see it. */
+  /** The uplink should carry that, though no traffic has shown it. The operator's word stays. */
   public void expect(UplinkRate rate) {
-    expected = rate;
+    if (expected.source() != UplinkRate.Source.DECLARED) {
+      refuted = isLimited();
+      expected = refuted ? UplinkRate.UNKNOWN : rate;
+    }
+  }
+
+  public UplinkRate expected() {
+    return expected;
   }
 
   /**
    * The best word on the uplink's rate. The operator's stands unless twice as much has been
-   * carried, and a remembered one until more has, or the uplink is congested.
+   * carried, and any other until more has, or the uplink is congested.
    */
   public UplinkRate uplinkRate() {
     boolean stands =
         expected.source() == UplinkRate.Source.DECLARED
             ? capacity <= Math.max(2 * expected.bytesPerSecond(), Promised.LEAST_UPLINK_RATE)
-            : capacity <= expected.bytesPerSecond() && !isLimited();
+            : capacity <= expected.bytesPerSecond() && !refuted;
     return stands ? expected : new UplinkRate(capacity, UplinkRate.Source.MEASURED);
   }
 
@@ -138,6 +149,12 @@ public final class UplinkController {
     trust = 1;
     queuedReports = 0;
     loss = 0;
+    refute();
+  }
+
+  private void refute() {
+    expect(UplinkRate.UNKNOWN);
+    refuted = true;
   }
 
   /** Slow start needs a quick measure. Near a known limit that would be too high, and stay so. */
@@ -159,6 +176,7 @@ public final class UplinkController {
   /** The capacity may rest on a lie. It is measured afresh at the next congestion, if any comes. */
   public void doubt() {
     doubted = true;
+    expect(UplinkRate.UNKNOWN);
   }
 
   /** Another node of the site has found this of the uplink, which was congested at that time. */
@@ -175,6 +193,9 @@ public final class UplinkController {
       double doublings =
           Math.min((nowUs - congestedUs) / (double) DOUBLING_US, DOUBLINGS_REMEMBERED);
       trust = StrictMath.pow(2, doublings);
+      if (isLimited()) {
+        refute();
+      }
       // The gain recovers with time, unless the latest word is of a queue.
       long recoveryUs = nowUs - Math.max(updatedUs, queuedUs + Promised.DEEPEST_QUEUE_US);
       double step = GAIN_PER_SECOND * Math.max(0, recoveryUs) / SECOND;
@@ -201,9 +222,15 @@ public final class UplinkController {
 
   /**
    * The bytes a second to plan on. After congestion it is half of the capacity, which leaves room
-   * for bursts and for the site's other nodes. It grows to twice, which is slow start.
+   * for bursts and for the site's other nodes. It grows to twice, which is slow start. That begins
+   * from half of the rate that is expected.
    */
   public double knownRate() {
+    return refuted ? shownRate() : Math.max(shownRate(), expected.bytesPerSecond() / 2);
+  }
+
+  /** The same, by what traffic alone has shown. */
+  public double shownRate() {
     return capacity * Math.min(1, gain) * Math.min(trust / 2, 2);
   }
 

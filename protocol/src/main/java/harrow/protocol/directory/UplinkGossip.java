@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.congestion.UplinkController;
+import harrow.protocol.congestion.UplinkRate;
 import harrow.protocol.frame.NodeFrame.UplinkNews;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
@@ -34,6 +35,11 @@ public final class UplinkGossip {
   private long version;
   private double capacity;
   private long congestedUs = LONG_AGO;
+
+  /** The most that is declared, or that packet trains have shown (L18). It is 0 until any begin. */
+  private long expected;
+
+  private boolean wasLimited;
   private long toldUs = LONG_AGO;
 
   public UplinkGossip(Station station, Links links) {
@@ -44,6 +50,18 @@ public final class UplinkGossip {
   }
 
   public void poll() {
+    if (wasLimited && !controller.isLimited()) {
+      forgetTrains();
+    }
+    wasLimited = controller.isLimited();
+    links.trains.poll();
+    UplinkRate own = controller.expected();
+    if ((own.isKnown() || links.trains.hasBegun())
+        && (long) own.bytesPerSecond() > expected
+        && own.source() != UplinkRate.Source.REMEMBERED) {
+      expected = (long) own.bytesPerSecond();
+      flood(null);
+    }
     double ratio = controller.capacity() / capacity;
     boolean news =
         ratio > CHANGE
@@ -60,16 +78,30 @@ public final class UplinkGossip {
   /** The device may have written the register, and nothing shows who did. So all start again. */
   public void onRevocation() {
     version = 0;
+    forgetTrains();
     controller.doubt();
   }
 
+  private void forgetTrains() {
+    expected = 0;
+    links.trains.startOver();
+  }
+
   public void onDistance(Link link) {
-    if (version > 0 && !link.isFar()) {
+    if ((version > 0 || expected > 0) && !link.isFar()) {
       register().sendTo(link);
     }
   }
 
   public void onNews(Link from, UplinkNews news) {
+    if (from.speaksForSite() && Math.min(news.expected(), MAX_CAPACITY) > expected * CHANGE) {
+      expected = Math.min(news.expected(), MAX_CAPACITY);
+      links.trains.standDown();
+      if (expected > Promised.LEAST_UPLINK_RATE) {
+        controller.expect(new UplinkRate(expected, UplinkRate.Source.MEASURED));
+      }
+      flood(from);
+    }
     long claimed = Math.min(news.capacity(), MAX_CAPACITY);
     boolean later = news.version() == version ? claimed > capacity : news.version() > version;
     if (later && from.speaksForSite()) {
@@ -88,6 +120,6 @@ public final class UplinkGossip {
 
   private UplinkNews register() {
     return new UplinkNews(
-        version, (long) capacity, Math.min(FOR_EVER_US, station.nowUs() - congestedUs));
+        version, (long) capacity, Math.min(FOR_EVER_US, station.nowUs() - congestedUs), expected);
   }
 }

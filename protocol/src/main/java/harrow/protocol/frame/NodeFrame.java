@@ -33,7 +33,10 @@ public sealed interface NodeFrame extends Frame {
             in ->
                 new Revoked(
                     in.oneOf(Revoked.Why.values()), in.list(Revoked.MAX_STATEMENTS, Reader::blob))),
-        new Kind(7, UplinkNews.class, in -> new UplinkNews(in.number(), in.number(), in.number())),
+        new Kind(
+            7,
+            UplinkNews.class,
+            in -> new UplinkNews(in.number(), in.number(), in.number(), in.number())),
         new Kind(8, OutageNews.class, in -> new OutageNews(in.number(), in.number())),
         new Kind(
             9,
@@ -140,10 +143,15 @@ public sealed interface NodeFrame extends Frame {
    * @param capacity in bytes a second
    * @param calmUs how long ago it was last congested
    */
-  record UplinkNews(long version, long capacity, long calmUs) implements NodeFrame {
+  record UplinkNews(long version, long capacity, long calmUs, long expected) implements NodeFrame {
+    /** From a site in which nobody has tried the uplink with packet trains (L18). */
+    public UplinkNews(long version, long capacity, long calmUs) {
+      this(version, capacity, calmUs, 0);
+    }
+
     @Override
     public void write(Writer out) {
-      out.number(version).number(capacity).number(calmUs);
+      out.number(version).number(capacity).number(calmUs).number(expected);
     }
   }
 

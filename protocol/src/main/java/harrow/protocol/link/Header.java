@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param dwellMs the same from its socket to the wire, or 0 if that is no longer (see {@link
  *     Transit})
  * @param sizeHeard the size of a padded packet that the sender has just had, or 0
+ * @param paddedHeard with that, how many it has had in all, which wraps at 256 (L18)
+ * @param beatUs the interval within which the sender promises each further packet; never if it
+ *     promises none, or {@link #NONE} if the peer knows already (L6)
  * @param receipts null if they would not fit
  */
 record Header(
@@ -27,13 +30,15 @@ record Header(
     int held,
     int dwellMs,
     int sizeHeard,
+    int paddedHeard,
+    long beatUs,
     Means means,
     @Nullable Receipts receipts) {
   static final int NONE = -1;
   static final int STAMP_UNIT_US = 128;
 
   /** The most that a header takes without receipts. */
-  static final int MAX_BARE_BYTES = 1 + 8 + 3 + 3 + 3 + 2 + 2;
+  static final int MAX_BARE_BYTES = 1 + 8 + 3 + 3 + 3 + 3 + 1 + 3;
 
   private static final int STAMP_BYTES = 3;
   private static final int STAMP_MASK = (1 << (8 * STAMP_BYTES)) - 1;
@@ -51,6 +56,11 @@ record Header(
   private static final int RECEIPTS = 32;
   private static final int PRESSURE_SHIFT = 6;
 
+  // These are the lowest bits of the epoch's number.
+  private static final int EXPRESS = 1;
+  private static final int BEAT = 2;
+  private static final int EXPECTED = 4;
+
   /** That of the express lane takes no room until the lane is used. */
   record Receipts(Receipt control, Receipt messages, Receipt express) {}
 
@@ -60,9 +70,16 @@ record Header(
    * @param pressure how short of processor time it is
    * @param rate the bytes a second that its uplink is known to carry, or 0 towards a near peer
    * @param gapUs how far apart it wants the packets that carry no messages
+   * @param expected a higher rate that no traffic has shown yet (L18), or 0
    */
-  record Means(int pressure, long rate, long gapUs) {
-    static final Means UNKNOWN = new Means(0, 0, 0);
+  record Means(int pressure, long rate, long gapUs, long expected) {
+    static final Means UNKNOWN = new Means(0, 0, 0, 0);
+  }
+
+  /** The longest interval up to that which a header can bear: four bits of milliseconds. */
+  static long roundBeatUs(long intervalUs) {
+    long ms = intervalUs / Agenda.MS;
+    return (ms & -Math.max(1, Long.highestOneBit(ms) >> 3)) * Agenda.MS;
   }
 
   static int stampAt(long timeUs) {
@@ -87,13 +104,26 @@ record Header(
 
   /** With the receipts and the uplink of an earlier header. */
   Header completedBy(Header earlier) {
-    Means known = new Means(means.pressure, earlier.means.rate, earlier.means.gapUs);
+    Means known =
+        new Means(means.pressure, earlier.means.rate, earlier.means.gapUs, earlier.means.expected);
     return new Header(
-        probe, padded, epoch, stamp, echo, held, dwellMs, sizeHeard, known, earlier.receipts);
+        probe,
+        padded,
+        epoch,
+        stamp,
+        echo,
+        held,
+        dwellMs,
+        sizeHeard,
+        paddedHeard,
+        beatUs,
+        known,
+        earlier.receipts);
   }
 
   Header withoutReceipts() {
-    return new Header(probe, padded, epoch, stamp, echo, held, 0, sizeHeard, means, null);
+    return new Header(
+        probe, padded, epoch, stamp, echo, held, 0, sizeHeard, paddedHeard, beatUs, means, null);
   }
 
   void write(Writer out) {
@@ -106,15 +136,26 @@ record Header(
             | (receipts != null ? RECEIPTS : 0)
             | means.pressure << PRESSURE_SHIFT);
     boolean express = receipts != null && !receipts.express.equals(Receipt.EMPTY);
-    out.number(epoch << 1 | (express ? 1 : 0)).fixed(stamp, STAMP_BYTES);
+    out.number(
+            epoch << 3
+                | (means.expected > 0 ? EXPECTED : 0)
+                | (beatUs != NONE ? BEAT : 0)
+                | (express ? EXPRESS : 0))
+        .fixed(stamp, STAMP_BYTES);
+    if (beatUs != NONE) {
+      out.roughly(beatUs == Agenda.NEVER ? 0 : beatUs / Agenda.MS);
+    }
     if (echo != NONE) {
       out.fixed(echo, STAMP_BYTES).number(held | dwellMs << HOLD_BITS);
     }
     if (sizeHeard > 0) {
-      out.fixed(sizeHeard, 2);
+      out.fixed(sizeHeard, 2).u8(paddedHeard);
     }
     if (means.rate > 0) {
       out.roughly(means.rate).roughly(means.gapUs);
+    }
+    if (means.expected > 0) {
+      out.roughly(means.expected);
     }
     if (receipts != null) {
       receipts.control.write(out);
@@ -128,14 +169,20 @@ record Header(
   static Header read(Reader in) {
     int flags = in.u8();
     long head = in.number();
-    boolean express = (head & 1) != 0;
+    boolean express = (head & EXPRESS) != 0;
     int stamp = (int) in.fixed(STAMP_BYTES);
+    long beatMs = (head & BEAT) != 0 ? in.roughly() : NONE;
     int echo = (flags & ECHO) != 0 ? (int) in.fixed(STAMP_BYTES) : NONE;
     int held = echo != NONE ? in.upTo(Integer.MAX_VALUE) : 0;
     int sizeHeard = (flags & SIZE) != 0 ? (int) in.fixed(2) : 0;
+    int paddedHeard = (flags & SIZE) != 0 ? in.u8() : 0;
     boolean uplink = (flags & UPLINK) != 0;
     Means means =
-        new Means(flags >> PRESSURE_SHIFT, uplink ? in.roughly() : 0, uplink ? in.roughly() : 0);
+        new Means(
+            flags >> PRESSURE_SHIFT,
+            uplink ? in.roughly() : 0,
+            uplink ? in.roughly() : 0,
+            (head & EXPECTED) != 0 ? in.roughly() : 0);
     Receipts receipts =
         (flags & RECEIPTS) != 0
             ? new Receipts(
@@ -144,12 +191,14 @@ record Header(
     return new Header(
         (flags & PROBE) != 0,
         (flags & PADDED) != 0,
-        head >> 1,
+        head >> 3,
         stamp,
         echo,
         held & UNKNOWN_HOLD,
         held >> HOLD_BITS,
         sizeHeard,
+        paddedHeard,
+        beatMs == NONE ? NONE : beatMs == 0 ? Agenda.NEVER : beatMs * Agenda.MS,
         means,
         receipts);
   }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * link are probes and their answers, and those leave it out once the peer has heard it (L5).
  */
 final class HeaderCompression {
-  private record Said(Stream stream, Header.Receipts receipts, long rate, long gapUs) {}
+  private record Said(
+      Stream stream, Header.Receipts receipts, long rate, long gapUs, long expected) {}
 
   private @Nullable Said said;
   private long sinceUs;
@@ -19,7 +20,7 @@ final class HeaderCompression {
   /** A header says these. Returns whether the peer, by what it has echoed, knows them already. */
   boolean isKnown(
       Stream stream, Header.Receipts receipts, Header.Means means, long nowUs, long echoedUs) {
-    Said now = new Said(stream, receipts, means.rate(), means.gapUs());
+    Said now = new Said(stream, receipts, means.rate(), means.gapUs(), means.expected());
     if (!now.equals(said)) {
       said = now;
       sinceUs = nowUs;

@@ -250,13 +250,15 @@ public final class Link implements Channel {
 
   /**
    * When the first such probe should be answered, if the path is no slower than the round trip
-   * given or has been measured. It is never while the probe still waits for the budget.
+   * given or has lately been measured. It is never while the probe still waits for the budget.
    */
   public long answerDueUs(long sinceUs, long unmeasuredRttUs) {
     return !reachability.wasProbedFor(sinceUs)
         ? Agenda.NEVER
         : Math.max(sinceUs, reachability.firstUnansweredUs())
-            + (isMeasured() ? watch.patienceFor(longRttUs()) : unmeasuredRttUs)
+            + (isMeasured()
+                ? watch.patienceFor(path.estimator().likelyRttUs(agenda.nowUs(), unmeasuredRttUs))
+                : unmeasuredRttUs)
             + Watch.ACK_DELAY_US;
   }
 
@@ -264,7 +266,8 @@ public final class Link implements Channel {
   public boolean isSilent() {
     return isDown()
         || isSuspect()
-        || (reachability.awaitsAnswer() && answerDueUs(LONG_AGO, 0) <= agenda.nowUs());
+        || (reachability.awaitsAnswer()
+            && answerDueUs(LONG_AGO, isMeasured() ? longRttUs() : 0) <= agenda.nowUs());
   }
 
   /** Whether a probe would be a small packet rather than a handshake. */

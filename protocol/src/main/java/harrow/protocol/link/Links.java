@@ -82,6 +82,7 @@ public final class Links {
   /** The group whose turn it is, or whose frame is being acted on (L17). */
   @Nullable String actingFor;
 
+  public final PacketTrains trains;
   final HintQueue hints;
   final NetworkHealth nearHealth = new NetworkHealth();
   private final Scheduler scheduler;
@@ -107,6 +108,7 @@ public final class Links {
     this.listener = listener;
     uplink = new Uplink(station.nowUs());
     station.agenda.takeSlipFrom(uplink.slip::totalUs);
+    trains = new PacketTrains(this);
     hints = new HintQueue(station.agenda, uplink.hints);
     active = new ActiveLinks(station.agenda);
     scheduler = new Scheduler(station, uplink);

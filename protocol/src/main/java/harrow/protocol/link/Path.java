@@ -55,6 +55,7 @@ final class Path implements Outbound.Fates {
   private long echoedUs = LONG_AGO;
   private long reportedUs = LONG_AGO;
   private int unechoedHeaders;
+  private int paddedEchoed;
 
   /** Whether the newest echo was a sample. If not, the estimator's queue is an old one. */
   private boolean timed;
@@ -128,13 +129,19 @@ final class Path implements Outbound.Fates {
   boolean onHeader(long nowUs, Header header, boolean overtaken, long resumedUs, long waitUs) {
     if (stampToEcho(nowUs) == Header.NONE || (!overtaken && header.stamp() != peerStamp)) {
       peerStamp = header.stamp();
-      peerStampUs = nowUs;
-      stampWaited = nowUs == resumedUs;
+      // If it is known how long a pause kept the packet waiting, that is part of the hold.
+      peerStampUs = nowUs == resumedUs ? nowUs - waitUs : nowUs;
+      stampWaited = nowUs == resumedUs && waitUs == 0;
       transit.onStamp(nowUs, waitUs);
       means = header.means();
     }
     if (header.sizeHeard() > 0) {
       mtu.onConfirmed(header.sizeHeard());
+      paddedEchoed = overtaken ? paddedEchoed : header.paddedHeard();
+    }
+    int offset = Header.between(header.stamp(), Header.stampAt(nowUs));
+    if (clockOffset != Header.NONE && measuresUplink() && !outsider) {
+      uplink.inbound.onPacket(nowUs, estimator.queueBackUs(backUs(offset) - waitUs));
     }
     long sentUs = header.echoedUs(nowUs);
     if (sentUs <= echoedUs) {
@@ -146,17 +153,21 @@ final class Path implements Outbound.Fates {
     if (transitUs < NEAR_US) {
       estimator.onTransit(nowUs, transitUs);
     }
+    long sampleUs = nowUs - sentUs - (long) header.held() * Header.STAMP_UNIT_US;
     if (!timed) {
+      // A starved node must go on measuring. It takes off what it knows of its own lateness. The
+      // rest may be its own too, and so is no sign of a queue.
+      if (header.held() != Header.UNKNOWN_HOLD && (waitUs > 0 || nowUs > resumedUs)) {
+        transitUs = Math.min(transitUs, sampleUs - transit.ownDelayUs(header, waitUs));
+        estimator.onRoundTrip(nowUs, sampleUs - transit.ownDelayUs(header, waitUs));
+      }
       if (transitUs < NEAR_US) {
         classify(transitUs);
       }
       return true;
     }
-    int offset = Header.between(header.stamp(), Header.stampAt(nowUs));
     clockOffset = clockOffset == Header.NONE ? offset & ~1 : clockOffset;
-    long sampleUs = nowUs - sentUs - (long) header.held() * Header.STAMP_UNIT_US;
-    estimator.onEcho(
-        nowUs, sampleUs, (long) Header.between(clockOffset, offset) * Header.STAMP_UNIT_US);
+    estimator.onEcho(nowUs, sampleUs, backUs(offset));
     if (!bystander) {
       peerClock.onEcho(nowUs, offset, sampleUs);
     }
@@ -166,6 +177,11 @@ final class Path implements Outbound.Fates {
     }
     unechoedHeaders = 0;
     return true;
+  }
+
+  /** How long a packet from the peer took, give or take a constant. */
+  private long backUs(int offset) {
+    return (long) Header.between(clockOffset, offset) * Header.STAMP_UNIT_US;
   }
 
   /**
@@ -239,6 +255,7 @@ final class Path implements Outbound.Fates {
       reportedUs = echoedUs;
       slowStart.update(nowUs);
       if (timed) {
+        slowStart.onQueue(nowUs, echoedUs, estimator.queueUs(), peerShownRate(), means.expected());
         reportQueue(nowUs, echoedUs, estimator.queueUs());
       }
       int settled = arrivedSinceReport + lostSinceReport;
@@ -292,6 +309,11 @@ final class Path implements Outbound.Fates {
     return echoedUs;
   }
 
+  /** How many padded packets the peer says that it has had, which wraps at 256. */
+  int paddedEchoed() {
+    return paddedEchoed;
+  }
+
   PathEstimator estimator() {
     return estimator;
   }
@@ -311,7 +333,15 @@ final class Path implements Outbound.Fates {
 
   /** What the peer's uplink is known to carry. Until it has said, ours is the best guess. */
   double peerRate() {
-    return means.rate() > 0 ? means.rate() : controller().knownRate();
+    return means.rate() > 0 ? Math.max(means.rate(), means.expected()) : controller().knownRate();
+  }
+
+  /**
+   * The same by its traffic alone. A site whose way out is only said to be wide may have a thin way
+   * in.
+   */
+  double peerShownRate() {
+    return means.rate() > 0 ? means.rate() : controller().shownRate();
   }
 
   /**

@@ -54,7 +54,7 @@ final class Poller {
         links.corroborate(link);
       }
     }
-    if (agenda.due(watch.detector.deadAtUs()) || link.stream().hasOverflowed()) {
+    if (agenda.due(watch.deadAtUs()) || link.stream().hasOverflowed()) {
       links.station.counters.add(Counter.LINKS_DOWN, link.isWatched() ? 1 : 0);
       boolean fellSilent = link.credential() != null && link.isSuspect();
       reachability.giveUp(fellSilent ? watch.detector.outageBeganUs() : LONG_AGO);
@@ -117,12 +117,14 @@ final class Poller {
     if (detecting) {
       prober.askIfDue();
     }
-    if (agenda.due(sender.acknowledgeAtUs())) {
+    if (agenda.due(sender.acknowledgeAtUs())
+        || (link.hasSession() && watch.heartbeat.dueUs() <= agenda.nowUs())) {
       sender.sendAcknowledgement(sessions.current(), link.stream());
     }
     if (detecting) {
       agenda.wakeAt(Math.min(prober.probeAtUs(), watch.detector.deadAtUs()));
       agenda.due(watch.detector.suspectAtUs());
+      agenda.due(watch.heartbeat.dueUs());
     }
     return detecting || wasSuspect || prober.isWanted() || sender.acknowledgeAtUs() < Agenda.NEVER;
   }

@@ -89,6 +89,7 @@ final class Receiver {
     sessions.heard(nowUs, session);
     follow(former, taken ? roundTripUs : 0);
     // Whoever began it, a new session is news. The responder hears of it by our first packet.
+    watch.heartbeat.repeat();
     reachability.expectAnswer();
     prober.cancel();
     if (session.initiator()) {
@@ -179,18 +180,25 @@ final class Receiver {
         prober.probeAgain();
       }
     }
-    watch.detector.onHeard(nowUs);
+    watch.onHeard(header, session.skipped());
     if (link.isFar()) {
       links.uplink.onHeard(nowUs);
     }
     if (header.probe() || header.epoch() < link.stream().epoch) {
       sender.acknowledgeAtOnce();
     }
+    if (header.sizeHeard() > 0) {
+      links.trains.onCount(link);
+    }
     if (header.padded()) {
       sender.confirmSize(length + Session.OVERHEAD_BYTES);
     }
     if (header.epoch() == link.stream().epoch) {
+      int inFlightBytes = link.stream().inFlightBytes();
       path.onReceipts(nowUs, header, link.stream(), afterOutage);
+      if (link.stream().inFlightBytes() < inFlightBytes) {
+        watch.detector.onProgress(nowUs);
+      }
       if (!header.padded() && in.remaining() > 0) {
         take(in);
       }

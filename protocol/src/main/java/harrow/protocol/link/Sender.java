@@ -46,7 +46,9 @@ final class Sender {
 
   final HeaderCompression compression = new HeaderCompression();
   private long acknowledgeAtUs = NEVER;
+  private boolean acknowledging;
   private int sizeHeard;
+  private int paddedHeard;
   private long packetUs = LONG_AGO;
   private long chunksUs = LONG_AGO;
   private long notesUs = LONG_AGO;
@@ -71,6 +73,7 @@ final class Sender {
 
   /** A gap is news worth a packet as soon as one may be sent. Otherwise it waits for company. */
   void acknowledgeSoon(boolean gap) {
+    acknowledging = true;
     long delayUs =
         Math.max(Watch.ACK_DELAY_US + Pressure.restUs(path.peerPressure()), path.gapUs());
     acknowledgeAtUs =
@@ -79,6 +82,7 @@ final class Sender {
 
   void confirmSize(int bytes) {
     sizeHeard = bytes;
+    paddedHeard = (paddedHeard + 1) & 0xff;
   }
 
   long acknowledgeAtUs() {
@@ -135,7 +139,8 @@ final class Sender {
   /** How much more slow start lets out soon. Whatever is queued beyond that, nothing can pass. */
   long pacedRoom(Stream stream, boolean hurried) {
     return startsSlowly(hurried)
-        ? path.slowStart.room(agenda.nowUs(), path.peerRate()) - stream.messagesOut.queuedBytes()
+        ? path.slowStart.room(agenda.nowUs(), path.peerShownRate())
+            - stream.messagesOut.queuedBytes()
         : Long.MAX_VALUE;
   }
 
@@ -258,7 +263,7 @@ final class Sender {
       station.counters.add(Counter.RETRANSMISSIONS, repair ? 1 : 0);
       pack(stream, sent);
       if (sent.urgency == Urgency.MESSAGES && paced) {
-        path.slowStart.spend(agenda.nowUs(), sent.chunk.length(), path.peerRate());
+        path.slowStart.spend(agenda.nowUs(), sent.chunk.length(), path.peerShownRate());
       }
       if (deservesRepeats(stream, sent)) {
         // The lane is in order, so whatever is lost ahead of it holds it up too.
@@ -286,7 +291,9 @@ final class Sender {
       return false;
     }
     boolean uncongested = path.gapUs() <= Watch.ACK_DELAY_US && path.window.isCalm(agenda.nowUs());
-    return uncongested && (sent.urgency != Urgency.MESSAGES || uplink.budget.hasSpare());
+    return uncongested
+        && (sent.urgency != Urgency.MESSAGES
+            || (uplink.budget.hasSpare() && path.slowStart.hasSpare(agenda.nowUs())));
   }
 
   void sendAcknowledgement(@Nullable Session session, Stream stream) {
@@ -319,18 +326,24 @@ final class Sender {
     int bytes = path.mtu.probeBytes(agenda.nowUs(), path.estimator().longRttUs() + 2 * TICK_US);
     if (bytes > 0) {
       path.mtu.onProbeSent(agenda.nowUs());
-      begin(stream, true, true, false);
-      out.raw(PADDING, 0, bytes - Session.OVERHEAD_BYTES - out.size());
-      finish(session);
+      sendPadded(session, stream, bytes);
     }
     return bytes;
+  }
+
+  void sendPadded(Session session, Stream stream, int bytes) {
+    begin(stream, true, true, false);
+    out.raw(PADDING, 0, Math.max(0, bytes - Session.OVERHEAD_BYTES - out.size()));
+    finish(session);
   }
 
   private void begin(Stream stream, boolean probe, boolean padded, boolean bare) {
     long nowUs = agenda.nowUs();
     int echo = path.stampToEcho(nowUs);
-    long rate = path.isFar() ? (long) uplink.budget.controller.knownRate() : 0;
-    Header.Means means = new Header.Means(agenda.pressure(), rate, uplink.gapUs());
+    long rate = path.isFar() ? (long) uplink.budget.controller.shownRate() : 0;
+    long known = path.isFar() ? (long) uplink.budget.knownRate() : 0;
+    Header.Means means =
+        new Header.Means(agenda.pressure(), rate, uplink.gapUs(), known > rate ? known : 0);
     Header.Receipts receipts = stream.receipts();
     boolean brief = compression.isKnown(stream, receipts, means, nowUs, path.echoedUs()) && bare;
     int dwellMs = path.onLeaving(nowUs, station.effects.lagUs(nowUs));
@@ -344,7 +357,9 @@ final class Sender {
             echo == Header.NONE ? 0 : path.held(nowUs),
             dwellMs,
             sizeHeard,
-            brief ? new Header.Means(means.pressure(), 0, 0) : means,
+            paddedHeard,
+            watch.beatToTellUs(),
+            brief ? new Header.Means(means.pressure(), 0, 0, 0) : means,
             brief ? null : receipts);
     header.write(out.clear());
     if (!bare
@@ -375,6 +390,8 @@ final class Sender {
       sent.inLargePacket = large;
       viewChange |= sent.urgency.compareTo(Urgency.CONTROL) >= 0;
     }
+    watch.onSent(acknowledging || !packed.isEmpty());
+    acknowledging = false;
     if (!packed.isEmpty()) {
       watch.detector.onAsked(nowUs);
       chunksUs = nowUs;

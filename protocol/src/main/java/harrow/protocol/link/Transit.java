@@ -36,9 +36,14 @@ final class Transit {
     return peerStampWaitUs + lateUs < MS || ms > Header.MAX_DWELL_MS ? 0 : (int) ms;
   }
 
+  /** How much of the round trip that this header ends is known to have been spent in this node. */
+  long ownDelayUs(Header header, long waitUs) {
+    return waitUs + (header.echo() == stamp ? lagUs : 0);
+  }
+
   /** Never, unless either end knows of a delay of its own and the result is possible. */
   long roundTripUs(long nowUs, Header header, long waitUs) {
-    long oursUs = waitUs + (header.echo() == stamp ? lagUs : 0);
+    long oursUs = ownDelayUs(header, waitUs);
     if (header.dwellMs() == 0 && oursUs == 0) {
       return NEVER;
     }

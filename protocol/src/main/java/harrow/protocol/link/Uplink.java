@@ -2,6 +2,7 @@ package harrow.protocol.link;
 
 import harrow.protocol.congestion.Budget;
 import harrow.protocol.liveness.NetworkHealth;
+import harrow.protocol.liveness.Peak;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 
@@ -16,6 +17,13 @@ final class Uplink {
   /** What a handshake costs each way, with the packets that follow it. */
   static final int DIAL_BYTES = 500;
 
+  /** For so long after an end has stalled, it is thought likely to stall again. */
+  static final long STALL_MEMORY_US = Promised.SPLIT_US;
+
+  /** This node's own pauses. Its peers may well run on the same machine, or on others like it. */
+  final Peak ownStalls = new Peak(STALL_MEMORY_US);
+
+  final InboundQueue inbound = new InboundQueue();
   final Budget budget = new Budget();
   final NetworkHealth health = new NetworkHealth();
 
@@ -83,6 +91,10 @@ final class Uplink {
   /** Whether the links' timeouts depend on those counts just now. */
   boolean isStrained() {
     return silentLinks > 0 || budget.controller.isLimited();
+  }
+
+  int busyLinks() {
+    return busyLinks;
   }
 
   long gapUs() {

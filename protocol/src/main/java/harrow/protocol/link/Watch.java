@@ -2,12 +2,13 @@ package harrow.protocol.link;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
-import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.station.Agenda.TICK_US;
 
-import harrow.protocol.congestion.Budget;
 import harrow.protocol.liveness.FailureDetector;
+import harrow.protocol.liveness.Heartbeat;
 import harrow.protocol.liveness.NetworkHealth;
+import harrow.protocol.liveness.Peak;
+import harrow.protocol.path.PathEstimator;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Pressure;
 import harrow.protocol.station.Promised;
@@ -20,33 +21,24 @@ final class Watch {
   /** Whoever needs the link watched must ask again within this time. */
   private static final long LEASE_US = 3 * Promised.FADE_US;
 
-  /**
-   * What a split's deadline leaves for a heartbeat on a network without delay. The rest is for the
-   * fade, the probes that follow it, and slack for a thin uplink's share of many view changes.
-   */
-  private static final long HEARTBEAT_BUDGET_US = Promised.SPLIT_US - 4 * Promised.FADE_US;
+  /** A link on which something is awaited is left no longer than this without a question. */
+  private static final long AWAITED_US = Promised.FADE_US / 4;
 
-  /** The round trips that it takes to give a link up, mend the tree and change the view. */
-  private static final int ROUND_TRIPS_TO_RECOVER = 5;
-
-  /** An idle link's heartbeat may take one part in this many of what the uplink carries. */
-  private static final int HEARTBEAT_PARTS = 2000;
-
-  private static final long MIN_HEARTBEAT_US = Promised.FADE_US / 2;
-
-  /** Any more often, and two idle nodes would cost over 200 bytes a second. */
-  private static final long CHEAP_HEARTBEAT_US = 2 * Budget.HEADER_BYTES * SECOND / 180;
-
-  /**
-   * Pressure tells how often an end is late, and only the outages seen tell how late. So it adds to
-   * the tolerance only while a link is young: it has no history, and either end may be a cold JVM.
-   */
-  private static final long YOUNG_US = 4 * Promised.HEAL_US;
+  /** An end that has stalled may next stall for this many times as long. */
+  private static final int STALL_GROWTH = 4;
 
   /** No view waits on a link that nobody watches, so it is given this many times as long. */
   private static final int UNWATCHED_PATIENCE = 4;
 
   final FailureDetector detector;
+  final Heartbeat heartbeat = new Heartbeat();
+  private final BeatInterval interval = new BeatInterval();
+
+  /**
+   * By how much the peer's packets have come later than it promised, beyond what lost ones explain.
+   */
+  private final Peak peerStalls = new Peak(Uplink.STALL_MEMORY_US);
+
   private final Agenda agenda;
   private final Path path;
   private final Uplink uplink;
@@ -55,7 +47,9 @@ final class Watch {
   private long spanUs;
   private long spanSinceUs = LONG_AGO;
   private long expectedUntilUs = LONG_AGO;
-  private long begunUs;
+  private long peerBeatUs = NEVER;
+  private long heardUs = LONG_AGO;
+  private long resumedUs = LONG_AGO;
   private boolean on;
 
   Watch(Agenda agenda, Path path, Uplink uplink, NetworkHealth nearHealth) {
@@ -63,7 +57,6 @@ final class Watch {
     this.path = path;
     this.uplink = uplink;
     this.nearHealth = nearHealth;
-    begunUs = agenda.nowUs();
     detector = new FailureDetector(terms(false));
   }
 
@@ -80,6 +73,7 @@ final class Watch {
   boolean expect() {
     boolean news = expectedUntilUs <= agenda.nowUs();
     expectedUntilUs = agenda.nowUs() + Promised.FADE_US;
+    interval.onUsed(agenda.nowUs());
     return news;
   }
 
@@ -88,15 +82,65 @@ final class Watch {
     expectedUntilUs = LONG_AGO;
   }
 
+  /** A packet has gone. It is traffic if it bears frames, or acknowledges some. */
+  void onSent(boolean traffic) {
+    heartbeat.onSent(agenda.nowUs());
+    detector.onSent(agenda.nowUs());
+    if (traffic) {
+      interval.onTraffic(agenda.nowUs());
+    }
+  }
+
+  /** What the next header must say of our beats. */
+  long beatToTellUs() {
+    return heartbeat.isKnown() ? Header.NONE : heartbeat.promisedUs();
+  }
+
+  /** A packet has come, after so many that were missing; -1 if it is one of those. */
+  void onHeard(Header header, int skipped) {
+    long cameUs = agenda.nowUs() - agenda.waitUs();
+    // A peer that has ceased to watch says so only in its next packet.
+    if (on
+        && skipped >= 0
+        && header.beatUs() != NEVER
+        && peerBeats()
+        && heardUs > agenda.resumedUs()) {
+      peerStalls.add(
+          cameUs,
+          Math.min(cameUs - heardUs - (skipped + 1L) * peerBeatUs, Promised.DEEPEST_QUEUE_US));
+    }
+    heardUs = on ? cameUs : LONG_AGO;
+    if (header.beatUs() != Header.NONE && skipped >= 0) {
+      peerBeatUs = header.beatUs();
+    }
+    heartbeat.onEchoed(path.echoedUs());
+    detector.onHeard(agenda.nowUs());
+    detector.expectBeats(on && peerBeats() ? peerBeatUs : NEVER);
+  }
+
   /** The peer has restarted. */
   void startOver() {
-    begunUs = agenda.nowUs();
+    peerBeatUs = NEVER;
     detector.forget();
   }
 
   void end() {
     untilUs = LONG_AGO;
     detector.forget();
+  }
+
+  /** When the peer is to be given up. */
+  long deadAtUs() {
+    notePause();
+    return detector.deadAtUs();
+  }
+
+  private void notePause() {
+    if (resumedUs != agenda.resumedUs()) {
+      resumedUs = agenda.resumedUs();
+      uplink.ownStalls.add(resumedUs, Math.min(agenda.pausedUs(), Promised.FADE_US));
+      detector.onPaused(Math.clamp(resumedUs - heardUs, 0, agenda.pausedUs()));
+    }
   }
 
   /** Once a poll. Returns whether the link is to be probed at all. */
@@ -107,6 +151,13 @@ final class Watch {
       detector.forget();
     }
     on = wanted;
+    if (on) {
+      reviewInterval();
+    } else {
+      heardUs = LONG_AGO;
+      heartbeat.promise(NEVER);
+      detector.expectBeats(NEVER);
+    }
     if (on && path.isFar()) {
       uplink.onWaiting(agenda.nowUs(), detector.waitingSinceUs());
     }
@@ -115,43 +166,70 @@ final class Watch {
   }
 
   private FailureDetector.Terms terms(boolean inFlight) {
-    int pressure = Math.max(agenda.pressure(), path.peerPressure());
-    long restUs = Pressure.restUs(pressure);
-    long timeoutUs = patienceFor(path.estimator().longRttUs()) + 2 * (TICK_US + restUs);
+    long nowUs = agenda.nowUs();
+    PathEstimator estimator = path.estimator();
+    long restUs = Pressure.restUs(Math.max(agenda.pressure(), path.peerPressure()));
+    // What enters a growing queue waits longer than what is leaving it.
+    long queueUs =
+        path.isFar() ? Math.min(2 * uplink.inbound.us(nowUs), Promised.DEEPEST_QUEUE_US) : 0;
+    long longRttUs = patienceFor(Math.max(estimator.longRttUs(), estimator.minRttUs() + queueUs));
+    long timeoutUs = longRttUs + 2 * (TICK_US + restUs);
     long ackDelayUs = Math.max(ACK_DELAY_US + restUs, path.gapUs());
-    // A fade also swallows the answers to what was sent half a round trip before it. And it may end
-    // on a longer route, over which the peer must have time to be heard before the probes time out.
-    long detourUs = path.isFar() ? Promised.LONGEST_RTT_US / 2 - timeoutUs - 3 * ACK_DELAY_US : 0;
+    long stallUs = Math.max(uplink.ownStalls.us(nowUs), peerStalls.us(nowUs));
     long toleranceUs =
-        health().outageUs(agenda.nowUs())
-            + (agenda.nowUs() - begunUs < YOUNG_US ? pressure * Promised.FADE_US : 0)
-            + Math.max(patienceFor(path.estimator().smoothedRttUs()) / 2, detourUs);
-    long spacingUs = 2 * TICK_US + restUs;
+        Math.max(
+            health().outageUs(nowUs), Math.min(STALL_GROWTH * stallUs, Promised.DEEPEST_QUEUE_US));
+    long spacingUs = (path.isFar() ? 2 : 1) * TICK_US + restUs;
     if (path.isFar()) {
       spacingUs = Math.max(spacingUs, Math.max(uplink.probeGapUs(), path.peerGapUs() / 3));
     }
-    long heartbeatUs = on ? idleHeartbeatUs() : NEVER;
-    if (inFlight || agenda.nowUs() < expectedUntilUs) {
-      heartbeatUs =
-          Math.min(
-              heartbeatUs,
-              Math.max(MIN_HEARTBEAT_US / 2, timeoutUs + (inFlight ? 1 : 3) * ackDelayUs));
+    long askUs = on && !peerBeats() ? heartbeat.promisedUs() : NEVER;
+    if (inFlight || nowUs < expectedUntilUs) {
+      askUs = Math.min(askUs, Math.max(AWAITED_US, timeoutUs + (inFlight ? 1 : 3) * ackDelayUs));
     }
     return new FailureDetector.Terms(
         timeoutUs,
+        patienceFor(estimator.smoothedRttUs()) / 2,
         ackDelayUs,
-        on ? toleranceUs : UNWATCHED_PATIENCE * toleranceUs,
+        on ? toleranceUs : UNWATCHED_PATIENCE * (toleranceUs + Promised.LONGEST_RTT_US / 2),
         spacingUs,
-        path.isFar() ? uplink.probes(agenda.nowUs()) : nearHealth.probes(),
-        Math.max(heartbeatUs, inFlight ? ackDelayUs : 3 * ackDelayUs));
+        path.isFar() ? uplink.probes(nowUs) : nearHealth.probes(),
+        Math.max(askUs, inFlight ? ackDelayUs : 3 * ackDelayUs),
+        Math.max(0, longRttUs - estimator.minRttUs()) + TICK_US + restUs,
+        health().beats(),
+        reroutingUs());
   }
 
-  /** As often as is cheap, and at least as often as the deadline asks. */
-  private long idleHeartbeatUs() {
-    double rate = Math.min(uplink.budget.controller.knownRate(), path.peerRate());
-    long cheapUs = path.isFar() ? (long) (HEARTBEAT_PARTS * Budget.HEADER_BYTES * 1e6 / rate) : 0;
-    long neededUs = HEARTBEAT_BUDGET_US - ROUND_TRIPS_TO_RECOVER * spanUs;
-    return Math.max(MIN_HEARTBEAT_US, Math.min(neededUs, Math.max(cheapUs, CHEAP_HEARTBEAT_US)));
+  /**
+   * A fade may end on a longer route, which adds to the gap. A busy link does not wait to see: many
+   * messages would wait at every cut, to save one rekey at a rare coincidence.
+   */
+  private long reroutingUs() {
+    long detourUs = (Promised.LONGEST_RTT_US - path.estimator().minRttUs()) / 2;
+    return path.isFar() && peerBeatUs > BeatInterval.BUSY_US
+        ? AWAITED_US + Promised.FADE_US + detourUs
+        : 0;
+  }
+
+  /** Whether the peer promises beats, and about as often as our own trees need. */
+  private boolean peerBeats() {
+    return peerBeatUs <= Math.max(BeatInterval.longestUs(spanUs), 3 * path.gapUs()) * 9 / 8;
+  }
+
+  /** Each change must be told and echoed, so small ones are not made. */
+  private void reviewInterval() {
+    double rate = Math.min(uplink.budget.knownRate(), path.peerRate());
+    long wantedUs =
+        path.isFar()
+            ? interval.farUs(agenda.nowUs(), spanUs, rate, uplink.busyLinks(), peerBeatUs)
+            : BeatInterval.nearUs(spanUs);
+    wantedUs =
+        Math.max(
+            wantedUs, Math.max(3 * path.gapUs(), TICK_US + Pressure.restUs(agenda.pressure())));
+    long promisedUs = heartbeat.promisedUs();
+    if (wantedUs < promisedUs || wantedUs > promisedUs + promisedUs / 8) {
+      heartbeat.promise(Header.roundBeatUs(wantedUs));
+    }
   }
 
   long patienceFor(long roundTripUs) {
@@ -171,6 +249,7 @@ final class Watch {
   }
 
   boolean isSuspect() {
+    notePause();
     return detector.suspectAtUs() <= agenda.nowUs();
   }
 }

@@ -8,38 +8,47 @@ import java.util.Arrays;
 
 /**
  * Says when to probe a peer, when to suspect it and when to give it up (the verdict). The states
- * are SWIM's; the evidence is our own packets that the peer has not echoed, so a one-way link is
- * dead.
- *
- * <p>Time alone proves nothing, because this node may have been paused, or too short of bandwidth
- * to ask. A verdict needs probes that were sent after any fade must have ended, and timed out:
+ * are SWIM's. The evidence is packets that the peer owes and that have not come: the beats that it
+ * has promised, and the answers to what we have sent.
  *
  * <pre>
- *   asked:   1     2 3  .   .   .   .   | x x x x
- *                    |--- tolerance ----|       |--- timeout ---| verdict
+ *   owed:   x x x .   .   .   .   | x x x
+ *               |--- tolerance ---|       | verdict
  * </pre>
  *
- * The first two may have been lost by chance, so the fade is reckoned from the third. While it
- * lasts, probes are sparse. Then come as many as make it unlikely that chance took them all.
+ * A verdict needs more of them missing, on the two sides of a fade, than chance would take. Where
+ * beats are frequent they settle that alone. Otherwise probes make the peer owe more, at the cost
+ * of a round trip. They are sparse while the fade may last.
+ *
+ * <p>Time alone proves nothing. A beat is not missed while this node is paused, and a probe counts
+ * only if it was sent. Only an echo is an answer, so a one-way link is dead.
  */
 public final class FailureDetector {
   /**
    * What the path and the node's health allow just now.
    *
    * @param timeoutUs how long the answer to a probe may take
+   * @param oneWayUs how long a packet is under way, since a fade may swallow those too
    * @param ackDelayUs how much longer that to any other packet may
    * @param toleranceUs for how long packets that are sent, or their answers, may vanish harmlessly
    * @param spacingUs the least time between probes
    * @param probes how many must time out after that
    * @param heartbeatUs how long the link may be left without a question
+   * @param jitterUs by how much one packet may be slower than the one before it
+   * @param beats how many must be missing besides those of a fade
+   * @param leastSilenceUs no verdict comes sooner than this after the last answer
    */
   public record Terms(
       long timeoutUs,
+      long oneWayUs,
       long ackDelayUs,
       long toleranceUs,
       long spacingUs,
       int probes,
-      long heartbeatUs) {}
+      long heartbeatUs,
+      long jitterUs,
+      int beats,
+      long leastSilenceUs) {}
 
   private static final int BY_CHANCE = 2;
 
@@ -55,7 +64,17 @@ public final class FailureDetector {
   private long lastAskedUs = LONG_AGO;
   private long heardUs = LONG_AGO;
   private long answeredUs = LONG_AGO;
+  private long progressUs = LONG_AGO;
   private long suspectedUs = NEVER;
+
+  /** The interval that the peer promised when it was last heard. */
+  private long beatUs = NEVER;
+
+  /** How long this node has been paused since then. */
+  private long pausedUs;
+
+  /** When we sent the first packet, of any kind, since the last answer came. */
+  private long unechoedUs = NEVER;
 
   public FailureDetector(Terms terms) {
     this.terms = terms;
@@ -78,16 +97,32 @@ public final class FailureDetector {
     }
   }
 
+  /** We sent a packet. Even if it needs no answer, the peer's next should echo it. */
+  public void onSent(long nowUs) {
+    unechoedUs = Math.min(unechoedUs, nowUs);
+  }
+
   /** Any authentic packet has come from the peer. */
   public void onHeard(long nowUs) {
     heardUs = nowUs;
+    pausedUs = 0;
+  }
+
+  /** From the last packet heard, the peer owes one in each such interval, or never. */
+  public void expectBeats(long intervalUs) {
+    beatUs = intervalUs;
+  }
+
+  /** This node has not been running for so long. Its machine may have held the beats back. */
+  public void onPaused(long forUs) {
+    pausedUs += forUs;
   }
 
   /** The peer has echoed what we sent at that time. Returns how long an outage this ends, or 0. */
   public long onAnswered(long nowUs, long sentUs) {
     long outageUs = Math.max(0, nowUs - silentSinceUs() - terms.timeoutUs - terms.ackDelayUs);
     answeredUs = nowUs;
-    suspectedUs = NEVER;
+    suspectedUs = unechoedUs = NEVER;
     int settled = 0;
     while (settled < unanswered && askedUs[settled] <= sentUs) {
       settled++;
@@ -97,20 +132,31 @@ public final class FailureDetector {
     return outageUs;
   }
 
+  /**
+   * More of what we sent has arrived. Our later questions are in a queue behind it, and not lost.
+   */
+  public void onProgress(long nowUs) {
+    progressUs = nowUs;
+  }
+
   public void forget() {
-    suspectedUs = NEVER;
+    suspectedUs = unechoedUs = beatUs = NEVER;
     unanswered = 0;
   }
 
-  /** When the oldest question should have been answered. */
+  /** When the oldest packet that is owed should have come. */
   public long overdueAtUs() {
-    return unanswered == 0 ? NEVER : askedUs[0] + terms.timeoutUs + terms.ackDelayUs;
+    long answerUs = unanswered == 0 ? NEVER : askedUs[0] + terms.timeoutUs;
+    return Math.min(answerUs, beatsDueUs(1)) + terms.ackDelayUs;
   }
 
   public long suspectAtUs() {
+    long silentUs = silentSinceUs() + terms.timeoutUs + terms.ackDelayUs;
     return Math.min(
         suspectedUs,
-        silentSinceUs() + terms.toleranceUs / PARTS + terms.timeoutUs + terms.ackDelayUs);
+        Math.min(
+            silentUs + (terms.toleranceUs + terms.oneWayUs) / PARTS,
+            beatsDueUs(BY_CHANCE + 1) + terms.toleranceUs / PARTS));
   }
 
   public long deadAtUs() {
@@ -118,25 +164,38 @@ public final class FailureDetector {
       return NEVER;
     }
     int last = firstAskedFrom(fadeOverUs()) + terms.probes - 1;
-    return last < unanswered ? askedUs[last] + terms.timeoutUs : NEVER;
+    long byProbesUs = last < unanswered ? askedUs[last] + terms.timeoutUs : NEVER;
+    long byBeatsUs = beatsDueUs(terms.beats) + terms.toleranceUs + terms.oneWayUs;
+    return Math.max(Math.min(byBeatsUs, byProbesUs), answeredUs + terms.leastSilenceUs);
+  }
+
+  /** When so many more beats should have come. */
+  private long beatsDueUs(int count) {
+    return beatUs == NEVER ? NEVER : heardUs + pausedUs + count * beatUs + terms.jitterUs;
   }
 
   public long probeAtUs() {
     long heartbeatAtUs = heartbeatAtUs();
     if (unanswered == 0) {
-      return heartbeatAtUs;
+      // A peer that has missed a beat will ask. One that goes on without an echo does not hear us.
+      boolean deaf = heardUs - unechoedUs > terms.timeoutUs + terms.ackDelayUs;
+      return deaf ? heardUs : Math.min(heartbeatAtUs, overdueAtUs());
     }
     long denseUs = lastAskedUs + terms.spacingUs;
-    long sparseUs = lastAskedUs + terms.toleranceUs / PARTS;
+    long sparseUs = lastAskedUs + (terms.toleranceUs + terms.oneWayUs) / PARTS;
     long wantedUs =
         unanswered <= BY_CHANCE
             ? denseUs
-            : deadAtUs() == NEVER ? Math.min(sparseUs, fadeOverUs()) : sparseUs;
-    // Where heartbeats overlap, a missing one shows long before any answer is overdue.
+            : isAskedEnough() ? sparseUs : Math.min(sparseUs, fadeOverUs());
+    // Where questions overlap, a missing answer shows long before any is overdue.
     long causeUs =
         Math.min(
             overdueAtUs(), Math.max(heardUs + terms.heartbeatUs, askedUs[0]) + terms.heartbeatUs);
     return Math.max(denseUs, Math.min(heartbeatAtUs, Math.max(causeUs, wantedUs)));
+  }
+
+  private boolean isAskedEnough() {
+    return unanswered - firstAskedFrom(fadeOverUs()) >= terms.probes;
   }
 
   /**
@@ -144,6 +203,9 @@ public final class FailureDetector {
    * Where the exchange outlasts the interval, each would take itself for the last to ask.
    */
   private long heartbeatAtUs() {
+    if (terms.heartbeatUs == NEVER) {
+      return NEVER;
+    }
     long exchangeUs = terms.timeoutUs + terms.ackDelayUs;
     if (exchangeUs >= terms.heartbeatUs) {
       return Math.max(lastAskedUs, heardUs) + terms.heartbeatUs;
@@ -168,9 +230,10 @@ public final class FailureDetector {
 
   /** What is sent from then on was not lost to a fade. Hearing the peer starts a new one. */
   private long fadeOverUs() {
-    long sinceUs = silentSinceUs();
+    long sinceUs = Math.max(silentSinceUs(), progressUs - terms.timeoutUs);
     return Math.clamp(heardUs - terms.timeoutUs, sinceUs, sinceUs + HEARD_GRACE_US)
-        + terms.toleranceUs;
+        + terms.toleranceUs
+        + terms.oneWayUs;
   }
 
   private int firstAskedFrom(long timeUs) {

@@ -19,11 +19,16 @@ public final class NetworkHealth {
   private static final int MOST_IN_A_ROW = 3;
 
   private double loss = Promised.WORST_LOSS;
+
+  /** The same over more packets, so that two losses close together do not put a verdict off. */
+  private double steadyLoss = Promised.WORST_LOSS;
+
   private Outage worst = Outage.NONE;
 
   /** A packet has come, after so many that were missing; -1 if it is one of those. */
   public void onPacket(int skipped) {
     loss += (Math.min(skipped, MOST_IN_A_ROW) - loss) * LOSS_WEIGHT;
+    steadyLoss += (loss - steadyLoss) * LOSS_WEIGHT / 2;
   }
 
   /** A peer has answered again after an outage that long, and before any verdict. */
@@ -64,7 +69,22 @@ public final class NetworkHealth {
     return probesAt(loss);
   }
 
-  /** The same for a silence that no more loss than the promises allow can have a part in. */
+  /**
+   * How many beats must be missing. Each crosses the path once, but those that chance takes may
+   * fall on either side of the fade.
+   */
+  public int beats() {
+    int lost = 0;
+    for (double odds = 1; (lost + 1) * odds > FALSE_VERDICT && lost < MAX_PROBES; lost++) {
+      odds *= Math.max(0, steadyLoss);
+    }
+    return Math.max(MIN_PROBES, lost) + 1;
+  }
+
+  /**
+   * How many probes must time out, in a silence that no more loss than the promises allow can have
+   * a part in.
+   */
   public int probesInBlackout() {
     return probesAt(Math.min(loss, Promised.WORST_LOSS));
   }

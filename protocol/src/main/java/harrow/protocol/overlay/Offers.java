@@ -325,11 +325,20 @@ public final class Offers {
               : offer.suits(tree.rank()) && offer.root() < parent.place.surestRoot();
       if (shorter
           && offer.invites()
-          && (offer.bypasses(parent.place) || parent.link.isFar() || !offer.link().isFar())) {
+          && (offer.bypasses(parent.place) || parent.link.isFar() || !offer.link().isFar())
+          && !isHeadsTurn(parent, offer)) {
         return offer;
       }
     }
     return null;
+  }
+
+  /** Both ends of a cut edge begin to search at once. The head may yet bring its whole site. */
+  private boolean isHeadsTurn(Tree.Edge parent, Offer offer) {
+    return !parent.place.sure()
+        && !parent.link.isFar()
+        && offer.link().isFar()
+        && !agenda.due(offer.atUs() + Promised.FADE_US / 4);
   }
 
   private boolean isAhead(Offer offer, Offer other) {

@@ -19,6 +19,9 @@ public final class PathEstimator {
   /** The jitter that one direction of a path may have without any queue. */
   public static final long JITTER_US = 50 * MS;
 
+  /** A watched link has a sample more often than this. */
+  private static final long FRESH_US = Promised.SPLIT_US;
+
   private static final int STEADY_SAMPLES = 4;
 
   private final WindowedMin minRtt = new WindowedMin();
@@ -29,6 +32,8 @@ public final class PathEstimator {
   private long variationUs;
   private long latestUs;
   private long queueUs;
+  private long sampledUs;
+  private int samples;
 
   private long steadySinceUs = NEVER;
   private long steadyLeastUs;
@@ -49,7 +54,10 @@ public final class PathEstimator {
     long mostUs = measured ? 2 * longRttUs() + Promised.FADE_US / 2 : MAX_RTT_US;
     latestUs = Math.clamp(sampleUs, 0, Math.min(mostUs, MAX_RTT_US));
     minRtt.add(nowUs, latestUs);
-    if (measured) {
+    boolean outdated = nowUs - sampledUs >= FRESH_US && latestUs < smoothedUs / 2;
+    sampledUs = nowUs;
+    samples = Math.min(samples + 1, STEADY_SAMPLES);
+    if (measured && !outdated) {
       variationUs += (Math.abs(latestUs - smoothedUs) - variationUs) / 4;
       smoothedUs += (latestUs - smoothedUs) / (latestUs < smoothedUs / 2 ? 2 : 8);
     } else {
@@ -118,9 +126,26 @@ public final class PathEstimator {
     return Math.max(latestUs, smoothedUs + 2 * variationUs);
   }
 
+  /**
+   * The same for a path that may have lain idle. Old samples show the queues and cold JVMs of their
+   * time, so the guess is better, unless several of them agree that the path itself is longer.
+   */
+  public long likelyRttUs(long nowUs, long guessUs) {
+    if (!measured || nowUs - sampledUs < FRESH_US) {
+      return measured ? longRttUs() : guessUs;
+    }
+    long leastUs = samples < STEADY_SAMPLES ? 0 : minRtt.us() + JITTER_US;
+    return Math.min(longRttUs(), Math.max(guessUs, leastUs));
+  }
+
   /** By how much a packet may be overtaken without being lost. */
   public long reorderingUs() {
     return Math.min(JITTER_US, 3 * variationUs + MS);
+  }
+
+  /** How long a packet from the peer queued, if its way took that long by the two clocks. */
+  public long queueBackUs(long backUs) {
+    return backUs - baseBack.us();
   }
 
   /** How long the packet last echoed was queued on its way to the peer. */

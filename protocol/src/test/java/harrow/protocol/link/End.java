@@ -38,6 +38,16 @@ final class End extends Endpoint {
     link().send(frame(number, bytes), number % 5 == 0 ? Urgency.URGENT : Urgency.ROUTINE);
   }
 
+  /** Sends as a group does, which then waits for something from the peer. */
+  void sendAndAwait(int number, int bytes) {
+    send(number, bytes);
+    link().expect();
+  }
+
+  long promisedUs() {
+    return link().watch.heartbeat.promisedUs();
+  }
+
   void sendExpress(int number, int bytes) {
     link().send(frame(number, bytes), Urgency.EXPRESS);
   }

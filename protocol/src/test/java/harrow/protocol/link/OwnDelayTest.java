@@ -33,6 +33,22 @@ class OwnDelayTest {
     assertEquals(LONG_AGO, congestedUs());
   }
 
+  @Test
+  void aNodeThatIsAlwaysLateGoesOnMeasuring() {
+    Path path = new Path(uplink);
+    path.onHandshake(0, 50 * MS, LONG_AGO, false);
+    for (long sentUs = SECOND; sentUs < NOW_US; sentUs += 100 * MS) {
+      long readUs = sentUs + 200 * MS + 300 * MS;
+      int stamp = Header.stampAt(sentUs);
+      Header echo =
+          new Header(
+              false, false, 0, stamp, stamp, 0, 0, 0, 0, Header.NONE, Header.Means.UNKNOWN, null);
+      path.onHeader(readUs, echo, false, readUs, 300 * MS);
+    }
+
+    assertEquals(200 * MS, path.estimator().smoothedRttUs(), (double) MS);
+  }
+
   private void shakeHands(long resumedUs, boolean pressed) {
     for (int i = 0; i < REPORTS; i++) {
       new Path(uplink).onHandshake(NOW_US, 2 * SECOND, resumedUs, pressed);

@@ -57,7 +57,19 @@ class TransitTest {
     int echo = from.stampToEcho(nowUs);
     int held = echo == Header.NONE ? 0 : from.held(nowUs);
     Writer out = new Writer(Header.MAX_BARE_BYTES);
-    new Header(true, false, 0, stamp, echo, held, dwellMs, 0, Header.Means.UNKNOWN, null)
+    new Header(
+            true,
+            false,
+            0,
+            stamp,
+            echo,
+            held,
+            dwellMs,
+            0,
+            0,
+            Header.NONE,
+            Header.Means.UNKNOWN,
+            null)
         .write(out);
     nowUs += SLOW_US + oneWayUs + SLOW_US;
     to.onHeader(

@@ -22,9 +22,8 @@ class WatchTest {
   }
 
   @Test
-  void exceptOnAYoungLink() {
-    assertThat(verdictUs(Pressure.MAX_LEVEL, 0) - verdictUs(0, 0))
-        .isGreaterThan(Pressure.MAX_LEVEL * Promised.FADE_US);
+  void norIsOneOnAYoungLink() {
+    assertThat(verdictUs(Pressure.MAX_LEVEL, 0) - verdictUs(0, 0)).isLessThan(Promised.FADE_US);
   }
 
   /** B66: heavy loss had asked for twelve probes, and a congested uplink spaces them widely. */
@@ -81,7 +80,8 @@ class WatchTest {
   }
 
   private static Header saying(long nowUs, int pressure) {
-    Header.Means means = new Header.Means(pressure, 0, 0);
-    return new Header(false, false, 0, Header.stampAt(nowUs), Header.NONE, 0, 0, 0, means, null);
+    Header.Means means = new Header.Means(pressure, 0, 0, 0);
+    return new Header(
+        false, false, 0, Header.stampAt(nowUs), Header.NONE, 0, 0, 0, 0, Header.NONE, means, null);
   }
 }

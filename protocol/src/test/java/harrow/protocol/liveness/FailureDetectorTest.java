@@ -24,7 +24,16 @@ class FailureDetectorTest {
   private final FailureDetector detector =
       new FailureDetector(
           new FailureDetector.Terms(
-              TIMEOUT_US, 20 * MS, TOLERANCE_US, SPACING_US, PROBES, HEARTBEAT_US));
+              TIMEOUT_US,
+              0,
+              20 * MS,
+              TOLERANCE_US,
+              SPACING_US,
+              PROBES,
+              HEARTBEAT_US,
+              0,
+              PROBES,
+              0));
   private final List<Long> probesUs = new ArrayList<>();
   private final ArrayDeque<Long> beingAnsweredUs = new ArrayDeque<>();
   private long nowUs;
@@ -54,7 +63,8 @@ class FailureDetectorTest {
     run(TOLERANCE_US, () -> true);
     detector.tune(
         nowUs,
-        new FailureDetector.Terms(SECOND, 20 * MS, TOLERANCE_US, SPACING_US, PROBES, HEARTBEAT_US));
+        new FailureDetector.Terms(
+            SECOND, 0, 20 * MS, TOLERANCE_US, SPACING_US, PROBES, HEARTBEAT_US, 0, PROBES, 0));
     assertThat(detector.suspectAtUs()).isLessThanOrEqualTo(nowUs);
 
     detector.onAnswered(nowUs, nowUs);
@@ -135,6 +145,27 @@ class FailureDetectorTest {
     assertThat(detector.overdueAtUs()).isGreaterThan(SECOND + TIMEOUT_US);
     detector.onAnswered(SECOND + RTT_US, SECOND);
     assertThat(detector.isWaiting()).isFalse();
+  }
+
+  @Test
+  void promisedBeatsGiveTheVerdictAfterAFadeAndThoseThatChanceMayTake() {
+    detector.onHeard(0);
+    detector.expectBeats(10 * MS);
+    run(10 * SECOND, () -> true);
+
+    assertThat(verdictUs).isEqualTo(TOLERANCE_US + PROBES * 10 * MS);
+  }
+
+  @Test
+  void noBeatIsMissedWhileThisNodeIsPaused() {
+    detector.onHeard(0);
+    detector.expectBeats(10 * MS);
+    run(TOLERANCE_US, () -> true);
+    nowUs += SECOND;
+    detector.onPaused(SECOND);
+    run(10 * SECOND, () -> true);
+
+    assertThat(verdictUs).isEqualTo(SECOND + TOLERANCE_US + PROBES * 10 * MS);
   }
 
   /** How many probes were sent after the end of a fade that began with the third. */

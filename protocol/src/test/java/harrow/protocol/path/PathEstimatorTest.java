@@ -19,6 +19,29 @@ class PathEstimatorTest {
   private long nowUs;
 
   @Test
+  void oneOldSampleYieldsToAGuessButSeveralThatAgreeDoNot() {
+    PathEstimator cold = new PathEstimator();
+    cold.onRoundTrip(0, 1_714_000);
+    assertThat(cold.likelyRttUs(1_000_000, 120_000)).isGreaterThan(1_714_000);
+    assertThat(cold.likelyRttUs(30_000_000, 120_000)).isEqualTo(120_000);
+
+    PathEstimator dish = new PathEstimator();
+    for (int sample = 0; sample < 4; sample++) {
+      dish.onRoundTrip(sample, 600_000);
+    }
+    assertThat(dish.likelyRttUs(30_000_000, 120_000)).isEqualTo(650_000);
+  }
+
+  @Test
+  void oneQuickSampleReplacesAnOutdatedEstimate() {
+    PathEstimator cold = new PathEstimator();
+    cold.onRoundTrip(0, 1_714_000);
+    cold.onRoundTrip(30_000_000, 96_000);
+
+    assertThat(cold.longRttUs()).isEqualTo(120_000);
+  }
+
+  @Test
   void anAssumedRoundTripHoldsOnlyUntilTheFirstSample() {
     path.assume(300 * MS);
     assertThat(path.isMeasured()).isFalse();

@@ -33,7 +33,7 @@ class FalseChunkTest {
   private static final int LAST = 4;
   private static final int AFTER = 8;
   private static final int EVERY_FIELD_BUT_PADDING = 0xfd;
-  private static final int EPOCH = 100;
+  private static final int EPOCH = 400;
   private static final int BYTES = 1200;
   private static final int CHUNKS_TO_FILL_A_HEAP = 120_000;
   private static final long LARGEST = (1L << 56) - 1;
@@ -128,10 +128,17 @@ class FalseChunkTest {
 
     for (int i = 0; i < 5000; i++) {
       Writer out = new Writer(0).u8(EVERY_FIELD_BUT_PADDING).number(EPOCH + i / 100);
-      out.fixed(random.nextInt(), 3)
-          .fixed(random.nextInt(), 3)
-          .number(random.nextInt(2) * 0xffffff);
-      out.fixed(random.nextInt(), 2).u8(random.nextInt(256)).u8(random.nextInt(256));
+      out.fixed(random.nextInt(), 3);
+      // The second bit beside the epoch announces the beat's interval, and the third an expected
+      // rate.
+      if (((EPOCH + i / 100) & 2) != 0) {
+        out.u8(random.nextInt(256));
+      }
+      out.fixed(random.nextInt(), 3).number(random.nextInt(2) * 0xffffff);
+      out.fixed(random.nextInt(), 3).u8(random.nextInt(256)).u8(random.nextInt(256));
+      if (((EPOCH + i / 100) & 4) != 0) {
+        out.u8(random.nextInt(256));
+      }
       // The lowest bit beside the epoch announces the express lane's receipt.
       for (int lane = 0; lane < 2 + i / 100 % 2; lane++) {
         BitSet held = new BitSet();

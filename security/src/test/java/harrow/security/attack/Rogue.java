@@ -17,7 +17,7 @@ final class Rogue {
   private static final int AFTER = 8;
   private static final int ECHO = 4;
   private static final int RECEIPTS = 32;
-  private static final int EPOCH = 100;
+  private static final int EPOCH = 400;
 
   final Caller caller;
   private final long[] next = new long[2];

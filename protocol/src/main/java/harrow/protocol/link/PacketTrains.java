@@ -1,0 +1,162 @@
+package harrow.protocol.link;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.congestion.UplinkController;
+import harrow.protocol.congestion.UplinkRate;
+import harrow.protocol.session.Session;
+import harrow.protocol.station.Promised;
+import harrow.protocol.station.Station;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out whether an uplink is ample before any traffic needs it (L18). It sends a far peer a
+ * train of padded packets, and times their answers beyond the least round trip. Each train takes a
+ * fifth of a second at the rate that the last one showed, so a thin uplink carries only the first,
+ * which is four packets. One node does this for its site.
+ */
+public final class PacketTrains {
+  private static final int PACKET_BYTES = Promised.LEAST_DATAGRAM_BYTES;
+  private static final int FIRST_PACKETS = 4;
+  private static final int MOST_PACKETS = 96;
+
+  /** The least round trip may be a handshake's, which took as long as so many packets do. */
+  private static final int UNTIMED_PACKETS = 2;
+
+  private static final long TRAIN_US = 200 * MS;
+
+  /** Any shorter time is jitter. */
+  private static final long RESOLUTION_US = 10 * MS;
+
+  /** A cold or thin peer makes an uplink seem thinner, so a lower result is checked with others. */
+  private static final double CONCLUSIVE_RATE = 1_500_000;
+
+  private static final int TRIALS = 4;
+
+  /** A train is on its way over that link, whose peer had counted so many padded packets before. */
+  private record Train(Link link, long sentUs, int packets, int countBefore) {}
+
+  private final Links links;
+  private final Station station;
+  private final UplinkController controller;
+  private @Nullable Train train;
+  private @Nullable Link peer;
+  private int packets;
+  private int trials;
+  private long nextUs = NEVER;
+  private boolean begun;
+  private double lastResult;
+
+  PacketTrains(Links links) {
+    this.links = links;
+    station = links.station;
+    controller = links.uplink.budget.controller;
+  }
+
+  /** Whether this node has taken the task on, so that the rest of its site need not. */
+  public boolean hasBegun() {
+    return begun;
+  }
+
+  /** Another node of the site has. */
+  public void standDown() {
+    trials = hasBegun() ? trials : TRIALS;
+  }
+
+  /** What the site believes may rest on a lie. */
+  public void startOver() {
+    train = null;
+    peer = null;
+    trials = 0;
+    begun = false;
+    nextUs = NEVER;
+  }
+
+  public void poll() {
+    if ((trials == TRIALS && peer == null) || isSettled() || controller.isLimited()) {
+      train = null;
+      peer = null;
+      return;
+    }
+    long nowUs = station.nowUs();
+    if (nextUs == NEVER && links.uplink.busyLinks() > 0) {
+      // A site's nodes may all start at once. The first to begin tells the others.
+      nextUs = nowUs + SECOND + station.pick(1000) * 2 * MS;
+    }
+    if (!station.agenda.due(nextUs)) {
+      return;
+    }
+    if (train != null || peer == null) {
+      train = null;
+      peer = trials < TRIALS && links.budget().hasSpare() ? choosePeer() : null;
+      trials += peer == null ? 0 : 1;
+      packets = FIRST_PACKETS;
+    }
+    nextUs = nowUs + (SECOND << trials);
+    if (peer != null && peer.sessions.current() instanceof Session session) {
+      begun = true;
+      train = new Train(peer, nowUs, packets, peer.path.paddedEchoed());
+      for (int i = 0; i < packets; i++) {
+        peer.sender.sendPadded(session, peer.stream(), PACKET_BYTES);
+      }
+    }
+  }
+
+  private boolean isSettled() {
+    UplinkRate expected = controller.expected();
+    // What is remembered is checked, since the node may have been moved.
+    return expected.source() == UplinkRate.Source.DECLARED
+        || (expected.source() == UplinkRate.Source.MEASURED
+            && expected.bytesPerSecond() >= CONCLUSIVE_RATE);
+  }
+
+  /** Any of those with the best uplinks, so that the sites do not all choose the same. */
+  private @Nullable Link choosePeer() {
+    List<Link> fit =
+        links.all().stream()
+            .filter(link -> link.drawsOnBudget() && link.isLively() && link.path.peerGapUs() == 0)
+            .toList();
+    double best = fit.stream().mapToDouble(link -> link.path.peerRate()).max().orElse(0);
+    fit = fit.stream().filter(link -> link.path.peerRate() >= best / 2).toList();
+    return fit.isEmpty() ? null : fit.get(station.pick(fit.size()));
+  }
+
+  /** That link's peer has said how many padded packets it has had. A few may have been lost. */
+  void onCount(Link link) {
+    if (train == null || train.link != link) {
+      return;
+    }
+    int arrived = Math.min(train.packets, (link.path.paddedEchoed() - train.countBefore) & 0xff);
+    if (arrived < train.packets - train.packets / 8) {
+      return;
+    }
+    long tookUs = station.nowUs() - station.agenda.waitUs() - train.sentUs - link.minRttUs();
+    double shown =
+        (arrived - UNTIMED_PACKETS)
+            * PACKET_BYTES
+            * (double) SECOND
+            / Math.max(tookUs, RESOLUTION_US);
+    UplinkRate before = controller.expected();
+    if (shown > before.bytesPerSecond() || before.source() == UplinkRate.Source.REMEMBERED) {
+      controller.expect(
+          new UplinkRate(Math.max(shown, Promised.LEAST_UPLINK_RATE), UplinkRate.Source.MEASURED));
+    }
+    packets = (int) Math.min(MOST_PACKETS, shown * TRAIN_US / SECOND / PACKET_BYTES);
+    if (packets > train.packets + train.packets / 5) {
+      nextUs = station.nowUs() + RESOLUTION_US + tookUs / 4;
+      station.agenda.wakeAt(nextUs);
+    } else {
+      // Two trials that agree have met a real bottleneck.
+      trials =
+          Math.abs(shown - lastResult) < lastResult / 8 && shown > 4 * Promised.LEAST_UPLINK_RATE
+              ? TRIALS
+              : trials;
+      lastResult = shown;
+      peer = null;
+    }
+    train = null;
+  }
+}

@@ -1,0 +1,130 @@
+package harrow.protocol.link;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Counter;
+import harrow.protocol.congestion.UplinkRate;
+import harrow.protocol.network.Network.Weather;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** L6 and L7 on ample uplinks, where a busy link's verdict comes soonest after a fade. */
+class BeatsTest {
+  private static final int FADES = Integer.getInteger("harrow.fades", 60);
+  private static final long FADE_US = 500 * MS;
+  private static final long SEND_GAP_US = 25 * MS;
+
+  /** A fade that was survived adds patience for 40 s, which would make the next one easy. */
+  private static final long FORGET_US = 45 * SECOND;
+
+  private Pair pair;
+  private int sent;
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 80, 600})
+  void theVerdictComesSoonAfterAFadeAndOneCrossing(int roundTripMs) {
+    connect(roundTripMs, 2, 0);
+    talk(20 * SECOND);
+
+    assertThat(cutUntilVerdictUs() - roundTripMs * MS / 2).isBetween(FADE_US, FADE_US + 100 * MS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 0, 0", "80, 10, 0.005", "200, 40, 0.03", "600, 25, 0.03"})
+  void noFadeOrPauseEndsABusyLink(int roundTripMs, int jitterMs, double loss) {
+    connect(roundTripMs, jitterMs, loss);
+    List<Runnable> disturbances =
+        List.of(
+            pair::cut,
+            pair::cutFromAnn,
+            () -> pair.network.pause(pair.bob.station.contact().address()));
+    for (int fade = 0; fade < FADES; fade++) {
+      talk(4 * SECOND + fade % 25 * MS);
+      assertThat(pair.ann.promisedUs()).as("the link beats quickly").isLessThan(125 * MS);
+      disturbances.get(fade % 3).run();
+      talk(FADE_US);
+      pair.network.heal();
+      talk(SECOND);
+      pair.network.run(FORGET_US);
+    }
+
+    assertThat(pair.ann.count(Counter.LINKS_DOWN) + pair.bob.count(Counter.LINKS_DOWN)).isZero();
+  }
+
+  @Test
+  void aLinkThatWasLatelyInUseNoticesACutWithinASecond() {
+    connect(20, 0, 0);
+    talk(SECOND);
+    pair.network.run(20 * SECOND);
+
+    pair.cut();
+    pair.network.run(SECOND);
+    assertThat(List.of(pair.ann, pair.bob)).allMatch(End::isDown);
+  }
+
+  @Test
+  void anIdleLinkCostsUnderFiveMegabytesADay() {
+    connect(20, 0, 0);
+    talk(5 * SECOND);
+    pair.network.run(FORGET_US);
+    long before = bytesWithHeaders();
+    pair.network.run(864 * SECOND);
+
+    assertThat(100 * (bytesWithHeaders() - before)).isBetween(1_000_000L, 5_000_000L);
+  }
+
+  @Test
+  void aPeerThatHasJustStalledIsBorneLongerForAWhile() {
+    connect(80, 2, 0);
+    talk(20 * SECOND);
+    for (long stallUs : new long[] {250 * MS, 750 * MS, 1600 * MS}) {
+      pair.network.pause(pair.bob.station.contact().address());
+      for (long leftUs = stallUs; leftUs > 0; leftUs -= SEND_GAP_US) {
+        pair.ann.send(++sent, 200);
+        pair.network.run(SEND_GAP_US);
+      }
+      pair.network.heal();
+      talk(300 * MS);
+    }
+    assertThat(pair.ann.count(Counter.LINKS_DOWN)).isZero();
+
+    talk(FORGET_US);
+    assertThat(cutUntilVerdictUs()).isLessThan(FADE_US + 175 * MS);
+  }
+
+  private void connect(int roundTripMs, int jitterMs, double loss) {
+    pair = new Pair(1, new Weather(roundTripMs * MS / 2, jitterMs * MS, loss, 0));
+    for (End end : List.of(pair.ann, pair.bob)) {
+      end.links.budget().controller.expect(UplinkRate.declared(10_000_000));
+    }
+  }
+
+  private long cutUntilVerdictUs() {
+    long cutUs = pair.network.nowUs();
+    pair.cut();
+    while (!(pair.ann.isDown() && pair.bob.isDown()) && pair.network.nowUs() - cutUs < 5 * SECOND) {
+      talk(SEND_GAP_US);
+    }
+    return pair.network.nowUs() - cutUs;
+  }
+
+  private void talk(long forUs) {
+    for (long leftUs = forUs; leftUs > 0; leftUs -= SEND_GAP_US) {
+      for (End end : List.of(pair.ann, pair.bob)) {
+        end.sendAndAwait(++sent, 50);
+      }
+      pair.network.run(Math.min(leftUs, SEND_GAP_US));
+    }
+  }
+
+  private long bytesWithHeaders() {
+    return List.of(pair.ann, pair.bob).stream()
+        .mapToLong(end -> end.count(Counter.BYTES_SENT) + 28 * end.count(Counter.PACKETS_SENT))
+        .sum();
+  }
+}
