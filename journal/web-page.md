@@ -27,3 +27,10 @@ An outcome speaks only of its view. So the server asks the node who is missing *
 ## Who spoke
 
 A JSON envelope would have made `chat` and `sub` unreadable, or made each learn it. A label in words costs them nothing, and lets `harrow pub ops '[urgent] …'` light up a phone.
+
+## Keeping is on by default
+
+`chat` keeps nothing unless told to. The page keeps for 24 hours, because its users cannot be expected to know that an order to an absent convoy is otherwise lost. It says so under the box that they type in.
+Kept lines are shown as they reach the node's disk, which is in their author's order: shown live, "turn back" could stand above a "cross the bridge" that was still being fetched. Urgent ones do not wait for that.
+
+The node can watch 256 messages' receipts for a client, and a long split leaves thousands owed. So the server asks about sixteen twice a second, half of them the newest, and only while a page is open.

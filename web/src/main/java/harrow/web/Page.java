@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.ACCEPTED;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 import static io.netty.handler.codec.http.HttpResponseStatus.UNAUTHORIZED;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -34,16 +35,20 @@ public final class Page implements Site, AutoCloseable {
    * What a page serves, and to whom.
    *
    * @param groups empty for all that the node may be in
+   * @param keep how long typed lines are kept for those who are away; zero sends them plainly
    */
-  public record Settings(Path socket, List<String> groups, Door door) {}
+  public record Settings(Path socket, List<String> groups, Duration keep, Door door) {}
 
   record Position(String run, long after) {}
 
   record Wish(String group) {}
 
-  /** A message of 64 KiB, with every character escaped. */
-  private static final int MOST_LINE_BYTES = 400 << 10;
+  record Wanted(String group, String id) {}
 
+  /** A photo as the page shrinks it, and a message of 64 KiB with every character escaped. */
+  private static final int MOST_LINE_BYTES = 1100 << 10;
+
+  private static final int RECEIPTS_MS = 500;
   private static final int MOST_SMALL_BYTES = 1024;
   private static final Duration FINISH_POLL = Duration.ofMillis(100);
   private static final int FINISH_POLLS = 50;
@@ -56,6 +61,7 @@ public final class Page implements Site, AutoCloseable {
   private final Readers readers;
   private final Feed feed;
   private final Desk desk;
+  private final Downloads downloads;
 
   private Page(Settings settings, ScheduledExecutorService thread, Consumer<String> log)
       throws IOException {
@@ -63,8 +69,10 @@ public final class Page implements Site, AutoCloseable {
     this.thread = thread;
     readers = new Readers(settings.door(), thread);
     feed = new Feed(readers::wake);
-    desk = new Desk(settings.socket(), settings.groups(), feed, thread, log);
+    desk = new Desk(settings.socket(), settings.groups(), settings.keep(), feed, thread, log);
+    downloads = new Downloads(desk, thread);
     readers.start();
+    var _ = thread.scheduleWithFixedDelay(this::gatherReceipts, 0, RECEIPTS_MS, MILLISECONDS);
   }
 
   /** Connects to the node. Takes the thread of the server that will serve the page. */
@@ -83,7 +91,9 @@ public final class Page implements Site, AutoCloseable {
     return switch (path) {
       case "/api/feed" -> new Route(MOST_SMALL_BYTES, asked -> follow(asked, person, token));
       case "/api/join" -> new Route(MOST_SMALL_BYTES, explained(asked -> join(asked, person)));
-      case "/api/say" -> new Route(MOST_LINE_BYTES, explained(asked -> say(asked, person)));
+      // A body can take long enough for its token to be withdrawn.
+      case "/api/say" -> new Route(MOST_LINE_BYTES, explained(asked -> say(asked, admit(token))));
+      case "/api/file" -> new Route(MOST_SMALL_BYTES, explained(asked -> give(asked, person)));
       default -> assets.route(path, head);
     };
   }
@@ -126,6 +136,7 @@ public final class Page implements Site, AutoCloseable {
             .put("run", feed.run())
             .put("node", desk.node())
             .put("person", person.name())
+            .put("keepS", settings.keep().toSeconds())
             .put("mayName", person.isOperator() && settings.groups().isEmpty()));
   }
 
@@ -139,6 +150,17 @@ public final class Page implements Site, AutoCloseable {
       exchange.reply(ACCEPTED, "the feed will say what becomes of it");
     } else {
       exchange.reply(SERVICE_UNAVAILABLE, "the node cannot take it now: try again");
+    }
+  }
+
+  private void give(Exchange exchange, Person person) throws Refusal {
+    Wanted wanted = parse(exchange, Wanted.class);
+    downloads.serve(exchange, person, wanted.group(), wanted.id());
+  }
+
+  private void gatherReceipts() {
+    if (!readers.isEmpty()) {
+      desk.gatherReceipts();
     }
   }
 

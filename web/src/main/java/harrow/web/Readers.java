@@ -49,6 +49,10 @@ final class Readers {
     }
   }
 
+  boolean isEmpty() {
+    return all.isEmpty();
+  }
+
   void wake() {
     hasNews = true;
     if (!isTelling) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Scanner;
@@ -35,7 +36,7 @@ class RequestsTest {
   void serve(@TempDir Path directory) throws Exception {
     node = new ScriptedNode(directory);
     invitations = new Invitations(directory);
-    served = Served.on(0, node, invitations::holder);
+    served = Served.on(0, node, Duration.ZERO, invitations::holder);
     maria = invitations.invite("María", List.of());
     feed = ask(post("feed", maria, FROM_THE_START));
     run = feed.findWithinHorizon("(?<=\"run\":\")[\\w-]+(?=\")", 0);
@@ -122,7 +123,7 @@ class RequestsTest {
   }
 
   private String line(String id, String text) {
-    return "{'id':'%s','run':'%s','since':1,'group':'ops','text':'%s','urgent':true}"
+    return "{'id':'%s','run':'%s','since':1,'group':'ops','text':'%s','urgent':true,'photo':''}"
         .formatted(id, run, text);
   }
 

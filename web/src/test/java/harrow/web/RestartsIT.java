@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.contentOf;
 import harrow.testing.Ports;
 import harrow.web.Programs.Job;
 import harrow.web.people.OwnCertificate;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,7 +53,7 @@ class RestartsIT {
       phone.row("two", "Not sent yet");
       phone.type("thr");
       phone.sleepDuring(() -> programs.start(webCommand).shows("The page is at"));
-      phone.row("two", "all 2 devices");
+      phone.row("two", "Saved on", "ana and ben");
 
       ana.kill();
       phone.headline("The node has stopped");
@@ -59,19 +62,27 @@ class RestartsIT {
       phone.say("four");
       phone.reload();
       phone.row("three", "Not sent yet");
+      phone.headline("The node has stopped");
+      assertThat(phone.texts(".text")).containsExactly("one", "two", "three", "four");
       phone.sleepDuring(() -> {
         programs.start(anaCommand);
         heard.shows("(?s)two.*2 in ops");
       });
-      phone.row("four", "all 2 devices");
-      heard.shows("four");
-      assertThat(
-              contentOf(heard.output())
-                  .lines()
-                  .filter(line -> line.contains("Maria"))
-                  .map(line -> line.replaceFirst(", typed .* earlier", "")))
-          .containsExactly(
-              "[from Maria] one", "[from Maria] two", "[from Maria] three", "[from Maria] four");
+      phone.row("four", "Saved on", "ana and ben");
+      String log = contentOf(programs.run("harrow log ops --socket ben.sock --json").output());
+      assertThat(Pattern.compile("\\[from Maria.*?] (\\w+)").matcher(log).results())
+          .map(line -> line.group(1))
+          .containsExactly("one", "two", "three", "four");
+
+      Files.writeString(
+          directory.resolve("map.png"),
+          "<svg xmlns='http://www.w3.org/2000/svg' width='9' height='9'/>");
+      programs.run("harrow pub ops --socket ben.sock --keep 1h --file map.png");
+      String drawn =
+          "const img = document.querySelector('.photo img'); return img?.complete ? img.naturalWidth : null";
+      assertThat(Await.until("the file", () -> phone.run(drawn), Objects::nonNull))
+          .as("the width of what is no bitmap")
+          .isEqualTo(0L);
 
       programs.run("harrow web withdraw maria");
       phone.headline("You need an invitation");

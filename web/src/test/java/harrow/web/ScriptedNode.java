@@ -22,10 +22,16 @@ final class ScriptedNode implements AutoCloseable {
   final Queue<JsonNode> sends = new ConcurrentLinkedQueue<>();
   volatile boolean complete = true;
 
+  /**
+   * The fields of every answer about receipts, each with its comma. Without any, it is an error.
+   */
+  volatile String receipts = "";
+
   private final ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
   private SocketChannel client;
   private String members = "'ana/1','ben/1','cho/1'";
   private String missing = "";
+  private JsonNode following;
   private int view;
   private int seq;
 
@@ -62,6 +68,12 @@ final class ScriptedNode implements AutoCloseable {
                   .formatted(view, members, missing, complete));
       case "join" -> install(members, missing);
       case "send" -> sends.add(request);
+      case "follow" -> {
+        following = request.get("ref");
+        tellFollower("log_end", "'cursor':'1'");
+      }
+      case "receipts" ->
+          tell(receipts.isEmpty() ? "error" : "receipts", receipts + "'ref':" + request.get("ref"));
       default -> {}
     }
   }
@@ -91,6 +103,21 @@ final class ScriptedNode implements AutoCloseable {
     JsonNode send = nextSend();
     deliver("ana", true, send.get("text").asText());
     return send;
+  }
+
+  /** Waits for a kept send, and saves it under this id. */
+  JsonNode keep(String id, long expiresMs) throws IOException {
+    JsonNode send = nextSend();
+    tell("saved", "'ref':%s,'id':'%s'".formatted(send.get("ref"), id));
+    tellFollower(
+        "kept",
+        "'id':'%s','from':'ana','proved':true,'expires_ms':%d,'text':%s"
+            .formatted(id, expiresMs, send.get("text")));
+    return send;
+  }
+
+  synchronized void tellFollower(String event, String fields) throws IOException {
+    tell(event, "'ref':" + following + "," + fields);
   }
 
   void end(JsonNode send, String fields) throws IOException {

@@ -4,15 +4,16 @@ import harrow.web.http.Server;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
 /** A page that is served from the test's own process. Closing it waits for nothing, as a kill. */
 record Served(Server server, Page page, int port) implements AutoCloseable {
-  static Served on(int port, ScriptedNode node, Door door)
+  static Served on(int port, ScriptedNode node, Duration keep, Door door)
       throws IOException, InterruptedException {
     Server server = new Server(System.err::println);
-    var settings = new Page.Settings(node.socket, List.of(), door);
+    var settings = new Page.Settings(node.socket, List.of(), keep, door);
     Page page = Page.open(settings, server.thread(), System.err::println);
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
     return new Served(server, page, server.listen(address, Optional.empty(), page));

@@ -3,7 +3,9 @@ package harrow.web;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.web.Programs.Job;
+import java.awt.image.BufferedImage;
 import java.nio.file.Path;
+import javax.imageio.ImageIO;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,15 +35,27 @@ class SplitIT {
       assertThat(hal.texts("#strands circle.warn")).hasSize(7);
       hal.row("Split: lost touch with", "ana");
       hal.say("Nine, at the school.");
-      hal.row("Nine, at the school.", "5 of 12", "ana, ben, cho, dev, eli, fay and gus");
+      hal.row("Nine, at the school.", "5 of 12", "owed to ana, ben, cho, dev, eli, fay and gus.");
+      Path photo = directory.resolve("photo.png");
+      ImageIO.write(
+          new BufferedImage(3200, 2400, BufferedImage.TYPE_BYTE_GRAY), "png", photo.toFile());
+      hal.element("photo").sendKeys(photo.toString());
+      hal.shows("#attached", "Remove");
+      hal.say("The landing field.");
+      hal.row("The landing field.", "5 of 12");
       assertThat(ana.texts(".text")).doesNotContain("Nine, at the school.");
 
       visitor.press("Heal the link");
       ana.headline("All 12 devices in touch");
       ana.row("Merged: back in touch with", "hal");
       hal.headline("All 12 devices in touch");
-      hal.say("We are back.");
-      ana.row("hal", "We are back.");
+      ana.row("hal", "LATE", "Nine, at the school.");
+      hal.row("Nine, at the school.", "Saved on all 12 devices");
+      hal.row("The landing field.", "Saved on all 12 devices");
+      ana.row("hal", "LATE", "The landing field.");
+      String width =
+          "document.querySelector('.photo').scrollIntoView(); return document.querySelector('.photo img')?.naturalWidth";
+      Await.until("the photo", () -> ana.run(width), Long.valueOf(1600)::equals);
 
       var family = demo.process().descendants().toList();
       demo.process().destroy();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import harrow.testing.Ports;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -24,7 +25,7 @@ class WordsIT {
   @BeforeEach
   void openThePage(@TempDir Path directory) throws Exception {
     node = new ScriptedNode(directory);
-    served = Served.on(Ports.claim(), node, Door.OPEN);
+    served = Served.on(Ports.claim(), node, Duration.ZERO, Door.OPEN);
     phone.open(served.url()).headline("All 3 devices in touch", "ben and cho can hear you.");
   }
 
@@ -97,13 +98,64 @@ class WordsIT {
     served.close();
     phone.row("cross now", "Nothing is known yet of who has it.");
     phone.say("then wait");
-    served = Served.on(served.port(), node, Door.OPEN);
+    served = Served.on(served.port(), node, Duration.ZERO, Door.OPEN);
     assertThat(node.nextSend().get("text").asText()).endsWith("then wait");
     phone.row("cross now", "Unknown: it may or may not have gone out", "Send again");
 
     phone.reload();
     phone.say("last");
     assertThat(node.nextSend().get("text").asText()).endsWith("last");
+  }
+
+  @Test
+  void aKeptLineNamesWhoIsOwedItUntilItExpires() throws Exception {
+    startKeeping();
+    node.receipts = "'stored':['ana','ben'],'waiting':['cho'],";
+    phone.say("hold");
+    JsonNode send = node.keep("ana.1", 0);
+    assertThat(send.get("keep_s").asInt()).isEqualTo(3600);
+    node.end(send, "'result':'partial','missing':['cho/1']");
+    phone.row("hold", "Saved on 2 of 3 devices", "Still owed to cho. It is with ana and ben.");
+    node.receipts = "";
+    phone.row("hold", "No longer kept", "Never confirmed by cho.");
+    node.tellFollower("gap", "'cursor':'2','devices':['ben']");
+    phone.row("Gap: kept lines from ben have expired");
+  }
+
+  @Test
+  void aLineKeptForSomeIsNotSaidToBeWithAll() throws Exception {
+    startKeeping();
+    node.install("'ana/1','ben/1'", "'cho'");
+    node.receipts = "'stored':['ana','ben'],";
+    phone.say("hold");
+    node.end(node.keep("ana.1", 3_600_000), "'result':'stable'");
+    phone.row("hold", "Saved on 2 devices; others may be missing");
+  }
+
+  @Test
+  void aFullDiskSilencesNobodyAndALineInDoubtIsNotRepeated() throws Exception {
+    startKeeping();
+    node.tellFollower("keeping_failed", "'reason':'the disk is full'");
+    node.tell("message", "'seq':9,'id':'ben.1','from':'ben/1','proved':true,'text':'report'");
+    phone.row("The node cannot keep lines", "the disk is full");
+    phone.row("ben", "report");
+
+    phone.say("perhaps");
+    node.end(node.nextSend(), "'result':'unknown'");
+    phone.row("perhaps", "Unknown", "Send again");
+    phone.say("all well");
+    node.end(node.nextSend(), "'result':'refused','reason':'the disk is full'");
+    JsonNode plain = node.echo();
+    assertThat(plain.has("keep_s")).isFalse();
+    node.end(plain, "'result':'stable'");
+    phone.row("all well", "Not kept for those who are away: the disk is full.", "Reached all 3");
+  }
+
+  private void startKeeping() throws Exception {
+    served.close();
+    served = Served.on(served.port(), node, Duration.ofHours(1), Door.OPEN);
+    phone.shows("footer", "Lines are kept for 60 min.");
+    phone.headline("All 3 devices in touch");
   }
 
   @Test

@@ -88,7 +88,8 @@ final class Show implements Site {
 
   private void openPages(Path sockets, Server server) throws IOException, InterruptedException {
     for (String name : PHONES) {
-      var settings = new Page.Settings(Camp.socket(sockets, name), List.of(Camp.GROUP), Door.OPEN);
+      var settings =
+          new Page.Settings(Camp.socket(sockets, name), List.of(Camp.GROUP), Stage.KEEP, Door.OPEN);
       pages.put(name, Page.open(settings, server.thread(), System.err::println));
     }
   }

@@ -17,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class Stage {
   static final String CONTROL = "control";
+  static final Duration KEEP = Duration.ofHours(24);
   static final int CUT = 'c';
   static final int HEAL = 'h';
 
@@ -65,7 +66,7 @@ final class Stage {
       for (Remark remark : TALK) {
         LockSupport.parkNanos(PAUSE.toNanos());
         Person speaker = camp.everyone().get(Camp.NAMES.indexOf(remark.speaker()));
-        var _ = speaker.client().send(Send.text(Camp.GROUP, remark.text()));
+        var _ = speaker.client().keeping().send(Send.text(Camp.GROUP, remark.text()), KEEP);
       }
     }
   }

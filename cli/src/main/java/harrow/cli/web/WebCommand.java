@@ -1,6 +1,7 @@
 package harrow.cli.web;
 
 import harrow.bridge.Tls;
+import harrow.cli.front.Lifetime;
 import harrow.cli.front.NodeOption;
 import harrow.cli.front.Serving;
 import harrow.cli.front.TlsOptions;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +60,20 @@ public final class WebCommand implements Callable<Integer> {
           "Holds the invitations and the certificate. Default: ~/.local/state/harrow-web.")
   Path state = DefaultPaths.stateHome().resolve("harrow-web");
 
+  @Option(
+      names = "--keep",
+      paramLabel = "TIME",
+      converter = Lifetime.class,
+      description = "Keep what people type this long for those who are away. Default: 24h.")
+  private Duration keep = Duration.ofHours(24);
+
+  // It keeps typed lines off every disk. It is off because those who are away then never get them.
+  // Turn it on where a stolen disk is worse than a missed order. See journal/web-page.md.
+  @Option(
+      names = "--no-keep",
+      description = "Send lines plainly, to those in touch, and no photos.")
+  private boolean noKeep;
+
   @Mixin private final TlsOptions tlsOptions = new TlsOptions();
   @Mixin private final NodeOption node = new NodeOption();
 
@@ -87,7 +103,7 @@ public final class WebCommand implements Callable<Integer> {
   }
 
   private Page.Settings settings(Door door) throws IOException {
-    return new Page.Settings(node.socket(), groups, door);
+    return new Page.Settings(node.socket(), groups, noKeep ? Duration.ZERO : keep, door);
   }
 
   private Optional<Tls> tls(InetSocketAddress address, Spool log)

@@ -31,6 +31,18 @@ public final class Exchange {
     this.afterwards = afterwards;
   }
 
+  /** Returns this exchange, with more to do once its answer has gone or has failed to. */
+  public Exchange andThen(Runnable more) {
+    return new Exchange(
+        channel,
+        body,
+        keepAlive,
+        () -> {
+          afterwards.run();
+          more.run();
+        });
+  }
+
   public byte[] body() {
     return body;
   }

@@ -2,18 +2,17 @@ package harrow.web.talk;
 
 import harrow.client.Client;
 import harrow.client.Event;
-import harrow.client.Outcome;
-import harrow.client.Payload;
-import harrow.client.Priority;
+import harrow.client.KeptEvent;
 import harrow.client.Repeats;
-import harrow.client.Send;
 import harrow.client.Status;
 import harrow.crypto.Names;
 import harrow.web.people.Person;
 import harrow.web.talk.NodeState.Health;
 import harrow.web.talk.Presence.Phase;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,12 +37,14 @@ public final class Desk implements AutoCloseable {
   private final Posts posts;
   private final Client client;
   private final Asker asker;
+  private final Handover handover;
   private List<String> grants = List.of();
 
   /** Serves only the groups given, or if there are none, all that the node may be in. */
   public Desk(
       Path socket,
       List<String> only,
+      Duration keep,
       Feed feed,
       ScheduledExecutorService thread,
       Consumer<String> log)
@@ -52,10 +53,11 @@ public final class Desk implements AutoCloseable {
     this.feed = feed;
     this.thread = thread;
     this.log = log;
-    client = Client.connect(socket, this::pass);
+    client = Client.connect(socket, event -> pass(() -> on(event)));
     state = new NodeState(feed);
     posts = new Posts(feed);
     asker = new Asker(client, thread, this::onStatus, () -> state.become(Health.SILENT));
+    handover = new Handover(client, keep, thread, asker);
     only.forEach(group -> join(room(group)));
   }
 
@@ -82,6 +84,9 @@ public final class Desk implements AutoCloseable {
   }
 
   private void join(Room room) {
+    if (!room.isFollowed) {
+      follow(room);
+    }
     room.presence.enter(Phase.JOINING, "");
     var _ =
         client
@@ -113,8 +118,36 @@ public final class Desk implements AutoCloseable {
         || !room.sending.hasRoomFor(author, typed.urgent())) {
       return false;
     }
-    posts.take(author, typed).ifPresent(post -> send(room, post, typed));
+    posts.take(author, typed).ifPresent(post -> handover.send(room, post, typed));
     return true;
+  }
+
+  /** Asks who has the lines that are still owed. That costs bytes, so call it only for readers. */
+  public void gatherReceipts() {
+    rooms.values().forEach(room -> room.tallies.ask());
+  }
+
+  /**
+   * Returns the size of a line's file.
+   *
+   * @throws IllegalArgumentException if there is none that this person may have
+   */
+  public long fileBytes(Person person, String group, String id) {
+    if (roomFor(person, group).transcript.find(id) instanceof Entry line
+        && line.fields.has("file")) {
+      return line.fields.path("file").path("bytes").asLong();
+    }
+    throw new IllegalArgumentException("the page holds no such file");
+  }
+
+  /**
+   * Fails if the node lacks some of the file. It blocks, so unlike the rest it needs another
+   * thread.
+   */
+  public byte[] readFile(String group, String id) throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    var _ = client.keeping().getFile(group, id, file, Duration.ZERO, _ -> {});
+    return file.toByteArray();
   }
 
   /** Takes no more lines. */
@@ -130,34 +163,30 @@ public final class Desk implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+    thread.execute(handover::close);
   }
 
-  private void send(Room room, Post post, Typed typed) {
-    Payload payload =
-        new Speech(post.author.name(), typed.urgent(), typed.waitedMin(), typed.text()).payload();
-    room.sending.began(post, payload);
-    Priority priority = typed.urgent() ? Priority.URGENT : Priority.NORMAL;
-    var _ =
-        client
-            .trySend(Send.of(room.group, payload).withPriority(priority))
-            .thenAcceptAsync(outcome -> onOutcome(room, post, outcome), thread);
-  }
-
-  private void onOutcome(Room room, Post post, Outcome outcome) {
-    room.sending.ended(post, outcome);
-    if (room.presence.isMember()) {
-      asker.ask();
-    } else {
-      room.sending.settle(room.presence);
-    }
+  private void follow(Room room) {
+    room.isFollowed = true;
+    Consumer<KeptEvent> toRoom = event -> pass(() -> room.onKept(event, node()));
+    var _ = client.keeping().follow(room.group, "", toRoom);
+    client
+        .keeping()
+        .listen(
+            room.group,
+            event -> {
+              if (event instanceof KeptEvent.Live) {
+                toRoom.accept(event);
+              }
+            });
   }
 
   /** Runs on the client's thread. */
-  private void pass(Event event) {
+  private void pass(Runnable handling) {
     queue.acquireUninterruptibly();
     thread.execute(() -> {
       queue.release();
-      on(event);
+      handling.run();
     });
   }
 
@@ -166,7 +195,7 @@ public final class Desk implements AutoCloseable {
       case Event.Connected _ -> asker.ask();
       case Event.Disconnected _ -> state.become(Health.DOWN);
       case Event.View view -> {
-        room(view.group()).onView(view);
+        room(view.group()).presence.install(view);
         asker.ask();
       }
       case Event.Gap gap -> {
@@ -230,6 +259,7 @@ public final class Desk implements AutoCloseable {
   }
 
   private Room room(String group) {
-    return rooms.computeIfAbsent(group, _ -> new Room(group, feed, posts));
+    return rooms.computeIfAbsent(
+        group, _ -> new Room(group, feed, posts, client.keeping(), thread));
   }
 }

@@ -2,6 +2,7 @@ package harrow.web.talk;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import harrow.client.KeptMessage;
 import harrow.web.people.Person;
 
 /** One row of a group's transcript: a line that somebody said, or a note of what happened. */
@@ -27,6 +28,20 @@ final class Entry implements Item {
         .put("urgent", speech.urgent())
         .put("waitedMin", speech.waitedMin())
         .put("text", speech.text());
+    return line;
+  }
+
+  static Entry line(KeptMessage message) {
+    Speech speech = Speech.of(message.payload());
+    Entry line = line(message.group(), message.id(), message.from(), message.proved(), speech);
+    line.fields.put("kept", true).put("at", message.received().toEpochMilli());
+    if (message.late()) {
+      line.fields.put("lateFrom", message.sent().toEpochMilli());
+    }
+    message
+        .file()
+        .ifPresent(file ->
+            line.fields.putObject("file").put("name", file.name()).put("bytes", file.bytes()));
     return line;
   }
 

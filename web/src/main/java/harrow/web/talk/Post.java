@@ -14,6 +14,11 @@ final class Post implements Item {
   /** Its place in the transcript, once the node has delivered it. */
   @Nullable String lineKey;
 
+  /** Whether it is on the node's disk, so that the phone need not hold it. */
+  boolean isKept;
+
+  @Nullable String notKeptBecause;
+
   Post(Person author, String id, String group) {
     this.author = author;
     this.id = id;
@@ -27,6 +32,10 @@ final class Post implements Item {
 
   @Override
   public void describe(ObjectNode json) {
-    json.put("type", "post").put("id", id).put("line", lineKey).putPOJO("fate", fate);
+    json.put("type", "post")
+        .put("id", id)
+        .put("line", lineKey)
+        .put("kept", isKept)
+        .putPOJO("fate", fate);
   }
 }

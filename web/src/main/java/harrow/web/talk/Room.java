@@ -1,10 +1,14 @@
 package harrow.web.talk;
 
 import harrow.client.Event;
+import harrow.client.Keeping;
+import harrow.client.KeptEvent;
+import harrow.client.KeptMessage;
 import harrow.client.Status;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one group's events into its transcript. */
@@ -12,26 +16,69 @@ final class Room {
   final String group;
   final Presence presence;
   final Sending sending;
+  final Transcript transcript;
+  final Tallies tallies;
+  boolean isFollowed;
 
   private final Feed feed;
-  private final Transcript transcript;
   private @Nullable Set<String> known;
   private boolean hasBegun;
+  private boolean diskHasFailed;
 
-  Room(String group, Feed feed, Posts posts) {
+  Room(String group, Feed feed, Posts posts, Keeping keeping, Executor thread) {
     this.group = group;
     this.feed = feed;
     presence = new Presence(group, feed);
     transcript = new Transcript(feed);
     sending = new Sending(posts, transcript);
+    tallies = new Tallies(keeping, transcript, thread);
   }
 
-  void onView(Event.View view) {
+  void onKept(KeptEvent event, String node) {
+    switch (event) {
+      case KeptEvent.Arrived arrived -> place(arrived.message(), node);
+      case KeptEvent.Live(Event.Message delivery, KeptMessage message) -> {
+        // Otherwise it waits for the disk, which puts it after its author's earlier lines.
+        if (message.proved() && (diskHasFailed || Speech.of(message.payload()).urgent())) {
+          place(message, node);
+        } else if (diskHasFailed) {
+          onMessage(delivery, node);
+        }
+      }
+      case KeptEvent.Expired expired -> note("expired", expired.authors());
+      case KeptEvent.UpToDate _ -> {
+        diskHasFailed = false;
+        begin();
+      }
+      case KeptEvent.Failed failed -> {
+        begin();
+        if (!diskHasFailed) {
+          Entry note = newNote("disk", List.of());
+          note.fields.put("quote", failed.reason());
+          transcript.add(note);
+        }
+        diskHasFailed = true;
+      }
+    }
+  }
+
+  private void place(KeptMessage message, String node) {
+    if (transcript.find(message.id()) != null) {
+      return;
+    }
+    Entry line = Entry.line(message);
+    transcript.add(line);
+    if (message.from().equals(node)) {
+      sending.recogniseKept(line);
+      tallies.add(message);
+    }
+  }
+
+  private void begin() {
     if (!hasBegun) {
       hasBegun = true;
       note("begin", List.of());
     }
-    presence.install(view);
   }
 
   void onGap(Event.Gap gap) {
@@ -42,10 +89,10 @@ final class Room {
     String device = message.from().name();
     String key = key(message.view(), message.seq());
     Entry line = Entry.line(group, key, device, message.proved(), Speech.of(message.payload()));
+    transcript.add(line);
     if (device.equals(node)) {
       sending.recognise(message.payload(), line);
     }
-    transcript.add(line);
   }
 
   void onForgery(Event.Forgery forgery) {

@@ -3,8 +3,10 @@ package harrow.web.talk;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.web.people.Person;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 
 /** Follows the lines typed for one group, from the node's taking them to their outcomes. */
@@ -14,7 +16,13 @@ final class Sending {
 
   private final Posts posts;
   private final Transcript transcript;
-  private final Map<Post, Payload> open = new LinkedHashMap<>();
+  private final Set<Post> open = new HashSet<>();
+
+  /** Plain sends that the node has yet to deliver here. */
+  private final Map<Post, Payload> unheard = new LinkedHashMap<>();
+
+  /** Kept sends that the node has yet to tell of, by their ids. Overflow forgets the oldest. */
+  private final SequencedMap<String, Post> untold = new LinkedHashMap<>();
 
   /** Outcomes that are not shown until the node has said who is missing. */
   private final Map<Post, Outcome> ended = new LinkedHashMap<>();
@@ -26,7 +34,7 @@ final class Sending {
 
   /** Urgent lines may go further, so that they never wait behind the others. */
   boolean hasRoomFor(Person author, boolean urgent) {
-    long count = open.keySet().stream().filter(post -> post.author.equals(author)).count();
+    long count = open.stream().filter(post -> post.author.equals(author)).count();
     return count < (urgent ? 2 : 1) * MOST_OPEN_EACH;
   }
 
@@ -34,24 +42,60 @@ final class Sending {
     return open.isEmpty();
   }
 
-  void began(Post post, Payload payload) {
-    open.put(post, payload);
+  void began(Post post) {
+    open.add(post);
   }
 
-  /** Other programs send under the node's name too, so a line is known by what it says. */
+  void expect(Post post, Payload payload) {
+    unheard.put(post, payload);
+  }
+
+  /** Other programs send under the node's name too, so a plain line is known by what it says. */
   void recognise(Payload payload, Entry line) {
-    for (var each : open.entrySet()) {
-      Post post = each.getKey();
-      if (post.lineKey == null && !ended.containsKey(post) && each.getValue().equals(payload)) {
-        post.lineKey = line.key;
-        line.fields.putPOJO("fate", post.fate);
-        posts.changed(post);
+    for (var each : unheard.entrySet()) {
+      if (each.getValue().equals(payload)) {
+        place(each.getKey(), line);
+        unheard.remove(each.getKey());
         return;
       }
     }
   }
 
+  void kept(Post post, String id) {
+    untold.put(id, post);
+    if (untold.size() > Posts.MOST_REMEMBERED) {
+      untold.pollFirstEntry();
+    }
+    if (transcript.find(id) instanceof Entry line) {
+      recogniseKept(line);
+    }
+  }
+
+  void recogniseKept(Entry line) {
+    if (untold.remove(line.key) instanceof Post post) {
+      post.isKept = true;
+      place(post, line);
+    }
+  }
+
+  private void place(Post post, Entry line) {
+    post.lineKey = line.key;
+    show(post);
+  }
+
+  private void show(Post post) {
+    if (post.lineKey != null && transcript.find(post.lineKey) instanceof Entry line) {
+      line.fields.putPOJO("fate", post.fate);
+      if (post.notKeptBecause != null) {
+        line.fields.put("notKept", post.notKeptBecause);
+      }
+      transcript.changed(line);
+    }
+    posts.changed(post);
+  }
+
   void ended(Post post, Outcome outcome) {
+    unheard.remove(post);
     ended.put(post, outcome);
   }
 
@@ -64,11 +108,7 @@ final class Sending {
     ended.forEach((post, outcome) -> {
       open.remove(post);
       post.fate = Fate.of(outcome, everyone, presence.isComplete());
-      if (post.lineKey != null && transcript.find(post.lineKey) instanceof Entry line) {
-        line.fields.putPOJO("fate", post.fate);
-        transcript.changed(line);
-      }
-      posts.changed(post);
+      show(post);
     });
     ended.clear();
   }

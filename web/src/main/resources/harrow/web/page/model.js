@@ -15,6 +15,8 @@ export class Room {
   wasJoined = false;
   unread = 0;
   unreadUrgent = 0;
+  /** @type {Map<string, Set<number>>} For each run, its numbers of lines that were here already. */
+  #retold = new Map();
 
   /**
    * Returns whether the entry is new. One that has changed may come after later ones.
@@ -22,12 +24,33 @@ export class Room {
    */
   put(entry) {
     const earlier = this.byKey.get(entry.key);
-    if (earlier) this.entries.splice(this.entries.lastIndexOf(earlier), 1);
+    if (earlier) {
+      // A later run tells of kept lines again. They stay where the person has seen them.
+      if (earlier.run !== entry.run) {
+        this.#retold.set(entry.run, (this.#retold.get(entry.run) ?? new Set()).add(entry.n));
+      }
+      const changed = { ...entry, run: earlier.run, n: earlier.n };
+      this.entries[this.entries.lastIndexOf(earlier)] = changed;
+      this.byKey.set(entry.key, changed);
+      return false;
+    }
     const before = this.entries.findLastIndex((each) => each.run !== entry.run || each.n < entry.n);
     this.entries.splice(before + 1, 0, entry);
     this.byKey.set(entry.key, entry);
     if (this.entries.length > MOST_ENTRIES) this.byKey.delete(this.entries.shift()?.key ?? "");
-    return !earlier;
+    return true;
+  }
+
+  /**
+   * Returns how many entries are lacking just before one.
+   * @param {Entry} entry
+   * @param {Entry | undefined} previous
+   */
+  lackingBefore({ run, n }, previous) {
+    const after = previous?.run === run ? previous.n : 0;
+    if (n === after + 1) return 0;
+    const retold = [...(this.#retold.get(run) ?? [])].filter((each) => each > after && each < n);
+    return n - after - 1 - retold.length;
   }
 }
 
@@ -68,7 +91,12 @@ export class Model {
 
   /** @param {Entry} entry */
   isOwn(entry) {
-    return entry.type === "line" && !!entry.fate && entry.person === this.hello?.person;
+    return (
+      entry.type === "line" &&
+      entry.device === this.hello?.node &&
+      entry.person === this.hello.person &&
+      (entry.proved || !!entry.fate)
+    );
   }
 
   /** @param {Item} item */
@@ -89,7 +117,7 @@ export class Model {
         break;
       case "line":
       case "note":
-        this.#place({ ...item, run: this.run });
+        this.#place({ ...item, run: this.run, version: `${this.run} ${item.rev}` });
         break;
     }
     this.onChange(item);

@@ -1,5 +1,5 @@
-// Typed lines stay on the phone until another device has them. They are handed in as often as it
-// takes, and the server sends each at most once: see Posts.java.
+// Typed lines stay on the phone until the node's disk or another device has them. They are handed in
+// as often as it takes, and the server sends each at most once: see Posts.java.
 /** @import {Model} from "./model.js" */
 /** @import {Fate, Post, Typed} from "./types.js" */
 import { ask } from "./link.js";
@@ -50,11 +50,19 @@ export class Outbox {
 
   /**
    * Returns whether the line is safely on the phone.
-   * @param {Pick<Typed, "group" | "text" | "urgent" | "typedAt">} line
+   * @param {Pick<Typed, "group" | "text" | "photo" | "urgent" | "typedAt">} line
    */
-  add({ group, text, urgent, typedAt }) {
+  add({ group, text, photo, urgent, typedAt }) {
     const order = (this.lines.at(-1)?.order ?? 0) + 1;
-    const saved = this.#save({ id: crypto.randomUUID(), group, text, urgent, typedAt, order });
+    const saved = this.#save({
+      id: crypto.randomUUID(),
+      group,
+      text,
+      photo,
+      urgent,
+      typedAt,
+      order,
+    });
     this.flush();
     return saved;
   }
@@ -72,9 +80,9 @@ export class Outbox {
   }
 
   /** @param {Post} post */
-  learn({ id, fate, line }) {
+  learn({ id, fate, line, kept }) {
     const typed = this.#load(id);
-    if (typed && isSafe(fate)) this.discard(typed);
+    if (typed && (kept || isSafe(fate))) this.discard(typed);
     else if (typed) this.#save({ ...typed, fate, line: line ?? typed.line });
   }
 
@@ -114,9 +122,9 @@ export class Outbox {
   async #handIn(line) {
     const tried = line.tried ?? { run: this.#model.run, since: this.#model.rev };
     if (!line.tried && !this.#save({ ...line, tried })) return false;
-    const { id, group, text, urgent } = line;
+    const { id, group, text, photo, urgent } = line;
     const waitedMin = Math.max(0, Math.floor((Date.now() - line.typedAt) / 60_000));
-    const response = await ask("say", { id, group, text, urgent, waitedMin, ...tried });
+    const response = await ask("say", { id, group, text, photo, urgent, waitedMin, ...tried });
     const reason = (await response.text()).trim();
     if (response.ok) this.#handedIn.add(id);
     if (response.status !== 400 && response.status !== 413) return response.ok;

@@ -3,8 +3,9 @@
 /** @import {Outbox} from "./outbox.js" */
 /** @import {Line, Note, Typed, Verdict} from "./types.js" */
 import { button, el } from "./dom.js";
+import { attachment, preview } from "./files.js";
 import { hasFailed } from "./outbox.js";
-import { count, happening, outcome, span, unsent, when } from "./words.js";
+import { count, happening, lateness, reach, span, unsent, when } from "./words.js";
 
 /** @param {Note} note */
 export function noteRow(note) {
@@ -35,9 +36,12 @@ export function lineRow(line, typed, model, outbox) {
         el("span", "", `${line.proved ? "vouched for by" : "said to be at"} ${line.device}`),
       !line.proved && el("span", "tag warn", "unproved"),
       line.urgent && el("span", "tag bad", "URGENT"),
+      line.lateFrom !== undefined && el("span", "tag warn", "LATE"),
       el("time", "", when(line.at)),
     ),
+    attachment(line),
     body(line.text),
+    line.lateFrom !== undefined && el("p", "caution warn", lateness(line.lateFrom)),
     line.forged && el("p", "caution bad", `Forgery: ${line.device} did not send this.`),
     !line.proved &&
       !line.forged &&
@@ -45,7 +49,8 @@ export function lineRow(line, typed, model, outbox) {
       el("p", "caution warn", "Any member could have used this name."),
     line.waitedMin > 0 &&
       el("p", "caution warn", `Typed ${span(line.waitedMin)} before it was sent.`),
-    line.fate && verdict(outcome(line.fate, model)),
+    line.notKept && el("p", "caution warn", `Not kept for those who are away: ${line.notKept}.`),
+    (line.fate || (line.kept && line.device === model.hello?.node)) && verdict(reach(line, model)),
     typed && actions(typed, outbox),
   );
   row.classList.toggle("own", model.isOwn(line));
@@ -70,6 +75,7 @@ export function unsentRow(line, model, outbox) {
       line.urgent && el("span", "tag bad", "URGENT"),
       el("time", "", when(line.typedAt)),
     ),
+    line.photo && el("div", "photo", preview(line.photo)),
     body(line.text),
     verdict(unsent(line, model)),
     actions(line, outbox),

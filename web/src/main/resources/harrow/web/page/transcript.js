@@ -1,7 +1,6 @@
 // The scrolling list. However long the group's talk, only a window of its rows is in the document.
 /** @import {Model} from "./model.js" */
 /** @import {Outbox} from "./outbox.js" */
-/** @import {Entry} from "./types.js" */
 import { byId } from "./dom.js";
 import { Room } from "./model.js";
 import { holeRow, lineRow, noteRow, unsentRow } from "./rows.js";
@@ -80,7 +79,7 @@ export class Transcript {
     this.#group = group;
     this.#firstKey = room.entries[first]?.key ?? "";
     this.#keepingPlace(() => {
-      this.#drawEntries(room.entries, first);
+      this.#drawEntries(room, first);
       this.#drawUnsent(room, first + WINDOW >= room.entries.length);
     });
     if (this.#following && !document.hidden) room.unread = room.unreadUrgent = 0;
@@ -132,17 +131,18 @@ export class Transcript {
   }
 
   /**
-   * @param {Entry[]} entries
+   * @param {Room} room
    * @param {number} first
    */
-  #drawEntries(entries, first) {
+  #drawEntries(room, first) {
+    const { entries } = room;
     /** @type {[string, () => HTMLElement][]} */
     const wanted = [];
     const today = new Date().toDateString();
     let previous = entries[first - 1];
     for (const entry of entries.slice(first, first + WINDOW)) {
-      const name = `${entry.run} ${entry.rev} ${today}`;
-      const missed = entry.n - 1 - (previous?.run === entry.run ? previous.n : 0);
+      const name = `${entry.version} ${today}`;
+      const missed = room.lackingBefore(entry, previous);
       if (missed > 0 && this.#model.link !== "behind")
         wanted.push([`${name} after ${missed}`, () => holeRow(missed)]);
       if (entry.type === "note") {
@@ -169,7 +169,7 @@ export class Transcript {
       this.#outbox.lines
         .filter(({ group, line }) => atEnd && group === this.#group && !room.byKey.has(line ?? ""))
         .map((line) => [
-          `${line.id} ${unsent(line, this.#model).text}`,
+          `${line.id} ${JSON.stringify(unsent(line, this.#model))}`,
           () => unsentRow(line, this.#model, this.#outbox),
         ]),
     );

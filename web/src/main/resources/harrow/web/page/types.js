@@ -3,6 +3,7 @@
 /**
  * @typedef {{count: number, names: string[]}} Roll Some devices. A crowd's names are cut short.
  * @typedef {{at: number, here: number, away: number}} Era
+ * @typedef {{stored: Roll, owed: Roll, expired: boolean}} Tally
  * @typedef {"good" | "warn" | "bad" | "plain"} Tone
  * @typedef {{tone: Tone, text: string, detail?: string}} Verdict
  */
@@ -22,7 +23,8 @@
  * @property {number} n Its number in its group, without gaps, in one run of the server.
  * @property {number} at
  * @property {number} rev
- * @property {string} run Added by the page.
+ * @property {string} run Added by the page: the run that first told of it, and that numbered it.
+ * @property {string} version Added by the page.
  */
 
 /**
@@ -35,6 +37,11 @@
  * @property {number} waitedMin
  * @property {string} text
  * @property {boolean} [forged]
+ * @property {boolean} [kept]
+ * @property {string} [notKept] Why the node would not keep a line that was typed here.
+ * @property {number} [lateFrom] When it was sent, by its author's clock, if it came after its view.
+ * @property {{name: string, bytes: number}} [file]
+ * @property {Tally} [tally] Only of this device's kept lines.
  * @property {Fate} [fate] Only of lines that were typed at this server.
  */
 
@@ -61,19 +68,21 @@
 /**
  * @typedef {"up" | "silent" | "down" | "revoked" | "stopping"} Health
  * @typedef {"connecting" | "behind" | "live" | "lost" | "denied"} LinkState
- * @typedef {{type: "hello", run: string, node: string, person: string, mayName: boolean}} Hello
- * @typedef {{type: "post", id: string, line: string | null, fate: Fate, rev: number}} Post
+ * @typedef {{type: "hello", run: string, node: string, person: string, mayName: boolean,
+ *   keepS: number}} Hello
+ * @typedef {{type: "post", id: string, line: string | null, kept: boolean, fate: Fate, rev: number}} Post
  * @typedef {Hello | Entry | Presence | Post
  *   | {type: "node", health: Health, rev: number} | {type: "live", rev: number}} Item
  */
 
 /**
- * A line that this phone holds, until another device has it or its author lets it go.
+ * A line that this phone holds, until it is kept, another device has it, or its author lets it go.
  * @typedef {object} Typed
  * @property {string} id
  * @property {string} group
  * @property {string} text
  * @property {boolean} urgent
+ * @property {string} photo A JPEG in base64, or empty.
  * @property {number} typedAt
  * @property {number} order
  * @property {{run: string, since: number}} [tried] Saved before the first attempt to hand it in.

@@ -1,6 +1,6 @@
 // Every sentence by which people judge who has heard what. None says more than the node did.
 /** @import {Model} from "./model.js" */
-/** @import {Confirmed, Fate, Note, Presence, Roll, Typed, Verdict} from "./types.js" */
+/** @import {Confirmed, Fate, Line, Note, Presence, Roll, Tally, Typed, Verdict} from "./types.js" */
 
 const MOST_NAMES = 12;
 /** "All" needs no names, unless they are so few that somebody may have expected more. */
@@ -51,12 +51,83 @@ function others(roll, node) {
   return { count: roll.count - 1, names: roll.names.filter((name) => name !== node) };
 }
 
+/** @param {number} sentAt By its author's clock, which may say anything. */
+export function lateness(sentAt) {
+  const time = Number.isNaN(new Date(sentAt).getTime()) ? "" : ` at ${when(sentAt)}`;
+  return `Sent${time} while you were out of touch.`;
+}
+
+/**
+ * Who has a line of this device's.
+ * @param {Line} line
+ * @param {Model} model
+ * @returns {Verdict}
+ */
+export function reach({ fate, kept, tally, file }, model) {
+  const live = fate && outcome(fate, model);
+  if (live && !kept) return live;
+  if (tally && (tally.expired || tally.owed.count === 0)) return settled(tally, fate, model);
+  // An outcome comes before the receipts, but says nothing of a file.
+  if (live?.tone === "good" && !file) return live;
+  if (!tally) return { tone: "plain", text: "Saved here. Finding out who has it…" };
+  const { stored, owed } = tally;
+  const waiting = `Still owed to ${list(owed)}.`;
+  if (stored.count <= 1) {
+    return live?.tone === "plain"
+      ? live
+      : { tone: "warn", text: "So far saved only on this device", detail: waiting };
+  }
+  return {
+    tone: "warn",
+    text: `Saved on ${stored.count} of ${stored.count + owed.count} devices`,
+    detail: `${waiting} It is with ${list(stored)}.`,
+  };
+}
+
+/**
+ * A line is kept only for those whom the node then knew to belong, and they may not be all.
+ * @param {Tally} tally
+ * @param {Fate | undefined} fate
+ * @param {Model} model
+ * @returns {Verdict}
+ */
+function settled({ stored, owed, expired }, fate, model) {
+  if (expired) {
+    return {
+      tone: "bad",
+      text: "No longer kept",
+      detail: owed.count ? `Never confirmed by ${list(owed)}.` : "It is not known who got it.",
+    };
+  }
+  if (stored.count <= 1) {
+    const detail = "The node knew of nobody to keep it for.";
+    return fate
+      ? { ...outcome(fate, model), detail }
+      : { tone: "bad", text: "Saved only on this device", detail };
+  }
+  const detail = `It is with ${list(stored)}.`;
+  if (!fate || !("reached" in fate)) {
+    return {
+      tone: "good",
+      text: `✓ Saved on all ${stored.count} devices that it was kept for`,
+      detail,
+    };
+  }
+  return fate.sure && fate.reached.count + fate.missing.count <= stored.count
+    ? {
+        tone: "good",
+        text: `✓ Saved on all ${stored.count} devices`,
+        detail: stored.count > FEW ? "" : detail,
+      }
+    : { tone: "warn", text: `Saved on ${stored.count} devices; others may be missing`, detail };
+}
+
 /**
  * @param {Fate} fate
  * @param {Model} model
  * @returns {Verdict}
  */
-export function outcome(fate, model) {
+function outcome(fate, model) {
   switch (fate.result) {
     case "sending":
       return model.isCurrent
@@ -131,6 +202,21 @@ export function unsent(line, model) {
     };
   }
   const fate = line.fate ?? { result: "sending" };
+  if (fate.result === "forgotten" || fate.result === "unknown") {
+    // If it did reach the node's disk, it is among the lines. Only its author can tell it from a twin.
+    const twin = model.rooms
+      .get(line.group)
+      ?.entries.findLast(
+        (entry) =>
+          entry.type === "line" && entry.text === line.text && entry.kept && model.isOwn(entry),
+      );
+    if (twin) {
+      return {
+        ...outcome(fate, model),
+        detail: `A line of yours with these words was saved at ${when(twin.at)}. If that is this one, let it go.`,
+      };
+    }
+  }
   if (fate.result !== "sending" || !model.isCurrent) return outcome(fate, model);
   return line.fate && model.rooms.get(line.group)?.presence?.phase === "rekeying"
     ? { tone: "warn", text: "Held for the new key…" }
@@ -147,7 +233,7 @@ export function happening({ kind, devices, quote }) {
     case "begin":
       return {
         tone: "plain",
-        text: "The page's server began listening. You may have missed what was said before.",
+        text: "The page's server began listening. Of earlier lines it has only those that were kept.",
       };
     case "joined":
     case "left":
@@ -157,7 +243,18 @@ export function happening({ kind, devices, quote }) {
     case "merge":
       return {
         tone: "warn",
-        text: `Merged: back in touch with ${who}. You may have missed messages.`,
+        text: `Merged: back in touch with ${who}. Kept lines will follow. You may have missed others.`,
+      };
+    case "expired":
+      return {
+        tone: "warn",
+        text: `Gap: kept lines${who && ` from ${who}`} have expired, and cannot be shown.`,
+      };
+    case "disk":
+      return {
+        tone: "bad",
+        text: "The node cannot keep lines, so late ones will not come:",
+        detail: quote,
       };
     case "forgery":
       return quote === undefined

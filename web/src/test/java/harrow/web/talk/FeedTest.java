@@ -43,7 +43,8 @@ class FeedTest {
   }
 
   private Typed typed(int n) {
-    return new Typed("line-no-" + n, feed.run(), feed.revision(), "ops", "go", false, 0);
+    return new Typed(
+        "line-no-" + n, feed.run(), feed.revision(), "ops", "go", false, 0, new byte[0]);
   }
 
   private List<String> all() {
