@@ -126,6 +126,12 @@ public final class Budget {
     return controller.uplinkRate();
   }
 
+  /** The most bytes a second that the uplink carries, or infinity if no limit is known. */
+  public double uplinkLimit() {
+    UplinkRate rate = uplinkRate();
+    return rate.source() == UplinkRate.Source.DECLARED ? rate.bytesPerSecond() : Double.POSITIVE_INFINITY;
+  }
+
   /** Whether there is room for what could be done without. */
   public boolean hasSpare() {
     return backlogUs() < BURST_US;

@@ -1,6 +1,7 @@
 package harrow.protocol.membership;
 
 import harrow.protocol.api.Bottleneck;
+import harrow.protocol.roster.UplinkClass;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Status;
 import harrow.protocol.frame.Frame;
@@ -87,6 +88,7 @@ final class Seat implements Rekey.Host {
     probation = new Probation(station, views);
     Offers offers = new Offers(station, links, tree, probation::keepsWaiting, views::hasLeaverOn);
     overlay = new Overlay(station, links, group, tree, offers);
+    rankAsJoiner();
     rekey = new Rekey(station, group, tree, views, probation, this);
     farewells = new Farewells(views);
     traffic = new Traffic(station, tree, views, rekey, farewells);
@@ -106,14 +108,15 @@ final class Seat implements Rekey.Host {
     receiver = new TreeReceiver(group, overlay, views, rekey, traffic, twins, losses);
   }
 
-  /** A node may learn its address or its site after it has joined. */
+  /** A node may learn its address, its site or its uplink after it has joined. */
   @Override
   public Member me(Contact contact) {
     int serial = register.serial();
-    if (me == null || !me.contact().equals(contact) || me.serial() != serial) {
+    UplinkClass uplink = overlay.uplinkClass();
+    if (me == null || !me.contact().equals(contact) || me.serial() != serial || me.uplink() != uplink) {
       me =
           new Member(group, contact, incarnation, station.identity.credential(), wantsSignatures)
-              .withSerial(serial);
+              .withSerial(serial).behind(uplink);
     }
     return me;
   }
@@ -300,7 +303,7 @@ final class Seat implements Rekey.Host {
   void steer() {
     View view = views.current();
     if (view == null) {
-      tree.rerank(Rank.of(group, station.contact()), true);
+      rankAsJoiner();
     }
     if (!rekey.isUnderWay() && tree.outranksItsRoot() && tree.parentLink() instanceof Link parent) {
       overlay.letGo(parent);
@@ -341,6 +344,11 @@ final class Seat implements Rekey.Host {
     }
     unlisted.poll();
     credentials.poll();
+  }
+
+  /** Until a view lists it, a member's rank follows what it learns of its site (T1). */
+  private void rankAsJoiner() {
+    tree.rerank(Rank.behind(overlay.uplinkClass(), Rank.of(group, station.contact())), true);
   }
 
   /** V19: a parent that is not in the view may never call, nor let anybody else. */

@@ -1,5 +1,6 @@
 package harrow.protocol.overlay;
 
+import harrow.protocol.roster.UplinkClass;
 import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
@@ -18,9 +19,11 @@ public final class Overlay {
   public final Greeter greeter;
   public final Rivals rivals;
 
+  private final Links links;
   private final String group;
 
   public Overlay(Station station, Links links, String group, Tree tree, Offers offers) {
+    this.links = links;
     this.group = group;
     this.tree = tree;
     this.offers = offers;
@@ -39,6 +42,11 @@ public final class Overlay {
     selector.reshape(shape);
     offloader.reshape(view, roster);
     muster.reshape(view, roster, shape);
+  }
+
+  /** The class by which this member should rank from its next view on (T1). */
+  public UplinkClass uplinkClass() {
+    return UplinkClass.of(links.budget().uplinkLimit());
   }
 
   /** T4: we cannot hang from there. The greeting lets it hang from us instead. */

@@ -22,6 +22,7 @@ public final class Member implements Comparable<Member> {
   private final long credentialId;
   private final boolean wantsSignatures;
   private final int serial;
+  private final UplinkClass uplink;
   private final long rank;
   private final String label;
   private final byte[] encoded;
@@ -43,7 +44,7 @@ public final class Member implements Comparable<Member> {
       int generation,
       long credentialId,
       boolean wantsSignatures) {
-    this(Rank.of(group, contact), contact, origin, generation, credentialId, 0, wantsSignatures);
+    this(Rank.of(group, contact), contact, origin, generation, credentialId, 0, UplinkClass.AMPLE, wantsSignatures);
   }
 
   private Member(
@@ -53,6 +54,7 @@ public final class Member implements Comparable<Member> {
       int generation,
       long credentialId,
       int serial,
+      UplinkClass uplink,
       boolean wantsSignatures) {
     this.serial = serial;
     this.credentialId = credentialId;
@@ -60,7 +62,8 @@ public final class Member implements Comparable<Member> {
     this.origin = origin;
     this.generation = generation;
     this.wantsSignatures = wantsSignatures;
-    this.rank = rank;
+    this.uplink = uplink;
+    this.rank = Rank.behind(uplink, rank);
     label = contact.name() + "/" + HexFormat.of().toHexDigits(origin.id());
     Writer out = new Writer(48);
     contact.write(out);
@@ -68,7 +71,7 @@ public final class Member implements Comparable<Member> {
     encoded =
         out.number(generation)
             .fixed(credentialId, Credential.SHORT_ID_BYTES)
-            .number(2L * serial + (wantsSignatures ? 1 : 0))
+            .number(8L * serial + 2L * uplink.code() + (wantsSignatures ? 1 : 0))
             .toBytes();
   }
 
@@ -77,19 +80,29 @@ public final class Member implements Comparable<Member> {
     Incarnation origin = Incarnation.read(in);
     int generation = in.upTo(Integer.MAX_VALUE);
     long credentialId = in.fixed(Credential.SHORT_ID_BYTES);
-    int both = in.upTo(2 * MAX_SERIAL + 1);
+    int packed = in.upTo(8 * MAX_SERIAL + 7);
     return new Member(
         Rank.of(group, contact),
         contact,
         origin,
         generation,
         credentialId,
-        both / 2,
-        both % 2 == 1);
+        packed / 8,
+ UplinkClass.values()[packed / 2 % 4],
+        packed % 2 == 1);
   }
 
   public Member withSerial(int other) {
-    return new Member(rank, contact, origin, generation, credentialId, other, wantsSignatures);
+    return new Member(rank, contact, origin, generation, credentialId, other, uplink, wantsSignatures);
+  }
+
+  public Member behind(UplinkClass other) {
+    return new Member(rank, contact, origin, generation, credentialId, serial, other, wantsSignatures);
+  }
+
+  /** The class of its site's uplink, by its own word. A false one only moves the root. */
+  public UplinkClass uplink() {
+    return uplink;
   }
 
   /** The serial number of its device's latest registration (G4), or 0 if that has none. */

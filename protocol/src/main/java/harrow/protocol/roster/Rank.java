@@ -5,17 +5,26 @@ import harrow.protocol.station.Contact;
 /**
  * The order in which a group's members stand for the head of its tree; lower is better (T1).
  *
- * <p>Sites are shuffled for each group, which spreads the roots over the uplinks. Within a site the
+ * <p>A better {@link UplinkClass} comes first, since a root sends every message to every site. Sites
+ * of one class are shuffled for each group, which spreads the roots over their uplinks. Within a site the
  * order is the same for all groups, so that they share links and therefore packets.
  */
 public final class Rank {
   private static final int NODE_BITS = 39;
+  private static final int SITE_BITS = 22;
 
   private Rank() {}
 
+  /** The node's rank if its uplink is ample, which is the best that it can have. */
   public static long of(String group, Contact contact) {
-    long site = mix(mix(0, group), contact.site()) >>> (NODE_BITS + 1);
+    long site = mix(mix(0, group), contact.site()) >>> (Long.SIZE - SITE_BITS);
     return site << NODE_BITS | ofNode(contact.name());
+  }
+
+  /** The same node's rank behind an uplink of that class. */
+  public static long behind(UplinkClass uplink, long rank) {
+    int hashBits = SITE_BITS + NODE_BITS;
+    return (long) uplink.code() << hashBits | (rank & ((1L << hashBits) - 1));
   }
 
   /** A node's rank within any site. */
