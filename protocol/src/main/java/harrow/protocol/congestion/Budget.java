@@ -129,7 +129,9 @@ public final class Budget {
   /** The most bytes a second that the uplink carries, or infinity if no limit is known. */
   public double uplinkLimit() {
     UplinkRate rate = uplinkRate();
-    return rate.source() == UplinkRate.Source.DECLARED ? rate.bytesPerSecond() : Double.POSITIVE_INFINITY;
+    return rate.source() == UplinkRate.Source.DECLARED
+        ? rate.bytesPerSecond()
+        : Double.POSITIVE_INFINITY;
   }
 
   /** Whether there is room for what could be done without. */

@@ -143,6 +143,10 @@ public final class Links {
     List.copyOf(all()).forEach(Link::reviewGrants);
   }
 
+  public int groupCount() {
+    return groups.size();
+  }
+
   /** L15: whether it may join none of this node's groups, and is not granted all that this is. */
   boolean isBystander(Credential peer) {
     return !peer.grantsAllOf(station.identity.credential())

@@ -1,7 +1,6 @@
 package harrow.protocol.membership;
 
 import harrow.protocol.api.Bottleneck;
-import harrow.protocol.roster.UplinkClass;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Status;
 import harrow.protocol.frame.Frame;
@@ -28,6 +27,7 @@ import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.roster.Shape;
+import harrow.protocol.roster.UplinkClass;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import java.util.LinkedHashSet;
@@ -113,10 +113,14 @@ final class Seat implements Rekey.Host {
   public Member me(Contact contact) {
     int serial = register.serial();
     UplinkClass uplink = overlay.uplinkClass();
-    if (me == null || !me.contact().equals(contact) || me.serial() != serial || me.uplink() != uplink) {
+    if (me == null
+        || !me.contact().equals(contact)
+        || me.serial() != serial
+        || me.uplink() != uplink) {
       me =
           new Member(group, contact, incarnation, station.identity.credential(), wantsSignatures)
-              .withSerial(serial).behind(uplink);
+              .withSerial(serial)
+              .behind(uplink);
     }
     return me;
   }
@@ -183,7 +187,7 @@ final class Seat implements Rekey.Host {
   }
 
   void onAnswer(Link link) {
-    if (views.current() == null && tree.isRoot() && link.mayJoin(group)) {
+    if (views.current() == null && tree.isRoot() && !rekey.isUnderWay() && link.mayJoin(group)) {
       overlay.offers.greet(link);
     }
     overlay.scout.onAnswer(link);

@@ -1,5 +1,6 @@
 package harrow.protocol.overlay;
 
+import harrow.protocol.link.Links;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Roster;
@@ -33,7 +34,9 @@ final class Canvass {
   private static final long REST_US = Promised.SPLIT_US / 2;
 
   private final Station station;
+  private final Links links;
   private List<Member> targets = List.of();
+  private boolean few;
   private int missed;
   private int side;
   private int inSite;
@@ -41,7 +44,8 @@ final class Canvass {
   private long gapUs;
   private long nextUs = Agenda.LONG_AGO;
 
-  Canvass(Station station) {
+  Canvass(Station station, Links links) {
+    this.links = links;
     this.station = station;
   }
 
@@ -51,9 +55,11 @@ final class Canvass {
     // Those who have joined since could make each side think itself the larger.
     side = sought.size() == missed ? Math.min(side, roster.size()) : roster.size();
     missed = sought.size();
-    boolean few = roster.size() * missed <= PAIRS_IN_ROUND;
+    few = roster.size() * missed <= PAIRS_IN_ROUND;
     // The smaller side may be unable to dial the larger, as when that is behind a NAT.
-    boolean small = roster.size() + missed <= MOST_IN_ROUND;
+    boolean small =
+        roster.size() + missed <= MOST_IN_ROUND
+            && sought.stream().noneMatch(member -> Sweep.isThin(links, member));
     targets = side <= missed || (unknownToThem && few) || small ? sought : List.of();
     if (targets.isEmpty()) {
       return;
@@ -87,6 +93,11 @@ final class Canvass {
   /** The attempt is told how many share this uplink, and says whether it could be afforded. */
   void poll(BiPredicate<Member, Integer> attempt) {
     if (!targets.isEmpty() && station.agenda.due(nextUs)) {
+      if (!few && !station.longRounds.take(station.nowUs())) {
+        // At a fixed time, the same groups would always come first.
+        nextUs = station.nowUs() + gapUs / 2 + station.pick((int) gapUs);
+        return;
+      }
       turn %= targets.size();
       boolean made = attempt.test(targets.get(turn), inSite);
       turn += made ? 1 : 0;

@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,20 +97,22 @@ public final class Muster {
     }
   }
 
-  /** Has the far children try a far neighbour that is silent, and the best of the near ones too. */
+  /** Has some far children try a far neighbour that is silent, and the best near one too. */
   private void askChildren(int place, Link silent, boolean farOnes) {
-    List<Link> helpers = new ArrayList<>();
-    for (Tree.Child child : tree.children()) {
-      if (child.link != silent && !child.link.isSuspect()) {
-        helpers.add(child.link);
-      }
-    }
-    Link deputy =
-        helpers.stream()
-            .filter(link -> !link.isFar() && roster.indexOf(link.name()) >= 0)
-            .min(Comparator.comparingInt(link -> roster.indexOf(link.name())))
-            .orElse(null);
-    helpers.removeIf(link -> link != deputy && !(farOnes && link.isFar()));
+    List<Link> fit =
+        tree.children().stream()
+            .map(child -> child.link)
+            .filter(link -> link != silent && !link.isSuspect() && roster.indexOf(link.name()) >= 0)
+            .sorted(Comparator.comparingInt(link -> roster.indexOf(link.name())))
+            .toList();
+    // The last in the roster has the thinnest uplink.
+    boolean thin = Sweep.isThin(links, roster.members().getLast());
+    int far = !farOnes ? 0 : thin ? Sweep.NARROW : fit.size();
+    List<Link> helpers =
+        Stream.concat(
+                fit.stream().filter(link -> !link.isFar()).limit(1),
+                fit.stream().filter(Link::isFar).limit(far))
+            .toList();
     BitSet one = new BitSet();
     one.set(place);
     helpers.forEach(new Seek(tree.group(), view, one)::sendTo);
@@ -240,8 +243,9 @@ public final class Muster {
     List<Member> targets =
         new ArrayList<>(current.inTurn(missing, Sweep.depth(links), Sweep.MAX_TARGETS));
     targets.removeIf(member -> links.find(member.name()) instanceof Link link && isNeighbour(link));
-    sweep = sweep != null ? sweep : new Sweep(agenda, links);
-    sweep.poll(targets);
+    sweep = sweep != null ? sweep : new Sweep(agenda, links, current.me().contact().site());
+    // A search for a parent that has found nobody has been narrow already.
+    sweep.poll(targets, selector.findsNobody() ? 0 : tree.roundTripUs(), _ -> {});
     found = new BitSet();
     for (Sweep.Target target : sweep.targets()) {
       if (target.hasAnswered() && target.link.run() == target.member.origin().run()) {

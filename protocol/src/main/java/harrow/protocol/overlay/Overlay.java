@@ -1,11 +1,11 @@
 package harrow.protocol.overlay;
 
-import harrow.protocol.roster.UplinkClass;
 import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.roster.Shape;
+import harrow.protocol.roster.UplinkClass;
 import harrow.protocol.station.Station;
 
 /** A member's place in its group's tree, with the parts that mend that tree and find others. */

@@ -168,19 +168,33 @@ public final class ParentSelector {
   /** Whether a search has found nobody so far, so that this member may soon be the root. */
   boolean findsNobody() {
     Link parent = tree.parentLink();
-    return headsItsSite() && tree.backup() == null && (parent == null || parent.isSuspect());
+    return headsItsSite()
+        && tree.backup() == null
+        && (parent == null || parent.isSuspect())
+        && (isNextInLine() || (search != null && !search.isNarrow()));
+  }
+
+  /** Whether only the root's site outranks this one, so that others will look for it. */
+  private boolean isNextInLine() {
+    if (shape == null) {
+      return true;
+    }
+    long root = shape.root().rank();
+    return shape.betters().stream()
+        .allMatch(better ->
+            Rank.sameSite(better.rank(), root) || Rank.sameSite(better.rank(), tree.rank()));
   }
 
   private void replace(Tree.@Nullable Edge parent) {
     if (search == null) {
-      search = new Sweep(agenda, links);
+      search = new Sweep(agenda, links, shape == null ? "" : shape.me().contact().site());
       searchUs = agenda.nowUs();
     }
     Tree.Edge backup = tree.backup();
     boolean backed = backup != null && !backup.link.isSuspect();
     Tree.Edge held = backed || parent == null || offers.isInDoubt(parent.link) ? backup : parent;
     Offer taken = held == null || held.link.isSuspect() ? null : held.asOffer();
-    search.poll(candidates(taken), this::askIfPresent);
+    search.poll(candidates(taken), tree.roundTripUs(), this::askIfPresent);
     List<Offer> all = new ArrayList<>(offers.usable());
     for (Sweep.Target target : search.targets()) {
       if (target.hasAnswered() && target.link.mayJoin(tree.group()) && !offers.has(target.link)) {
@@ -237,7 +251,11 @@ public final class ParentSelector {
       return List.of();
     }
     List<Member> all =
-        new ArrayList<>(shape.inTurn(shape.betters(), Sweep.depth(links), Sweep.MAX_TARGETS));
+        new ArrayList<>(
+            shape.inTurn(
+                shape.betters(),
+                taken == null || links.isSiteBroken() ? Sweep.depth(links) : 0,
+                Sweep.MAX_TARGETS));
     all.removeIf(member -> ruledOut.contains(links.to(member.contact())));
     if (taken != null) {
       String site = shape.me().contact().site();
@@ -359,7 +377,8 @@ public final class ParentSelector {
   private void dialStandbys(Shape current) {
     if (agenda.nowUs() >= standbysUs) {
       standbysUs = agenda.nowUs() + 4 * MAX_RETRY_US;
-      for (Member member : current.inTurn(current.betters(), 0, STANDBYS)) {
+      for (Member member :
+          current.inTurn(current.betters(), 0, hasNearParent() ? STANDBYS : Sweep.NARROW)) {
         Link link = links.to(member.contact());
         link.expectRun(member.origin().run());
         if (!link.hasSession()) {

@@ -83,7 +83,7 @@ public final class Scout {
     this.links = links;
     this.tree = tree;
     this.offers = offers;
-    canvass = new Canvass(station);
+    canvass = new Canvass(station, links);
   }
 
   /** A view was installed, without the members that were lost. */
@@ -235,7 +235,9 @@ public final class Scout {
   /** Between them, the scouts dial each target about once in a round, or probe it a few times. */
   private int triesInRound(Member target) {
     boolean known = links.find(target.name()) instanceof Link link && link.hasSession();
-    return longShot ? LONG_SHOTS : targets.size() * (known ? TRIES_IN_ROUND : 1);
+    return longShot || (!Rank.sameSite(target.rank(), tree.rank()) && Sweep.isThin(links, target))
+        ? LONG_SHOTS
+        : targets.size() * (known ? TRIES_IN_ROUND : 1);
   }
 
   private Link ask(Member member) {

@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.TICK_US;
 
+import harrow.protocol.congestion.Budget;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Member;
@@ -18,14 +19,22 @@ import java.util.function.Consumer;
 
 /**
  * Probes a list of members from the front, in waves that double, and tells who has answered. It is
- * an expanding-ring search: those nearby answer before the rest have cost anything.
+ * an expanding-ring search: those nearby answer before the rest have cost anything, and the first
+ * few beyond the uplink have a round trip to answer before the search widens.
  */
 final class Sweep {
   /** Beyond this, the directory must bring the pieces together. */
   static final int MAX_TARGETS = 128;
 
   private static final int CHEAP_TARGETS = 24;
+
+  /** The bytes a second that it takes to dial so many, and to be dialled, within a fade or two. */
+  private static final int WIDE_SEARCH_RATE = 30_000;
+
   private static final int FIRST_WAVE = 2;
+
+  /** A narrow search crosses the uplink to so many: a root, its deputy, and another site's head. */
+  static final int NARROW = 3;
 
   /** Time for an answer from the local network. */
   static final long WAVE_US = 3 * TICK_US;
@@ -34,6 +43,7 @@ final class Sweep {
   private static final long RETRY_US = Promised.FADE_US / 2;
 
   private static final int TRIES = 4;
+  private static final int THIN_TRIES = 2;
 
   /** One member that is being tried. */
   static final class Target {
@@ -41,6 +51,9 @@ final class Sweep {
     final Link link;
     final long sinceUs;
     private int tries;
+
+    /** Its first probe may have waited for the uplink's budget until then. */
+    private long heldUs;
 
     /** It is waited for as long as this one is. */
     private Target timedBy = this;
@@ -52,6 +65,7 @@ final class Sweep {
       this.member = member;
       this.link = link;
       this.sinceUs = sinceUs;
+      heldUs = sinceUs;
     }
 
     boolean hasAnswered() {
@@ -61,56 +75,97 @@ final class Sweep {
 
   private final Agenda agenda;
   private final Links links;
+  private final String site;
   private final Map<Member, Target> tried = new LinkedHashMap<>();
   private final List<Target> targets = new ArrayList<>();
   private int reach;
   private long wavedUs = LONG_AGO;
+  private long firstFarUs = NEVER;
+  private boolean wide;
   private boolean complete;
 
-  Sweep(Agenda agenda, Links links) {
+  Sweep(Agenda agenda, Links links, String site) {
+    this.site = site;
     this.agenda = agenda;
     this.links = links;
   }
 
   /**
    * How long a list may grow by taking more than one member of each site. Most cuts follow the
-   * sites, so it is only as many as an uplink that has shown no limit is trusted with at once.
+   * sites, so it is only as many as an ample uplink is trusted with at once.
    */
   static int depth(Links links) {
-    return links.isSiteBroken()
-        ? MAX_TARGETS
-        : links.budget().controller.isLimited() ? 0 : CHEAP_TARGETS;
+    boolean sparing = isThin(links) || links.budget().controller.isLimited();
+    return links.isSiteBroken() ? MAX_TARGETS : sparing ? 0 : CHEAP_TARGETS;
   }
 
-  /** The list may change from one poll to the next. */
-  void poll(List<Member> wanted) {
-    poll(wanted, _ -> {});
+  /** Whether this node's uplink could not bear a wide search by each of its groups at once. */
+  static boolean isThin(Links links) {
+    Budget budget = links.budget();
+    return isThin(
+        links,
+        budget.controller.isLimited()
+            ? budget.uplinkRate().bytesPerSecond()
+            : budget.uplinkLimit());
   }
 
-  /** The same, with something more to do when a member is first tried. */
-  void poll(List<Member> wanted, Consumer<Link> onFirstTry) {
+  /** The same, or that member's uplink could not. */
+  static boolean isThin(Links links, Member other) {
+    return isThin(links, other.uplink().rate()) || isThin(links);
+  }
+
+  private static boolean isThin(Links links, double bytesPerSecond) {
+    return bytesPerSecond < (double) WIDE_SEARCH_RATE * links.groupCount();
+  }
+
+  /**
+   * The list may change from one poll to the next.
+   *
+   * @param roundTripUs how long the first few far members need to answer
+   */
+  void poll(List<Member> wanted, long roundTripUs, Consumer<Link> onFirstTry) {
     if (reach < wanted.size() && agenda.due(wavedUs + WAVE_US)) {
       wavedUs = agenda.nowUs();
       reach = Math.max(FIRST_WAVE, 2 * reach);
       agenda.wakeAt(wavedUs + WAVE_US);
     }
-    complete = reach >= wanted.size();
+    boolean thin = isThin(links);
+    // Only a thin uplink is worth a round trip that would outlast the verdict.
+    long narrowUs = thin || roundTripUs < Promised.FADE_US / 3 ? roundTripUs : 0;
+    wide = wide || narrowUs == 0 || agenda.due(firstFarUs + narrowUs) || links.isSiteBroken();
     targets.clear();
+    int far = 0;
     for (Member member : wanted.subList(0, Math.min(reach, wanted.size()))) {
       Target target = tried.get(member);
+      if (!member.contact().site().equals(site)) {
+        firstFarUs = Math.min(firstFarUs, agenda.nowUs());
+        if (++far > NARROW && !wide && target == null) {
+          agenda.wakeAt(firstFarUs + narrowUs);
+          continue;
+        }
+      }
       if (target == null) {
         target = begin(member);
         onFirstTry.accept(target.link);
       }
       targets.add(target);
+      if (target.link.answerDueUs(target.sinceUs, 0) == NEVER) {
+        target.heldUs = agenda.nowUs();
+      }
       if (!target.hasAnswered()
-          && target.tries < TRIES
+          && target.tries < (thin && target.link.isFar() ? THIN_TRIES : TRIES)
           && agenda.due(target.sinceUs + target.tries * RETRY_US)) {
         target.tries++;
         target.link.probe();
         agenda.soon();
       }
     }
+    complete = targets.size() == wanted.size();
+  }
+
+  /** Whether the first few far members are still being given their time to answer. */
+  boolean isNarrow() {
+    return !wide && (firstFarUs != NEVER || !complete);
   }
 
   /** A silent site is not waited for again for each of its members in turn. */
@@ -138,13 +193,17 @@ final class Sweep {
   /**
    * Whether someone may yet answer.
    *
-   * @param roundTripUs for paths that have never been measured
+   * @param roundTripUs for paths that are not being measured
    */
   boolean isPending(long roundTripUs) {
     for (Target target : targets) {
       Target timed = target.timedBy.hasAnswered() ? target : target.timedBy;
       if (!target.hasAnswered() && !timed.link.isDown()) {
         long dueUs = timed.link.answerDueUs(timed.sinceUs, roundTripUs);
+        if (dueUs != NEVER && !timed.link.isWatched() && roundTripUs > 0) {
+          // An idle link has few samples, which may be of two cold JVMs. The tree knows better.
+          dueUs = Math.min(dueUs, timed.heldUs + roundTripUs + WAVE_US);
+        }
         if (!agenda.due(Math.min(dueUs, timed.sinceUs + Promised.DEEPEST_QUEUE_US))) {
           agenda.wakeAt(agenda.nowUs() + WAVE_US);
           return true;

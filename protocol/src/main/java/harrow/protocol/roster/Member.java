@@ -44,7 +44,15 @@ public final class Member implements Comparable<Member> {
       int generation,
       long credentialId,
       boolean wantsSignatures) {
-    this(Rank.of(group, contact), contact, origin, generation, credentialId, 0, UplinkClass.AMPLE, wantsSignatures);
+    this(
+        Rank.of(group, contact),
+        contact,
+        origin,
+        generation,
+        credentialId,
+        0,
+        UplinkClass.AMPLE,
+        wantsSignatures);
   }
 
   private Member(
@@ -88,16 +96,18 @@ public final class Member implements Comparable<Member> {
         generation,
         credentialId,
         packed / 8,
- UplinkClass.values()[packed / 2 % 4],
+        UplinkClass.values()[packed / 2 % 4],
         packed % 2 == 1);
   }
 
   public Member withSerial(int other) {
-    return new Member(rank, contact, origin, generation, credentialId, other, uplink, wantsSignatures);
+    return new Member(
+        rank, contact, origin, generation, credentialId, other, uplink, wantsSignatures);
   }
 
   public Member behind(UplinkClass other) {
-    return new Member(rank, contact, origin, generation, credentialId, serial, other, wantsSignatures);
+    return new Member(
+        rank, contact, origin, generation, credentialId, serial, other, wantsSignatures);
   }
 
   /** The class of its site's uplink, by its own word. A false one only moves the root. */

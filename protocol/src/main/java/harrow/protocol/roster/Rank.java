@@ -5,9 +5,10 @@ import harrow.protocol.station.Contact;
 /**
  * The order in which a group's members stand for the head of its tree; lower is better (T1).
  *
- * <p>A better {@link UplinkClass} comes first, since a root sends every message to every site. Sites
- * of one class are shuffled for each group, which spreads the roots over their uplinks. Within a site the
- * order is the same for all groups, so that they share links and therefore packets.
+ * <p>A better {@link UplinkClass} comes first, since a root sends every message to every site.
+ * Sites of one class are shuffled for each group, which spreads the roots over their uplinks.
+ * Within a site the order is the same for all groups, so that they share links and therefore
+ * packets.
  */
 public final class Rank {
   private static final int NODE_BITS = 39;

@@ -1,24 +1,20 @@
 package harrow.protocol.roster;
 
-import harrow.protocol.station.Promised;
-
 /**
  * Roughly what a site's uplink carries, the best first. It leads a member's {@link Rank} (T1). The
  * classes are a factor of four apart, so that uplinks which are much alike share the roots.
  */
 public enum UplinkClass {
-  /** From 4 Mbit/s. A site is also here until its uplink is known to carry less. */
-  AMPLE(64),
-  /** From 1 Mbit/s. */
-  MODEST(16),
-  /** From 256 kbit/s. */
-  THIN(4),
+  /** A site is also here until its uplink is known to carry less. */
+  AMPLE(4000),
+  MODEST(1000),
+  THIN(250),
   THINNEST(0);
 
   private final int leastRate;
 
-  UplinkClass(int timesTheLeastPromised) {
-    leastRate = timesTheLeastPromised * Promised.LEAST_UPLINK_RATE;
+  UplinkClass(int leastKbitS) {
+    leastRate = leastKbitS * 1000 / Byte.SIZE;
   }
 
   public static UplinkClass of(double bytesPerSecond) {
@@ -28,6 +24,11 @@ public enum UplinkClass {
       }
     }
     return THINNEST;
+  }
+
+  /** The bytes a second to reckon with. An ample uplink has no known limit. */
+  public double rate() {
+    return this == AMPLE ? Double.POSITIVE_INFINITY : leastRate;
   }
 
   /** Two bits, for a rank and for the wire. */

@@ -7,6 +7,7 @@ import harrow.protocol.api.Address;
 import harrow.protocol.api.Counters;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.LocalNetwork;
+import harrow.protocol.session.TokenBucket;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ public final class Station {
 
   /** For checking signatures and making pair keys: about half a tick of one core. */
   public final Quota checks = new Quota(128);
+
+  /** The tries of all the groups that miss too many members to try in a heal's time (T8). */
+  public final TokenBucket longRounds = new TokenBucket(2, 5);
 
   /** Whether a group has had to wait for room at a client since the last poll began (O11). */
   public boolean clientsWereFull;

@@ -38,7 +38,7 @@ class SweepTest {
           return new byte[1];
         }
       };
-  private final Sweep sweep = new Sweep(end.station.agenda, end.links);
+  private final Sweep sweep = new Sweep(end.station.agenda, end.links, "base");
 
   @Test
   void theSiteIsWaitedForTwiceAtMost() {
@@ -52,7 +52,9 @@ class SweepTest {
     network.run(2 * ROUND_TRIP_US);
     end.station.agenda.moveTo(network.nowUs());
     sweep.poll(
-        List.of(new Member("ops", contact(number, site), new Incarnation(1, 0), 0, 0, false)));
+        List.of(new Member("ops", contact(number, site), new Incarnation(1, 0), 0, 0, false)),
+        ROUND_TRIP_US,
+        _ -> {});
     return sweep.isPending(ROUND_TRIP_US);
   }
 
