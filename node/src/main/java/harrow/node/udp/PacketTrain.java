@@ -13,8 +13,11 @@ final class PacketTrain {
     boolean sendSegments(Address to, byte[] bytes, int length, int segmentBytes);
   }
 
-  /** A shorter datagram is not full, so no other is likely to follow it. It does not wait. */
-  private static final int LEAST_SEGMENT_BYTES = 1000;
+  /**
+   * A shorter datagram does not wait. Either it is not full, or its path is narrow, and a filter
+   * there may take the whole train for one long packet.
+   */
+  private static final int LEAST_SEGMENT_BYTES = 1300;
 
   private final Exit exit;
   private final byte[] bytes = new byte[NativeSender.MAX_SEGMENTS * Protocol.MAX_DATAGRAM_BYTES];
@@ -44,8 +47,9 @@ final class PacketTrain {
   }
 
   void flush() {
+    // A lone full datagram may be a probe of the path's size (L13), which must travel as it is.
     if (peer instanceof Address to
-        && (size == segmentBytes || !exit.sendSegments(to, bytes, size, segmentBytes))) {
+        && (size < 2 * segmentBytes || !exit.sendSegments(to, bytes, size, segmentBytes))) {
       for (int at = 0; at < size; at += segmentBytes) {
         exit.send(to, bytes, at, Math.min(segmentBytes, size - at));
       }

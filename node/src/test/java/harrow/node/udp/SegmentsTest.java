@@ -32,7 +32,7 @@ class SegmentsTest {
       Arrays.fill(many, 1452);
 
       List<byte[]> toAna = send(train, ana, 80, 1400, 1400, 300, 1300, 1400, 1400);
-      List<byte[]> toBo = send(train, bo, 1400);
+      List<byte[]> toBo = send(train, bo, 1452, 60, 1232, 1232, 1400);
       toBo.addAll(send(train, bo, many));
       train.flush();
 
