@@ -50,6 +50,8 @@ public final class Objections {
   /** The position at which the last of them came back, or 0 if none waits for its proof. */
   private long heardAt;
 
+  private boolean withheldLately;
+
   /** What the clients have been told. Overflow only lets them be told twice. */
   private final LinkedHashSet<Event.Forgery> told = new LinkedHashSet<>();
 
@@ -129,7 +131,17 @@ public final class Objections {
     if (told.size() > MAX_HELD) {
       told.removeFirst();
     }
+    withheldLately |= news;
     return news;
+  }
+
+  /**
+   * Whether a new objection has come since this was last asked. Entries before it may lack a tag.
+   */
+  boolean takeWithheld() {
+    boolean was = withheldLately;
+    withheldLately = false;
+    return was;
   }
 
   /** They take little room, and a liar cannot get itself listed under another's. */

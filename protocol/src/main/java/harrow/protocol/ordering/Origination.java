@@ -75,6 +75,9 @@ final class Origination {
     if (objections.hasUnsent()) {
       add(view.envelopes().sealObjection(objections.takeUnsent()));
     }
+    if (objections.takeWithheld() && view.pending().owesOutcomes()) {
+      add(view.envelopes().marker());
+    }
     if (isStranded(owesEarlier, roundTripUs)) {
       waitingUs = NEVER;
       vainMarkers++;
