@@ -22,6 +22,16 @@ and a phone is only a revision. A slow phone skips the states that it missed, an
 
 The feed is one long HTTP response. A WebSocket would add a second protocol for no gain, and `EventSource` cannot send a header, so its token would be in a URL or a cookie, which other ports of the host share.
 
+Each row is one run of `web/scripts/phones.py`, on two busy cores.
+
+| | median wait | all reloading | processor time | memory |
+| --- | --- | --- | --- | --- |
+| plain lines, the quick compiler alone, a write to each phone every 20 ms | 32 ms | 15.4 s | 54 s | 125 MB |
+| with the optimising compiler | 37 ms | 7.1 s | 45 s | 174 MB |
+| and kept lines with their receipts; news goes at once, and then waits 100 ms | 86 ms | 8.4 s | 49 s | 177 MB |
+
+The last row's two changes were not measured apart. A node loads one class of all this, the verb's, and the jar's index has grown by 29 kB.
+
 An outcome speaks only of its view. So the server asks the node who is missing *after* each outcome, and shows it only then. Outcomes within 100 ms share one question.
 
 ## Who spoke

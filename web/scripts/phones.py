@@ -69,7 +69,7 @@ class Phone:
         for number, at in due.items():
             await asyncio.sleep(at - time.monotonic())
             text = f"Line {number}: the bridge at km 14 is out, so take the ridge road."
-            line = {"id": f"{number:08}", "run": self.run, "since": self.rev, "group": "ops", "text": text}
+            line = {"id": f"{number:08}", "run": self.run, "since": self.rev, "group": "ops", "text": text, "photo": ""}
             typed[text] = time.monotonic()
             while True:
                 head = await self.post(streams, "say", line)

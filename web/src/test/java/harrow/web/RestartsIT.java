@@ -32,7 +32,7 @@ class RestartsIT {
     try (Programs programs = new Programs(directory);
         Phone phone = new Phone()) {
       programs.run("harrow ca init ca");
-      programs.run("harrow ca issue ca --groups ops --out keys ana ben");
+      programs.run("harrow ca issue ca --groups ops,medics --out keys ana ben");
       Job web = programs.start(webCommand);
       Job ana = programs.start(anaCommand);
       programs.start(NODE.formatted("ben", benPort, anaPort));
@@ -83,6 +83,13 @@ class RestartsIT {
       assertThat(Await.until("the file", () -> phone.run(drawn), Objects::nonNull))
           .as("the width of what is no bitmap")
           .isEqualTo(0L);
+
+      phone.press("medics");
+      phone.headline("You are not in medics");
+      phone.press("Join");
+      phone.headline("Alone: no other device can hear you");
+      programs.start("harrow leave medics --socket ana.sock");
+      phone.headline("You are out of medics");
 
       programs.run("harrow web withdraw maria");
       phone.headline("You need an invitation");
