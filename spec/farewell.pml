@@ -21,6 +21,7 @@ inline vouch() {
     for (i : 0 .. MEMBERS - 1) {
       if
       :: part(k, me).installed && part(k, me).origin == lastView &&
+         (!IS_EARLY(k) || WEAKEN == EARLY_ANSWER_AS_PROOF) &&
          (WEAKEN == LISTED_IN_A_LATER_VIEW -> HAS(current.listed, i)
             : HAS(terms(k).listed, i) && part(k, i).origin == lastView) ->
          set = set | ONLY(i)

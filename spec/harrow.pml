@@ -12,6 +12,7 @@
 #include "farewell.pml"
 #include "departure.pml"
 #include "rollcall.pml"
+#include "early.pml"
 
 proctype Member(byte me) {
 end:
@@ -32,6 +33,13 @@ end:
   :: goBack()
   :: carryOn()
 
+#if EARLY
+  :: callEarly()
+  :: answerEarly(1, NOBODY) :: answerEarly(1, ONLY(LEFT)) :: answerEarly(1, ONLY(RIGHT))
+  :: answerEarly(2, NOBODY) :: answerEarly(2, ONLY(LEFT)) :: answerEarly(2, ONLY(RIGHT))
+  :: decideEarly(NOBODY) :: decideEarly(ONLY(LEFT)) :: decideEarly(ONLY(RIGHT)) :: decideEarly(OTHERS)
+  :: takeEarlyInstall()
+#endif
 #if DEPARTURES
   :: leave()        :: hearOfLeave()
   :: giveUp(LEFT)   :: giveUp(RIGHT)

@@ -2,7 +2,7 @@
 
 /* Spin reports an assertion by its text, so each goes through a variable that names it. */
 hidden byte freshKey, onlyMembers, oneOrder, movedTogether, stableIsSaved, partialIsSaved;
-hidden byte oneLeafEach, stoppedSending, heldOrRefused, confirmedLeave, notReached;
+hidden byte oneLeafEach, stoppedSending, heldOrRefused, confirmedLeave, neverRepeated, notReached;
 hidden byte j, k, position, witnesses;
 
 #define check(promise, holds)  promise = (holds); assert(promise)
@@ -39,10 +39,18 @@ inline checkSilence() {
     for (j : 0 .. MEMBERS - 1) {
       check(stoppedSending,
             !(terms(k).answered && HAS(terms(k).listed, j) && part(k, j).origin == node[j].view) ||
-            node[j].view == NO_VIEW || node[j].phase != OPEN || node[j].ended)
+            IS_EARLY(k) || node[j].view == NO_VIEW || node[j].phase != OPEN || node[j].ended)
     }
   }
   skip
+}
+
+/* V22, as the first view ends: whatever of ours is beyond the cut is sealed anew. */
+inline checkResealing() {
+  reach(CUT_BEYOND_THE_ANSWERS, IS_EARLY(COMING) && root[COMING] != me && next.floor < next.cut);
+  check(neverRepeated,
+        !(IS_EARLY(COMING) && (root[COMING] == SEQUENCER || WEAKEN == RESEALED_WITHOUT_THE_SEQUENCER)) ||
+        node[SEQUENCER].held <= next.cut)
 }
 
 /*

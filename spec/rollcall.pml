@@ -13,6 +13,7 @@ inline begin(a, deferring) {
   my.fetching = (deferring -> COMING : 0);
   my.attempt = a;
   my.phase = CALLED;
+  my.prepared = 0;
   deliver()
 }
 
@@ -35,7 +36,8 @@ inline callRoll() {
 /* Attempts have no order: a late call displaces a newer one, unless it was answered before (V2). */
 inline takeCall(a, deferring) {
   d_step {
-    a <= attempts && a != my.attempt && MAY_TAKE(a) && cutOff != ONLY(me) && !HAS_LEFT &&
+    a <= attempts && a != my.attempt && !IS_EARLY(a) &&
+    MAY_TAKE(a) && cutOff != ONLY(me) && !HAS_LEFT &&
     (!part(a, me).answered || WEAKEN == ANSWERED_TWICE) && (!deferring || HAS_INSTALL) ->
     begin(a, deferring)
   }
@@ -47,8 +49,8 @@ inline giveUpFetch() {
 }
 
 /* Any answer that nobody has taken may be for us, so the attempt's tree can have any shape. */
-#define CAN_FOLD(children, m) \
-  (!HAS(children, m) || (HEARS(m) && m != root[my.attempt] && part(my.attempt, m).listed != NOBODY))
+#define CAN_FOLD(a, children, m) \
+  (!HAS(children, m) || (HEARS(m) && m != root[a] && part(a, m).listed != NOBODY))
 
 #define child part(my.attempt, i)
 
@@ -82,33 +84,38 @@ inline drawLeaf() {
   fi
 }
 
-/* V3, with these children folded in and the rest given up. The root's answer is the terms (V5). */
+/* Makes the answer, with these children folded in and the rest given up. The root's is the terms (V5). */
+inline fold(children) {
+  mine.answered = true;
+  mine.origin = my.view;
+  mine.listed = ONLY(me);
+  mine.departed = my.told;
+  drawLeaf();
+  if
+  :: my.view == FIRST ->
+     mine.movers = ONLY(me); mine.floor = my.delivered; mine.cut = my.delivered
+  :: else
+  fi;
+  for (i : 0 .. MEMBERS - 1) {
+    if
+    :: HAS(children, i) -> foldChild()
+    :: else
+    fi
+  }
+  if
+  :: WEAKEN == HASHED_OLD_KEY && my.view != NO_VIEW -> mine.leaves = current.leaves
+  :: else
+  fi
+}
+
+/* V3. */
 inline answer(children) {
   d_step {
     my.phase == CALLED && (!my.fetching || WEAKEN == ANSWER_WHILE_FETCHING) &&
-    CAN_FOLD(children, LEFT) && CAN_FOLD(children, RIGHT) ->
+    CAN_FOLD(my.attempt, children, LEFT) && CAN_FOLD(my.attempt, children, RIGHT) ->
     my.phase = ANSWERED;
     my.stopped = (me == SEQUENCER && my.view == FIRST);
-    mine.answered = true;
-    mine.origin = my.view;
-    mine.listed = ONLY(me);
-    mine.departed = my.told;
-    drawLeaf();
-    if
-    :: my.view == FIRST ->
-       mine.movers = ONLY(me); mine.floor = my.delivered; mine.cut = my.delivered
-    :: else
-    fi;
-    for (i : 0 .. MEMBERS - 1) {
-      if
-      :: HAS(children, i) -> foldChild()
-      :: else
-      fi
-    }
-    if
-    :: WEAKEN == HASHED_OLD_KEY && my.view != NO_VIEW -> mine.leaves = current.leaves
-    :: else
-    fi;
+    fold(children);
     checkSilence()
   }
 }
@@ -181,6 +188,7 @@ inline install() {
        my.delivered = MAX(my.delivered, MIN(my.held, next.cut));
        checkOrder();
        checkTransition();
+       checkResealing();
        leaveFirstView()
     :: my.view == NO_VIEW ->
        checkTransition();

@@ -16,6 +16,9 @@
 #ifndef SIGNED
 #define SIGNED false
 #endif
+#ifndef EARLY
+#define EARLY 0
+#endif
 #ifndef FAREWELLS
 #define FAREWELLS 0
 #endif
@@ -58,6 +61,7 @@ typedef Node {
   unsigned phase     : 2;
   unsigned attempt   : 2;
   unsigned fetching  : 2;  /* an earlier attempt, whose install had come before the latest call */
+  unsigned prepared  : 2;  /* the early attempt that it has answered or called */
   unsigned ended     : 1;  /* it may not send in its view, whatever its phase */
   unsigned leaf      : 2;  /* under REUSED_LEAF, the attempt whose leaf it has kept */
   unsigned held      : 2;  /* positions of the first view in its log */
@@ -93,6 +97,7 @@ Node node[MEMBERS];
 Part parts[(ATTEMPTS + 1) * MEMBERS];
 byte root[ATTEMPTS + 1];
 byte attempts;
+byte early; /* the set of attempts that are early ones */
 byte cutOff;
 bit crashed;
 
@@ -103,6 +108,8 @@ bit crashed;
 #define current    terms(my.view)
 #define COMING     (my.fetching -> my.fetching : my.attempt)
 #define next       terms(COMING)
+
+#define IS_EARLY(a) HAS(early, a)
 
 #define SIDE       (HAS(cutOff, me) -> cutOff : EVERYONE & ~cutOff)
 #define HEARS(m)   HAS(SIDE, m)
@@ -139,7 +146,7 @@ inline split() {
 inline stop() {
   crashed = true;
   my.view = NO_VIEW; my.phase = OPEN; my.attempt = 0; my.held = 0; my.stopped = false;
-  my.fetching = 0; my.ended = false;
+  my.fetching = 0; my.ended = false; my.prepared = 0;
   forgetReports()
 }
 

@@ -21,6 +21,10 @@
 #define NO_HOLD_AFTER_VERDICT       18
 #define HOLD_ENDED_BY_OLD_ACK       19
 #define LISTED_IN_A_LATER_VIEW      20
+#define INSTALL_PAST_THE_CUT           21
+#define DECISION_BEFORE_DELIVERY       22
+#define RESEALED_WITHOUT_THE_SEQUENCER 23
+#define EARLY_ANSWER_AS_PROOF          24
 #ifndef WEAKEN
 #define WEAKEN                  0
 #endif
@@ -42,6 +46,7 @@
 #define SEALING_AFTER_A_WRONG_VERDICT 14
 #define CONFIRMED_BY_ONE_FOR_BOTH     15
 #define MEMBER_LEFT_TO_ASK            16
+#define CUT_BEYOND_THE_ANSWERS        17
 #ifndef SEEK
 #define SEEK                    0
 #endif

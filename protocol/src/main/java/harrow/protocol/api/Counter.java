@@ -23,6 +23,8 @@ public enum Counter {
   UNKNOWN_SKIPPED(
       "Authenticated frames, fields and chunks skipped because this build does not know them."),
   VIEWS("Views installed."),
+  VIEWS_PREPARED(
+      "Views installed whose keys were made while their lost members were only suspect."),
   VIEWS_STALLED(
       "Views that this node ended because their messages stood still for no known reason."),
   CHILDREN_REDIRECTED(

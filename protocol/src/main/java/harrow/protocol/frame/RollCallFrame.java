@@ -24,7 +24,8 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
         new Kind(
             6,
             Vouch.class,
-            in -> new Vouch(in.text(), in.id(), in.list(Vouch.MOST, Voucher::read))));
+            in -> new Vouch(in.text(), in.id(), in.list(Vouch.MOST, Voucher::read))),
+        new Kind(7, Doubt.class, in -> new Doubt(in.text(), in.id(), in.flag())));
   }
 
   int MAX_BASES = 3;
@@ -59,6 +60,7 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
    * @param height of the whole tree, as its root knows it
    * @param bases the rosters that the sender holds
    * @param audit whether each member must sign its answer (V20)
+   * @param early whether it stops nobody, and may never be decided (V21)
    * @param exempt those who need not, by their places in the view that {@code heard} names
    * @param heard those that the root has a sound way to, and for whom nobody else need wait (T9)
    */
@@ -70,12 +72,26 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
       int height,
       List<Long> bases,
       boolean audit,
+      boolean early,
       BitSet exempt,
       Heard heard)
       implements RollCallFrame {
+    private static final int AUDIT = 1;
+    private static final int EARLY = 2;
+
     /** Of a tree that is shallow. */
     public Call(String group, long attempt, Cause cause, int depth, List<Long> bases) {
-      this(group, attempt, cause, depth, 0, bases, false, new BitSet(), new Heard(0, new BitSet()));
+      this(
+          group,
+          attempt,
+          cause,
+          depth,
+          0,
+          bases,
+          false,
+          false,
+          new BitSet(),
+          new Heard(0, new BitSet()));
     }
 
     @Override
@@ -85,21 +101,28 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           .number(depth)
           .number(height)
           .list(bases, (base, w) -> w.id(base))
-          .flag(audit)
+          .number((audit ? AUDIT : 0) | (early ? EARLY : 0))
           .bits(exempt)
           .id(heard.view())
           .bits(heard.places());
     }
 
     static Call read(String group, Reader in) {
+      long attempt = in.id();
+      Cause cause = in.oneOf(Cause.values());
+      int depth = in.upTo(TreeFrame.Place.MAX_DEPTH);
+      int height = in.upTo(TreeFrame.Place.MAX_DEPTH);
+      List<Long> bases = in.list(MAX_BASES, Reader::id);
+      long flags = in.number();
       return new Call(
           group,
-          in.id(),
-          in.oneOf(Cause.values()),
-          in.upTo(TreeFrame.Place.MAX_DEPTH),
-          in.upTo(TreeFrame.Place.MAX_DEPTH),
-          in.list(MAX_BASES, Reader::id),
-          in.flag(),
+          attempt,
+          cause,
+          depth,
+          height,
+          bases,
+          (flags & AUDIT) != 0,
+          (flags & EARLY) != 0,
           in.bits(Roster.MAX_MEMBERS),
           new Heard(in.id(), in.bits(Roster.MAX_MEMBERS)));
     }
@@ -107,6 +130,18 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
 
   /** Members of that view, by their places. */
   record Heard(long view, BitSet places) {}
+
+  /**
+   * Up the tree: the answer to that early call, if any, is out of date (V21).
+   *
+   * @param suspects whether a member below is suspect, so that a view should be prepared without it
+   */
+  record Doubt(String group, long attempt, boolean suspects) implements RollCallFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(attempt).flag(suspects);
+    }
+  }
 
   /** Either way: do not wait for me. */
   record Decline(String group, long attempt) implements RollCallFrame {

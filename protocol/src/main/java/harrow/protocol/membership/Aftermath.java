@@ -91,6 +91,11 @@ final class Aftermath {
     }
   }
 
+  /** The sends that were sealed anew (V22) may have been all that a view owed. */
+  void forgetSettled() {
+    open.removeIf(ended -> !ended.pending.owesOutcomes());
+  }
+
   void poll(View current) {
     if (!open.isEmpty() && current.stability().verify() > 0) {
       heed(current);

@@ -2,6 +2,8 @@ package harrow.protocol.membership;
 
 import harrow.protocol.frame.Proof;
 import harrow.protocol.frame.Receipts;
+import harrow.protocol.ordering.View;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -10,4 +12,23 @@ import java.util.List;
  * @param proofs of who has stopped sending in them (V17)
  * @param receipts of who has delivered what in them (A4)
  */
-record Evidence(List<Proof> proofs, List<Receipts> receipts) {}
+record Evidence(List<Proof> proofs, List<Receipts> receipts) {
+  /**
+   * V21: an early answer proves no stopping, and its tags would be out of date. It says only where
+   * each sender hangs and who has messages unnumbered. The root adds the sums that have come since.
+   */
+  static Evidence early(View view, List<RollCall.Branch> branches, boolean atRoot) {
+    List<Receipts> all = new ArrayList<>(List.of(view.earlyReceipts()));
+    branches.forEach(branch -> all.addAll(branch.evidence().receipts()));
+    List<Receipts> sum = Receipts.sum(all);
+    if (atRoot) {
+      // What a sequencer has not numbered is sealed anew, and needs no proof (V22).
+      List<Receipts.Need> needs =
+          !view.isSequencer() && Receipts.of(sum, view.id()) instanceof Receipts answered
+              ? answered.needs()
+              : List.of();
+      sum = Receipts.sum(List.of(view.stability().totalsSoFar(needs)));
+    }
+    return new Evidence(List.of(), sum);
+  }
+}

@@ -177,6 +177,7 @@ public final class Group {
       outbox.refuse(send, "this node is leaving the group");
     } else {
       long sealed = station.counters.get(Counter.MESSAGES_SENT);
+      views.sealAnew();
       outbox.offer(send, views.open());
       observeSealsSince(sealed);
     }
@@ -293,6 +294,7 @@ public final class Group {
 
   private void releaseHeld() {
     long sealed = station.counters.get(Counter.MESSAGES_SENT);
+    views.sealAnew();
     outbox.poll(views.open());
     observeSealsSince(sealed);
   }

@@ -36,7 +36,8 @@ sealed interface Phase {
   record Answered(Attempt attempt, Member me) implements Phase {}
 
   /** The next view's key is held, and the last messages of the old one are awaited (V7). */
-  record Flushing(View view, Origin origin, Evidence evidence, Cause cause) implements Phase {
+  record Flushing(View view, Origin origin, Evidence evidence, Cause cause, boolean early)
+      implements Phase {
     @Override
     public Flushing flushing() {
       return this;

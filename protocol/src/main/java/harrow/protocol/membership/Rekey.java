@@ -14,6 +14,7 @@ import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.frame.RollCallFrame.Tail;
 import harrow.protocol.frame.RollCallFrame.Vouch;
+import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Channel;
@@ -91,6 +92,7 @@ final class Rekey {
   private final Spoilers spoilers;
   private final Auditor auditor;
   private final Host host;
+  private final Preparation preparation;
 
   /** A site that is renamed during a roll call is listed as it ranked when the tree was built. */
   private Contact calledAs;
@@ -124,6 +126,50 @@ final class Rekey {
     this.tree = tree;
     this.views = views;
     this.host = host;
+    preparation = new Preparation(station, group, tree, views, host, spoilers);
+  }
+
+  /** At the root: whether to put off a call for the sake of an early one (V21). */
+  boolean awaitsPreparation(TreeFrame.Report summary) {
+    return preparation.isWorthWaitingFor(summary);
+  }
+
+  /**
+   * At the root: decides the early call if it fits the tree as it is now, and returns whether it
+   * did.
+   */
+  boolean decideEarlyCall(TreeFrame.Report summary) {
+    if (!(views.open() instanceof View view)
+        || !(preparation.fitting(summary, view) instanceof RollCall early)
+        || host.awaitsArrivals(false)
+        || host.hasLatecomers()
+        || auditor.exemptions(view, Cause.LOSS, summary.covered(), host.credentialsAreOverdue())
+            != null) {
+      return false;
+    }
+    RollCallFrame.Holding holding = stop();
+    // Others may have delivered whatever this member has passed on.
+    if (holding.cut() < view.log().end()) {
+      return false;
+    }
+    Member me = host.me(station.contact());
+    concludeEarly(early, me, () -> early.decide(me, holding));
+    return true;
+  }
+
+  private RollCallFrame.Holding stop() {
+    views.end();
+    drain();
+    return views.pause();
+  }
+
+  private void concludeEarly(RollCall early, Member me, Supplier<RollCall.Decision> decide) {
+    for (Tree.Child child : tree.children()) {
+      child.answered = early.sizeBelow(child.link) > 0 ? early.attempt() : 0;
+    }
+    answeredSinceInstall = true;
+    conclude(early, me, decide);
+    preparation.reset();
   }
 
   /** At the root. */
@@ -144,12 +190,16 @@ final class Rekey {
             height,
             List.of(),
             exempt != null,
+            false,
             exempt == null ? new BitSet() : exempt,
             heard),
         null);
   }
 
   void receive(Channel from, RollCallFrame frame) {
+    if (preparation.receive(from, frame)) {
+      return;
+    }
     RollCall current =
         rollCall() instanceof RollCall any && any.attempt() == frame.attempt() ? any : null;
     Flush flushing = flush != null && flush.attempt() == frame.attempt() ? flush : null;
@@ -161,10 +211,19 @@ final class Rekey {
       case Answer answer -> onAnswer(current, from, answer);
       case Install install when current != null && current.caller() == from ->
           onInstall(from, install);
+      case Install install
+          when preparation.answeredAs(from, install.attempt()) instanceof Member me
+              && preparation.rollCall() instanceof RollCall early -> {
+        if (tree.isBackup(from)) {
+          tree.promote();
+        }
+        stop();
+        concludeEarly(early, me, () -> early.accept(install, me));
+      }
       case Decline _ when flushing != null -> flushing.onDecline(from);
       case Fetch fetch when flushing != null -> flushing.onFetch(from, fetch);
       case Tail tail when flushing != null && !sated -> flushing.onTail(from, tail);
-      case Decline _, Vouch _, Install _, Fetch _, Tail _ -> {}
+      case RollCallFrame.Doubt _, Decline _, Vouch _, Install _, Fetch _, Tail _ -> {}
     }
     // At once, because the new view's frames may be next in the same packet.
     advance();
@@ -207,6 +266,7 @@ final class Rekey {
 
   private void begin(Call call, @Nullable Channel caller) {
     abandonRollCall();
+    preparation.reset();
     views.end();
     if (phase instanceof Idle && views.current() instanceof View view) {
       view.resume();
@@ -263,18 +323,19 @@ final class Rekey {
   }
 
   boolean hasFoldedIn(Channel child) {
-    return rollCall() instanceof RollCall current && current.sizeBelow(child) > 0;
+    return anyRollCall() instanceof RollCall current && current.sizeBelow(child) > 0;
   }
 
   void childAdded(Channel child) {
     probation.onAttached(child);
+    preparation.onChildAdded(child);
     if (rollCall() instanceof RollCall current && !probation.keepsWaiting(child)) {
       current.include(child, views.current() instanceof View view && view.lists(child));
     }
   }
 
   void childLost(Channel child) {
-    if (rollCall() instanceof RollCall current) {
+    if (anyRollCall() instanceof RollCall current) {
       current.excuse(child);
     }
   }
@@ -287,7 +348,7 @@ final class Rekey {
   }
 
   void childLeft(Channel child) {
-    if (rollCall() instanceof RollCall current) {
+    if (anyRollCall() instanceof RollCall current) {
       current.withholdInstall(child);
     }
   }
@@ -299,6 +360,7 @@ final class Rekey {
       flush.review(tree.neighbours(), tree.spanUs());
     }
     finishFlush();
+    preparation.poll();
     if (!(phase.attempt() instanceof Attempt(RollCall current, Tree.Edge edge))) {
       return;
     }
@@ -360,8 +422,7 @@ final class Rekey {
       }
       phase = phase.afterFlush();
       answeredSinceInstall = false;
-      host.onInstalled(
-          views.install(ready.view(), ready.origin(), ready.evidence(), ready.cause()));
+      host.onInstalled(views.install(ready));
       for (Tree.Child child : tree.children()) {
         // A lead that went out during the fetch named the old view, and must be put right.
         child.led &= child.answered == flush.attempt() && child.toldView == views.id();
@@ -425,7 +486,7 @@ final class Rekey {
         child.report = null;
       }
     }
-    if (tree.parent() instanceof Tree.Edge parent) {
+    if (tree.parent() instanceof Tree.Edge parent && parent.link == current.caller()) {
       parent.view = view.id();
       parent.held = 0;
     }
@@ -433,7 +494,7 @@ final class Rekey {
     comingWeight = current.newWeight();
     flushReviewed = false;
     flush = new Flush(station.agenda, group, current, terms.origins(), views.current());
-    return new Flushing(view, origin, decision.evidence(), current.cause());
+    return new Flushing(view, origin, decision.evidence(), current.cause(), current.isEarly());
   }
 
   /** O9. An attempt that may fetch no more fails. */
@@ -455,6 +516,7 @@ final class Rekey {
    * of the leave, and so without looking for those who hung from the leaver.
    */
   void quit() {
+    preparation.reset();
     if (rollCall() instanceof RollCall current) {
       current.erase();
     }
@@ -497,6 +559,11 @@ final class Rekey {
 
   private @Nullable RollCall rollCall() {
     return phase.attempt() instanceof Attempt attempt ? attempt.rollCall() : null;
+  }
+
+  /** The same, or else the early one. */
+  private @Nullable RollCall anyRollCall() {
+    return rollCall() instanceof RollCall current ? current : preparation.rollCall();
   }
 
   /** Whether a view that this member has not installed may list it. */

@@ -153,6 +153,7 @@ final class RollCall {
                 call.height(),
                 bases.offered(),
                 call.audit(),
+                call.early(),
                 vouchers.exemptions(),
                 call.heard())
             .sendTo(child);
@@ -270,7 +271,7 @@ final class RollCall {
 
   void answer(Channel parent, @Nullable AckSender acks, Member me, Holding mine) {
     close(me, mine);
-    Evidence evidence = views.evidenceWith(branches);
+    Evidence evidence = evidence();
     vouchers.sendTo(parent, me, mine);
     new Answer(
             call.group(),
@@ -285,10 +286,16 @@ final class RollCall {
         .sendTo(parent);
   }
 
+  private Evidence evidence() {
+    return call.early() && views.current() instanceof View view
+        ? Evidence.early(view, branches, caller == null)
+        : views.evidenceWith(branches);
+  }
+
   /** At the root: the view is whoever has answered. Throws if they cannot make one. */
   Decision decide(Member me, Holding mine) {
     close(me, mine);
-    Evidence all = views.evidenceWith(branches);
+    Evidence all = evidence();
     List<Receipts> totals = all.receipts().stream().map(Receipts::matched).toList();
     Terms terms = tally.terms(me, totals);
     check(terms, me);
@@ -423,6 +430,24 @@ final class RollCall {
           .forEach(stranger -> offending.add(stranger.name()));
     }
     return offending;
+  }
+
+  boolean isEarly() {
+    return call.early();
+  }
+
+  boolean awaitsAnswers() {
+    return !awaited.isEmpty();
+  }
+
+  /**
+   * At the root: whether it and its answerers are just those members of that view, and come from
+   * it.
+   */
+  boolean isAnsweredBy(View view, BitSet places) {
+    BitSet movers = view.roster().placesOf(tally.membersFrom(view.id()));
+    movers.set(view.me());
+    return movers.equals(places) && movers.cardinality() == tally.size() + 1;
   }
 
   boolean isAudit() {

@@ -329,7 +329,10 @@ final class Seat implements Rekey.Host {
     }
     if (tree.isRoot() && !rekey.isUnderWay()) {
       Report summary = reporter.summary();
-      Cause cause = coordinator.poll(views.current(), summary, overlay.scout.expected());
+      Cause cause =
+          rekey.awaitsPreparation(summary)
+              ? null
+              : coordinator.poll(views.current(), summary, overlay.scout.expected());
       if (cause == null && views.open() != null && credentials.areOverdue()) {
         // V20: the audit brings the credential, or shows who invented its holder.
         cause = Cause.RETRY;
@@ -340,11 +343,16 @@ final class Seat implements Rekey.Host {
       if (cause != null) {
         station.counters.add(Counter.VIEWS_STALLED, cause == Cause.STALL ? 1 : 0);
         attendance.onCall(summary.covered());
-        rekey.call(cause, summary.height());
+        if (cause != Cause.LOSS || !rekey.decideEarlyCall(summary)) {
+          rekey.call(cause, summary.height());
+        }
         rekey.advance();
       }
     } else {
       coordinator.standDown();
+    }
+    if (views.open() instanceof View open) {
+      open.setCutOff(!tree.isSure());
     }
     unlisted.poll();
     credentials.poll();

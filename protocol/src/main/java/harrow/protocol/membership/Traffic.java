@@ -3,6 +3,7 @@ package harrow.protocol.membership;
 import harrow.protocol.api.Counter;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame;
+import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Link;
 import harrow.protocol.ordering.View;
@@ -92,7 +93,7 @@ final class Traffic {
 
   void onReport(Link from, Report report) {
     Tree.Child child = tree.child(from);
-    if (child == null) {
+    if (child == null || hasCrossedInstall(child, report)) {
       return;
     }
     View view = viewFor(from, report.view());
@@ -108,6 +109,17 @@ final class Traffic {
       view.followers().update(from, report);
     }
     farewells.onReport(from, report);
+  }
+
+  /**
+   * V21: a child reports in its old view until the install reaches it. If that fails, it says so.
+   */
+  private boolean hasCrossedInstall(Tree.Child child, Report report) {
+    View old = rekey.coming() != null ? views.current() : views.previous();
+    return child.answered != 0
+        && old != null
+        && report.view() == old.id()
+        && report.need() == TreeFrame.Need.NONE;
   }
 
   /** The child is in none of our views, for all that it has said. */

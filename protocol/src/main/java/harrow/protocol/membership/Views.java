@@ -7,7 +7,6 @@ import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.frame.Proof;
 import harrow.protocol.frame.Receipts;
-import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.frame.SignedLeave;
@@ -50,6 +49,9 @@ final class Views {
 
   /** Of the view before the current one (K9). */
   private @Nullable Witness retired;
+
+  /** The view before, if its sequencer has said that it numbered nothing beyond the cut. */
+  private @Nullable View unnumbered;
 
   private boolean open;
   private boolean throttled;
@@ -165,10 +167,16 @@ final class Views {
 
   /** V3: stops delivering, and says how far we got. */
   Holding pause() {
+    if (current != null) {
+      current.pause();
+    }
+    return holding();
+  }
+
+  Holding holding() {
     if (current == null) {
       return new Holding(0, 0, 0, departed);
     }
-    current.pause();
     return new Holding(
         current.id(),
         current.delivered(),
@@ -243,7 +251,10 @@ final class Views {
   }
 
   /** V9: moves on. All up to the cut must have been delivered. */
-  Succession install(View next, Origin origin, Evidence evidence, Cause cause) {
+  Succession install(Phase.Flushing decided) {
+    View next = decided.view();
+    Origin origin = decided.origin();
+    Evidence evidence = decided.evidence();
     end();
     View old = current;
     Member me = next.roster().get(next.me());
@@ -253,6 +264,18 @@ final class Views {
     boolean provedInOld = old != null && settle(old, moved, origin.holding(), evidence.receipts());
     BitSet stopped =
         old == null ? new BitSet() : retire(old, next, moved, origin.holding(), evidence.proofs());
+    if (decided.early()) {
+      // V21: the others have stopped only once the install has reached them.
+      stopped.and(departed);
+      station.counters.count(Counter.VIEWS_PREPARED);
+    }
+    unnumbered =
+        old != null
+                && decided.early()
+                && sequencerOf(old).equals(sequencerOf(next))
+                && old.stability().digest().equals(origin.holding().history())
+            ? old
+            : null;
     BitSet leavers = (BitSet) departed.clone();
     leavers.or(origin.holding().departed());
     noteSigned(origin.holding().leaves());
@@ -281,7 +304,7 @@ final class Views {
             left,
             next.keyId(),
             next.audit(),
-            cause.name().toLowerCase(Locale.ROOT)));
+            decided.cause().name().toLowerCase(Locale.ROOT)));
     if (old != null) {
       aftermath.onAnnounced(provedInOld);
       aftermath.poll(next);
@@ -291,6 +314,20 @@ final class Views {
     next.throttle(throttled);
     next.resume();
     return new Succession(old, next, stopped, leavers);
+  }
+
+  private static String sequencerOf(View view) {
+    return view.roster().get(view.sequencer()).toString();
+  }
+
+  /** V22. It must come before any other send in the new view, and after all that may end it. */
+  void sealAnew() {
+    if (unnumbered != null && open() instanceof View view) {
+      view.sealAnew(unnumbered);
+      aftermath.forgetSettled();
+      aftermath.poll(view);
+    }
+    unnumbered = null;
   }
 
   /** Gives the outcomes that are known by now, and returns whether anything of ours was proved. */

@@ -17,6 +17,10 @@ final class Origination {
   private final Objections objections;
   private final View.Parts view;
   private final Consumer<Entry> submit;
+
+  /** Whether the view begins with a marker of this member's (A5). */
+  private final boolean marked;
+
   private boolean repeatsAll;
 
   /** How near a wanted proof has come, and since when it has come no nearer. */
@@ -29,7 +33,8 @@ final class Origination {
 
   private long proved;
 
-  Origination(View.Context context, View.Parts view, Consumer<Entry> submit) {
+  Origination(View.Context context, View.Parts view, boolean marked, Consumer<Entry> submit) {
+    this.marked = marked;
     station = context.station();
     objections = context.objections();
     this.view = view;
@@ -46,7 +51,7 @@ final class Origination {
                 new Envelopes.Content(send.payload(), ages),
                 view.pending().isLate(send.priority()));
     station.counters.count(Counter.MESSAGES_SENT);
-    view.pending().add(send.token(), entries);
+    view.pending().add(send, entries);
     entries.forEach(submit);
   }
 
@@ -96,6 +101,9 @@ final class Origination {
     if (!wantsProof || view.pending().hasUnordered() || stability.awaitsKeys()) {
       waitingUs = NEVER;
       return false;
+    }
+    if (owesEarlier && !marked && !stability.hasOwnEntries()) {
+      return true;
     }
     long progress = stability.isPastOwnEntries() ? Long.MAX_VALUE : stability.stable();
     waitingUs = progress == lastProgress ? Math.min(waitingUs, station.nowUs()) : station.nowUs();

@@ -7,6 +7,7 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
+import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
@@ -28,10 +29,14 @@ public final class Outbox {
   private static final int OVERHEAD_BYTES = 128;
   private static final long MAX_HOLD_MS = Integer.MAX_VALUE;
 
+  /** O18: a send that may be held this long can sit out a verdict and the view that follows. */
+  private static final long PATIENT_MS = Promised.HEAL_US / MS;
+
   /** Why a send cannot go out yet. */
   private enum Obstacle {
     REKEY("the group was agreeing a new key"),
     DEPARTURE("a member of the view may have departed"),
+    SILENCE("the way to the rest of the group had fallen silent"),
     MEMBERS("the view had fewer members than min_members"),
     WINDOW("too many earlier messages were still unconfirmed"),
     OVERLOAD("the group was offered more than its network carries"),
@@ -79,6 +84,10 @@ public final class Outbox {
     } else if (heldAhead(send) > MAX_HELD_WEIGHT) {
       refuse(send, "too many sends are held already; wait for their outcomes");
     } else {
+      if (open != null && send.holdMs() < PATIENT_MS && line.obstacles.contains(Obstacle.SILENCE)) {
+        open.hold().waive();
+        poll(open);
+      }
       long untilUs = station.nowUs() + Math.min(send.holdMs(), MAX_HOLD_MS) * MS;
       place(line, new Held(send, untilUs), open, true);
     }
@@ -113,7 +122,9 @@ public final class Outbox {
   }
 
   private boolean mayGo(Line line, Priority priority, @Nullable View open) {
-    if (open == null || !open.admitsSend()) {
+    if (open == null
+        || !open.admitsSend()
+        || (open.hold().advisesWaiting() && line.obstacles.contains(Obstacle.SILENCE))) {
       return false;
     }
     boolean onlyForMembers =
@@ -160,6 +171,8 @@ public final class Outbox {
       return Obstacle.OVERLOAD;
     } else if (!open.pending().hasRoom(send.priority())) {
       return Obstacle.WINDOW;
+    } else if (open.hold().advisesWaiting() && send.holdMs() >= PATIENT_MS) {
+      return Obstacle.SILENCE;
     }
     return !line.clients.isEmpty() && line.clients.containsKey(send.client())
         ? Obstacle.ORDER

@@ -7,15 +7,18 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
+import harrow.protocol.api.Send;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** This member's messages in one view that have gone out and have no outcome yet (O6). */
@@ -32,8 +35,12 @@ public final class Pending {
   private static final long STUCK_US = Promised.HEAL_US;
   private static final int MAX_DOUBLINGS = 2;
 
-  /** Only the last entry of a message has its token. */
-  private record Unordered(@Nullable Long token, Entry entry, long sentUs) {}
+  /** Only the last entry of a message has its send. */
+  private record Unordered(@Nullable Send send, Entry entry, long sentUs) {
+    @Nullable Long token() {
+      return send == null ? null : send.token();
+    }
+  }
 
   /** The messages of one priority that have yet to be numbered. */
   private static final class Lane {
@@ -106,18 +113,18 @@ public final class Pending {
     return admission.isLate(priority, lane(priority).sinceUs());
   }
 
-  void add(long token, List<Entry> pieces) {
+  void add(Send send, List<Entry> pieces) {
     pieces.subList(0, pieces.size() - 1).forEach(piece -> enqueue(null, piece));
-    enqueue(token, pieces.getLast());
+    enqueue(send, pieces.getLast());
     messages++;
   }
 
-  private void enqueue(@Nullable Long token, Entry entry) {
+  private void enqueue(@Nullable Send send, Entry entry) {
     Lane lane = lane(entry.priority());
     if (lane.unordered.isEmpty()) {
       lane.progressUs = station.nowUs();
     }
-    lane.unordered.add(new Unordered(token, entry, station.nowUs()));
+    lane.unordered.add(new Unordered(send, entry, station.nowUs()));
     lane.weight += entry.weight();
     weight += entry.weight();
     unorderedWeight += entry.weight();
@@ -148,7 +155,7 @@ public final class Pending {
     lane.repeats = 0;
     lane.progressUs = station.nowUs();
     lane.weight -= entry.weight();
-    if (first.token != null || entry.isMarker()) {
+    if (first.send != null || entry.isMarker()) {
       admission.onNumbered(entry.priority(), station.nowUs() - first.sentUs);
     }
     unorderedWeight -= entry.weight();
@@ -156,7 +163,7 @@ public final class Pending {
       weight -= entry.weight();
     } else {
       advancedUs = ordered.isEmpty() ? station.nowUs() : advancedUs;
-      ordered.add(new Ordered(first.token, entry.weight(), position, seq));
+      ordered.add(new Ordered(first.token(), entry.weight(), position, seq));
     }
   }
 
@@ -229,11 +236,28 @@ public final class Pending {
     return impersonated;
   }
 
+  /** V22: gives up those of the unnumbered messages, whose outcomes another view will give. */
+  List<Send> recall(Predicate<Send> wanted) {
+    List<Send> sends = new ArrayList<>();
+    for (Lane lane : lanes.values()) {
+      for (int count = impersonated ? 0 : lane.unordered.size(); count > 0; count--) {
+        Unordered next = lane.unordered.remove();
+        if (next.send != null && wanted.test(next.send)) {
+          sends.add(next.send);
+          messages--;
+          next = new Unordered(null, next.entry, next.sentUs);
+        }
+        lane.unordered.add(next);
+      }
+    }
+    return sends;
+  }
+
   /** The view is over here, and what has not come back never will. */
   public void abandonUnordered(boolean proved) {
     for (Lane lane : lanes.values()) {
       lane.unordered.forEach(
-          lost -> end(lost.token, new Result.Unknown(view, proved && !impersonated)));
+          lost -> end(lost.token(), new Result.Unknown(view, proved && !impersonated)));
     }
     lanes.clear();
     weight -= unorderedWeight;

@@ -189,7 +189,7 @@ public final class View {
             pending,
             hold,
             stability);
-    origination = new Origination(context, parts, this::submit);
+    origination = new Origination(context, parts, marked.get(me), this::submit);
     delivery = new Delivery(context, parts);
     bornUs = station.nowUs();
     numbering = isSequencer() ? new Sequencer(log, roster.size(), bornUs) : null;
@@ -296,6 +296,25 @@ public final class View {
   /** O13: a member may have departed. Nothing more is sealed unless all prove to be there. */
   public void holdSends() {
     hold.impose();
+  }
+
+  /** O18: whether the way to the sequencer is in doubt. */
+  public void setCutOff(boolean on) {
+    hold.setCutOff(on && stability.hasSlack());
+  }
+
+  SendHold hold() {
+    return hold;
+  }
+
+  /**
+   * V22: takes over the messages that the sequencer of the view before is known not to have
+   * numbered.
+   */
+  public void sealAnew(View old) {
+    old.pending
+        .recall(send -> send.view().isEmpty() && send.minMembers() <= roster.size() && admitsSend())
+        .forEach(this::send);
   }
 
   boolean admitsSend() {
@@ -447,6 +466,11 @@ public final class View {
         owes && pending.hasUnordered()
             ? Stability.Wait.NEXT_VIEW
             : owes || owesEarlier ? Stability.Wait.RECEIPTS : Stability.Wait.NOTHING);
+  }
+
+  /** V21: the same for an early answer. */
+  public Receipts earlyReceipts() {
+    return stability.earlyReceipts(pending.owesOutcomes());
   }
 
   /** A7: returns whether this member has delivered that history, and objects if it has not. */

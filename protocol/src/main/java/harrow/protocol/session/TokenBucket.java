@@ -6,8 +6,8 @@ public final class TokenBucket {
   private final long burstUs;
   private long paidUntilUs = Long.MIN_VALUE;
 
-  public TokenBucket(int burst, int perSecond) {
-    intervalUs = 1_000_000 / perSecond;
+  public TokenBucket(int burst, double perSecond) {
+    intervalUs = (long) (1_000_000 / perSecond);
     burstUs = burst * intervalUs;
   }
 

@@ -16,6 +16,8 @@ import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 
@@ -134,21 +136,54 @@ public final class Stability {
       long acknowledged = subtree.acknowledged();
       if (acknowledged > stable
           && subtree.signers().places().nextClearBit(0) >= scope.roster.size()) {
-        total(acknowledged);
+        lastSums().forEach(sum -> route(subtree.signers(), sum));
         onStable(acknowledged);
       }
     }
   }
 
-  private void total(long upTo) {
+  /** The subtree's sum for each sender's last entry that all of it has acknowledged. */
+  private List<TagSum> lastSums() {
+    List<TagSum> sums = new ArrayList<>();
     BitSet seen = new BitSet();
-    for (long position = upTo, start = subtree.start(); position > start; position--) {
+    for (long position = subtree.acknowledged(), start = subtree.start();
+        position > start;
+        position--) {
       int sender = senderAt.applyAsInt(position);
       if (!seen.get(sender)) {
         seen.set(sender);
-        route(subtree.signers(), new TagSum(sender, position, subtree.sumAt(position)));
+        sums.add(new TagSum(sender, position, subtree.sumAt(position)));
       }
     }
+    return sums;
+  }
+
+  /** V21: the subtree's sums, with those needs and one for each sender that they leave short. */
+  public Receipts totalsSoFar(List<Receipts.Need> others) {
+    List<TagSum> sums = lastSums().stream().limit(Receipts.MAX_SUMS).toList();
+    Map<Integer, Long> last = new TreeMap<>();
+    for (long position = Math.max(0, stable) + 1; position <= history.length(); position++) {
+      last.put(senderAt.applyAsInt(position), position);
+    }
+    sums.forEach(sum -> last.remove(sum.sender(), sum.position()));
+    List<Receipts.Need> needs = new ArrayList<>(others);
+    last.keySet().stream()
+        .filter(sender -> sender < scope.roster.size())
+        .forEach(sender -> needs.add(needOf(sender, 0)));
+    return new Receipts(scope.view, subtree.signers(), sums, needs);
+  }
+
+  /** V21: what this member adds to an early answer. */
+  public Receipts earlyReceipts(boolean needsNextView) {
+    return new Receipts(
+        scope.view,
+        Signers.of(scope.me),
+        List.of(),
+        needsNextView ? List.of(needOf(scope.me, 0)) : List.of());
+  }
+
+  private Receipts.Need needOf(int place, long position) {
+    return new Receipts.Need(Receipts.Need.keyOf(scope.roster.get(place)), position);
   }
 
   private void route(Signers signers, TagSum sum) {
@@ -203,7 +238,7 @@ public final class Stability {
   public Receipts receipts(Wait wait) {
     long needed =
         wait == Wait.RECEIPTS && keys.covers(scope.roster.everyone()) ? verifier.lastUnproved() : 0;
-    Receipts.Need need = new Receipts.Need(Receipts.Need.keyOf(scope.roster.get(scope.me)), needed);
+    Receipts.Need need = needOf(scope.me, needed);
     return new Receipts(
         scope.view,
         Signers.of(scope.me),
@@ -262,6 +297,11 @@ public final class Stability {
   /** A6: whether this member's entries are all stable, so that their totals should have come. */
   public boolean isPastOwnEntries() {
     return verifier.lastUnproved() <= stable;
+  }
+
+  /** Whether any entry of this member's has been delivered. */
+  public boolean hasOwnEntries() {
+    return verifier.proved() > 0 || verifier.lastUnproved() > 0;
   }
 
   /** Whether a total has come that cannot be checked yet. */
