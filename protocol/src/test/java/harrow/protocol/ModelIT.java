@@ -19,6 +19,10 @@ class ModelIT {
     SIGNED("-DMESSAGES=2", "-DATTEMPTS=1", "-DSPLITS=0", "-DSIGNED=1"),
     DEPARTURES("-DMESSAGES=1", "-DATTEMPTS=1", "-DSPLITS=0", "-DDEPARTURES=1"),
     FAREWELLS("-DMESSAGES=0", "-DATTEMPTS=2", "-DREPORTS=0", "-DSPLITS=0", "-DFAREWELLS=1"),
+    EARLY("-DMESSAGES=2", "-DATTEMPTS=1", "-DREPORTS=0", "-DSPLITS=0", "-DSIGNED=1", "-DEARLY=1"),
+    EARLY_DEPARTURES("-DMESSAGES=1", "-DATTEMPTS=1", "-DSPLITS=0", "-DDEPARTURES=1", "-DEARLY=1"),
+    EARLY_FAREWELLS(
+        "-DMESSAGES=0", "-DATTEMPTS=2", "-DREPORTS=0", "-DSPLITS=0", "-DFAREWELLS=1", "-DEARLY=1"),
     RECEIPTS;
 
     private final List<String> options;
@@ -59,6 +63,10 @@ class ModelIT {
     "DEPARTURES,   NO_HOLD_AFTER_VERDICT,       heldOrRefused",
     "DEPARTURES,   HOLD_ENDED_BY_OLD_ACK,       heldOrRefused",
     "FAREWELLS,    LISTED_IN_A_LATER_VIEW,      confirmedLeave",
+    "EARLY,        INSTALL_PAST_THE_CUT,           movedTogether",
+    "EARLY,        DECISION_BEFORE_DELIVERY,       neverRepeated",
+    "EARLY,        RESEALED_WITHOUT_THE_SEQUENCER, neverRepeated",
+    "EARLY_FAREWELLS, EARLY_ANSWER_AS_PROOF,       confirmedLeave",
     "RECEIPTS,     TAG_OF_THE_POSITION,         witnessesDeliveredTheSame",
     "RECEIPTS,     TAG_OF_ANY_VIEW,             confirmedIsDelivered",
     "RECEIPTS,     DUPLICATES_CANCEL,           confirmedIsDelivered",
@@ -90,6 +98,7 @@ class ModelIT {
     "DEPARTURES,   SEALING_AFTER_A_WRONG_VERDICT",
     "FAREWELLS,    CONFIRMED_BY_ONE_FOR_BOTH",
     "FAREWELLS,    MEMBER_LEFT_TO_ASK",
+    "EARLY,        CUT_BEYOND_THE_ANSWERS",
     "RECEIPTS,     STABLE",
     "RECEIPTS,     PARTIAL_IN_THE_NEXT_VIEW",
     "RECEIPTS,     STABLE_AFTER_AN_OBJECTION"

@@ -22,6 +22,11 @@ public record UplinkRate(double bytesPerSecond, Source source) {
     return new UplinkRate(bytesPerSecond, Source.DECLARED);
   }
 
+  /** Whether it carries 2 Mbit/s, beside which the protocol's own packets hardly count. */
+  public boolean isAmple() {
+    return bytesPerSecond >= 250_000;
+  }
+
   public boolean isKnown() {
     return source != Source.UNKNOWN;
   }

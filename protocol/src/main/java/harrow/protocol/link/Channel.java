@@ -66,6 +66,12 @@ public interface Channel {
   /** Whether the peer is beyond this site's uplink, or may be. */
   boolean isFar();
 
+  /** Whether it stays within the site, or leaves by an uplink that is known to be ample. */
+  boolean isAmple();
+
+  /** The peer is said to be that run now. If its session is with another, that is of no use. */
+  void expectRun(long run);
+
   /** Keeps the link under watch for a while, for a tree whose longest round trip is that. */
   void watch(long spanUs);
 

@@ -275,7 +275,7 @@ public final class Link implements Channel {
     return sessions.current() != null;
   }
 
-  /** The peer is said to be that run now. If its session is with another, that is of no use. */
+  @Override
   public void expectRun(long run) {
     if (credential() != null && run != run() && !sessions.isRetired(run)) {
       sessions.distrust();
@@ -311,6 +311,11 @@ public final class Link implements Channel {
   @Override
   public boolean isFar() {
     return path.isFar();
+  }
+
+  @Override
+  public boolean isAmple() {
+    return !isFar() || links.budget().uplinkRate().isAmple();
   }
 
   /** L15: whether the peer has proved that it has no part in this node's groups. */

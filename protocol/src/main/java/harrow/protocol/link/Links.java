@@ -130,13 +130,6 @@ public final class Links {
     return peers.to(contact);
   }
 
-  /** The same, for a node that is said to be that run now. */
-  public Link toRun(Contact contact, long run) {
-    Link link = to(contact);
-    link.expectRun(run);
-    return link;
-  }
-
   /** The node is now in these groups, which decides who is a bystander. */
   public void setGroups(List<String> names) {
     groups = names;

@@ -40,7 +40,9 @@ public final class AckSender {
 
   /** Returns whether more is waiting than one frame takes. */
   public boolean poll() {
-    if (parent.isFar() && saidAmple != slack.isBelow() && !parent.isFlooded()) {
+    if (parent.isFar()
+        && saidAmple != (parent.isAmple() && slack.isBelow())
+        && !parent.isFlooded()) {
       saidAmple = !saidAmple;
       new ReceiptFrame.Slack(view, saidAmple).sendTo(parent);
     }

@@ -108,7 +108,8 @@ final class SiteSender {
     Channel link = heads[other];
     if (link == null) {
       Member head = scope.roster().get(sites.head(other));
-      heads[other] = link = scope.links().toRun(head.contact(), head.origin().run());
+      heads[other] = link = scope.links().to(head.contact());
+      link.expectRun(head.origin().run());
     }
     return link;
   }

@@ -12,8 +12,6 @@ import java.util.BitSet;
  * root tells everybody once all have. A network without room sends nothing.
  */
 final class Slack {
-  /** The least that an uplink must be known to carry: 2 Mbit/s. */
-  private static final double AMPLE_BYTES_A_SECOND = 250_000;
 
   /** Beyond this, queueing for the processor costs more than further packets can save. */
   private static final int BUSY_PERCENT = 50;
@@ -86,13 +84,13 @@ final class Slack {
   boolean isBelow() {
     for (Branch branch : subtree.branches()) {
       // Other sites hang below a near child only if this member could not carry them.
-      if (site.get(branch.place) ? reachesBeyond(branch.covered) : !branch.hasSlack) {
+      if (site.get(branch.place)
+          ? reachesBeyond(branch.covered)
+          : !(branch.hasSlack && branch.link.isAmple())) {
         return false;
       }
     }
-    return isHere()
-        && (site.cardinality() == scope.roster().size()
-            || scope.links().budget().uplinkRate().bytesPerSecond() >= AMPLE_BYTES_A_SECOND);
+    return isHere();
   }
 
   private boolean reachesBeyond(BitSet places) {

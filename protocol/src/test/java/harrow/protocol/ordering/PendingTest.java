@@ -2,7 +2,9 @@ package harrow.protocol.ordering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
+import harrow.protocol.api.Send;
 import harrow.protocol.frame.Entry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,7 +30,9 @@ class PendingTest {
 
   private void fill(Priority priority) {
     for (long counter = 1; pending.hasRoom(priority); counter++) {
-      pending.add(counter, List.of(new Entry(0, priority, counter, new byte[4000])));
+      pending.add(
+          new Send(counter, 1, new Payload(new byte[0], false), 0, 0, Priority.NORMAL, ""),
+          List.of(new Entry(0, priority, counter, new byte[4000])));
     }
   }
 }

@@ -23,6 +23,7 @@ import harrow.protocol.frame.NodeFrame.UplinkNews;
 import harrow.protocol.frame.ReceiptFrame;
 import harrow.protocol.frame.ReceiptFrame.Ack;
 import harrow.protocol.frame.RegisterFrame;
+import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Decline;
@@ -143,6 +144,7 @@ final class Forgeries {
             new RegisterFrame.Want(GROUP, false, List.of(1L)),
             new RegisterFrame.Updates(GROUP, false, List.of()),
             new Alarm(GROUP, view, all),
+            new RollCallFrame.Doubt(GROUP, attempt, true),
             new Submit(view, forged),
             run,
             new Shared(run, all),
