@@ -27,8 +27,11 @@ record Evidence(List<Proof> proofs, List<Receipts> receipts) {
           !view.isSequencer() && Receipts.of(sum, view.id()) instanceof Receipts answered
               ? answered.needs()
               : List.of();
-      sum = Receipts.sum(List.of(view.stability().totalsSoFar(needs)));
+      sum.removeIf(each -> each.view() == view.id());
+      sum.addFirst(view.stability().totalsSoFar(needs));
     }
-    return new Evidence(List.of(), sum);
+    return new Evidence(
+        branches.stream().flatMap(branch -> branch.evidence().proofs().stream()).toList(),
+        Receipts.sum(sum));
   }
 }

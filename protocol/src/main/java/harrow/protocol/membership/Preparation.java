@@ -78,7 +78,7 @@ final class Preparation {
   boolean receive(Channel from, RollCallFrame frame) {
     RollCall current = call != null && call.attempt() == frame.attempt() ? call : null;
     switch (frame) {
-      case Call early when early.early() -> onCall(from, early);
+      case Call early when early.early() && early.cause() == Cause.LOSS -> onCall(from, early);
       case Doubt doubt -> onDoubt(from, doubt);
       case Answer answer when current != null -> current.onAnswer(from, answer, spoilers);
       case Decline _ when current != null -> current.onDecline(from);

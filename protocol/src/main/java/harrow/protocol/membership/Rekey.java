@@ -129,6 +129,14 @@ final class Rekey {
     preparation = new Preparation(station, group, tree, views, host, spoilers);
   }
 
+  /** V23: nobody has departed, so the view need not end before the next is ready. */
+  private boolean mayCarryOn(Cause cause) {
+    return (cause == Cause.MERGE || cause == Cause.AGE)
+        && views.open() instanceof View view
+        && view.isSequencer()
+        && view.stability().hasSlack();
+  }
+
   /** At the root: whether to put off a call for the sake of an early one (V21). */
   boolean awaitsPreparation(TreeFrame.Report summary) {
     return preparation.isWorthWaitingFor(summary);
@@ -148,13 +156,17 @@ final class Rekey {
       return false;
     }
     RollCallFrame.Holding holding = stop();
-    // Others may have delivered whatever this member has passed on.
-    if (holding.cut() < view.log().end()) {
+    if (!isAllThatWasNumbered(holding)) {
       return false;
     }
     Member me = host.me(station.contact());
     concludeEarly(early, me, () -> early.decide(me, holding));
     return true;
+  }
+
+  /** Those who carry on may have delivered whatever this member has passed on. */
+  private boolean isAllThatWasNumbered(RollCallFrame.Holding holding) {
+    return views.current() instanceof View view && holding.cut() == view.log().end();
   }
 
   private RollCallFrame.Holding stop() {
@@ -190,7 +202,7 @@ final class Rekey {
             height,
             List.of(),
             exempt != null,
-            false,
+            exempt == null && mayCarryOn(cause),
             exempt == null ? new BitSet() : exempt,
             heard),
         null);
@@ -205,7 +217,7 @@ final class Rekey {
     Flush flushing = flush != null && flush.attempt() == frame.attempt() ? flush : null;
     switch (frame) {
       case Call call -> onCall(from, call);
-      case Decline _ when current != null && current.caller() == from -> abandonRollCall();
+      case Decline _ when current != null && current.caller() == from -> giveUp();
       case Decline _ when current != null -> onDecline(current, from);
       case Vouch vouch when current != null -> current.onVouch(from, vouch);
       case Answer answer -> onAnswer(current, from, answer);
@@ -267,7 +279,6 @@ final class Rekey {
   private void begin(Call call, @Nullable Channel caller) {
     abandonRollCall();
     preparation.reset();
-    views.end();
     if (phase instanceof Idle && views.current() instanceof View view) {
       view.resume();
     }
@@ -288,6 +299,13 @@ final class Rekey {
         new Attempt(
             new RollCall(station, call, caller, views, bases(), children, passOnUs),
             caller == null ? null : tree.edge(caller));
+    if (attempt.rollCall().isEarly()
+        && views.open() instanceof View view
+        && view.isSequencer() == (caller == null)) {
+      view.pending().onCalled();
+    } else {
+      views.end();
+    }
     phase =
         phase instanceof Flushing flushing
             ? new CalledWhileFlushing(flushing, attempt)
@@ -315,10 +333,13 @@ final class Rekey {
       if (tree.isBackup(from)) {
         tree.promote();
       }
+      if (attempt.rollCall().isEarly()) {
+        stop();
+      }
       conclude(attempt.rollCall(), me, () -> attempt.rollCall().accept(install, me));
     } else {
       station.counters.count(Counter.FRAMES_REJECTED);
-      abandonRollCall();
+      giveUp();
     }
   }
 
@@ -368,7 +389,7 @@ final class Rekey {
     Channel caller = current.caller();
     if (current.hasExpired()
         || (caller == null ? tree.parent() != null : tree.edge(caller) != edge)) {
-      abandonRollCall();
+      giveUp();
     } else if (phase instanceof Collecting(Attempt attempt)
         && current.isReadyToAnswer(host.awaitsArrivals(!calledAgain) && !mustCallAgain(current))) {
       if (mustCallAgain(current) || (caller == null && !calledAgain && host.hasLatecomers())) {
@@ -383,11 +404,23 @@ final class Rekey {
         Set<String> offending = current.offendingNames(me);
         auditor.onAnswers(current, offending);
         spoilers.onAnswers(current, offending);
+        RollCallFrame.Holding holding = stop();
+        if (current.isEarly()
+            && !(offending.isEmpty()
+                && !current.knowsOfLeavers()
+                && isAllThatWasNumbered(holding))) {
+          call(Cause.RETRY, current.height());
+          return;
+        }
         answeredSinceInstall = true;
-        conclude(current, me, () -> current.decide(me, views.pause()));
+        conclude(current, me, () -> current.decide(me, holding));
         finishFlush();
       } else if (!caller.isFlooded()) {
-        current.answer(caller, edge == null ? null : edge.acks, me, views.pause());
+        current.answer(
+            caller,
+            edge == null ? null : edge.acks,
+            me,
+            views.open() == null ? views.pause() : views.holding());
         phase = new Answered(attempt, me);
         answeredSinceInstall = true;
       }
@@ -528,6 +561,16 @@ final class Rekey {
   void abandon() {
     abandonRollCall();
     abandonFlush();
+  }
+
+  /**
+   * A view may have been decided without this member's hearing of it, so its own goes no further.
+   */
+  private void giveUp() {
+    if (phase instanceof Answered) {
+      views.end();
+    }
+    abandonRollCall();
   }
 
   private void abandonRollCall() {

@@ -29,6 +29,11 @@ final class Reporter {
 
   private final Probation probation;
 
+  /**
+   * Whether its last report has served on through a roll call, and must be renewed after it (V23).
+   */
+  private boolean carriedOn;
+
   Reporter(
       Agenda agenda, String group, Tree tree, Views views, Muster muster, Probation probation) {
 
@@ -45,6 +50,8 @@ final class Reporter {
     Tree.Edge parent = tree.parent();
     Tree.Edge backup = tree.backup();
     if (parent != null && !inRollCall) {
+      parent.reported = carriedOn ? null : parent.reported;
+      carriedOn = false;
       Report summary = summary();
       if (!isPremature(parent, summary)) {
         tell(parent, summary);
@@ -52,6 +59,10 @@ final class Reporter {
       if (backup != null) {
         tell(backup, summary);
       }
+    } else if (views.open() instanceof View view) {
+      carriedOn = inRollCall;
+      acknowledge(parent, view);
+      acknowledge(backup, view);
     } else if (parent != null) {
       // The parent forgets our report when it installs, so the next must be sent whatever it says.
       parent.reported = null;

@@ -93,6 +93,10 @@ final class RollCall {
 
   private final long startUs;
   private final long passOnUs;
+
+  /** Whether it is an early call of this member's own view, from one of that view (V21). */
+  private final boolean early;
+
   private boolean answered;
   private boolean heldOpen;
   private long listedWeight;
@@ -120,6 +124,11 @@ final class RollCall {
             views.current() instanceof View view && view.id() == call.heard().view()
                 ? view.roster()
                 : Roster.EMPTY);
+    early =
+        call.early()
+            && views.current() instanceof View own
+            && own.id() == call.heard().view()
+            && (caller == null || own.lists(caller));
     startUs = station.nowUs();
     for (Channel child : children) {
       include(child, true);
@@ -153,7 +162,7 @@ final class RollCall {
                 call.height(),
                 bases.offered(),
                 call.audit(),
-                call.early(),
+                early || (call.early() && views.id() != call.heard().view()),
                 vouchers.exemptions(),
                 call.heard())
             .sendTo(child);
@@ -287,7 +296,8 @@ final class RollCall {
   }
 
   private Evidence evidence() {
-    return call.early() && views.current() instanceof View view
+    boolean carriesOn = early && (caller == null || views.open() != null);
+    return carriesOn && views.current() instanceof View view
         ? Evidence.early(view, branches, caller == null)
         : views.evidenceWith(branches);
   }
@@ -433,7 +443,11 @@ final class RollCall {
   }
 
   boolean isEarly() {
-    return call.early();
+    return early;
+  }
+
+  boolean knowsOfLeavers() {
+    return tally.hasLeavers();
   }
 
   boolean awaitsAnswers() {

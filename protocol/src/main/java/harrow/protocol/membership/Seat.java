@@ -406,7 +406,7 @@ final class Seat implements Rekey.Host {
   void pass() {
     traffic.pass();
     View view = views.current();
-    if (view != null && !rekey.isUnderWay()) {
+    if (view != null && (!rekey.isUnderWay() || views.open() != null)) {
       reporter.acknowledge(tree.parent(), view);
       reporter.acknowledge(tree.backup(), view);
     }

@@ -64,6 +64,10 @@ final class Tally {
     return members().stream().anyMatch(member -> member.name().equals(name));
   }
 
+  boolean hasLeavers() {
+    return byView.values().stream().anyMatch(count -> !count.holding.departed().isEmpty());
+  }
+
   int size() {
     return size;
   }

@@ -69,6 +69,7 @@ public final class Pending {
   private int unorderedWeight;
   private int messages;
   private boolean impersonated;
+  private long calledUs = NEVER;
 
   /** What is stable, and when that last grew or began to be waited for. */
   private long stable;
@@ -236,13 +237,23 @@ public final class Pending {
     return impersonated;
   }
 
-  /** V22: gives up those of the unnumbered messages, whose outcomes another view will give. */
-  List<Send> recall(Predicate<Send> wanted) {
+  /** V23: a call for newcomers has come. */
+  public void onCalled() {
+    calledUs = Math.min(calledUs, station.nowUs());
+  }
+
+  /**
+   * V22: gives up those of the unnumbered messages, whose outcomes another view will give.
+   * Newcomers are shown none that was sent before they were called.
+   */
+  List<Send> recall(Predicate<Send> wanted, boolean forNewcomers) {
     List<Send> sends = new ArrayList<>();
     for (Lane lane : lanes.values()) {
       for (int count = impersonated ? 0 : lane.unordered.size(); count > 0; count--) {
         Unordered next = lane.unordered.remove();
-        if (next.send != null && wanted.test(next.send)) {
+        if (next.send != null
+            && (!forNewcomers || next.sentUs >= calledUs)
+            && wanted.test(next.send)) {
           sends.add(next.send);
           messages--;
           next = new Unordered(null, next.entry, next.sentUs);

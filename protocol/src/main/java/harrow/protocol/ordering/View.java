@@ -312,8 +312,11 @@ public final class View {
    * numbered.
    */
   public void sealAnew(View old) {
+    boolean hasNewcomers = old.roster.placesOf(roster.members()).cardinality() < roster.size();
     old.pending
-        .recall(send -> send.view().isEmpty() && send.minMembers() <= roster.size() && admitsSend())
+        .recall(
+            send -> send.view().isEmpty() && send.minMembers() <= roster.size() && admitsSend(),
+            hasNewcomers)
         .forEach(this::send);
   }
 
