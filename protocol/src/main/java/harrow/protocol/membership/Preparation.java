@@ -34,6 +34,9 @@ final class Preparation {
   /** Most suspicions come from a lost packet or two, and are over by then. */
   private static final long LASTING_US = 60 * MS;
 
+  /** To probe a member, invite it, and have it attach and report (T7, T9). */
+  private static final int SEARCH_ROUND_TRIPS = 3;
+
   /** How long a root may decide an early call. Members keep their leaves well beyond that. */
   private static final long USABLE_US = 3 * Promised.FADE_US;
 
@@ -166,7 +169,7 @@ final class Preparation {
     if (up == null
         && (troubled || station.nowUs() - doubtedUs < Promised.FADE_US)
         && (call == null || call.caller() != null)
-        && view.stability().hasSlack()
+        && isWorthwhile(view)
         && made.take(station.nowUs())) {
       Heard heard = new Heard(view.id(), new BitSet());
       begin(
@@ -187,10 +190,19 @@ final class Preparation {
       collect(call, view, up);
     } else if (up != null
         && !warned
-        && (call == null ? troubled && view.stability().hasSlack() : hasLostBranch(call))) {
+        && (call == null
+            ? troubled && isWorthwhile(view)
+            : hasLostBranch(call) || host.awaitsArrivals(false))) {
       warned = true;
       pass(new Doubt(group, call == null ? 0 : call.attempt(), troubleUs != NEVER), up);
     }
+  }
+
+  /**
+   * On longer paths, a way round the cut is often found only during the roll call that this saves.
+   */
+  private boolean isWorthwhile(View view) {
+    return view.stability().hasSlack() && SEARCH_ROUND_TRIPS * tree.spanUs() <= Promised.FADE_US;
   }
 
   /** Whether this member has itself had cause for long enough to expect a smaller view. */
@@ -233,7 +245,8 @@ final class Preparation {
         && up == current.caller()
         && !up.isFlooded()
         && !current.awaitsAnswers()
-        && !host.awaitsArrivals(false)) {
+        && !host.awaitsArrivals(false)
+        && !host.isSearching()) {
       answeredAs = host.me(station.contact());
       current.answer(up, null, answeredAs, views.holding());
       warned = false;

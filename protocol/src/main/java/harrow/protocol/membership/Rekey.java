@@ -59,6 +59,9 @@ final class Rekey {
     /** Whether to put off the answer, as for someone who is about to attach. */
     boolean awaitsArrivals(boolean mayCallAgain);
 
+    /** Whether this member is still looking for somebody (T7). */
+    boolean isSearching();
+
     /** Whether a member has come back into the tree where the call had already been answered. */
     boolean hasLatecomers();
 

@@ -240,6 +240,11 @@ final class Seat implements Rekey.Host {
   }
 
   @Override
+  public boolean isSearching() {
+    return overlay.muster.isPending();
+  }
+
+  @Override
   public boolean hasLatecomers() {
     return overlay.muster.hasLatecomers();
   }

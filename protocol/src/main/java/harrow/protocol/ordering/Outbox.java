@@ -7,7 +7,6 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
-import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
@@ -28,9 +27,6 @@ public final class Outbox {
 
   private static final int OVERHEAD_BYTES = 128;
   private static final long MAX_HOLD_MS = Integer.MAX_VALUE;
-
-  /** O18: a send that may be held this long can sit out a verdict and the view that follows. */
-  private static final long PATIENT_MS = Promised.HEAL_US / MS;
 
   /** Why a send cannot go out yet. */
   private enum Obstacle {
@@ -84,8 +80,10 @@ public final class Outbox {
     } else if (heldAhead(send) > MAX_HELD_WEIGHT) {
       refuse(send, "too many sends are held already; wait for their outcomes");
     } else {
-      if (open != null && send.holdMs() < PATIENT_MS && line.obstacles.contains(Obstacle.SILENCE)) {
-        open.hold().waive();
+      if (open != null
+          && line.obstacles.contains(Obstacle.SILENCE)
+          && !open.silence().holds(send)) {
+        open.silence().waive();
         poll(open);
       }
       long untilUs = station.nowUs() + Math.min(send.holdMs(), MAX_HOLD_MS) * MS;
@@ -124,7 +122,7 @@ public final class Outbox {
   private boolean mayGo(Line line, Priority priority, @Nullable View open) {
     if (open == null
         || !open.admitsSend()
-        || (open.hold().advisesWaiting() && line.obstacles.contains(Obstacle.SILENCE))) {
+        || (open.silence().isOn() && line.obstacles.contains(Obstacle.SILENCE))) {
       return false;
     }
     boolean onlyForMembers =
@@ -171,7 +169,7 @@ public final class Outbox {
       return Obstacle.OVERLOAD;
     } else if (!open.pending().hasRoom(send.priority())) {
       return Obstacle.WINDOW;
-    } else if (open.hold().advisesWaiting() && send.holdMs() >= PATIENT_MS) {
+    } else if (open.silence().holds(send)) {
       return Obstacle.SILENCE;
     }
     return !line.clients.isEmpty() && line.clients.containsKey(send.client())

@@ -26,24 +26,6 @@ final class SendHold {
   private long position = UNNUMBERED;
   private long sentUs;
 
-  private boolean cutOff;
-  private boolean waived;
-
-  /** O18: what is sealed while the way to the sequencer is in doubt will most likely be unknown. */
-  void setCutOff(boolean on) {
-    cutOff = on;
-    waived &= on;
-  }
-
-  /** A send that cannot wait has come, and those ahead of it must go too. */
-  void waive() {
-    waived = cutOff;
-  }
-
-  boolean advisesWaiting() {
-    return cutOff && !waived;
-  }
-
   void impose() {
     owesMarker = true;
   }

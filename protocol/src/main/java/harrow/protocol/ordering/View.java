@@ -124,6 +124,7 @@ public final class View {
   private final Delivery delivery;
   private final Upward upward = new Upward();
   private final SendHold hold = new SendHold();
+  private final Silence silence;
   private final Standstill standstill = new Standstill();
 
   /** Those below this member that were ever known to have installed it. */
@@ -159,6 +160,7 @@ public final class View {
     this.me = me;
     this.sequencer = sequencer;
     this.key = key;
+    silence = new Silence(station.agenda);
     id = new Reader(key.commitment()).id();
     label = HexFormat.of().formatHex(key.commitment(), 0, LABEL_BYTES);
     marked.stream().forEach(place -> log.append(Entry.marker(place, 0)));
@@ -300,11 +302,11 @@ public final class View {
 
   /** O18: whether the way to the sequencer is in doubt. */
   public void setCutOff(boolean on) {
-    hold.setCutOff(on && stability.hasSlack());
+    silence.set(on && stability.hasSlack());
   }
 
-  SendHold hold() {
-    return hold;
+  Silence silence() {
+    return silence;
   }
 
   /**
