@@ -30,9 +30,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** B51: a listed member lies about who has delivered. Each site's first member is its head. */
+/**
+ * B51: a listed member lies about who has delivered. Each site's first member is its head. The
+ * uplinks leave no room for shortcuts (A9), by which true totals would pass the liars.
+ */
 class FalseReceiptsTest {
-  private final Mesh mesh = new Mesh(3, 20 * MS);
+  private final Mesh mesh = new Mesh(3, 20 * MS).withUplinks(200_000);
   private final List<Host> hosts = mesh.sites(3, 2, 10 * SECOND);
   private final Host root = hosts.get(0);
   private final Host liar = hosts.get(2);
