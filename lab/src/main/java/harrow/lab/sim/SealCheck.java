@@ -74,8 +74,9 @@ final class SealCheck implements Observer {
   @Override
   public void onSealed(View view) {
     Verdict verdict = verdicts.get(view.id());
-    // A log starts after the last stable entry.
-    if (verdict != null && view.log().start() <= verdict.held) {
+    // A log starts after the last stable entry. A proof from all members may come before that word.
+    if (verdict != null
+        && Math.max(view.log().start(), view.stability().proved()) <= verdict.held) {
       report(
           view, "it knew of a verdict on " + verdict.accused + ", and of no acknowledgement since");
     }
