@@ -61,6 +61,7 @@ public final class UplinkController {
   private double capacity = Promised.LEAST_UPLINK_RATE;
   private UplinkRate expected = UplinkRate.UNKNOWN;
   private double gain = 1;
+  private double sharedGain = SHARED_GAIN;
   private double trust = MAX_TRUST;
   private double loss;
   private int queuedReports;
@@ -105,6 +106,11 @@ public final class UplinkController {
     delivery.add(departedUs, bytes);
   }
 
+  /** So many nodes are known to share the uplink. Fewer explain less of a fall in the gain. */
+  public void shareAmong(int nodes) {
+    sharedGain = Math.max(SHARED_GAIN, DECREASE * DECREASE / nodes);
+  }
+
   /** The rate has kept something waiting. */
   void onSaturated(long nowUs) {
     saturatedUs = nowUs;
@@ -141,7 +147,7 @@ public final class UplinkController {
     double peak = delivered(nowUs);
     // A node that sends little is not the cause, and what it delivers is no measure of the uplink.
     boolean heavy = isSaturated(nowUs) || peak > capacity / 2;
-    double believed = heavy && queueing && gain < SHARED_GAIN ? DECREASE * capacity : capacity;
+    double believed = heavy && queueing && gain < sharedGain ? DECREASE * capacity : capacity;
     capacity = Math.max(MIN_CAPACITY, Math.max(peak, believed));
     gain = Math.max(MIN_GAIN, factor * Math.min(1, gain));
     congestedUs = decreasedUs = nowUs;

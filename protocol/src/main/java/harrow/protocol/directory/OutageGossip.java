@@ -56,7 +56,7 @@ public final class OutageGossip {
   private void floodIfNews(@Nullable Link source) {
     long nowUs = station.nowUs();
     long knownUs = Math.max(Promised.FADE_US, told.allowanceUs(nowUs));
-    if (health.outageUs(nowUs) > knownUs + CHANGE_US) {
+    if (health.worstOutage().allowanceUs(nowUs) > knownUs + CHANGE_US) {
       told = health.worstOutage();
       links.nearbyBut(source).forEach(news()::postTo);
     }

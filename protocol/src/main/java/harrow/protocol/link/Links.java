@@ -293,10 +293,13 @@ public final class Links {
 
   /** L8: links seldom fail alone, so the idle ones like it are asked now, and not in their turn. */
   void corroborate(Link suspect) {
-    if (station.nowUs() - corroboratedUs > Promised.FADE_US) {
+    // On a congested uplink suspicions are common, and these probes would make more of them.
+    long gapUs = uplink.budget.controller.isLimited() ? Promised.SPLIT_US / 2 : Promised.FADE_US;
+    if (station.nowUs() - corroboratedUs > gapUs) {
       corroboratedUs = station.nowUs();
       for (Link link : all()) {
-        if (link.isWatched() || (!suspect.isFar() && isNearby(link))) {
+        if ((link.isWatched() && !link.watch.beatsOften())
+            || (!suspect.isFar() && isNearby(link))) {
           link.probe();
         }
       }
@@ -375,6 +378,9 @@ public final class Links {
     long nowUs = station.nowUs();
     sweptUs = nowUs;
     station.agenda.wakeAt(nowUs + SWEEP_US);
+    if (uplink.budget.controller.isLimited()) {
+      uplink.budget.controller.shareAmong(nearbyBut(null).size() + 1);
+    }
     sessions.expire(nowUs);
     peers.sweep(nowUs);
   }

@@ -119,6 +119,9 @@ public final class PacketTrains {
         links.all().stream()
             .filter(link -> link.drawsOnBudget() && link.isLively() && link.path.peerGapUs() == 0)
             .toList();
+    // The closest may be on a slow local network, and not beyond the uplink at all.
+    double meanUs = fit.stream().mapToLong(Link::minRttUs).average().orElse(0);
+    fit = fit.stream().filter(link -> link.minRttUs() >= Math.min(meanUs / 4, 30 * MS)).toList();
     double best = fit.stream().mapToDouble(link -> link.path.peerRate()).max().orElse(0);
     fit = fit.stream().filter(link -> link.path.peerRate() >= best / 2).toList();
     return fit.isEmpty() ? null : fit.get(station.pick(fit.size()));

@@ -163,10 +163,15 @@ final class Sender {
    */
   private void releaseNotes(Stream stream) {
     if (stream.hasNotes() && stream.isNotesTurn() && agenda.due(notesPaidUpUs)) {
-      long bytes = stream.releaseNotes();
       UplinkController controller = uplink.budget.controller;
+      boolean limited = path.isFar() && controller.isLimited();
+      // Many groups' notes at once would keep a message waiting for seconds.
+      long turnUs = Math.max(Promised.FADE_US / 4, path.gapUs());
+      long enoughBytes =
+          Math.max(2 * Chunk.MAX_BYTES, (long) (controller.rate() * turnUs / Agenda.SECOND));
+      long bytes = stream.releaseNotes(limited ? enoughBytes : Long.MAX_VALUE);
       notesUs = notesPaidUpUs = agenda.nowUs();
-      if (path.isFar() && controller.isLimited() && bytes > Chunk.MAX_BYTES) {
+      if (limited && bytes > Chunk.MAX_BYTES) {
         notesPaidUpUs += (long) (2 * bytes * Agenda.SECOND / controller.rate());
       }
     }

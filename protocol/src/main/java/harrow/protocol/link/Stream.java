@@ -2,6 +2,7 @@ package harrow.protocol.link;
 
 import harrow.protocol.station.Promised;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -72,7 +73,9 @@ final class Stream {
       expressOut.add(frame, urgency, 0);
     } else {
       // What a note says should not be overtaken by a frame that, say, takes leave.
-      releaseNotes();
+      if (urgency != Urgency.ROUTINE) {
+        releaseNotes(Long.MAX_VALUE);
+      }
       controlOut.add(frame, urgency, expressOut.endNumber());
     }
   }
@@ -117,12 +120,13 @@ final class Stream {
    * They go first: every group on the link stands still while its acknowledgements wait. Returns
    * their bytes.
    */
-  long releaseNotes() {
+  long releaseNotes(long enoughBytes) {
     long before = messagesOut.addedBytes();
-    for (Supplier<byte[]> note : notes.values()) {
-      messagesOut.addFirst(note.get(), controlOut.endNumber());
+    Iterator<Supplier<byte[]>> oldestFirst = notes.values().iterator();
+    while (oldestFirst.hasNext() && messagesOut.addedBytes() - before < enoughBytes) {
+      messagesOut.addFirst(oldestFirst.next().get(), controlOut.endNumber());
+      oldestFirst.remove();
     }
-    notes.clear();
     long bytes = messagesOut.addedBytes() - before;
     notesTurnBytes = Math.max(notesTurnBytes, messagesOut.takenBytes() + 2 * bytes);
     return bytes;

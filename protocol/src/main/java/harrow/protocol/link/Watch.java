@@ -173,6 +173,14 @@ final class Watch {
     long queueUs =
         path.isFar() ? Math.min(2 * uplink.inbound.us(nowUs), Promised.DEEPEST_QUEUE_US) : 0;
     long longRttUs = patienceFor(Math.max(estimator.longRttUs(), estimator.minRttUs() + queueUs));
+    // A standing queue delays all packets alike, and so makes no gap between them.
+    long usualUs =
+        Math.max(estimator.minRttUs(), estimator.smoothedRttUs() - PathEstimator.JITTER_US);
+    long jitterUs = Math.max(0, longRttUs - usualUs);
+    if (peerBeatUs <= BeatInterval.BUSY_US) {
+      // So many packets show their gaps directly.
+      jitterUs = Math.min(jitterUs, peerStalls.us(nowUs) + PathEstimator.JITTER_US);
+    }
     long timeoutUs = longRttUs + 2 * (TICK_US + restUs);
     long ackDelayUs = Math.max(ACK_DELAY_US + restUs, path.gapUs());
     long stallUs = Math.max(uplink.ownStalls.us(nowUs), peerStalls.us(nowUs));
@@ -195,7 +203,7 @@ final class Watch {
         spacingUs,
         path.isFar() ? uplink.probes(nowUs) : nearHealth.probes(),
         Math.max(askUs, inFlight ? ackDelayUs : 3 * ackDelayUs),
-        Math.max(0, longRttUs - estimator.minRttUs()) + TICK_US + restUs,
+        jitterUs + TICK_US + restUs,
         health().beats(),
         reroutingUs());
   }
@@ -238,6 +246,11 @@ final class Watch {
 
   NetworkHealth health() {
     return path.isFar() ? uplink.health : nearHealth;
+  }
+
+  /** Whether a silence would show by itself about as soon as a probe could show it. */
+  boolean beatsOften() {
+    return peerBeatUs <= Promised.FADE_US / 2;
   }
 
   boolean isOn() {

@@ -1,5 +1,6 @@
 package harrow.protocol.liveness;
 
+import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 
 /**
@@ -18,11 +19,15 @@ public final class NetworkHealth {
   /** An outage loses many in a row, and says no more about chance than this many would. */
   private static final int MOST_IN_A_ROW = 3;
 
+  private static final long HABIT_US = 6 * Promised.HEAL_US;
+
   private double loss = Promised.WORST_LOSS;
 
   /** The same over more packets, so that two losses close together do not put a verdict off. */
   private double steadyLoss = Promised.WORST_LOSS;
 
+  private final Peak habit = new Peak(HABIT_US);
+  private long frozeUs = Agenda.LONG_AGO;
   private Outage worst = Outage.NONE;
 
   /** A packet has come, after so many that were missing; -1 if it is one of those. */
@@ -45,6 +50,18 @@ public final class NetworkHealth {
   public void onFreeze(long nowUs, Outage freeze) {
     if (freeze.lengthUs() <= Outage.MAX_OUTAGE_US) {
       remember(nowUs, freeze);
+      noteHabit(freeze);
+    }
+  }
+
+  /** One long freeze may be chance. Another, soon after but apart from it, shows a habit. */
+  private void noteHabit(Outage freeze) {
+    if (freeze.lengthUs() > Promised.FADE_US) {
+      long apartUs = freeze.endedUs() - frozeUs;
+      if (apartUs > Promised.SPLIT_US && apartUs < HABIT_US) {
+        habit.add(freeze.endedUs(), 2 * Outage.MAX_OUTAGE_US);
+      }
+      frozeUs = Math.max(frozeUs, freeze.endedUs());
     }
   }
 
@@ -61,7 +78,9 @@ public final class NetworkHealth {
 
   /** The longest outage to ride out. */
   public long outageUs(long nowUs) {
-    return Math.max(Promised.FADE_US, worst.allowanceUs(nowUs));
+    return Math.max(
+        Math.clamp(habit.us(nowUs), Promised.FADE_US, Outage.MAX_OUTAGE_US),
+        worst.allowanceUs(nowUs));
   }
 
   /** How many probes must time out. Each can be lost either way. */

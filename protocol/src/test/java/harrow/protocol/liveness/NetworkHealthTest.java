@@ -92,6 +92,17 @@ class NetworkHealthTest {
     assertThat(health.outageUs(0)).isEqualTo(Promised.FADE_US);
   }
 
+  @Test
+  void aSecondLongFreezeBringsFullPatienceForHalfAMinute() {
+    health.onFreeze(0, new Outage(600 * MS, 0));
+    health.onFreeze(SECOND, new Outage(600 * MS, SECOND));
+    assertThat(health.outageUs(SECOND)).isEqualTo(900 * MS);
+
+    health.onFreeze(20 * SECOND, new Outage(600 * MS, 20 * SECOND));
+    assertThat(health.outageUs(50 * SECOND)).isEqualTo(3 * Promised.FADE_US);
+    assertThat(health.outageUs(80 * SECOND)).isEqualTo(Promised.FADE_US);
+  }
+
   private void receive(int packets, int oneLostIn) {
     for (int packet = 1; packet <= packets; packet++) {
       health.onPacket(packet % (oneLostIn - 1) == 0 ? 1 : 0);
