@@ -80,7 +80,7 @@ final class Origination {
     if (objections.hasUnsent()) {
       add(view.envelopes().sealObjection(objections.takeUnsent()));
     }
-    if (objections.takeWithheld() && view.pending().owesOutcomes()) {
+    if (objections.takeWithheld() && (owesEarlier || view.pending().owesOutcomes())) {
       add(view.envelopes().marker());
     }
     if (isStranded(owesEarlier, roundTripUs)) {

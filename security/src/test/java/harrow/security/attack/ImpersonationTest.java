@@ -12,6 +12,7 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame.Answer;
+import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Submit;
 import harrow.protocol.ordering.View;
@@ -116,9 +117,16 @@ class ImpersonationTest {
           plain[1] += (byte) (altered && entry.counter() == 1 ? 1 : 0);
           return Implant.seal(view, entry.sender(), entry.counter(), plain);
         };
-    hand.rewrite(
-        Ordered.class,
-        run -> Fields.with(run, "entries", run.entries().stream().map(sealAgain).toList()));
+    UnaryOperator<Ordered> alter =
+        run -> Fields.with(run, "entries", run.entries().stream().map(sealAgain).toList());
+    hand.tamper((_, frame) ->
+        List.of(
+            switch (frame) {
+              case Ordered run -> alter.apply(run);
+              case StreamFrame.Shared shared ->
+                  Fields.with(shared, "run", alter.apply(shared.run()));
+              default -> frame;
+            }));
     victim.send(GROUP, "x".repeat(10_000));
     mesh.runFor(SECOND);
 
