@@ -113,11 +113,16 @@ public final class PacketTrains {
             && expected.bytesPerSecond() >= CONCLUSIVE_RATE);
   }
 
+  /** A path that is slower than the promises allow may be so thin that one train would swamp it. */
+  private static boolean hasRoom(Path path) {
+    return path.peerGapUs() == 0 && path.estimator().smoothedRttUs() <= Promised.LONGEST_RTT_US;
+  }
+
   /** Any of those with the best uplinks, so that the sites do not all choose the same. */
   private @Nullable Link choosePeer() {
     List<Link> fit =
         links.all().stream()
-            .filter(link -> link.drawsOnBudget() && link.isLively() && link.path.peerGapUs() == 0)
+            .filter(link -> link.drawsOnBudget() && link.isLively() && hasRoom(link.path))
             .toList();
     // The closest may be on a slow local network, and not beyond the uplink at all.
     double meanUs = fit.stream().mapToLong(Link::minRttUs).average().orElse(0);
@@ -157,6 +162,7 @@ public final class PacketTrains {
           Math.abs(shown - lastResult) < lastResult / 8 && shown > 4 * Promised.LEAST_UPLINK_RATE
               ? TRIALS
               : trials;
+      trials = tookUs > SECOND ? TRIALS : trials;
       lastResult = shown;
       peer = null;
     }

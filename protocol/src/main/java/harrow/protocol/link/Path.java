@@ -140,8 +140,8 @@ final class Path implements Outbound.Fates {
       paddedEchoed = overtaken ? paddedEchoed : header.paddedHeard();
     }
     int offset = Header.between(header.stamp(), Header.stampAt(nowUs));
-    if (clockOffset != Header.NONE && measuresUplink() && !outsider) {
-      uplink.inbound.onPacket(nowUs, estimator.queueBackUs(backUs(offset) - waitUs));
+    if (clockOffset != Header.NONE && measuresUplink()) {
+      uplink.inbound.onPacket(nowUs, believedUs(estimator.queueBackUs(backUs(offset) - waitUs)));
     }
     long sentUs = header.echoedUs(nowUs);
     if (sentUs <= echoedUs) {
@@ -173,10 +173,16 @@ final class Path implements Outbound.Fates {
     }
     classify(Math.min(sampleUs, transitUs));
     if (measuresUplink()) {
+      uplink.outbound.onPacket(nowUs, believedUs(estimator.queueUs()));
       controller().onDelivered(departedUs(sentUs), unechoedHeaders * Budget.HEADER_BYTES);
     }
     unechoedHeaders = 0;
     return true;
+  }
+
+  /** L15: a peer that feigns a queue must not put off other groups' verdicts by over a fade. */
+  private long believedUs(long queueUs) {
+    return outsider ? Math.min(queueUs, Promised.FADE_US / 2) : queueUs;
   }
 
   /** How long a packet from the peer took, give or take a constant. */

@@ -23,7 +23,8 @@ final class Uplink {
   /** This node's own pauses. Its peers may well run on the same machine, or on others like it. */
   final Peak ownStalls = new Peak(STALL_MEMORY_US);
 
-  final InboundQueue inbound = new InboundQueue();
+  final SharedQueue inbound = new SharedQueue();
+  final SharedQueue outbound = new SharedQueue();
   final Budget budget = new Budget();
   final NetworkHealth health = new NetworkHealth();
 

@@ -171,8 +171,13 @@ final class Watch {
     long restUs = Pressure.restUs(Math.max(agenda.pressure(), path.peerPressure()));
     // What enters a growing queue waits longer than what is leaving it.
     long queueUs =
-        path.isFar() ? Math.min(2 * uplink.inbound.us(nowUs), Promised.DEEPEST_QUEUE_US) : 0;
-    long longRttUs = patienceFor(Math.max(estimator.longRttUs(), estimator.minRttUs() + queueUs));
+        path.isFar()
+            ? Math.min(
+                2 * Math.max(uplink.inbound.us(nowUs), uplink.outbound.us(nowUs)),
+                Promised.DEEPEST_QUEUE_US)
+            : 0;
+    long longRttUs = patienceFor(estimator.longRttUs());
+    long unmeasuredUs = Math.max(0, estimator.minRttUs() + queueUs - longRttUs);
     // A standing queue delays all packets alike, and so makes no gap between them.
     long usualUs =
         Math.max(estimator.minRttUs(), estimator.smoothedRttUs() - PathEstimator.JITTER_US);
@@ -186,7 +191,9 @@ final class Watch {
     long stallUs = Math.max(uplink.ownStalls.us(nowUs), peerStalls.us(nowUs));
     long toleranceUs =
         Math.max(
-            health().outageUs(nowUs), Math.min(STALL_GROWTH * stallUs, Promised.DEEPEST_QUEUE_US));
+                health().outageUs(nowUs),
+                Math.min(STALL_GROWTH * stallUs, Promised.DEEPEST_QUEUE_US))
+            + unmeasuredUs;
     long spacingUs = (path.isFar() ? 2 : 1) * TICK_US + restUs;
     if (path.isFar()) {
       spacingUs = Math.max(spacingUs, Math.max(uplink.probeGapUs(), path.peerGapUs() / 3));

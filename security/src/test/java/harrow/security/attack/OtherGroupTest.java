@@ -77,7 +77,7 @@ class OtherGroupTest {
             .toList();
     for (int round = 0; round < 15; round++) {
       for (int i = 8; i >= 3; i--) {
-        Writer header = new Writer(16).u8(4 | 32).number(100);
+        Writer header = new Writer(16).u8(4 | 32).number(400);
         header.fixed((mesh.nowUs() + round * 1300 * MS) / 128, 3);
         header.fixed((mesh.nowUs() - i * 101 * MS) / 128, 3);
         byte[] packet = header.number(0).number(0).number(0).toBytes();

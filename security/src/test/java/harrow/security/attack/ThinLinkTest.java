@@ -78,7 +78,7 @@ class ThinLinkTest {
   /** Each is answered at once, whatever the budget says. */
   @Test
   void orOfProbes() {
-    byte[] probe = new Writer(8).u8(1).number(100).fixed(0, 3).toBytes();
+    byte[] probe = new Writer(8).u8(1).number(400).fixed(0, 3).toBytes();
 
     assertGroupGoesOn(() ->
         nTimes(

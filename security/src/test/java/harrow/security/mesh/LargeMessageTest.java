@@ -88,7 +88,6 @@ class LargeMessageTest {
   }
 
   @Test
-  @OpenBug(id = "B94", failsWith = "seeds whose view ended")
   void norDoesOneIntoTheThinnestWayIn() {
     assertThat(
             IntStream.rangeClosed(1, 3)

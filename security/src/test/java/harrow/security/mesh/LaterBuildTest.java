@@ -60,7 +60,7 @@ class LaterBuildTest {
     int extension = 8;
     int wholeMessage = 6;
     byte[] frame = revocationOf("cy");
-    Writer packet = new Writer(0).u8(0).number(100).fixed(0, 3);
+    Writer packet = new Writer(0).u8(0).number(400).fixed(0, 3);
     // If its kind were taken for a number, the chunk behind it would pass for a repeat.
     packet.number(3 << 4 | extension).number(0).number(0).raw(new byte[3]);
     packet.number(frame.length << 4 | wholeMessage).number(0).raw(frame);

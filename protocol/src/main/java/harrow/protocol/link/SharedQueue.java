@@ -6,10 +6,10 @@ import harrow.protocol.congestion.UplinkController;
 import harrow.protocol.station.Promised;
 
 /**
- * The queue into this site: the least that packets from far peers have just been delayed (L9). A
- * quiet link's packets wait in it too, before that link has had a chance to measure it.
+ * The queue into or out of this site: the least that far links' packets have just been delayed
+ * (L9). A quiet link's packets wait in it too, before that link has had a chance to measure it.
  */
-final class InboundQueue {
+final class SharedQueue {
   private long leastUs;
   private long leastAtUs = LONG_AGO;
 
