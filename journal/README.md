@@ -8,6 +8,8 @@ Their authors, and the testers and reviewers that they mention, were all languag
 ### What users are told, and what is kept
 
 - [Receipts from end to end](receipts.md)
+- [Three crossings](three-crossings.md)
+- [Early calls](early-calls.md)
 - [Credentials, the register and audits](register.md)
 - [Who sent it](who-sent-it.md)
 - [Telling a receiver of gaps, and what `pub`'s status means](gaps.md)

@@ -11,7 +11,7 @@ import java.util.function.Function;
 
 /** Frames that carry the proof that a view's messages were delivered (A2, A3, A8, A9). */
 public sealed interface ReceiptFrame extends StreamFrame {
-  /** As many as fit a frame that is sent unreliably (L18). */
+  /** As many as fit a frame that is sent unreliably (L19). */
   int MAX_EARLY_SUMS = 24;
 
   static List<Kind> kinds() {

@@ -38,7 +38,7 @@ public interface Channel {
   /** The same for a frame that is written only as it leaves, and can gather news until then. */
   void post(long key, Supplier<byte[]> frame);
 
-  /** L18: sends a short frame once, if there is a session, and otherwise seeks one for the next. */
+  /** L19: sends a short frame once, if there is a session, and otherwise seeks one for the next. */
   void sendUnreliably(byte[] frame);
 
   /**

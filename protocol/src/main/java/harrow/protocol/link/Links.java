@@ -33,7 +33,7 @@ public final class Links {
   public interface Listener {
     void onFrame(Link link, Reader frame);
 
-    /** L18: it may have overtaken any other, even the preamble. */
+    /** L19: it may have overtaken any other, even the preamble. */
     default void onUnreliable(Link link, Reader frame) {}
 
     /** Frames may have been lost both ways, and the peer has forgotten or will forget us too. */

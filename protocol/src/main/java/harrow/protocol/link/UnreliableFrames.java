@@ -4,7 +4,7 @@ import harrow.protocol.wire.Writer;
 import java.util.ArrayDeque;
 
 /**
- * Frames that are sent once and never acknowledged, as in RFC 9221 (L18). They are no question to
+ * Frames that are sent once and never acknowledged, as in RFC 9221 (L19). They are no question to
  * the peer, so a link that carries nothing else gives no verdict.
  */
 final class UnreliableFrames {

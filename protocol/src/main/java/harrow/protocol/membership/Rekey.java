@@ -409,9 +409,7 @@ final class Rekey {
         spoilers.onAnswers(current, offending);
         RollCallFrame.Holding holding = stop();
         if (current.isEarly()
-            && !(offending.isEmpty()
-                && !current.knowsOfLeavers()
-                && isAllThatWasNumbered(holding))) {
+            && !(offending.isEmpty() && !current.lacksLeavers() && isAllThatWasNumbered(holding))) {
           call(Cause.RETRY, current.height());
           return;
         }

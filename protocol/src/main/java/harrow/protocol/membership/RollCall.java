@@ -446,8 +446,8 @@ final class RollCall {
     return early;
   }
 
-  boolean knowsOfLeavers() {
-    return tally.hasLeavers();
+  boolean lacksLeavers() {
+    return views.current() instanceof View view && tally.lacksLeaversOf(view.id(), view.roster());
   }
 
   boolean awaitsAnswers() {

@@ -64,8 +64,11 @@ final class Tally {
     return members().stream().anyMatch(member -> member.name().equals(name));
   }
 
-  boolean hasLeavers() {
-    return byView.values().stream().anyMatch(count -> !count.holding.departed().isEmpty());
+  /** Whether a member of that view is said to have left it, and has not answered. */
+  boolean lacksLeaversOf(long view, Roster roster) {
+    return byView.get(view) instanceof Count count
+        && roster.select(count.holding.departed().get(0, roster.size())).stream()
+            .anyMatch(leaver -> !includes(leaver.name()));
   }
 
   int size() {

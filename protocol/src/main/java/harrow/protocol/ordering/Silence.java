@@ -8,7 +8,7 @@ import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 
 /**
- * Advises patient sends to wait while the way to the sequencer is in doubt (O18). Sealed now, they
+ * Advises patient sends to wait while the way to the sequencer is in doubt (O19). Sealed now, they
  * would be no sooner after a fade, and would end {@code unknown} after a cut.
  */
 final class Silence {

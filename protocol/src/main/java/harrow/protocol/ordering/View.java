@@ -300,7 +300,7 @@ public final class View {
     hold.impose();
   }
 
-  /** O18: whether the way to the sequencer is in doubt. */
+  /** O19: whether the way to the sequencer is in doubt. */
   public void setCutOff(boolean on) {
     silence.set(on && stability.hasSlack());
   }

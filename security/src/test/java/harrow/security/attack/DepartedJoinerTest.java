@@ -10,11 +10,13 @@ import harrow.protocol.api.Event;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Install;
+import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.frame.TreeFrame.Absent;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +47,11 @@ class DepartedJoinerTest {
   @Test
   void itsParentSealsNothingInTheViewThatListsIt() {
     Host parent = told.getFirst();
+    // The old view would carry on until the install (V23). A verdict on the frozen holds the send.
+    Implant hand = new Implant(parent);
+    BitSet frozen = new BitSet();
+    frozen.set(7);
+    hand.hear(members.get(4), new TreeFrame.Alarm(GROUP, hand.view(GROUP).id(), frozen));
     parent.send(GROUP, "held");
 
     mesh.await(20 * SECOND, "the sealing", () -> parent.count(Counter.MESSAGES_SENT) > 0);

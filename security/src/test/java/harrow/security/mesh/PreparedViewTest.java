@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
-/** V21, V22, O18: four sites of two, with a crossing of 40 ms, where everybody keeps sending. */
+/** V21, V22, O19: four sites of two, with a crossing of 40 ms, where everybody keeps sending. */
 class PreparedViewTest {
   private final Mesh mesh = new Mesh(1, MS).withCrossings(40 * MS).withUplinks(10_000_000);
   private final List<Host> hosts = mesh.sites(4, 2, 15 * SECOND);
