@@ -58,6 +58,9 @@ class DepartedKeyTest {
   void aHeldSendSkipsAViewThatListsALeaver(boolean sentByJoiner) {
     Host joiner = leaveAfterAnswering();
     Host sender = sentByJoiner ? joiner : distant;
+    // The old view would carry on until the install (V23). A verdict on the frozen holds the send.
+    Implant inDistant = new Implant(distant);
+    inDistant.hear(head, new Alarm(GROUP, inDistant.view(GROUP).id(), only(7)));
     sender.send(GROUP, "held");
 
     mesh.await(20 * SECOND, "an outcome", () -> !sender.results().isEmpty());
