@@ -74,7 +74,7 @@ class DesugarTest {
       }
       for (Object value : Arrays.asList(null, "", "text", 1, new int[0], List.of())) {
         results.add(kindOf(value));
-        results.add(wordOf(String.valueOf(value)));
+        results.add(wordOf(kindOf(value)));
       }
       return results;
     }
