@@ -80,6 +80,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [What a simulation costs](simulator-speed.md)
 - [Cold JVMs in the simulator](cold-jvms.md)
 - [NAT in the lab](lab-nat.md)
+- [Routes beneath sessions, and relays](routes.md)
 - [The lab's heap, touched too late](lab-heap.md)
 - [The outside check](outside.md)
 - [Making the model small enough to check in the tests](model.md)

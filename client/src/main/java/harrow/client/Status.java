@@ -124,7 +124,7 @@ public record Status(
    * @param through the name of the relay that passes them on, or empty if they go directly
    * @param tcp whether they leave this node over TCP, because UDP does not get through
    * @param toRelay whether the peer is itself a relay
-   * @param bytesADay both ways and with IP headers, at the rate of the last few minutes
+   * @param bytesPerDay both ways and with IP headers, at the rate of the last few minutes
    */
-  public record Way(String through, boolean tcp, boolean toRelay, long bytesADay) {}
+  public record Way(String through, boolean tcp, boolean toRelay, long bytesPerDay) {}
 }

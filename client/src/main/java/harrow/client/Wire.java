@@ -174,6 +174,7 @@ final class Wire {
   }
 
   private static Status.Peer peer(JsonNode json) {
+    JsonNode way = json.path("way");
     return new Status.Peer(
         text(json, "name"),
         text(json, "site"),
@@ -183,10 +184,10 @@ final class Wire {
         json.path("packet_bytes").asInt(),
         texts(json, "grants"),
         new Status.Way(
-            text(json, "through"),
-            json.path("tcp").asBoolean(),
-            json.path("relay").asBoolean(),
-            json.path("bytes_a_day").asLong()));
+            text(way, "through"),
+            way.path("tcp").asBoolean(),
+            way.path("to_relay").asBoolean(),
+            way.path("bytes_per_day").asLong()));
   }
 
   static String text(JsonNode json, String field) {

@@ -148,7 +148,7 @@ record Diagnosis(
                 Findings.mayCarryMore(peer) ? " (larger ones were lost, or not tried)" : "",
                 String.join(" ", peer.grants()),
                 StatusPage.way(peer.way()),
-                StatusPage.megabytes(peer.way().bytesADay()),
+                StatusPage.megabytes(peer.way().bytesPerDay()),
                 peer.way().tcp() ? "; UDP is blocked, and would be quicker" : ""));
   }
 

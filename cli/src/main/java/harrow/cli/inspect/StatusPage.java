@@ -145,7 +145,7 @@ record StatusPage(Status status, boolean all) {
     if (hidden > 0) {
       lines.add(Ink.FAINT.on("and " + hidden + " more: see --all"));
     }
-    long total = status.peers().stream().mapToLong(peer -> peer.way().bytesADay()).sum();
+    long total = status.peers().stream().mapToLong(peer -> peer.way().bytesPerDay()).sum();
     lines.add(
         Ink.FAINT.on(megabytes(total) + " a day in all, at the rate of the last few minutes"));
     return lines;
@@ -165,7 +165,7 @@ record StatusPage(Status status, boolean all) {
         peer.rttMs() > 0 && ink != Ink.BAD ? millis(peer.rttMs()) : "-",
         peer.packetBytes() > 0 && ink != Ink.BAD ? peer.packetBytes() + " B" : "-",
         ink.on(peer.reach().replace('_', ' ')),
-        peer.way().bytesADay() > 0 ? megabytes(peer.way().bytesADay()) : "-",
+        peer.way().bytesPerDay() > 0 ? megabytes(peer.way().bytesPerDay()) : "-",
         peer.packetBytes() > 0 && ink != Ink.BAD ? way(peer.way()) : "-");
   }
 

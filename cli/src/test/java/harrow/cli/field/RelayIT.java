@@ -30,6 +30,9 @@ class RelayIT {
     assertThat(field.ana.run("harrow status").out())
         .containsPattern("ben .* MB +through relay-1\n")
         .containsPattern("relay-1 .* MB +direct \\(a relay\\)\n");
+    assertThat(field.ana.run("harrow status --json").out())
+        .contains(
+            "\"way\":{\"through\":\"relay-1\",\"tcp\":false,\"to_relay\":false,\"bytes_per_day\":");
     assertThat(field.ana.run("harrow netcheck").out())
         .containsPattern("ben at .*: ok: .*1420 bytes get through;.*the way is through relay-1");
     assertThat(field.cho.start("harrow sub ops").complaint()).contains("a relay is in no group");

@@ -248,10 +248,12 @@ public final class NoticeWriter {
     json.writeNumberField("rtt_ms", peer.roundTripUs() / 1000.0);
     json.writeNumberField("packet_bytes", peer.packetBytes());
     strings("grants", peer.grants());
+    json.writeObjectFieldStart("way");
     json.writeStringField("through", peer.way().through());
     json.writeBooleanField("tcp", peer.way().tcp());
-    json.writeBooleanField("relay", peer.way().toRelay());
-    json.writeNumberField("bytes_a_day", peer.way().bytesADay());
+    json.writeBooleanField("to_relay", peer.way().toRelay());
+    json.writeNumberField("bytes_per_day", peer.way().bytesADay());
+    json.writeEndObject();
     json.writeEndObject();
   }
 

@@ -1,0 +1,55 @@
+# Routes beneath sessions, and relays
+
+**The problem.** A session was bound to one UDP address. A NAT that forgot a mapping looked like a dead peer until a new handshake, and two sites behind carrier NAT could meet only through a member, which reads everything.
+`behind-nats` could not form a group at all. The rules that came of this are [W1 to W8](../docs/protocol/routes.md).
+
+## What was chosen
+
+These choices were made by reasoning. The other option of each was not built.
+
+| question | chosen | instead of | why |
+| --- | --- | --- | --- |
+| How is a route named? | an `Address` in a reserved prefix | a sealed type | Dials, cookies and their budgets are all keyed by address, and now work through a relay unchanged. The decoder refuses such an address from the wire. |
+| What proves a request to a relay? | the session that the device has with it | the source address | It costs 32 bytes and two AES passes. A source address can be forged, and so could spend another's share. |
+| Whose counters do routing packets use? | their own | the link's | The link reads loss and reordering from its counters, and relayed packets would have swamped that. |
+| When does a route move? | after a challenge, and only if the old one fails beside it | at the first authentic packet from elsewhere | An eavesdropper who is quicker than the network could otherwise move it. |
+| When are others tried? | at the first overdue answer | at suspicion | A relayed round trip has to fit before the verdict. |
+| Who may be a relay? | a peer that was given or remembered | any that says so | A stolen device could otherwise offer itself to all. |
+
+## What it gives
+
+`behind-nats`, with no promise broken, nothing missed and no needless view in any run:
+
+| run | seed | wait p99 | slowest heal |
+| --- | --- | --- | --- |
+| simulated | 29182, 24691, 20607 | 1,058, 864 and 810 ms | 1.9 s |
+| 62 real processes on three cores, which they nearly filled | 60417 | 2,662 ms | 4.1 s |
+
+The real run misses the aim of 1,500 ms, and was not repeated with more cores. In it the group of all 60 changed its view only for the loss of both relays, and their return.
+`lab hunt --roaming`, now with relays in half of its scenarios, failed 4 of its first 500 seeds. Two were late views (171 without a relay, and 356 with one). Two were `held_or_refused`, which the plain hunt reported at that commit too.
+
+## What was wrong at first
+
+- **Offers echoed for ever.** An offer made the peer compare routes, which sent a challenge through the relay, which was another offer. Every test passed. Only measuring an idle day for the manual showed it: 3,036 MB for a site of four, and 54 after the fix.
+- **Counting fruitless receipts did not find a relay that drops only large packets,** since any small chunk that arrived began the count anew. The link stayed on the liar for 25 s. Following one lost chunk leaves it within 2 s.
+- **One lost probe was enough to blame a route that answered challenges,** and would have kept a link on the relay for ten minutes. That was found by reading. It now takes three round trips.
+
+## B61, B62 and B93
+
+All three are about a cut with one way round. A relay that both sides reach makes it no cut: two simulated halves of six, 80 ms apart, lost every direct link and no view ended.
+Fleets without a relay have them as before, so no rule of the tree could go.
+
+## A relay's speed
+
+`security/relay-bench` sends 600-byte packets from 2,000 whole engines, each to a receiver drawn anew, so nothing can be batched. The loopback interface charges the relay for delivery too.
+One core passed 48,000 a second while the rest of the machine was full, and 82,000 in a quieter minute. The aim was 100,000. With the optimising compiler it was 65,000 to 76,000, so that is not the limit.
+The kernel took 48% of the time, the cipher 8%, and Java most of the rest, spread thinly as if by cache misses. Holding 2,000 idle devices takes 0.05 of a core, and meeting them all at once 15 s.
+
+## A starved relay
+
+The real run took 111 s to form. The simulator repeats that, at 85 to 100 s, with 21 cold JVMs on each core. The relays fall seconds behind, and it seems that their peers' retries keep them so.
+Asking a slow relay less often changed nothing (87 and 92 s), and was dropped. A relay needs a core that it does not share with twenty others.
+
+## Not done
+
+Discovery is no smaller, and there is still no single table of peers or prober. An idle site costs 25 to 120 MB a day, against an aim of 10 for a metered one.
