@@ -25,6 +25,7 @@ class Entry:
     node = protocol = audit = unlisted = priority = site = sites = held_because = ABSENT
     proved = after_view = false_receipts = id = payload = ref = result = me = members = disk = clients = ABSENT
     key = stamp = author = clear = cleared = claim = name = fire = rolls = revoked = noted_by = began = code = ABSENT
+    kept_id = stored = ABSENT
 
     def __init__(self, number, line):
         body = line.pop("body", {})
@@ -85,6 +86,7 @@ class History:
         self.strays = []  # events that belong to no membership or send
         self.events = []  # everything but sends, messages, outcomes and status
         self.keepers = Keepers()
+        self.orders = []  # the lines about kept messages
         self._lives = defaultdict(int)
         for number, line in enumerate(lines, 1):
             self._take(Entry(number, line))
@@ -112,6 +114,9 @@ class History:
 
     def _take(self, entry):
         if self.events and self.events[-1].kind == "end":
+            return
+        if entry.kind.startswith("order_"):
+            self.orders.append(entry)
             return
         self.keepers.take(entry)
         if entry.kind.startswith("keeper_"):

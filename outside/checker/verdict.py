@@ -11,6 +11,7 @@ from . import (
     deadlines,
     gaps,
     holding,
+    kept,
     naming,
     order,
     outcomes,
@@ -41,6 +42,8 @@ RULES = (
     *(proofs.nobody_is_accused, proofs.pub_is_true),
     *(values.values_are_genuine, values.values_converge, values.stored_survives, values.later_put_wins),
     *(values.caught_up_is_true, values.wills_fire),
+    *(kept.kept_is_genuine, kept.kept_is_not_lost, kept.kept_comes_once),
+    *(kept.kept_is_for_members, kept.receipts_are_true),
 )
 # What is left goes by the order of the record's lines alone, so a slow machine cannot break it.
 TIMED = (

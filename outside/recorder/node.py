@@ -22,7 +22,7 @@ class Node:
         self.name = name
         self.groups = groups
         self.clients = []
-        self.on_lost_disk = lambda name: None
+        self.on_lost_disk = []
         self._record = record
         self._state = home / f"{name}.state"
         self._old_state = home / f"{name}.old"
@@ -37,7 +37,8 @@ class Node:
 
     async def start(self, disk="kept"):
         if disk != "kept":
-            self.on_lost_disk(self.name)
+            for listener in self.on_lost_disk:
+                listener(self.name)
             shutil.rmtree(self._state, ignore_errors=True)
             self._spare.unlink(missing_ok=True)
         if disk == "old":

@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 from random import Random
 
-from . import delay
+from . import delay, orders
 from .faults import HEAL_S, Faults
 from .keeper import GROUP
 from .keeping import Keeping
@@ -34,7 +34,7 @@ def enrol(harrow, grants, victim):
     authority("init", "ca")
     for granted in set(grants.values()):
         names = [name for name in grants if grants[name] == granted]
-        authority("issue", "ca", "--groups", ",".join((*granted, GROUP)), "--out", "keys", *names)
+        authority("issue", "ca", "--groups", ",".join((*granted, GROUP, orders.GROUP)), "--out", "keys", *names)
     authority("revoke", "ca", victim)
     return (HOME / f"{victim}.revocation").read_text().split()[1]
 
@@ -104,10 +104,12 @@ async def play(harrow, given):
     # It has draws of its own, so that it changes no seed's faults. The victim's values would go with it.
     sockets = {name: node.socket for name, node in nodes.items() if name != victim}
     keeping = Keeping(record, Random(f"keeping {given.seed}"), harrow, sockets)
+    ordering = orders.Orders(record, Random(f"orders {given.seed}"), sockets)
     for node in nodes.values():
-        node.on_lost_disk = keeping.on_lost_disk
+        node.on_lost_disk = [keeping.on_lost_disk, ordering.on_lost_disk]
     async with asyncio.TaskGroup() as running:
         running.create_task(keeping.flow())
+        running.create_task(ordering.flow())
         background = [running.create_task(traffic.flow()), running.create_task(observe(record, nodes))]
         if given.untimed:
             await tour.play()
@@ -121,6 +123,7 @@ async def play(harrow, given):
         for task in background:
             task.cancel()
         keeping.end()
+        ordering.end()
     await (tour.read_to_the_end() if given.untimed else drain(record, nodes))
 
     for node in nodes.values():

@@ -2,7 +2,7 @@
 
 from checker.audits import NONE
 
-from . import sound_store
+from . import sound_orders, sound_store
 
 
 class Script:
@@ -148,4 +148,5 @@ def record():
     s.add("disk", "disk", node="a", with_payloads=[])
     s.add("end", "end", seen=100, oversized=0, other_port=0)
     sound_store.add_to(s)
+    sound_orders.add_to(s)
     return s.lines

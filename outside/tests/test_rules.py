@@ -250,6 +250,16 @@ DOCTORED = {
     "a will that fired too soon": ("wills_fire", "claim stood", delay(1, "hang up")),
     "a discarded will that fired": ("wills_fire", "discarded", repeat("s2 a1", 45, id="s3", key="gauge")),
     "a will over a later connection": ("wills_fire", "later connection", repeat("s8 a1", 45, id="s5", stamp="s9")),
+    "an altered order": ("kept_is_genuine", "nobody had", change("kept o1 c", payload="other")),
+    "an id that is used twice": ("kept_is_genuine", "shares one", change("message o2 a", kept_id="a.o1")),
+    "an unproved order": ("kept_is_genuine", "not proved", change("kept o1 c", proved=False)),
+    "an order that was never told": ("kept_is_not_lost", "joined client of c", drop("kept o2 c")),
+    "an order that a cursor skipped": ("kept_is_not_lost", "follower of c", drop("follow o1 c")),
+    "an order that a disk lost": ("kept_is_not_lost", "log of a", drop("log o1 a")),
+    "an order told twice": ("kept_comes_once", "twice", repeat("follow o1 c", 86)),
+    "orders out of order": ("kept_comes_once", "author's order", delay(1, "log o1 c")),
+    "history for a newcomer": ("kept_is_for_members", "newcomer", lambda lines: find(lines, "kept o1 c").update(node="b")),
+    "a false receipt": ("receipts_are_true", "while it was dead", change("receipts o1", stored=["a", "c"])),
 }
 
 

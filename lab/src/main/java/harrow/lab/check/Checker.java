@@ -46,6 +46,7 @@ public final class Checker {
     Order.check(evidence);
     Provenance.check(evidence, clockAheadUs);
     Outcomes.check(evidence);
+    Keeping.check(evidence, findings.kept);
     checkFormed(evidence);
     Touches touches = new Touches(evidence);
     Deadlines.check(evidence, touches, findings);

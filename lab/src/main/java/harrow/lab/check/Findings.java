@@ -48,6 +48,7 @@ public final class Findings {
   Map<Integer, Aftermath> steps = new TreeMap<>();
   List<Timeline.Group> lanes = new ArrayList<>();
   List<String> beyondLimits = new ArrayList<>();
+  KeptTally kept = new KeptTally();
   RekeyCost rekey = RekeyCost.NONE;
   Map<String, Long> counters = new TreeMap<>();
   List<Integer> peers = new ArrayList<>();
@@ -68,6 +69,7 @@ public final class Findings {
     violations.addAll(other.violations);
     other.fates.forEach((fate, count) -> fates.merge(fate, count, Long::sum));
     resent += other.resent;
+    kept.add(other.kept);
     deliveries += other.deliveries;
     needlessViews += other.needlessViews;
     evictions += other.evictions;

@@ -13,6 +13,7 @@ import harrow.lab.report.Machines;
 import harrow.lab.report.Measurements;
 import harrow.lab.report.Report;
 import harrow.lab.report.Timeline;
+import harrow.lab.scenario.Handling;
 import harrow.lab.schedule.Occurrence;
 import harrow.lab.schedule.Step;
 import java.util.ArrayList;
@@ -75,7 +76,8 @@ public record Verdict(Report report, Timeline timeline) {
         freezes(run),
         notes(found, measured),
         detail(run, found, measured),
-        machines);
+        machines,
+        Handling.anyKept(plan.scenario()) ? found.kept.report() : null);
   }
 
   private static Report.Detail detail(Recording run, Findings found, Measurements measured) {

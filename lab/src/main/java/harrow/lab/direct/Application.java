@@ -95,6 +95,15 @@ public final class Application {
     }
   }
 
+  /** A kept message, live or late. It is from a member, or from a device. */
+  public synchronized void kept(
+      long nowUs, String group, String from, boolean proved, boolean late, byte[] payload) {
+    Seat seat = reading(nowUs, group);
+    if (seat != null) {
+      seat.recorder.kept(nowUs, from.split("/", 2)[0], proved, late, payload);
+    }
+  }
+
   public synchronized void outcome(long nowUs, String group, long ref, Outcome outcome) {
     Seat seat = reading(nowUs, group);
     if (seat != null && takesOutcomes && seat.recorder.outcome(nowUs, ref, outcome)) {

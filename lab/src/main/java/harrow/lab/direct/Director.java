@@ -7,6 +7,7 @@ import harrow.lab.record.Recording;
 import harrow.lab.record.Rosters;
 import harrow.lab.record.SeatRecord;
 import harrow.lab.scenario.Disk;
+import harrow.lab.scenario.Handling;
 import harrow.lab.schedule.Chronicle;
 import harrow.lab.schedule.History;
 import harrow.lab.schedule.Schedule;
@@ -218,6 +219,7 @@ public final class Director {
   private boolean nothingLeft(long nowUs) {
     return applications.size() == plan.nodes().size()
         && nowUs >= lastUs() - DRAIN_US
+        && !Handling.anyKept(plan.scenario())
         && nowUs >= lastStepUs + History.QUIET_US
         && playing().schedule().nextUs() >= lastUs()
         && plan.groups().stream().allMatch(group -> nowUs >= chronicle.of(group.index()).restUs())

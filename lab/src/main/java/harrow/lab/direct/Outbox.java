@@ -75,6 +75,8 @@ final class Outbox {
       confirm(nowUs, message, Fate.STABLE, outcome.view());
     } else if (outcome.kind() == Outcome.Kind.PARTIAL && excused(outcome)) {
       confirm(nowUs, message, Fate.PARTIAL, outcome.view());
+    } else if (message.handling().kept() && outcome.kind() != Outcome.Kind.REFUSED) {
+      finish(message, Fate.KEPT, nowUs - message.dueUs());
     } else if (message.handling().perishable()) {
       giveUp(message, Fate.SHED);
     } else if (outcome.kind() == Outcome.Kind.REFUSED) {
@@ -130,6 +132,7 @@ final class Outbox {
     }
     Stamp stamp = recorder.send(nowUs, message.dueUs(), message.handling().priority());
     open.put((long) stamp.serial(), message);
+    message.handling().keepS().ifPresent(keepS -> recorder.keep(stamp.serial(), keepS));
     transmitter.transmit(stamp.serial(), stamp.payload(message.bytes()), message.handling());
   }
 

@@ -25,6 +25,7 @@ final class Compactor {
         seat.memberships().stream().map(this::compact).toList(),
         seat.sends(),
         seat.offered(),
+        seat.kept(),
         seat.violations());
   }
 

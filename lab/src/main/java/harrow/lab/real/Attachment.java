@@ -75,11 +75,13 @@ final class Attachment implements Connection {
   /** Defaults are left out, so that a scenario without these keys runs on nodes without them. */
   private static String fields(Handling handling) {
     String hold = handling.perishable() ? ",\"hold_ms\":" + handling.holdMs().getAsInt() : "";
-    return switch (handling.priority()) {
-      case URGENT -> hold + ",\"priority\":\"urgent\"";
-      case NORMAL -> hold;
-      case BULK -> hold + ",\"priority\":\"bulk\"";
-    };
+    String keep = handling.kept() ? ",\"keep_s\":" + handling.keepS().getAsInt() : "";
+    return keep
+        + switch (handling.priority()) {
+          case URGENT -> hold + ",\"priority\":\"urgent\"";
+          case NORMAL -> hold;
+          case BULK -> hold + ",\"priority\":\"bulk\"";
+        };
   }
 
   @Override

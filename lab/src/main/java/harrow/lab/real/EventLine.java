@@ -36,6 +36,8 @@ final class EventLine {
   private long seq;
   private long nextSeq = 1;
   private boolean confirmed;
+  private boolean proved;
+  private boolean kept;
   private int peers;
   private byte[] payload = EMPTY;
   private List<String> members = List.of();
@@ -68,6 +70,8 @@ final class EventLine {
         case "next_seq" -> nextSeq = json.getValueAsLong();
         case "cause" -> cause = json.getText();
         case "confirmed" -> confirmed = json.getValueAsBoolean();
+        case "proved" -> proved = json.getValueAsBoolean();
+        case "id" -> kept = true;
         case "counters" -> counters = numbers(json);
         case "peers" -> peers = length(json);
         default -> {}
@@ -78,7 +82,13 @@ final class EventLine {
 
   void tell(Application application, Connection connection, long nowUs) {
     switch (event) {
-      case "message" -> application.message(nowUs, group, view, seq, from, payload);
+      case "message" -> {
+        application.message(nowUs, group, view, seq, from, payload);
+        if (kept) {
+          application.kept(nowUs, group, from, proved, false, payload);
+        }
+      }
+      case "kept" -> application.kept(nowUs, group, from, proved, true, payload);
       case "outcome" -> {
         Outcome.Kind kind = Outcome.Kind.valueOf(result.toUpperCase(Locale.ROOT));
         application.outcome(

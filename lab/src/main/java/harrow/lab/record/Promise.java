@@ -2,7 +2,7 @@ package harrow.lab.record;
 
 import java.util.Locale;
 
-/** What can be broken: the seven promises, the client API's own rules, a node, and the lab. */
+/** What can be broken: the promises, the client API's own rules, a node, and the lab. */
 public enum Promise {
   /** A node threw, or died by itself. */
   NODE_FAILURE,
@@ -12,6 +12,7 @@ public enum Promise {
   STABLE_IS_SAVED,
   HELD_OR_REFUSED,
   RESTART_IS_NEW,
+  KEPT_IS_NOT_LOST,
   /** Exactly one outcome for each send, no error for a good request, no one put out for nothing. */
   CLIENT_API,
   DEADLINES,

@@ -24,6 +24,7 @@ public final class Recorder {
   private final List<SeatRecord.Membership> memberships = new ArrayList<>();
   private final List<SeatRecord.Tenure> tenures = new ArrayList<>();
   private final List<Sent> sends = new ArrayList<>();
+  private final KeptRecord kept = KeptRecord.empty();
   private final Violations violations = Violations.none();
   private @Nullable Folding folding;
   private String me = "";
@@ -189,6 +190,29 @@ public final class Recorder {
     return read;
   }
 
+  /** The send with that serial is to be kept. */
+  public void keep(int serial, int keepS) {
+    kept.sent().add(new KeptRecord.Sent(serial, keepS));
+  }
+
+  /** Notes a kept message from that device. One that is not late is also a {@link #message}. */
+  public void kept(long nowUs, String device, boolean proved, boolean late, byte[] payload) {
+    Stamp.read(payload)
+        .filter(stamp ->
+            stamp.group() == group
+                && plan.nodes().get(stamp.node()).name().equals(device)
+                && (proved || !late))
+        .ifPresentOrElse(
+            stamp -> kept.got().add(new KeptRecord.Got(stamp.node(), stamp.serial(), nowUs, late)),
+            () ->
+                breach(
+                    Promise.KEPT_IS_NOT_LOST,
+                    nowUs,
+                    "got a kept message that is unproved, or that "
+                        + device
+                        + " never sent to this group"));
+  }
+
   /** Returns whether this is the first outcome of a send that was made. */
   public boolean outcome(long nowUs, long serial, Outcome outcome) {
     Sent sent = serial >= 0 && serial < sends.size() ? sends.get((int) serial) : null;
@@ -236,7 +260,7 @@ public final class Recorder {
   public SeatRecord finish(boolean reading, List<SeatRecord.Offered> offered) {
     end(SeatRecord.NEVER, reading ? Ending.OPEN : Ending.UNREAD);
     return new SeatRecord(
-        node, group, List.copyOf(memberships), List.copyOf(sends), offered, violations);
+        node, group, List.copyOf(memberships), List.copyOf(sends), offered, kept, violations);
   }
 
   private void closeTenure() {

@@ -18,13 +18,15 @@ public record SeatRecord(
     List<Membership> memberships,
     List<Sent> sends,
     List<Offered> offered,
+    KeptRecord kept,
     Violations violations) {
   public static final long NEVER = Long.MAX_VALUE;
 
   /** For a node whose record went with its machine: it may have been a member, and it crashed. */
   public static SeatRecord lost(int node, int group) {
     Membership unseen = new Membership("", 0, NEVER, NEVER, Ending.CRASHED, List.of());
-    return new SeatRecord(node, group, List.of(unseen), List.of(), List.of(), Violations.none());
+    return new SeatRecord(
+        node, group, List.of(unseen), List.of(), List.of(), KeptRecord.empty(), Violations.none());
   }
 
   public enum Ending {
@@ -105,6 +107,8 @@ public record SeatRecord(
   public enum Fate {
     STABLE,
     PARTIAL,
+    /** It was kept, and those who missed it are owed it. */
+    KEPT,
     MISSED,
     /** It was perishable, and was not confirmed. */
     SHED,

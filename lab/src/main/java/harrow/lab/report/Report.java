@@ -41,14 +41,34 @@ public record Report(
     List<Freeze> freezes,
     List<String> notes,
     Detail detail,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Machines machines) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Machines machines,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Kept kept) {
 
-  /** Whether no promise was broken, no message was missed and no view was needless. */
+  /**
+   * Whether no promise was broken, no message was missed, no view was needless, and any kept
+   * traffic was put to the test.
+   */
   public boolean passed() {
     return violations.getOrDefault("total", 0L) == 0
         && messages.missed() == 0
-        && needlessViews == 0;
+        && needlessViews == 0
+        && (kept == null || kept.owed > 0);
   }
+
+  /**
+   * The deliveries that kept messages were owed.
+   *
+   * @param late those that came after their views
+   * @param catchUpMs of the late ones, from when their devices had last come within reach of a
+   *     holder
+   */
+  public record Kept(
+      long owed,
+      long late,
+      long lost,
+      long repeated,
+      Percentiles catchUpMs,
+      Map<String, Percentiles> catchUpMsBySite) {}
 
   public record Messages(
       long offered, long stable, long partial, long resent, long missed, long shed) {}

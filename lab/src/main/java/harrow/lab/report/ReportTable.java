@@ -50,6 +50,9 @@ public final class ReportTable {
     if (report.urgentWaitMs().p50() != null) {
       line("%-16s %s", "urgent wait", cells(report.urgentWaitMs()));
     }
+    if (report.kept() instanceof Report.Kept kept) {
+      line("%-16s %s", "catch-up", cells(kept.catchUpMs()));
+    }
     line("%-16s %s   %s", "split", cells(report.splitMs()), share(report.splitMs()));
     line("%-16s %s   %s%n", "heal", cells(report.healMs()), share(report.healMs()));
     line(
@@ -61,6 +64,11 @@ public final class ReportTable {
         messages.missed(),
         messages.shed(),
         report.deliveries());
+    if (report.kept() instanceof Report.Kept kept) {
+      line(
+          "kept      %d deliveries owed, %d late, %d lost, %d repeated",
+          kept.owed(), kept.late(), kept.lost(), kept.repeated());
+    }
     Report.Rekey rekey = report.rekey();
     line(
         "rekey     DH %.1f (max %.0f), signature checks max %.0f, packets %.1f (max %.0f); %d needless views, %d evictions",
@@ -147,6 +155,9 @@ public final class ReportTable {
     }
     Map<String, Long> broken = new LinkedHashMap<>(report.violations());
     broken.put("missed messages", report.messages().missed());
+    broken.put(
+        "kept traffic that owed nothing",
+        report.kept() instanceof Report.Kept kept && kept.owed() == 0 ? 1L : 0L);
     broken.put("needless views", report.needlessViews());
     broken.values().removeIf(count -> count == 0);
     line("%nPROMISES WERE BROKEN: %s", broken);

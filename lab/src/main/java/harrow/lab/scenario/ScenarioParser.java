@@ -159,7 +159,7 @@ public final class ScenarioParser {
         flow.optionalNumber("sender_skew", MAX_SKEW).orElse(0),
         fromUs,
         until(flow, "from_s", fromUs, durationUs),
-        new Handling(priority(flow), holdMs(flow)));
+        new Handling(priority(flow), holdMs(flow), keepS(flow)));
   }
 
   private static Priority priority(Table flow) {
@@ -169,6 +169,12 @@ public final class ScenarioParser {
       case "bulk" -> Priority.BULK;
       default -> throw flow.error("priority", "must be urgent, normal or bulk");
     };
+  }
+
+  private static OptionalInt keepS(Table flow) {
+    return flow.has("keep_s")
+        ? OptionalInt.of((int) Math.ceil(flow.number("keep_s", 1, 366 * 24 * 3600)))
+        : OptionalInt.empty();
   }
 
   private static OptionalInt holdMs(Table flow) {

@@ -6,6 +6,8 @@ import harrow.lab.record.KeyAudit;
 import harrow.lab.record.Outcome;
 import harrow.lab.record.ViewNotice;
 import harrow.lab.scenario.Handling;
+import harrow.node.clients.KeptNotice;
+import harrow.node.clients.KeptRequest;
 import harrow.node.clients.Notice;
 import harrow.node.clients.Outlet;
 import harrow.node.clients.Request;
@@ -14,6 +16,8 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
+import harrow.protocol.kept.LivePost;
+import harrow.protocol.store.PostReader;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +55,7 @@ final class ClientSocket implements Connection, Outlet {
   @Override
   public void send(String group, long ref, byte[] payload, Handling handling) {
     int holdMs = handling.holdMs().orElse((int) Request.Send.DEFAULT_HOLD_MS);
-    request(
+    Request.Send send =
         new Request.Send(
             group,
             Long.toString(ref),
@@ -59,7 +63,12 @@ final class ClientSocket implements Connection, Outlet {
             holdMs,
             0,
             priorityOf(handling),
-            ""));
+            "");
+    request(
+        handling.kept()
+            ? new Request.ForStore(
+                new KeptRequest.Keep(send, handling.keepS().getAsInt(), "", null))
+            : send);
   }
 
   private static Priority priorityOf(Handling handling) {
@@ -91,6 +100,16 @@ final class ClientSocket implements Connection, Outlet {
     backlogBytes = 0;
     while (!notices.isEmpty()) {
       switch (notices.removeFirst()) {
+        case Notice.Message(Event.Message m) when LivePost.isIn(m.payload()) -> {
+          byte[] bytes = LivePost.of(m.payload()).post().body().payload().bytes();
+          application.message(nowUs, m.group(), m.view(), m.seq(), m.from(), bytes);
+          application.kept(nowUs, m.group(), m.from(), m.proved(), false, bytes);
+        }
+        case Notice.FromStore(
+                String group,
+                KeptNotice(String _, KeptNotice.Told(PostReader.Message m))) ->
+            application.kept(
+                nowUs, group, m.id().author(), m.proved(), true, m.post().body().payload().bytes());
         case Notice.Message(Event.Message m) ->
             application.message(nowUs, m.group(), m.view(), m.seq(), m.from(), m.payload().bytes());
         case Notice.Outcome(String group, String ref, Result result, String _) ->

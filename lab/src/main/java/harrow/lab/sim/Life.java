@@ -6,6 +6,7 @@ import harrow.protocol.api.Address;
 import harrow.protocol.api.Protocol;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a node's process, with the same cycle as the real one: inputs, then one advance. */
 final class Life {
@@ -22,9 +23,11 @@ final class Life {
 
   private final Switchboard board;
   private final Session session;
+  private final @Nullable SimStore store;
   private final ArrayDeque<Received> received = new ArrayDeque<>();
 
-  Life(Switchboard board, ClientSocket socket) {
+  Life(Switchboard board, ClientSocket socket, @Nullable SimStore store) {
+    this.store = store;
     this.board = board;
     this.socket = socket;
     this.session = board.connect(socket);
@@ -61,6 +64,7 @@ final class Life {
     while (!socket.requests.isEmpty()) {
       board.handle(nowUs, session, socket.requests.removeFirst());
     }
-    return board.advance(nowUs);
+    long nextUs = board.advance(nowUs);
+    return store == null ? nextUs : Math.min(nextUs, store.work());
   }
 }

@@ -4,9 +4,11 @@ import harrow.crypto.CryptoMeter;
 import harrow.crypto.CurveCache;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -14,6 +16,9 @@ import java.util.function.Supplier;
  * a window of that length shards run on different threads without seeing each other.
  */
 final class Shard {
+  /** Those of its nodes that must be erased when the run is over. */
+  final Set<StoreDisk> disks = new HashSet<>();
+
   /** Something due at a time. Ties go to what was added first, which makes the order total. */
   abstract static class Task implements Comparable<Task> {
     long atUs;

@@ -7,6 +7,7 @@ import harrow.lab.direct.Director;
 import harrow.lab.plan.Plan;
 import harrow.lab.report.Measurements;
 import harrow.lab.scenario.Disk;
+import harrow.lab.scenario.Handling;
 import harrow.node.clients.Switchboard;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Effects;
@@ -38,6 +39,7 @@ final class SimNode {
   private final World world;
   private final Identity identity;
 
+  private final StoreDisk storeDisk = new StoreDisk();
   private Memory disk = Memory.EMPTY;
   private Memory diskAtZero = Memory.EMPTY;
   private @Nullable Life life;
@@ -92,6 +94,10 @@ final class SimNode {
   }
 
   void start(Disk state) {
+    if (state != Disk.KEPT) {
+      // Nothing is kept before time 0, so a stale store is an empty one.
+      storeDisk.erase();
+    }
     disk =
         switch (state) {
           case KEPT -> disk;
@@ -135,10 +141,9 @@ final class SimNode {
             world.plan().dice().stream("entropy of " + node.name(), boot.life()).nextLong());
     ClientSocket socket = new ClientSocket(application(), this::wake);
     try {
-      life =
-          new Life(
-              new Switchboard(events -> world.rig().start(boot, entropy, new Outside(events))),
-              socket);
+      Switchboard board =
+          new Switchboard(events -> world.rig().start(boot, entropy, new Outside(events)));
+      life = new Life(board, socket, openStore(board, entropy));
     } catch (RuntimeException | AssertionError failure) {
       fail(failure);
       return;
@@ -148,7 +153,18 @@ final class SimNode {
     wake();
   }
 
+  private @Nullable SimStore openStore(Switchboard board, Entropy entropy) {
+    if (!Handling.anyKept(world.plan().scenario())) {
+      return null;
+    }
+    SimStore store = storeDisk.open(identity, entropy, shard::nowUs);
+    board.useStore(store, identity.authority(), entropy);
+    shard.disks.add(storeDisk);
+    return store;
+  }
+
   void kill() {
+    storeDisk.close();
     life = null;
     starting = false;
     machine.killed(shard.nowUs());

@@ -55,7 +55,11 @@ public final class Simulation {
   public static Run run(Plan plan, Rig rig, int threads, Progress progress) {
     try (ForkJoinPool pool = new ForkJoinPool(threads)) {
       Simulation simulation = new Simulation(plan, rig, pool, progress);
-      return threads == 1 ? simulation.run() : pool.submit(() -> simulation.run()).join();
+      try {
+        return threads == 1 ? simulation.run() : pool.submit(() -> simulation.run()).join();
+      } finally {
+        simulation.stage.shards.forEach(shard -> shard.disks.forEach(StoreDisk::erase));
+      }
     }
   }
 

@@ -123,6 +123,7 @@ class PictureTest {
             List.of(),
             List.of(),
             new Report.Detail(1, violations, 0, List.of(), spread, spread, spread, Map.of()),
+            null,
             null);
     Path file = dir.resolve("report.html");
     Picture.write(report, timeline, file);

@@ -7,23 +7,19 @@ import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.node.clients.Store;
 import harrow.protocol.store.Limits;
-import harrow.protocol.store.Refusal;
 import harrow.protocol.store.Replicas;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -44,36 +40,6 @@ public final class StoreThread implements Store, AutoCloseable {
 
   /** A failing disk is tried again and again, and each line about it is logged only this often. */
   private static final long WARN_AGAIN_US = 600 * SECOND;
-
-  private static final class Job<T> {
-    final boolean writes;
-    final Function<Replicas, T> work;
-    final Consumer<Answer<T>> done;
-
-    /** Whichever comes first takes it: the store's thread, or a cancellation. */
-    final AtomicBoolean taken = new AtomicBoolean();
-
-    @Nullable T value;
-    @Nullable String refusal;
-
-    Job(boolean writes, Function<Replicas, T> work, Consumer<Answer<T>> done) {
-      this.writes = writes;
-      this.work = work;
-      this.done = done;
-    }
-
-    void run(Replicas replicas) {
-      if (taken.getAndSet(true)) {
-        refusal = "it was cancelled";
-        return;
-      }
-      try {
-        value = work.apply(replicas);
-      } catch (Refusal e) {
-        refusal = e.getMessage();
-      }
-    }
-  }
 
   private final Path directory;
   private final Identity identity;
@@ -112,7 +78,7 @@ public final class StoreThread implements Store, AutoCloseable {
   public <T> Ticket write(Function<Replicas, T> work, Consumer<Answer<T>> done) {
     Job<T> job = new Job<>(true, work, done);
     submit(job);
-    return () -> !job.taken.getAndSet(true);
+    return job;
   }
 
   @Override
@@ -174,8 +140,7 @@ public final class StoreThread implements Store, AutoCloseable {
         if (jobs.poll(waitUs, TimeUnit.MICROSECONDS) instanceof Job<?> first) {
           List<Job<?>> batch = new ArrayList<>(List.of(first));
           jobs.drainTo(batch, MAX_BATCH);
-          run(replicas, batch.stream().filter(job -> job.writes).toList());
-          batch.stream().filter(job -> !job.writes).forEach(job -> run(replicas, List.of(job)));
+          Job.runAll(replicas, batch, answers::add);
           wakeIfNeeded();
         }
         dueUs = replicas.advance();
@@ -192,31 +157,6 @@ public final class StoreThread implements Store, AutoCloseable {
       });
       wakeIfNeeded();
     }
-  }
-
-  /** A failure undoes the jobs up to the one that met it. Those behind it get a new transaction. */
-  private void run(Replicas replicas, List<Job<?>> batch) {
-    Iterator<Job<?>> waiting = batch.iterator();
-    while (waiting.hasNext()) {
-      List<Job<?>> begun = new ArrayList<>();
-      Optional<String> failure =
-          replicas.transact(() -> {
-            while (waiting.hasNext()) {
-              begun.add(waiting.next());
-              begun.getLast().run(replicas);
-            }
-          });
-      begun.forEach(job -> answer(job, failure));
-    }
-  }
-
-  private <T> void answer(Job<T> job, Optional<String> failure) {
-    Answer<T> answer =
-        new Answer<>(
-            job.value,
-            job.refusal != null ? job.refusal : failure.orElse(null),
-            job.refusal != null);
-    answers.add(_ -> job.done.accept(answer));
   }
 
   private void wakeIfNeeded() {
