@@ -2,7 +2,14 @@ package harrow.lab.planted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.lab.attacker.Transcript;
+import harrow.lab.check.Verdict;
+import harrow.lab.hosts.SharedChecking;
+import harrow.lab.plan.Plan;
+import harrow.lab.record.Recording;
+import harrow.lab.report.Measurements;
 import harrow.lab.report.Report;
+import harrow.lab.scenario.ScenarioParser;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

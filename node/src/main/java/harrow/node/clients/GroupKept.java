@@ -10,12 +10,14 @@ import harrow.protocol.kept.FeedHeader;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.Spans;
 import harrow.protocol.store.Kept;
+import harrow.protocol.store.RecentlyLive;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One group's kept messages, as the driving thread sees them. */
 final class GroupKept {
@@ -42,6 +44,7 @@ final class GroupKept {
   private final ArrayDeque<Digest> heardOnly = new ArrayDeque<>();
 
   private Belonging belonging = Belonging.UNKNOWN;
+  private RecentlyLive.@Nullable Place reached;
   private boolean missedLive;
   private boolean failed;
   private boolean wasAsked;
@@ -98,7 +101,9 @@ final class GroupKept {
   Event.Message onLive(Event.Message message, Predicate<Credential> isRevoked) {
     LivePost live = LivePost.of(message.payload());
     require(live.header().kind() != FeedHeader.Kind.FILE, "not a message");
-    boolean heard = inbox.clients().stream().anyMatch(Session::hasRoom);
+    RecentlyLive.Place place = RecentlyLive.Place.of(message);
+    reached = place;
+    boolean heard = desk.hearersOfKept(group).stream().anyMatch(Session::hasRoom);
     if (!(followBelonging().credentialOf(nameOf(message.from())) instanceof Credential author)) {
       miss(live, heard);
       return message;
@@ -108,7 +113,7 @@ final class GroupKept {
     if (!desk.offer(
         group,
         512 + message.payload().bytes().length,
-        replica -> replica.kept().onLive(author, live, heard))) {
+        replica -> replica.kept().onLive(author, live, place, heard))) {
       miss(live, heard);
     }
     // Another member could send it again under its author's name, and only the first copy is news.
@@ -163,8 +168,7 @@ final class GroupKept {
   private void warnClients(String reason) {
     if (!failed && (!delivered.isEmpty() || desk.summary(group).messages() > 0)) {
       failed = true;
-      inbox
-          .clients()
+      desk.hearersOfKept(group)
           .forEach(client ->
               client.tell(
                   new Notice.FromStore(
@@ -194,9 +198,9 @@ final class GroupKept {
 
   /** It must come before any piece of the exchange, which may bring those very messages. */
   void reportMissed() {
-    if (missedLive) {
+    if (missedLive && reached instanceof RecentlyLive.Place last) {
       List<Digest> marks = List.copyOf(heardOnly);
-      if (desk.offer(group, 0, replica -> replica.kept().onMissed(marks))) {
+      if (desk.offer(group, 48 * marks.size(), replica -> replica.kept().onMissed(last, marks))) {
         missedLive = false;
         heardOnly.clear();
       }

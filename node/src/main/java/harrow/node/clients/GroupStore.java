@@ -77,9 +77,8 @@ final class GroupStore {
   }
 
   void onView() {
-    if (membership != 0) {
-      desk.tell(group, Replica::onView);
-    }
+    kept.reportMissed();
+    desk.tell(group, Replica::onView);
   }
 
   void onLeft() {

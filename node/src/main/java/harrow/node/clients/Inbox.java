@@ -2,10 +2,12 @@ package harrow.node.clients;
 
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.api.Event;
 import harrow.protocol.kept.Cursor;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.Replica;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -20,25 +22,28 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
   private List<Session> told = List.of();
 
   private long toldUs;
+  private Event.@Nullable View readIn;
 
   Inbox(StoreDesk desk, String group) {
     super(desk, group);
   }
 
+  /** During a change of view, a message of the old one may still be delivered live. */
   @Override
   List<Session> clients() {
-    return desk.hearersOfKept(group);
+    return desk.openView(group) == null ? List.of() : desk.hearersOfKept(group);
   }
 
   @Override
   Function<Replica, PostReader.Page<Cursor>> nextPage(long maxBytes) {
     Cursor after = cursor;
+    readIn = desk.openView(group);
     return replica -> replica.kept().reader().unread(after, maxBytes);
   }
 
   @Override
   boolean onPage(PostReader.Page<Cursor> page) {
-    told = clients();
+    told = Objects.equals(readIn, desk.openView(group)) ? clients() : List.of();
     if (told.isEmpty()) {
       return true;
     }

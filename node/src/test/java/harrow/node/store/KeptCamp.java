@@ -12,6 +12,7 @@ import harrow.protocol.kept.Body;
 import harrow.protocol.kept.Cursor;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.store.PostReader;
+import harrow.protocol.store.RecentlyLive;
 import harrow.protocol.store.Replica;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -104,7 +105,10 @@ abstract class KeptCamp {
   }
 
   static void deliver(Node from, LivePost live, Node to) {
-    to.tell(replica -> replica.kept().onLive(from.identity.credential(), live, true));
+    to.tell(replica ->
+        replica
+            .kept()
+            .onLive(from.identity.credential(), live, new RecentlyLive.Place(0, 0), true));
   }
 
   static PostReader.Page<Cursor> after(Node node, Cursor cursor) {

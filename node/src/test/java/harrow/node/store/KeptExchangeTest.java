@@ -15,6 +15,7 @@ import harrow.protocol.kept.MessageId;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.PostWriter;
 import harrow.protocol.store.Receipts;
+import harrow.protocol.store.RecentlyLive;
 import harrow.protocol.store.Replica;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
@@ -85,6 +86,23 @@ class KeptExchangeTest extends KeptCamp {
 
     assertThat(told(bo)).containsExactly("advance", "halt");
     assertThat(unread(bo)).containsExactly("advance");
+  }
+
+  @Test
+  void theExchangeDoesNotOvertakeALiveMessage() {
+    LivePost order = send(ana, "advance");
+    bo.tell(replica ->
+        replica
+            .kept()
+            .onLive(ana.identity.credential(), order, new RecentlyLive.Place(7, 1), true));
+    camp.link(bo, cy);
+    camp.settle();
+    assertThat(held(cy)).isEmpty();
+
+    bo.tell(Replica::onView);
+    camp.nextView();
+    camp.settle();
+    assertThat(unread(cy)).containsExactly("advance");
   }
 
   @Test

@@ -26,6 +26,7 @@ final class FeedReply {
   private final Posts posts;
   private final String asker;
   private final long nowUs;
+  private final Map<Digest, Spans> comingLive;
 
   /** The lists of recipients that the asker has, by the low halves of their ids. */
   private final Set<Long> lists = new HashSet<>();
@@ -35,7 +36,8 @@ final class FeedReply {
 
   private int runBytes;
 
-  FeedReply(Reply reply, Posts posts, String asker) {
+  FeedReply(Reply reply, Posts posts, String asker, Map<Digest, Spans> comingLive) {
+    this.comingLive = comingLive;
     this.reply = reply;
     this.posts = posts;
     this.asker = asker;
@@ -66,6 +68,8 @@ final class FeedReply {
     Spans had = theirs == null ? new Spans() : theirs.had();
     Spans lacking = entitled && feed.count > 0 ? feed.had.highest(Spans.MAX_SPANS) : new Spans();
     lacking.removeAll(had);
+    lacking.removeAll(comingLive.getOrDefault(feed.id, new Spans()));
+    feed.inFlight.forEach(lacking::remove);
     long expiredSeq = entitled ? feed.expiredSeq : 0;
     if (theirs == null) {
       introduce(feed);

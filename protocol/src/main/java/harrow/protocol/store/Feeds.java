@@ -220,7 +220,7 @@ final class Feeds {
   }
 
   /** Lists the feeds of a range, or returns null if they are too many to list. */
-  Query.@Nullable Follow queryFor(Range range, boolean withLists) {
+  Query.@Nullable Follow queryFor(Range range, boolean withLists, RecentlyLive.Place reached) {
     long nowUs = records.nowUs();
     List<Feed> held = in(range).stream().limit(Query.Follow.MAX_FEEDS + 1).toList();
     if (held.size() > Query.Follow.MAX_FEEDS) {
@@ -236,7 +236,8 @@ final class Feeds {
                 .limit(Query.Follow.MAX_LISTS)
                 .toList();
     Query.Follow query =
-        new Query.Follow(range, held.stream().map(feed -> Holding.of(feed, nowUs)).toList(), lists);
+        new Query.Follow(
+            range, held.stream().map(feed -> Holding.of(feed, nowUs)).toList(), lists, reached);
     return held.size() > 1 && query.encode().length > Query.MAX_ASK_BYTES / 4 ? null : query;
   }
 

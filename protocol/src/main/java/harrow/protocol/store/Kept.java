@@ -48,6 +48,7 @@ public final class Kept {
   private record Loaded(Posts posts, PostWriter writer, Receipts receipts) {}
 
   final ReceiptPolls polls;
+  final RecentlyLive live = new RecentlyLive();
   private final Replicas.Context context;
   private final Records records;
   private final Exchange exchange;
@@ -121,6 +122,7 @@ public final class Kept {
   }
 
   void onView() {
+    live.reach(RecentlyLive.Place.NONE);
     unsettledUntilUs = records.nowUs() + NEW_VIEW_US;
   }
 
@@ -135,20 +137,24 @@ public final class Kept {
    *
    * @param wasHeard whether a client was given it
    */
-  public void onLive(Credential author, LivePost live, boolean wasHeard) {
+  public void onLive(Credential author, LivePost live, RecentlyLive.Place place, boolean wasHeard) {
     if (wasHeard) {
       uncommitted.add(live);
     }
     Post post = live.post();
     Feed feed = feedOf(author, live);
-    if (feed != null && feed.inFlight.remove(post.seq())) {
+    if (feed != null) {
+      this.live.add(place, feed.id, post.seq());
+    }
+    if (feed != null && feed.had.contains(post.seq())) {
+      feed.inFlight.remove(post.seq());
       if (wasHeard) {
         posts().rows.markRead(feed.key(), post.seq());
       }
       posts().order.stir(feed);
     } else if (feed == null
         || (posts().mayHold(feed) && !posts().merge(feed, post, NEVER, false, !wasHeard))) {
-      onMissed(wasHeard ? List.of(live.mark()) : List.of());
+      onMissed(place, wasHeard ? List.of(live.mark()) : List.of());
     }
   }
 
@@ -181,7 +187,8 @@ public final class Kept {
    * Some live messages were not stored. Clients were given those with these {@linkplain
    * LivePost#mark marks}.
    */
-  public void onMissed(List<Digest> marks) {
+  public void onMissed(RecentlyLive.Place last, List<Digest> marks) {
+    live.reach(last);
     heard.addAll(marks);
     while (heard.size() > MAX_HEARD) {
       heard.removeFirst();
@@ -205,6 +212,8 @@ public final class Kept {
   public void onOutcome(MessageId id, boolean shared) {
     if (posts().feeds.find(id) instanceof Feed feed) {
       if (feed.inFlight.remove(id.seq())) {
+        // Neighbours may have asked for it already, and been refused.
+        exchange.partners().forEach(Partner::offerAgain);
         posts().order.stir(feed);
       }
       if (shared) {
@@ -283,7 +292,7 @@ public final class Kept {
     loaded = null;
     bypassesFor = List.of();
     if (!uncommitted.isEmpty()) {
-      onMissed(uncommitted.stream().map(LivePost::mark).toList());
+      onMissed(live.last(), uncommitted.stream().map(LivePost::mark).toList());
       uncommitted.clear();
     }
   }

@@ -47,6 +47,7 @@ final class Partner {
   private long repeatUs = NEVER;
   private long repeatGapUs;
   private boolean mayLackRecords;
+  private boolean owesOffer;
 
   private @Nullable Offer heard;
   private long heardSerial;
@@ -114,6 +115,11 @@ final class Partner {
   /** This node may have gained records that the neighbour did not get live. */
   void announce() {
     mayLackRecords = true;
+  }
+
+  void offerAgain() {
+    mayLackRecords = true;
+    owesOffer = true;
   }
 
   /** This node has lost or missed records, and the last offer may be too old to show that. */
@@ -255,7 +261,8 @@ final class Partner {
             || failing != sent.failing()
             || !detours.equals(sent.detours());
     if (sent != null && mayLackRecords && nowUs >= nextOfferUs) {
-      news |= !ours.get().equals(sent.fingerprints());
+      news |= owesOffer || !ours.get().equals(sent.fingerprints());
+      owesOffer = false;
       mayLackRecords = false;
     }
     if (news) {

@@ -139,7 +139,7 @@ final class Pull {
   private Query queryFor(Range range) {
     if (Feeds.covers(range)) {
       boolean isFirst = asked.values().stream().noneMatch(Query.Follow.class::isInstance);
-      return kept.posts().feeds.queryFor(range, isFirst) instanceof Query listing
+      return kept.posts().feeds.queryFor(range, isFirst, kept.live.last()) instanceof Query listing
           ? listing
           : comparison(range);
     }

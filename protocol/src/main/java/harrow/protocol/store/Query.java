@@ -33,8 +33,10 @@ sealed interface Query {
    * Asks for the feeds of the range, and for their messages beyond these (H4).
    *
    * @param lists some lists of recipients that the asker has, by the low halves of their ids
+   * @param reached how far the asker has delivered its view
    */
-  record Follow(Range range, List<Holding> held, List<Long> lists) implements Query {
+  record Follow(Range range, List<Holding> held, List<Long> lists, RecentlyLive.Place reached)
+      implements Query {
     /** So many take about half a packet, and save the round trip of a comparison. */
     static final int MAX_FEEDS = 32;
 
@@ -52,6 +54,8 @@ sealed interface Query {
           out.u8(FOLLOW)
               .list(follow.held, Holding::write)
               .list(follow.lists, (each, to) -> to.id(each))
+              .number(follow.reached.view())
+              .number(follow.reached.seq())
               .toBytes();
     };
   }
@@ -60,7 +64,10 @@ sealed interface Query {
     Range range = Range.read(in);
     if (in.skips(FOLLOW)) {
       return new Follow(
-          range, in.list(Follow.MAX_FEEDS, Holding::read), in.list(Follow.MAX_LISTS, Reader::id));
+          range,
+          in.list(Follow.MAX_FEEDS, Holding::read),
+          in.list(Follow.MAX_LISTS, Reader::id),
+          new RecentlyLive.Place(in.number(), in.number()));
     }
     if (!in.flag()) {
       return new Fetch(range, in.list(MAX_ITEMS + 1, Item::read));

@@ -62,7 +62,7 @@ final class Reply {
       int differing = 0;
       switch (query) {
         case Query.Compare compare -> differing = reply.compare(compare);
-        case Query.Follow follow -> reply.full = !reply.feeds().answer(follow);
+        case Query.Follow follow -> reply.full = !reply.feeds(follow).answer(follow);
         case Query.Fetch(Range range, List<Item> held) ->
             records.shelf.scan(
                 range, item -> held.stream().noneMatch(theirs -> theirs.covers(item)), reply::add);
@@ -102,9 +102,9 @@ final class Reply {
     return true;
   }
 
-  private FeedReply feeds() {
+  private FeedReply feeds(Query.Follow query) {
     if (feeds == null) {
-      feeds = new FeedReply(this, kept.posts(), asker);
+      feeds = new FeedReply(this, kept.posts(), asker, kept.live.after(query.reached()));
     }
     return feeds;
   }
