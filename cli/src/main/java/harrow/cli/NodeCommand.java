@@ -101,6 +101,17 @@ final class NodeCommand implements Callable<Integer> {
       description = "In these groups, every message is signed by its sender.")
   private List<String> signedGroups = new ArrayList<>();
 
+  // Off by default: what is typed is then on every member's disk, where a thief can read it until
+  // it expires. It gains that people who were away get it. Turn it on for groups that carry orders.
+  // See journal/kept-messages.md.
+  @Option(
+      names = "--keep-chat",
+      paramLabel = "GLOB=TIME",
+      split = ",",
+      description =
+          "In these groups, harrow chat keeps what is typed for those who are away, as in ops=24h.")
+  private List<String> keepChat = new ArrayList<>();
+
   // Off by default: it opens a port with no authentication, which shows the names of groups. It
   // lets a monitor see splits, held sends and unlisted devices; neither gain nor cost was measured.
   // Turn it on where Prometheus runs, on loopback or behind a proxy. No journal entry covers it.
@@ -142,7 +153,8 @@ final class NodeCommand implements Callable<Integer> {
             signedGroups,
             metrics,
             uplink,
-            relay);
+            relay,
+            keepChat);
     Settings settings = Settings.check(config == null ? flags : flags.or(ConfigFile.read(config)));
     settings.checkPeerFamilies(log::warn);
     if (Suites.isFallback()) {

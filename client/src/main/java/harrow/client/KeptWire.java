@@ -64,6 +64,17 @@ final class KeptWire {
         });
   }
 
+  static Status.Disk disk(JsonNode json) {
+    return new Status.Disk(
+        Wire.text(json, "group"),
+        json.path("kept_messages").asLong(),
+        json.path("kept_bytes").asLong(),
+        json.path("value_bytes").asLong(),
+        json.path("sole_holder").asBoolean(),
+        Wire.text(json, "failure"),
+        json.path("keep_chat_s").asLong());
+  }
+
   static Receipts receipts(JsonNode json) {
     Map<String, Long> fileBytes = new TreeMap<>();
     json.path("file_bytes")

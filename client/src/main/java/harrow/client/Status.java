@@ -34,7 +34,23 @@ public record Status(
     Map<String, Integer> revokedUpTo,
     Map<String, Integer> reissued,
     List<String> informed,
-    Map<String, Long> counters) {
+    Map<String, Long> counters,
+    List<Disk> stores) {
+  /**
+   * What the node's disk holds of one group.
+   *
+   * @param soleHolder whether some kept message of this node's own may be on no other disk
+   * @param failure why the disk takes nothing, or empty
+   * @param keepChatS how long the operator wants what people type to be kept, or 0
+   */
+  public record Disk(
+      String group,
+      long keptMessages,
+      long keptBytes,
+      long valueBytes,
+      boolean soleHolder,
+      String failure,
+      long keepChatS) {}
 
   /** Returns whether the node knows that its own credential is void. */
   public boolean selfRevoked() {

@@ -138,7 +138,8 @@ final class Wire {
         generations(json, "revoked_up_to"),
         generations(json, "reissued"),
         texts(json, "informed"),
-        Collections.unmodifiableMap(counters));
+        Collections.unmodifiableMap(counters),
+        list(json, "stores", KeptWire::disk));
   }
 
   private static Map<String, Integer> generations(JsonNode json, String field) {

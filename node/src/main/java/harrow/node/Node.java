@@ -92,6 +92,7 @@ public final class Node {
                       clock.nowUs()),
               saved -> state.whenSaved(ok -> running.join().submit(_ -> saved.accept(ok))));
       switchboard.useStore(store, settings.identity().authority(), Entropy.system());
+      switchboard.keepChats(settings.keptChats()::secondsFor);
       for (String group : settings.groups()) {
         switchboard.stayIn(clock.nowUs(), group);
       }
@@ -100,7 +101,7 @@ public final class Node {
               settings.socket(), selector, switchboard, self(settings, clock), log::warn)) {
         Loop loop = new Loop(selector, udp, clients, switchboard, clock);
         running.complete(loop);
-        try (Closeable metrics = metrics(settings, loop, switchboard.protocol(), clients, udp)) {
+        try (Closeable metrics = metrics(settings, loop, switchboard, clients, udp)) {
           termination.onSignal(() -> loop.submit(clients::stop));
           log.info(
               ("ready node=" + settings.identity().name())
@@ -240,7 +241,7 @@ public final class Node {
   }
 
   private static Closeable metrics(
-      Settings settings, Loop loop, Protocol protocol, ClientSocket clients, UdpPort udp)
+      Settings settings, Loop loop, Switchboard switchboard, ClientSocket clients, UdpPort udp)
       throws IOException {
     if (settings.metrics().isEmpty()) {
       return () -> {};
@@ -252,7 +253,10 @@ public final class Node {
           loop.submit(nowUs ->
               reading.complete(
                   new MetricsServer.Reading(
-                      protocol.status(nowUs), clients.clients(), udp.unsent())));
+                      switchboard.protocol().status(nowUs),
+                      clients.clients(),
+                      udp.unsent(),
+                      switchboard.stores())));
           return reading.join();
         });
   }

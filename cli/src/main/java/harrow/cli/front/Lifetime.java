@@ -1,5 +1,6 @@
 package harrow.cli.front;
 
+import harrow.node.settings.KeptChats;
 import java.time.Duration;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -8,9 +9,10 @@ import picocli.CommandLine.TypeConversionException;
 public final class Lifetime implements ITypeConverter<Duration> {
   @Override
   public Duration convert(String text) {
-    if (!text.matches("[1-9][0-9]{0,8}[smhd]")) {
-      throw new TypeConversionException("'" + text + "' is not a time such as 90s, 30m, 24h or 7d");
+    try {
+      return KeptChats.lifetime(text);
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
     }
-    return Duration.parse((text.endsWith("d") ? "P" : "PT") + text);
   }
 }

@@ -1,6 +1,7 @@
 package harrow.cli.inspect;
 
 import harrow.cli.front.Ink;
+import harrow.cli.front.KeptWords;
 import harrow.cli.front.Words;
 import harrow.client.Status;
 import java.util.ArrayList;
@@ -49,6 +50,7 @@ record StatusPage(Status status, boolean all) {
                 .formatted(Words.key(status.authority()), String.join(" ", status.grants()))));
     lines.add("");
     lines.addAll(groups());
+    lines.addAll(stores());
     lines.add("");
     lines.addAll(peers());
     List<String> revoked = new ArrayList<>(status.revoked());
@@ -125,6 +127,28 @@ record StatusPage(Status status, boolean all) {
     return group.missing().isEmpty()
         ? Ink.GOOD.on(here + " here")
         : Ink.WARN.on("split, " + here + " of " + (here + group.missing().size()));
+  }
+
+  private List<String> stores() {
+    if (status.stores().isEmpty()) {
+      return List.of();
+    }
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("", "", "", ""));
+    rows.add(heading("ON THIS DISK", "KEPT", "VALUES", ""));
+    for (Status.Disk disk : status.stores()) {
+      String warning =
+          !disk.failure().isEmpty()
+              ? Ink.BAD.on(disk.failure())
+              : disk.soleHolder() ? Ink.WARN.on("some are on no other disk yet") : "";
+      rows.add(
+          List.of(
+              Ink.BOLD.on(disk.group()),
+              Words.count(disk.keptMessages(), "message") + ", " + KeptWords.size(disk.keptBytes()),
+              KeptWords.size(disk.valueBytes()),
+              warning));
+    }
+    return align(rows);
   }
 
   private List<String> peers() {

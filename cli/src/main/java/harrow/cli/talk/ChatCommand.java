@@ -1,13 +1,16 @@
 package harrow.cli.talk;
 
 import harrow.cli.front.Ink;
+import harrow.cli.front.Lifetime;
 import harrow.cli.front.NodeOption;
 import harrow.cli.front.Words;
 import harrow.client.Client;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Send;
+import harrow.client.Status;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Callable;
@@ -15,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code harrow chat}. */
@@ -31,6 +35,14 @@ public final class ChatCommand implements Callable<Integer> {
   @Parameters(paramLabel = "GROUP", description = "The group to talk in.")
   private String group = "";
 
+  @Option(
+      names = "--keep",
+      paramLabel = "TIME",
+      converter = Lifetime.class,
+      description =
+          "Keep what you type for those who are away, for a time such as 24h. Default: the node's --keep-chat.")
+  private Duration keep = Duration.ZERO;
+
   @Mixin private final NodeOption node = new NodeOption();
 
   private final Queue<CompletableFuture<?>> open = new ConcurrentLinkedQueue<>();
@@ -46,7 +58,17 @@ public final class ChatCommand implements Callable<Integer> {
             room.on(event);
             stay.on(event);
           })) {
+        client.keeping().listen(group, room::onKept);
         NodeOption.await(client.join(group));
+        for (Status.Disk disk : NodeOption.await(aside.status()).stores()) {
+          if (keep.isZero() && disk.group().equals(group)) {
+            keep = Duration.ofSeconds(disk.keepChatS());
+          }
+        }
+        if (!keep.isZero()) {
+          screen.print(
+              Ink.NOTE.on("What you type is kept on every member's disk, for those who are away."));
+        }
         try {
           stay.during(() -> converse(client, screen, room));
         } finally {
@@ -63,14 +85,28 @@ public final class ChatCommand implements Callable<Integer> {
       if (!line.get().isBlank()) {
         Payload text = new Payload.Text(line.get());
         ChatRoom.Line shown = room.said(Words.payload(text));
-        CompletableFuture<Outcome> outcome =
-            Words.isGarbled(line.get())
-                ? CompletableFuture.completedFuture(
-                    new Outcome.Refused("it is not text in this locale"))
-                : client.send(Send.of(group, text));
         open.removeIf(CompletableFuture::isDone);
-        open.add(outcome.thenAccept(result -> room.settled(shown, result)));
+        open.add(
+            send(client, line.get())
+                .thenAccept(fate -> {
+                  if (fate.id() instanceof String id) {
+                    room.kept(shown, fate.outcome(), id);
+                  } else {
+                    room.settled(shown, fate.outcome());
+                  }
+                }));
       }
     }
+  }
+
+  private CompletableFuture<Fate> send(Client client, String line) {
+    if (Words.isGarbled(line)) {
+      return CompletableFuture.completedFuture(
+          new Fate(new Outcome.Refused("it is not text in this locale"), null));
+    }
+    Send send = Send.text(group, line);
+    return keep.isZero()
+        ? Fate.ofPlain(client.send(send))
+        : Fate.ofKept(client.keeping().send(send, keep));
   }
 }

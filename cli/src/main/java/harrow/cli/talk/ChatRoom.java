@@ -1,15 +1,20 @@
 package harrow.cli.talk;
 
 import harrow.cli.front.Ink;
+import harrow.cli.front.KeptWords;
 import harrow.cli.front.Words;
 import harrow.client.Event;
+import harrow.client.KeptEvent;
+import harrow.client.KeptMessage;
 import harrow.client.Outcome;
 import harrow.client.Repeats;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a chat shows. A typed line stays live until its outcome, then joins the transcript. */
@@ -32,6 +37,10 @@ final class ChatRoom {
   private final Narrator narrator;
   private final Repeats repeats = new Repeats();
   private final List<Line> open = new ArrayList<>();
+
+  /** The ids of typed lines that did not go out live, and so will come back as late ones. */
+  private final Set<String> unechoed = new HashSet<>();
+
   private Event.@Nullable View view;
   private String name = "";
   private boolean rekeying;
@@ -59,6 +68,29 @@ final class ChatRoom {
     redraw();
   }
 
+  synchronized void onKept(KeptEvent event) {
+    switch (event) {
+      case KeptEvent.Live live -> heard(live.message());
+      case KeptEvent.Arrived arrived -> heard(arrived.message());
+      default -> KeptWords.warning(event).map(Ink.WARN::on).ifPresent(this::print);
+    }
+  }
+
+  synchronized void kept(Line line, Outcome outcome, String id) {
+    open.remove(line);
+    if (!line.echoed) {
+      unechoed.add(id);
+    }
+    redraw();
+    print(
+        Ink.BOLD.on(name + ":")
+            + " "
+            + line.text
+            + "  ["
+            + KeptWords.outcome(outcome, narrator.away(group, outcome))
+            + "]");
+  }
+
   synchronized Line said(String text) {
     Line line = new Line(text);
     open.add(line);
@@ -81,16 +113,29 @@ final class ChatRoom {
 
   private void heard(Event.Message message) {
     String text = Words.payload(message.payload());
-    // Other programs on this node send under its name too, and their messages are shown.
-    if (message.from().name().equals(name)) {
+    if (!isEcho(message.from().name(), text)) {
+      print(Ink.BOLD.on(Words.sender(message)) + " " + text);
+    }
+  }
+
+  private void heard(KeptMessage message) {
+    String text = KeptWords.body(message);
+    if (!unechoed.remove(message.id()) && !isEcho(message.from(), text)) {
+      print(KeptWords.lateness(message) + Ink.BOLD.on(KeptWords.sender(message)) + " " + text);
+    }
+  }
+
+  /** Other programs on this node send under its name too, and their messages are shown. */
+  private boolean isEcho(String sender, String text) {
+    if (sender.equals(name)) {
       for (Line line : open) {
         if (!line.echoed && line.text.equals(text)) {
           line.echoed = true;
-          return;
+          return true;
         }
       }
     }
-    print(Ink.BOLD.on(Words.sender(message)) + " " + text);
+    return false;
   }
 
   private void print(String line) {

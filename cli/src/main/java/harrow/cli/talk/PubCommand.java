@@ -10,7 +10,6 @@ import harrow.cli.front.NodeOption;
 import harrow.cli.front.Words;
 import harrow.client.Client;
 import harrow.client.Event;
-import harrow.client.HarrowException;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Priority;
@@ -247,24 +246,14 @@ public final class PubCommand implements Callable<Integer> {
       return;
     }
     open.register();
-    if (keep == null) {
-      var _ = client.send(send).thenAccept(outcome -> report(line, outcome, null));
-      return;
-    }
-    var _ =
-        (key == null ? client.keeping().send(send, keep) : client.keeping().send(send, keep, key))
-            .whenComplete((saved, failure) -> {
-              if (failure == null) {
-                var _ = saved.outcome().thenAccept(outcome -> report(line, outcome, saved.id()));
-              } else {
-                report(
-                    line,
-                    failure instanceof HarrowException no && no.isRefusal()
-                        ? new Outcome.Refused(String.valueOf(no.getMessage()))
-                        : new Outcome.Unknown(),
-                    null);
-              }
-            });
+    var fate =
+        keep == null
+            ? Fate.ofPlain(client.send(send))
+            : Fate.ofKept(
+                key == null
+                    ? client.keeping().send(send, keep)
+                    : client.keeping().send(send, keep, key));
+    var _ = fate.thenAccept(end -> report(line, end.outcome(), end.id()));
   }
 
   private void sendFile(Client client, FileSend sent, Saved saved)

@@ -63,7 +63,8 @@ class NetcheckTest {
           Map.of(),
           Map.of(),
           List.of(),
-          Map.of());
+          Map.of(),
+          List.of());
 
   @Test
   void aDeviceIsSoughtWhereItsLinkLeadsAndWhereTheViewSays() throws IOException {

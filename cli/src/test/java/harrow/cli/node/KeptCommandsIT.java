@@ -32,7 +32,7 @@ class KeptCommandsIT {
   @BeforeEach
   void meet() throws Exception {
     machine = new Machine(directory);
-    hq = machine.device("hq").start();
+    hq = machine.device("hq").with("keep-chat", "op*=1h").start();
     convoy = machine.device("convoy").with("group", "ops").with("peer", hq.listen).start();
     assertThat(harrow(hq, "", "pub", "ops", "hello").status()).isZero();
     convoy.kill();
@@ -111,6 +111,16 @@ class KeptCommandsIT {
                 "harrow pub: "
                     + map
                     + " is too large: it has 104857601 bytes, and the limit is 100 MiB\n"));
+  }
+
+  @Test
+  void chatKeepsWhatIsTypedIfTheOperatorHasSaidSo() throws Exception {
+    assertThat(harrow(hq, "turn back\n", "chat", "ops").output())
+        .contains("hq: turn back  [kept: only on this node's disk so far; owed to convoy]");
+    assertThat(harrow(hq, "", "status").output())
+        .containsPattern("ops +1 message, .*some are on no other disk yet");
+    assertThat(harrow(convoy.start(), "", "sub", "ops", "--count", "1").output())
+        .contains("Late: hq sent this at ", "turn back\n");
   }
 
   private Ended harrow(Device device, String input, String... words) throws Exception {

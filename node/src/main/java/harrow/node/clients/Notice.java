@@ -46,7 +46,7 @@ public sealed interface Notice {
   record Left(String group, String reason, boolean confirmed) implements Notice {}
 
   /** The answer to {@link Request.Status}. */
-  record Report(Status status) implements Notice {}
+  record Report(Status status, List<StoreUsage> stores) implements Notice {}
 
   record FromStore(String group, StoreNotice notice) implements Notice {}
 

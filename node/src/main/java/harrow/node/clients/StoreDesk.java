@@ -29,9 +29,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -456,6 +458,26 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
             failures.remove(group);
           }
         });
+  }
+
+  List<StoreUsage> usage(Set<String> joined, ToLongFunction<String> keepChatS) {
+    Set<String> named = new TreeSet<>(summaries.keySet());
+    named.addAll(valueBytes.keySet());
+    named.addAll(isDiskOverdue() ? groups.keySet() : failures.keySet());
+    joined.stream().filter(group -> keepChatS.applyAsLong(group) > 0).forEach(named::add);
+    return named.stream().map(group -> usage(group, keepChatS.applyAsLong(group))).toList();
+  }
+
+  private StoreUsage usage(String group, long keepChatS) {
+    Kept.Summary kept = summary(group);
+    return new StoreUsage(
+        group,
+        kept.messages(),
+        kept.bytes(),
+        valueBytes.getOrDefault(group, 0L),
+        kept.soleHolder(),
+        Objects.requireNonNullElse(failureOf(group), ""),
+        keepChatS);
   }
 
   Kept.Summary summary(String group) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,7 @@ public final class Switchboard {
   private final Disk disk;
   private long lastSessionId;
   private @Nullable StoreDesk store;
+  private ToLongFunction<String> keepChatS = _ -> 0;
   private boolean stopping;
   private boolean leaving;
   private long stoppedAtUs;
@@ -80,6 +82,16 @@ public final class Switchboard {
   public void useStore(Store records, Authority authority, Entropy entropy) {
     store = new StoreDesk(this, sends, protocol.bulk(), records, authority, entropy);
     store.start();
+  }
+
+  /** Takes the operator's wish for each group, which clients learn from the status. */
+  public void keepChats(ToLongFunction<String> seconds) {
+    keepChatS = seconds;
+  }
+
+  /** The groups of which there is something to say, whether or not the node is in them. */
+  public List<StoreUsage> stores() {
+    return store == null ? List.of() : store.usage(seats.keySet(), keepChatS);
   }
 
   public Protocol protocol() {
@@ -121,7 +133,7 @@ public final class Switchboard {
       case Request.ForStore _ ->
           session.tell(new Notice.Rejected("this node has no store", null, null));
       case Request.Resign resign -> resign(nowUs, session, resign);
-      case Request.Status _ -> session.tell(new Notice.Report(protocol.status(nowUs)));
+      case Request.Status _ -> session.tell(new Notice.Report(protocol.status(nowUs), stores()));
       case Request.Revoke revoke -> revoke(nowUs, session, revoke.statement());
       case Request.Probe probe -> probe(nowUs, session, probe);
     }

@@ -30,7 +30,8 @@ final class Weights {
           case Notice.Gap gap -> (long) NAME_BYTES * gap.devices().size();
           case Notice.FromStore store -> store.notice().weight();
           case Notice.Forgery _ -> 2 * NAME_BYTES;
-          case Notice.Report(Status status) -> of(status);
+          case Notice.Report report ->
+              of(report.status()) + (long) RECORD_BYTES * report.stores().size();
           case Notice.Rejected no -> of(no.reason()) + of(no.group()) + of(no.ref());
           case Notice.Hello _, Notice.Rekeying _, Notice.Left _, Notice.Revoked _ -> 0;
         };

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import harrow.node.clients.StoreUsage;
 import harrow.node.udp.Addresses;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Bottleneck;
@@ -36,11 +37,16 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 
 /** Serves {@code /metrics}. Each scrape takes one reading, so nothing is paid between scrapes. */
 public final class MetricsServer {
   /** A node's figures at one instant. */
-  public record Reading(Status status, int clients, long packetsUnsent) {}
+  public record Reading(Status status, int clients, long packetsUnsent, List<StoreUsage> stores) {
+    public Reading(Status status, int clients, long packetsUnsent) {
+      this(status, clients, packetsUnsent, List.of());
+    }
+  }
 
   private static final String MOST_CONNECTIONS = "32";
   private static final String PATIENCE_S = "30";
@@ -144,7 +150,38 @@ public final class MetricsServer {
             "open",
             "1 unless sends are held.",
             group -> group.phase().equals("open") ? 1 : 0));
+    all.addAll(stores(reading.stores()));
     return all;
+  }
+
+  private static List<MetricSnapshot> stores(List<StoreUsage> stores) {
+    return List.of(
+        byStore(stores, "kept_messages", "Kept messages on this disk.", StoreUsage::keptMessages),
+        byStore(
+            stores,
+            "kept_bytes",
+            "The size of the kept messages and files.",
+            StoreUsage::keptBytes),
+        byStore(
+            stores, "value_bytes", "The size of the values and claims.", StoreUsage::valueBytes),
+        byStore(
+            stores,
+            "sole_holder",
+            "1 while a kept message of this node's own may be on no other disk.",
+            store -> store.soleHolder() ? 1 : 0),
+        byStore(
+            stores,
+            "failing",
+            "1 while the disk is full, damaged or hung.",
+            store -> store.failure().isEmpty() ? 0 : 1));
+  }
+
+  private static MetricSnapshot byStore(
+      List<StoreUsage> stores, String name, String help, ToLongFunction<StoreUsage> value) {
+    GaugeSnapshot.Builder gauge = gauge("store_" + name, help);
+    stores.forEach(store ->
+        gauge.dataPoint(point(Labels.of("group", store.group()), value.applyAsLong(store))));
+    return gauge.build();
   }
 
   private static MetricSnapshot counter(String name, String help, long total) {

@@ -52,7 +52,8 @@ public final class ConfigFile {
             list("signed_groups"),
             text("metrics"),
             text("uplink"),
-            flag("relay"));
+            flag("relay"),
+            list("keep_chat"));
     for (var entry : table.properties()) {
       if (!known.contains(entry.getKey())) {
         throw problem(entry.getKey(), "is not a setting; they are " + String.join(", ", known));

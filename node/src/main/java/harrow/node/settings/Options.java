@@ -16,7 +16,8 @@ public record Options(
     List<String> signedGroups,
     @Nullable String metrics,
     @Nullable String uplink,
-    boolean relay) {
+    boolean relay,
+    List<String> keepChat) {
 
   /** These, and the other's wherever these are silent. */
   public Options or(Options other) {
@@ -31,6 +32,7 @@ public record Options(
         !signedGroups.isEmpty() ? signedGroups : other.signedGroups,
         metrics != null ? metrics : other.metrics,
         uplink != null ? uplink : other.uplink,
-        relay || other.relay);
+        relay || other.relay,
+        !keepChat.isEmpty() ? keepChat : other.keepChat);
   }
 }

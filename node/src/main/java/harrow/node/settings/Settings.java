@@ -49,7 +49,8 @@ public record Settings(
     List<String> signedGroups,
     Optional<Address> metrics,
     UplinkRate uplink,
-    boolean relay) {
+    boolean relay,
+    KeptChats keptChats) {
   /** A rate as tc writes it. */
   private static final Pattern RATE =
       Pattern.compile("([0-9]{1,6}(?:\\.[0-9]{1,6})?) ?([kmg])bit(?:/s)?");
@@ -95,7 +96,8 @@ public record Settings(
         List.copyOf(options.signedGroups()),
         metrics(options.metrics()),
         uplink(options.uplink()),
-        options.relay());
+        options.relay(),
+        KeptChats.parse(options.keepChat()));
   }
 
   /** A port that is bound to IPv4 can send nothing to IPv6, which would pass for a cut. */

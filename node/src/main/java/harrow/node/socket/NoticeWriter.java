@@ -42,7 +42,10 @@ public final class NoticeWriter {
       case Notice.Forgery(Event.Forgery forgery) -> forgery(forgery);
       case Notice.Rekeying rekeying -> begin("rekeying", rekeying.group());
       case Notice.Left left -> left(left);
-      case Notice.Report report -> status(report.status());
+      case Notice.Report report -> {
+        status(report.status());
+        StoreWriter.usage(json, report.stores());
+      }
       case Notice.FromStore store -> {
         begin(StoreWriter.eventOf(store.notice()), store.group());
         StoreWriter.fields(json, store.notice());

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import harrow.crypto.Credential;
 import harrow.node.clients.KeptNotice;
 import harrow.node.clients.StoreNotice;
+import harrow.node.clients.StoreUsage;
 import harrow.protocol.api.Payload;
 import harrow.protocol.store.Draft;
 import harrow.protocol.store.LiveRecord;
@@ -14,11 +15,28 @@ import harrow.protocol.store.SignedRecord;
 import harrow.protocol.store.Stamp;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.List;
 import java.util.Locale;
 
 /** Writes the store's events, and the fields that a live value adds to its message. */
 final class StoreWriter {
   private StoreWriter() {}
+
+  static void usage(JsonGenerator json, List<StoreUsage> stores) throws IOException {
+    json.writeArrayFieldStart("stores");
+    for (StoreUsage store : stores) {
+      json.writeStartObject();
+      json.writeStringField("group", store.group());
+      json.writeNumberField("kept_messages", store.keptMessages());
+      json.writeNumberField("kept_bytes", store.keptBytes());
+      json.writeNumberField("value_bytes", store.valueBytes());
+      json.writeBooleanField("sole_holder", store.soleHolder());
+      json.writeStringField("failure", store.failure());
+      json.writeNumberField("keep_chat_s", store.keepChatS());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
 
   static String eventOf(StoreNotice notice) {
     return switch (notice) {

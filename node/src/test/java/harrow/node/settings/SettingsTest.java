@@ -49,7 +49,8 @@ class SettingsTest {
             List.of(),
             "9740",
             null,
-            false);
+            false,
+            List.of());
 
     assertThatThrownBy(() -> Settings.check(options)).hasMessageContaining("not an address");
   }
@@ -88,7 +89,8 @@ class SettingsTest {
             List.of(),
             null,
             null,
-            false));
+            false,
+            List.of()));
   }
 
   @Test
