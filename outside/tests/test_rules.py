@@ -259,7 +259,7 @@ DOCTORED = {
     "an order told twice": ("kept_comes_once", "twice", repeat("follow o1 c", 86)),
     "orders out of order": ("kept_comes_once", "author's order", delay(1, "log o1 c")),
     "history for a newcomer": ("kept_is_for_members", "newcomer", lambda lines: find(lines, "kept o1 c").update(node="b")),
-    "a false receipt": ("receipts_are_true", "while it was dead", change("receipts o1", stored=["a", "c"])),
+    "a receipt from the dead": ("receipts_are_true", "while it was dead", change("receipts o1", stored=["a", "c"])),
 }
 
 

@@ -2,6 +2,7 @@ package harrow.bridge;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import harrow.client.Event;
+import harrow.client.KeptEvent;
 import harrow.client.Payload;
 import harrow.client.StoreEvent;
 import io.netty.bootstrap.ServerBootstrap;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -70,9 +72,14 @@ public final class Bridge implements AutoCloseable {
    * What the operator has chosen.
    *
    * @param state the directory in which sessions outlast the bridge, if they are to
+   * @param keep how long publications of QoS 1 are kept for devices that are away, if at all
    */
   public record Settings(
-      InetSocketAddress listen, Access access, LocalTopics local, Optional<Path> state) {}
+      InetSocketAddress listen,
+      Access access,
+      LocalTopics local,
+      Optional<Path> state,
+      Optional<Duration> keep) {}
 
   private Bridge(EventLoopGroup loop, Path socket, Settings settings, Consumer<String> log)
       throws IOException {
@@ -80,7 +87,12 @@ public final class Bridge implements AutoCloseable {
     access = settings.access();
     groups =
         new NodeGroups(
-            socket, loop, event -> pass(() -> on(event)), event -> pass(() -> on(event)));
+            socket,
+            loop,
+            settings.keep(),
+            event -> pass(() -> on(event)),
+            event -> pass(() -> on(event)),
+            event -> pass(() -> on(event)));
     NettyLog.sendTo(log);
 
     broker = new Broker(log, groups, Uptime::nowMs, settings.local(), new Spare(Spare.MOST_BYTES));
@@ -292,6 +304,10 @@ public final class Bridge implements AutoCloseable {
     } catch (RuntimeException | Error bug) {
       failure.complete("internal error: " + bug);
     }
+  }
+
+  private void on(KeptEvent event) {
+    broker.on(event);
   }
 
   private void on(StoreEvent event) {

@@ -1,6 +1,7 @@
 package harrow.bridge;
 
 import harrow.client.Event;
+import harrow.client.KeptEvent;
 import harrow.client.StoreEvent;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import java.util.HashMap;
@@ -169,6 +170,17 @@ final class Broker {
       onGap(new Event.Gap(group, "", "store", List.of()));
     }
     deliveries.on(event);
+  }
+
+  void on(KeptEvent event) {
+    switch (event) {
+      case KeptEvent.Live live -> deliveries.onMessage(live.delivery());
+      case KeptEvent.Arrived late -> deliveries.onLate(late.message());
+      case KeptEvent.Expired gap -> onGap(new Event.Gap(gap.group(), "", "expired", gap.authors()));
+      case KeptEvent.Failed failed ->
+          log("kept messages of " + failed.group() + " may be late: " + failed.reason());
+      case KeptEvent.UpToDate _ -> {}
+    }
   }
 
   private void onGap(Event.Gap gap) {

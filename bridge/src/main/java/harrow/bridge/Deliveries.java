@@ -1,6 +1,7 @@
 package harrow.bridge;
 
 import harrow.client.Event;
+import harrow.client.KeptMessage;
 import harrow.client.Repeats;
 import harrow.client.Stamp;
 import harrow.client.StoreEvent;
@@ -56,6 +57,15 @@ final class Deliveries {
         .retained(false)
         .after(nowMs - message.dateMs().orElse(nowMs))
         .ifPresent(sessions::offer);
+  }
+
+  /** Its expiry has run on for as long as it was kept. */
+  void onLate(KeptMessage message) {
+    Publication publication =
+        Envelope.unwrap(message.group(), message.payload()).publication().retained(false);
+    long leftS = Math.max(1, message.expiresIn().toSeconds());
+    sessions.offer(
+        publication.expiryS().orElse(0) > leftS ? publication.expiringIn(leftS) : publication);
   }
 
   private boolean isFirstCopy(Event.Message message, Envelope.Opened opened) {

@@ -6,6 +6,7 @@ import harrow.client.Put;
 import harrow.client.Send;
 import harrow.client.Stamp;
 import harrow.client.Will;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,19 @@ interface Groups {
   CompletableFuture<Optional<String>> join(String group);
 
   CompletableFuture<Outcome> send(Send send);
+
+  /** Whether the operator wants publications of QoS 1 to be kept. */
+  default boolean keeps() {
+    return false;
+  }
+
+  /**
+   * Has a send kept, if {@link #keeps}, but not beyond its expiry. Then {@code saved} runs before
+   * the outcome.
+   */
+  default CompletableFuture<Outcome> keep(Send send, Optional<Duration> expiry, Runnable saved) {
+    return send(send);
+  }
 
   /** Tells the stamp once the value is on the node's disk, which is before any confirmation. */
   CompletableFuture<Outcome> put(Put put, Consumer<Stamp> stored);

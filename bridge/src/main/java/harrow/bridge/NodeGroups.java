@@ -2,6 +2,8 @@ package harrow.bridge;
 
 import harrow.client.Client;
 import harrow.client.Event;
+import harrow.client.HarrowException;
+import harrow.client.KeptEvent;
 import harrow.client.Outcome;
 import harrow.client.Put;
 import harrow.client.Send;
@@ -10,7 +12,10 @@ import harrow.client.StoreEvent;
 import harrow.client.Will;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -23,13 +28,23 @@ import org.jspecify.annotations.Nullable;
 final class NodeGroups implements Groups {
   private final Client client;
   private final Executor loop;
+  private final Optional<Duration> keep;
+  private final Consumer<KeptEvent> keptListener;
 
   /** Only the library's thread uses it. */
   private final Set<String> watched = new HashSet<>();
 
-  /** Both consumers are called on the library's thread. */
-  NodeGroups(Path socket, Executor loop, Consumer<Event> listener, Consumer<StoreEvent> watcher)
+  /** The consumers are called on the library's thread. */
+  NodeGroups(
+      Path socket,
+      Executor loop,
+      Optional<Duration> keep,
+      Consumer<Event> listener,
+      Consumer<StoreEvent> watcher,
+      Consumer<KeptEvent> keptListener)
       throws IOException {
+    this.keep = keep;
+    this.keptListener = keptListener;
     this.loop = loop;
     this.client =
         Client.connect(
@@ -49,12 +64,48 @@ final class NodeGroups implements Groups {
 
   @Override
   public CompletableFuture<Optional<String>> join(String group) {
-    return answer(client.join(group));
+    client.keeping().listen(group, keptListener);
+    return answer(
+        client
+            .join(group)
+            .whenComplete((_, failure) -> {
+              if (refusal(failure).filter(reason -> !PASSING.contains(reason)).isPresent()) {
+                client.keeping().stopListening(group);
+              }
+            }));
   }
 
   @Override
   public CompletableFuture<Outcome> send(Send send) {
     return client.trySend(send).thenApplyAsync(outcome -> outcome, loop);
+  }
+
+  @Override
+  public boolean keeps() {
+    return keep.isPresent();
+  }
+
+  @Override
+  public CompletableFuture<Outcome> keep(Send send, Optional<Duration> expiry, Runnable saved) {
+    if (keep.isEmpty()) {
+      return send(send);
+    }
+    Duration time = Collections.min(List.of(keep.get(), expiry.orElse(keep.get())));
+    return client
+        .keeping()
+        .trySend(send, time)
+        .thenCompose(answer -> {
+          loop.execute(saved);
+          return answer.outcome();
+        })
+        .handleAsync(
+            (outcome, failure) ->
+                failure == null
+                    ? outcome
+                    : failure.getCause() instanceof HarrowException no && no.isRefusal()
+                        ? new Outcome.Refused(String.valueOf(no.getMessage()))
+                        : new Outcome.Unknown(),
+            loop);
   }
 
   @Override

@@ -35,7 +35,8 @@ final class Outgoing {
   private final long publishedMs;
   private @Nullable Put first;
   private @Nullable Stamp stamp;
-  private boolean awaitsStamp;
+  private boolean awaitsDisk;
+  private boolean kept;
 
   /**
    * @param claim the name under which its client has a will for this topic
@@ -73,11 +74,15 @@ final class Outgoing {
 
   /** A value goes again under its first stamp, so that it cannot beat one that has replaced it. */
   boolean mayGoAgain() {
-    return !awaitsStamp;
+    return !awaitsDisk;
   }
 
   /** Hands it to the node for that view alone, or else gives its verdict and returns nothing. */
   Optional<Attempt> attempt(Groups groups, Envelope.Id id, String view, long nowMs) {
+    if (kept) {
+      verdict.complete(Verdict.SUCCESS);
+      return Optional.empty();
+    }
     Optional<Publication> left = publication.after(nowMs - publishedMs);
     if (left.isEmpty() && !publication.retain()) {
       verdict.complete(Verdict.failure("it expired before it could be confirmed"));
@@ -102,7 +107,28 @@ final class Outgoing {
             payload,
             going.retain()
                 ? put(groups, payload, going, view)
-                : groups.send(send(payload, going).onlyInView(view))));
+                : transmit(groups, send(payload, going).onlyInView(view), going)));
+  }
+
+  private CompletableFuture<Outcome> transmit(Groups groups, Send send, Publication going) {
+    if (going.qos() != 1 || !groups.keeps()) {
+      return groups.send(send);
+    }
+    awaitsDisk = true;
+    return groups
+        .keep(send, going.lifetime(), this::saved)
+        .whenComplete((_, _) -> {
+          awaitsDisk = false;
+          if (kept) {
+            verdict.complete(Verdict.SUCCESS);
+          }
+        });
+  }
+
+  /** The nodes now see to it that it arrives, so it never goes again. */
+  private void saved() {
+    kept = true;
+    awaitsDisk = false;
   }
 
   private Send send(Payload payload, Publication left) {
@@ -125,14 +151,14 @@ final class Outgoing {
             ? plain.clearing()
             : going.lifetime().map(plain::expiringAfter).orElse(plain);
     first = claim.map(put::claimedBy).orElse(put);
-    awaitsStamp = true;
+    awaitsDisk = true;
     return groups
         .put(first.onlyInView(view), this::stored)
-        .whenComplete((_, _) -> awaitsStamp = false);
+        .whenComplete((_, _) -> awaitsDisk = false);
   }
 
   private void stored(Stamp given) {
     stamp = given;
-    awaitsStamp = false;
+    awaitsDisk = false;
   }
 }

@@ -93,7 +93,8 @@ class BridgeTest {
     server.bind(UnixDomainSocketAddress.of(path));
     var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     var settings =
-        new Bridge.Settings(listen, Access.OPEN, new LocalTopics(List.of()), Optional.empty());
+        new Bridge.Settings(
+            listen, Access.OPEN, new LocalTopics(List.of()), Optional.empty(), Optional.empty());
     var starting = new FutureTask<>(() -> Bridge.start(path, settings, _ -> {}));
     Thread.ofPlatform().start(starting);
     return starting;

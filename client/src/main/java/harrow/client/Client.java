@@ -143,13 +143,14 @@ public final class Client implements AutoCloseable {
     return send(send, this::attempt);
   }
 
-  private CompletableFuture<Saved> keep(Send send, ObjectNode fields) {
+  private CompletableFuture<Saved> keep(Send send, ObjectNode fields, boolean mayWait) {
     CompletableFuture<Saved> saved = new CompletableFuture<>();
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     Consumer<JsonNode> onSaved =
         json -> saved.complete(new Saved(Wire.text(json, "id"), KeptWire.sent(json), outcome));
+    Route route = checked -> session.send(checked, fields, onSaved);
     var _ =
-        send(send.resending(0), checked -> session.send(checked, fields, onSaved))
+        (mayWait ? send(send.resending(0), route) : trySend(send.resending(0), route))
             .thenAccept(result -> {
               if (!saved.isDone()) {
                 saved.completeExceptionally(

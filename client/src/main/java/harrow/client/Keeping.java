@@ -36,7 +36,7 @@ public final class Keeping {
 
   /** Sends with more fields, within the client's window. */
   interface Sender {
-    CompletableFuture<Saved> send(Send send, ObjectNode fields);
+    CompletableFuture<Saved> send(Send send, ObjectNode fields, boolean mayWait);
   }
 
   private final Supplier<Session> session;
@@ -63,12 +63,17 @@ public final class Keeping {
    * @return once it is on the node's disk
    */
   public CompletableFuture<Saved> send(Send send, Duration keep) {
-    return sender.send(send, keptFor(keep));
+    return sender.send(send, keptFor(keep), true);
+  }
+
+  /** Sends like {@link #send(Send, Duration)}, but is refused rather than wait for room. */
+  public CompletableFuture<Saved> trySend(Send send, Duration keep) {
+    return sender.send(send, keptFor(keep), false);
   }
 
   /** Sends a kept message that replaces this device's last with the same key. */
   public CompletableFuture<Saved> send(Send send, Duration keep, String key) {
-    return sender.send(send, keptFor(keep).put("key", key));
+    return sender.send(send, keptFor(keep).put("key", key), true);
   }
 
   private static ObjectNode keptFor(Duration keep) {
@@ -82,6 +87,11 @@ public final class Keeping {
    */
   public void listen(String group, Consumer<KeptEvent> listener) {
     listeners.put(group, listener);
+  }
+
+  /** Undoes {@link #listen}. Call it only outside the group. */
+  public void stopListening(String group) {
+    listeners.remove(group);
   }
 
   /**
@@ -170,7 +180,8 @@ public final class Keeping {
                   .put("upload", upload)
                   .put("name", name)
                   .put("bytes", file.bytes())
-                  .put("sha256", file.sha256())));
+                  .put("sha256", file.sha256()),
+              true));
     } catch (IOException | RuntimeException e) {
       session.get().cancel(caption.group(), upload);
       throw e;

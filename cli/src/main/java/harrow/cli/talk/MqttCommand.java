@@ -4,6 +4,7 @@ import harrow.bridge.Access;
 import harrow.bridge.Bridge;
 import harrow.bridge.LocalTopics;
 import harrow.bridge.Passwords;
+import harrow.cli.front.Lifetime;
 import harrow.cli.front.NodeOption;
 import harrow.cli.front.Serving;
 import harrow.cli.front.TlsOptions;
@@ -12,6 +13,7 @@ import harrow.node.Spool;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -80,6 +82,16 @@ public final class MqttCommand implements Callable<Integer> {
       description = "Keep stored sessions here across restarts, unencrypted.")
   private @Nullable Path state;
 
+  // Off by default: each publication is then written to every member's disk, and may arrive long
+  // after it was true. It gains that a bridge which was cut off misses none. Turn it on for alarms
+  // and orders, and not for frequent readings. See journal/kept-messages.md.
+  @Option(
+      names = "--keep",
+      paramLabel = "TIME",
+      converter = Lifetime.class,
+      description = "Keep publications of QoS 1 for devices that are away, for a time such as 24h.")
+  private @Nullable Duration keep;
+
   @Mixin private final TlsOptions tls = new TlsOptions();
   @Mixin private final NodeOption node = new NodeOption();
 
@@ -88,7 +100,11 @@ public final class MqttCommand implements Callable<Integer> {
     InetSocketAddress address = Serving.address(listen, "127.0.0.1:1883");
     var settings =
         new Bridge.Settings(
-            address, access(address), new LocalTopics(local), Optional.ofNullable(state));
+            address,
+            access(address),
+            new LocalTopics(local),
+            Optional.ofNullable(state),
+            Optional.ofNullable(keep));
     Spool log = new Spool(System.err);
     CompletableFuture<Bridge> started = new CompletableFuture<>();
     Signal.handle(

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -121,6 +122,62 @@ class KeptCommandsIT {
         .containsPattern("ops +1 message, .*some are on no other disk yet");
     assertThat(harrow(convoy.start(), "", "sub", "ops", "--count", "1").output())
         .contains("Late: hq sent this at ", "turn back\n");
+  }
+
+  @Test
+  void aBridgeKeepsQos1ForOneThatWasAway() throws Exception {
+    String near = bridge(hq, "--keep=1h");
+    String far = bridge(convoy.start());
+    Path heard = directory.resolve("heard");
+    machine.start(
+        heard, "mosquitto_sub", "-L", "mqtt://" + far + "/ops/#", "-q", "1", "-c", "-i", "driver");
+    while (!Files.readString(heard).contains("ready")) {
+      machine.run("", "mosquitto_pub", "-L", "mqtt://" + near + "/ops/test", "-m", "ready");
+    }
+    machine.run("", "kill", "-STOP", Long.toString(convoy.process.pid()));
+    try (Line line = hq.connect().join()) {
+      line.awaitMembers(1);
+    }
+    for (String qos : List.of("0", "1")) {
+      machine.run(
+          "",
+          "mosquitto_pub",
+          "-L",
+          "mqtt://" + near + "/ops/alarm",
+          "-q",
+          qos,
+          "-m",
+          "flood at QoS " + qos);
+    }
+    machine.run("", "kill", "-CONT", Long.toString(convoy.process.pid()));
+    while (!Files.readString(heard).contains("flood")) {
+      Thread.sleep(50);
+    }
+
+    assertThat(Files.readAllLines(heard))
+        .filteredOn(line -> line.contains("flood"))
+        .containsExactly("flood at QoS 1");
+  }
+
+  /** Returns its address once it is in the group. */
+  private String bridge(Device device, String... options) throws Exception {
+    String address = Machine.freeTcpAddress();
+    Path log = device.home.resolve("bridge");
+    machine.start(
+        log,
+        Stream.concat(
+                Stream.of(
+                    machine.launcher,
+                    "mqtt",
+                    "--group=ops",
+                    "--listen=" + address,
+                    "--socket=" + device.socket),
+                Stream.of(options))
+            .toArray(String[]::new));
+    while (!Files.readString(log).contains("MQTT is served")) {
+      Thread.sleep(50);
+    }
+    return address;
   }
 
   private Ended harrow(Device device, String input, String... words) throws Exception {

@@ -119,7 +119,7 @@ final class Keeping {
     if (first.late() && node != send.seat().node()) {
       List<Span> meetings = meetings(node, holders, first.atUs());
       tally
-          .catchUpsOf(evidence.plan.sites().get(evidence.plan.nodes().get(node).site()).name())
+          .catchUpsOf(whoWasAway(send, node))
           .add(meetings.isEmpty() ? 0 : first.atUs() - meetings.getLast().fromUs);
       if (evidence.memberships(node).getFirst().joinedUs() - WRITING_US > send.sent().endedUs()) {
         breach(Promise.KEPT_IS_NOT_LOST, send, node, "got it, although it first joined afterwards");
@@ -135,6 +135,22 @@ final class Keeping {
             "got it again at " + evidence.time(copies.get(i).atUs()));
       }
     }
+  }
+
+  /** The site of whichever of the two was on the smaller side, and whether that device was down. */
+  private String whoWasAway(Send send, int node) {
+    int sender = send.seat().node();
+    Epoch epoch = evidence.history.at(send.sent().submittedUs());
+    if (epoch.together(node, sender)) {
+      epoch = evidence.history.at(send.sent().submittedUs() + WRITING_US);
+    }
+    int away = sideSize(epoch, sender) < sideSize(epoch, node) ? sender : node;
+    return evidence.plan.sites().get(evidence.plan.nodes().get(away).site()).name()
+        + (epoch.isDown(away) ? ", restarted" : "");
+  }
+
+  private static int sideSize(Epoch epoch, int node) {
+    return epoch.sideOf(node) == Epoch.NO_SIDE ? 0 : epoch.sides().get(epoch.sideOf(node)).length;
   }
 
   private List<Holder> holdersOf(Send send, Map<Integer, List<KeptRecord.Got>> got) {

@@ -13,7 +13,7 @@ final class KeptTally {
   long lost;
   long repeated;
 
-  /** By the site of the device that caught up. */
+  /** By the site that had been away, whether it sent the messages or got them. */
   Map<String, Spread> catchUps = new TreeMap<>();
 
   Spread catchUpsOf(String site) {

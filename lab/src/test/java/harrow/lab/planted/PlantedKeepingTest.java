@@ -2,7 +2,6 @@ package harrow.lab.planted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.lab.attacker.Transcript;
 import harrow.lab.check.Verdict;
 import harrow.lab.hosts.SharedChecking;
 import harrow.lab.plan.Plan;
@@ -45,7 +44,10 @@ class PlantedKeepingTest {
 
   @Test
   void aRunThatOwesNothingFails() {
-    assertThat(run(0).passed()).isFalse();
+    Report report = run(0);
+
+    assertThat(report.detail().violations()).isEmpty();
+    assertThat(report.passed()).isFalse();
   }
 
   @Test
@@ -90,7 +92,7 @@ class PlantedKeepingTest {
   /** It is judged in parts, as a run on many machines is. */
   private static Report run(int perS, Edit... edits) {
     Plan plan = Plan.of(ScenarioParser.parse(SCENARIO.formatted(perS)), 1);
-    Recording run = Variant.of(List.of(edits)).run(plan, new Transcript());
+    Recording run = Variant.runUntapped(List.of(edits), plan);
     Measurements none = new Measurements("sim", List.of(), List.of(), List.of(), List.of());
     return Verdict.of(run, SharedChecking.judge(run, 3), none).report();
   }

@@ -40,9 +40,19 @@ public final class Variant extends ClassLoader {
         Editor.compile(Stream.concat(Stream.of(Fault.TAP), edits.stream()).toList()));
   }
 
+  /** Runs a copy whose cipher suite is not tapped, as one with a store must be. */
+  static Recording runUntapped(List<Edit> edits, Plan plan) {
+    return new Variant(edits.isEmpty() ? Map.of() : Editor.compile(edits))
+        .run("PlainSimulation", plan, new Transcript());
+  }
+
   public Recording run(Plan plan, Transcript transcript) {
+    return run("TappedSimulation", plan, transcript);
+  }
+
+  private Recording run(String entry, Plan plan, Transcript transcript) {
     try {
-      Class<?> simulator = loadClass("harrow.lab.sim.TappedSimulation");
+      Class<?> simulator = loadClass("harrow.lab.sim." + entry);
       return ((Simulator) simulator.getConstructor().newInstance()).run(plan, transcript);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);

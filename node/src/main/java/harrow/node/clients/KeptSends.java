@@ -87,7 +87,9 @@ final class KeptSends {
       public void start(Consumer<Store.Answer<LivePost>> done) {
         Event.View open = Objects.requireNonNull(desk.openView(group));
         if (isForAnother(open)) {
-          done.accept(new Store.Answer<>(null, "the view that it was meant for has ended", true));
+          done.accept(
+              new Store.Answer<>(
+                  null, "it was only for view " + asked.view() + ", which has ended", true));
           return;
         }
         author = GroupKept.nameOf(open.me());

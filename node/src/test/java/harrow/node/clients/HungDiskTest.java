@@ -146,6 +146,30 @@ class HungDiskTest {
         .containsExactly("kept");
   }
 
+  @Test
+  void aWatcherIsToldEvenIfNoClientWrites() {
+    pair.join(pair.bo).awaitMembers(2);
+    pair.runFor(8 * SECOND);
+
+    assertThat(told()).containsExactly("watch failed");
+    assertThat(pair.ana.stores().getFirst().failure()).isEqualTo(StoreQueue.DISK_HANGS);
+  }
+
+  @Test
+  void aKeptSendHasNoOutcomeButARefusalUntilItIsOnTheDisk() {
+    for (String ref : List.of("syncing", "queued")) {
+      pair.runFor(2 * SECOND);
+      ask(new KeptRequest.Keep(new Request.Send(GROUP, ref, text("v"), 1000, 0), 60, "", null));
+    }
+    pair.runFor(9 * SECOND);
+    assertThat(told()).containsExactlyInAnyOrder("watch failed", "queued Refused");
+
+    hangs = false;
+    pair.runFor(SECOND);
+    assertThat(told()).containsSubsequence("syncing Saved", "syncing Stable");
+    assertThat(pair.ana.stores().getFirst().keptMessages()).isOne();
+  }
+
   private void waitOutTheDefaultHold() {
     for (long ms = 0; ms <= Request.Send.DEFAULT_HOLD_MS; ms += 1000) {
       pair.runFor(SECOND);

@@ -1,5 +1,6 @@
 package harrow.node.store;
 
+import static harrow.protocol.station.Agenda.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -31,6 +32,25 @@ class DiskTest {
   void pitch(@TempDir Path directory) {
     camp = new Camp(directory.resolve("an odd?place=%20#1"), 1);
     camp.limits = new Limits(2 << 20, 1 << 20);
+  }
+
+  @Test
+  void aValueForWhichThereIsNoRoomIsAFailureUntilItHasBeenFetched() {
+    Node roomy = camp.node("roomy");
+    camp.limits = new Limits(20_000, 20_000);
+    Node small = camp.node("small");
+    roomy.put("road", "open");
+    roomy.put("map", "x".repeat(39_000));
+    camp.link(roomy, small);
+    camp.settle();
+    roomy.put("road", "mined".repeat(1000));
+    camp.settle();
+    assertThat(small.page().failure()).contains("is full");
+
+    roomy.put(Camp.clearing("map"));
+    camp.runFor(310 * SECOND);
+    assertThat(small.page().failure()).isNull();
+    assertThat(small.values()).isEqualTo(roomy.values());
   }
 
   @Test

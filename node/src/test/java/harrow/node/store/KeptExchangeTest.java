@@ -271,7 +271,7 @@ class KeptExchangeTest extends KeptCamp {
                         Priority.NORMAL,
                         new PostWriter.Manifest(upload, "map", map.length, new byte[32])))
             .id("ana");
-    ana.tell(Replica::announce);
+    ana.tell(replica -> replica.kept().onOutcome(id, false));
     camp.settle();
     camp.link(ana, cy);
     camp.runFor(1300 * MS);

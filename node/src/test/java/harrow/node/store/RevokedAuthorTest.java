@@ -1,5 +1,6 @@
 package harrow.node.store;
 
+import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.store.Camp.Node;
@@ -21,6 +22,30 @@ class RevokedAuthorTest {
   @BeforeEach
   void pitch(@TempDir Path directory) {
     camp = new Camp(directory, 1);
+  }
+
+  @Test
+  void anOlderValueDoesNotReturnHoweverManyKeysTheRevokedDeviceHad() {
+    camp.limits = new Limits(2 << 20, 1 << 20);
+    Node base = camp.node("base");
+    Node away = camp.node("away");
+    Node lost = camp.node("lost");
+    away.put("road", "open");
+    camp.runFor(SECOND);
+    lost.putMany("k", 2000, "v");
+    lost.put("road", "mined");
+    camp.link(lost, base);
+    camp.settle();
+    lost.kill();
+    base.replicas.transact(
+        () -> base.replicas.revoke(Map.of("lost", lost.identity.credential().generation())));
+    camp.settle();
+    base.reboot();
+    camp.link(base, away);
+    camp.settle();
+
+    assertThat(base.values()).isEmpty();
+    assertThat(away.values()).isEmpty();
   }
 
   @Test
@@ -87,7 +112,7 @@ class RevokedAuthorTest {
     revoke(thief, hq);
     hq.putMany("large", 15, "x".repeat(60_000));
     assertThat(hq.values()).hasSize(15);
-    assertThat(hq.warnings).singleElement().asString().contains("thief had too many keys");
+    assertThat(hq.warnings).isEmpty();
   }
 
   private static void revoke(Node device, Node... informed) {

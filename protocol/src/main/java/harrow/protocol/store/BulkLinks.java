@@ -242,7 +242,9 @@ public final class BulkLinks implements Service, Bulk {
     new StoreFrame(open.group.name(), piece).sendTo(link);
     if (link.isFar()) {
       paces
-          .computeIfAbsent(link, _ -> new Scavenger())
+          .computeIfAbsent(
+              link,
+              _ -> new Scavenger(Math.min(links.budget().controller.capacity(), link.peerRate())))
           .spend(station.nowUs(), piece.length, 3 * RETRY_US, link.minRttUs(), link.queueUs());
     }
     if (first.isEmpty()) {

@@ -7,6 +7,7 @@ public final class NoteKinds {
   static final int RECIPIENTS = 2;
   static final int ARRIVALS = 3;
   static final int RECEIPTS = 4;
+  static final int FLOOR = 5;
 
   private NoteKinds() {}
 }

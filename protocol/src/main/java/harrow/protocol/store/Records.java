@@ -3,6 +3,8 @@ package harrow.protocol.store;
 import harrow.crypto.Credential;
 import harrow.crypto.Identity;
 import harrow.protocol.api.Payload;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +23,8 @@ final class Records {
 
   /**
    * The clearings for one revoked author weigh at most this fraction of a share. They are kept for
-   * good, so a thief that had invented keys would otherwise use up every honest member's room.
+   * good, so a thief that had invented keys would otherwise use up every honest member's room. Each
+   * further key gets only a note of its time, and is cleared if an older value ever comes.
    */
   private static final int REVOKED_SHARE_DIVISOR = 4;
 
@@ -38,6 +41,8 @@ final class Records {
   private boolean changed;
   private boolean dropped;
   private boolean warned;
+  private boolean cleared;
+  private @Nullable String overflow;
 
   Records(Replicas.Context context, String group) {
     this.context = context;
@@ -131,7 +136,14 @@ final class Records {
     if (replaced != null && !held.record().beats(replaced.record())) {
       return false;
     }
+    if (replaced == null
+        && shelf.note(NoteKinds.FLOOR, slot.rest()) instanceof byte[] floor
+        && held.record().stamp().timeUs() < new Reader(floor).id()) {
+      cleared = true;
+      return merge(clearing(held.record(), new Reader(floor).id()));
+    }
     if (lackOfRoom(held, replaced, SLACK) instanceof String reason) {
+      overflow = reason;
       if (!warned) {
         context.warn().accept("records of " + held.author().name() + " are not kept: " + reason);
       }
@@ -232,17 +244,18 @@ final class Records {
     shelf.valuesOf(
         author,
         held -> {
-          Held clearing = clearingFor(held.record());
-          roomBytes[0] -= clearing.record().weight();
-          return roomBytes[0] >= 0 && clearings.add(clearing);
+          long timeUs = clearingTimeUs(held.record());
+          if (roomBytes[0] >= 0) {
+            Held clearing = clearing(held.record(), timeUs);
+            roomBytes[0] -= clearing.record().weight();
+            if (roomBytes[0] >= 0) {
+              return clearings.add(clearing);
+            }
+          }
+          shelf.putNote(
+              NoteKinds.FLOOR, slotOf(held.record()).rest(), new Writer(8).id(timeUs).toBytes());
+          return true;
         });
-    if (roomBytes[0] < 0) {
-      context
-          .warn()
-          .accept(
-              "the revoked device %s had too many keys in %s to clear; older values may return"
-                  .formatted(author.name(), group));
-    }
     return clearings;
   }
 
@@ -250,9 +263,12 @@ final class Records {
    * It has the record's own time, so that it beats and loses to the same values. A time that no
    * clock follows is lowered, which frees the key.
    */
-  private Held clearingFor(SignedRecord record) {
+  private long clearingTimeUs(SignedRecord record) {
     clock.follow(record.stamp().timeUs());
-    long timeUs = Math.min(record.stamp().timeUs(), clock.nowUs());
+    return Math.min(record.stamp().timeUs(), clock.nowUs());
+  }
+
+  private Held clearing(SignedRecord record, long timeUs) {
     Draft draft = new Draft(record.draft().key(), NOTHING, true, Draft.FOR_EVER);
     return sign(new Content(RecordKind.VALUE, timeUs, draft, "", 0));
   }
@@ -260,6 +276,20 @@ final class Records {
   /** One for each kind, by its code. */
   List<Long> fingerprints() {
     return Arrays.stream(RecordKind.values()).map(kind -> shelf.fingerprint(kind.range())).toList();
+  }
+
+  /** Whether it has cleared a key of its own accord since this was last asked. */
+  boolean takeCleared() {
+    boolean any = cleared;
+    cleared = false;
+    return any;
+  }
+
+  /** Why a record was turned away since this was last asked, or null if none was. */
+  @Nullable String takeOverflow() {
+    String reason = overflow;
+    overflow = null;
+    return reason;
   }
 
   boolean hasChanged() {

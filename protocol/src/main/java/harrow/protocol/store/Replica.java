@@ -21,6 +21,9 @@ public final class Replica {
 
   private static final long LONGEST_REST_US = 300 * SECOND;
 
+  /** Records for which there was no room are asked for again this often. */
+  private static final long RETRY_US = 300 * SECOND;
+
   /** Values that expire at different times are erased together, at most this late. */
   private static final long SWEEP_GAP_US = SECOND;
 
@@ -54,6 +57,11 @@ public final class Replica {
   /** It stands from a failed transaction until all that the neighbours hold has been saved. */
   private @Nullable String failure;
 
+  /** It stands from a record for which there was no room until a whole comparison has met none. */
+  private @Nullable String overflow;
+
+  private long retryUs = NEVER;
+  private boolean overflowChanged;
   private boolean recovered;
   private long restUs;
   private long restUntilUs;
@@ -183,7 +191,7 @@ public final class Replica {
         };
     records.shelf.arrivals(RecordKind.VALUE, cursor, page);
     return new Page(
-        page.values, page.end, page.bytes < maxBytes, reported == Gathered.RECORDS, failure);
+        page.values, page.end, page.bytes < maxBytes, reported == Gathered.RECORDS, trouble());
   }
 
   long asksTo(String device) {
@@ -222,11 +230,41 @@ public final class Replica {
       recovered = true;
       nextUs = nowUs;
     }
+    if (records.takeCleared()) {
+      exchange.announce();
+      nextUs = nowUs;
+    }
+    nextUs = Math.min(nextUs, reviewOverflow(nowUs));
     if (records.shelf.removeDamaged()) {
       exchange.fetchAgain();
       nextUs = nowUs;
     }
     return Math.min(nextUs, Math.max(expiryUs, sweepUs));
+  }
+
+  /** Returns when to look again. */
+  private long reviewOverflow(long nowUs) {
+    if (records.takeOverflow() instanceof String reason) {
+      overflowChanged |= overflow == null;
+      overflow = reason;
+      retryUs = Math.min(retryUs, nowUs + RETRY_US);
+    } else if (overflow != null
+        && retryUs == NEVER
+        && exchange.hasCompany()
+        && exchange.isInStep()) {
+      overflowChanged = true;
+      overflow = null;
+    }
+    if (nowUs < retryUs) {
+      return retryUs;
+    }
+    retryUs = NEVER;
+    exchange.fetchAgain();
+    return nowUs;
+  }
+
+  private @Nullable String trouble() {
+    return failure != null ? failure : overflow;
   }
 
   void beforeCommit() {
@@ -239,6 +277,11 @@ public final class Replica {
   /** All that was done since the last commit is on the disk. */
   void onCommit() {
     kept.onCommit();
+    if (overflowChanged) {
+      overflowChanged = false;
+      context.outputs().failing(records.group, trouble());
+      context.outputs().changed(records.group);
+    }
     if (bytes > 0 ? bytes != reportedBytes : reportedBytes > 0) {
       reportedBytes = Math.max(0, bytes);
       context.outputs().sized(records.group, reportedBytes);
@@ -254,7 +297,7 @@ public final class Replica {
       recovered = false;
       failure = null;
       restUs = 0;
-      context.outputs().failing(records.group, null);
+      context.outputs().failing(records.group, overflow);
     }
   }
 

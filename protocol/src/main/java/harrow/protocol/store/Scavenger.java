@@ -22,13 +22,18 @@ final class Scavenger {
 
   private static final double LATER_GROWTH = 1.1;
 
-  private double rate = FIRST_RATE;
+  private double rate;
 
   /** The rate that last met a queue. Growth is slow from half of it until it is well exceeded. */
   private double queuedRate;
 
   private long paidUpUs;
   private long judgeUs;
+
+  /** It starts at half of what both uplinks are known to carry, in bytes a second. */
+  Scavenger(double knownRate) {
+    rate = Math.max(FIRST_RATE, knownRate / 2);
+  }
 
   boolean allows(long nowUs) {
     return nowUs >= paidUpUs;
