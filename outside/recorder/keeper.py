@@ -4,6 +4,7 @@ import asyncio
 import json
 from typing import Any, cast
 
+from . import orders
 from .record import MARK, Record, condense
 
 GROUP = "values"
@@ -49,6 +50,7 @@ class Keeper(asyncio.Protocol):
         event.pop("audit", None)
         if event["event"] == "status":
             rolls = {each["group"]: {field: each.get(field) for field in ROLL} for each in event["groups"]}
+            rolls.pop(orders.GROUP, None)  # its joins are not among the lines that the rules about rolls read
             event = {"event": "status", "revoked": event["revoked"], "rolls": rolls}
         self._note("in", body=event)
         match event["event"]:

@@ -22,8 +22,9 @@ class Post:
     def __init__(self, record: Record, node: str, socket: Path) -> None:
         self.node = node
         self.members: set[str] = set()
-        self.followed: set[str] = set()
-        self.saved: list[str] = []
+        self.known: set[str] = set()  # all that it has seen in a view, on its present disk
+        self.followed: set[str] = set()  # refs
+        self.saved: dict[str, str] = {}  # the id of each ref
         self.open_sends: set[str] = set()
         self.has_listed = False
         self._record = record
@@ -56,12 +57,13 @@ class Post:
         match event["event"], event.get("ref"):
             case "view", _:
                 self.members = {member.partition("/")[0] for member in event["members"]}
+                self.known |= self.members
             case "saved", _:
-                self.saved.append(event["kept_id"])
+                self.saved[event["ref"]] = event["kept_id"]
             case "outcome", _:
                 self.open_sends.discard(event["ref"])
             case "logged", "follow":
-                self.followed.add(event["kept_id"])
+                self.followed.add(event["id"])
             case "log_end", "log":
                 self.has_listed = True
 
@@ -77,6 +79,7 @@ class Orders:
     def __init__(self, record: Record, random: Random, sockets: dict[str, Path]) -> None:
         self._posts = {node: Post(record, node, socket) for node, socket in sockets.items()}
         self._random = random
+        self._owed: dict[str, set[str]] = {}  # the devices, for each ref
         self._ending = False
 
     async def flow(self) -> None:
@@ -108,20 +111,20 @@ class Orders:
 
     def on_lost_disk(self, node: str) -> None:
         if post := self._posts.get(node):
+            post.known.clear()
             post.followed.clear()
             post.saved.clear()
 
     def _act(self, post: Post, ref: str) -> None:
         if post.saved and self._random.random() < 0.1:
-            post.request("receipts", ref=ref, id=post.saved[-1], follow=True)
+            post.request("receipts", ref=ref, id=next(reversed(post.saved.values())), follow=True)
         elif post.members:
             post.open_sends.add(ref)
+            self._owed[ref] = set(post.known)
             text = f"{MARK}{ref}|".ljust(int(2 ** self._random.uniform(5, 11)), ".")
             post.request("send", ref=ref, keep_s=KEEP_S, text=text)
 
     def _agree(self) -> bool:
         everything = {each for post in self._posts.values() for each in (*post.followed, *post.saved)}
-        return all(
-            post.members == set(self._posts) and not post.open_sends and post.followed == everything
-            for post in self._posts.values()
-        )
+        at_rest = all(post.members == set(self._posts) and not post.open_sends for post in self._posts.values())
+        return at_rest and all(ref in self._posts[node].followed for ref in everything for node in self._owed[ref])

@@ -27,6 +27,9 @@ final class Scavenger {
   /** The rate that last met a queue. Growth is slow from half of it until it is well exceeded. */
   private double queuedRate;
 
+  /** In this round trip. A burst of messages that has drained again is no standing queue. */
+  private long leastQueueUs = Long.MAX_VALUE;
+
   private long paidUpUs;
   private long judgeUs;
 
@@ -45,15 +48,17 @@ final class Scavenger {
    * @param slackUs how late a sender may have come without losing its turn
    */
   void spend(long nowUs, int bytes, long slackUs, long roundTripUs, long queueUs) {
+    leastQueueUs = Math.min(leastQueueUs, queueUs);
     if (nowUs >= judgeUs) {
       judgeUs = nowUs + roundTripUs + queueUs + slackUs;
-      if (queueUs > UplinkController.queueLimitUs(Promised.LEAST_UPLINK_RATE)) {
+      if (leastQueueUs > UplinkController.queueLimitUs(Promised.LEAST_UPLINK_RATE)) {
         queuedRate = rate;
         rate = Math.max(LEAST_RATE, rate / 2);
       } else if (paidUpUs >= nowUs - slackUs) {
         // Only a rate that is used up is raised.
         rate *= rate < 1.5 * queuedRate ? LATER_GROWTH : FIRST_GROWTH;
       }
+      leastQueueUs = Long.MAX_VALUE;
     }
     paidUpUs = Math.max(paidUpUs, nowUs - slackUs) + (long) (bytes * SECOND / rate);
   }
