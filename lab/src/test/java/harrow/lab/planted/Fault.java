@@ -38,10 +38,10 @@ enum Fault {
       List.of(Promise.ONLY_MEMBERS, Flaw.OUTSIDER_READS, Symptom.EVICTION),
       new Edit(
           "protocol.membership.RollCall",
-          "tally.add(holdings.get(i), members.get(i));",
+          "tally.add(views.takeLeavesFrom(holdings.get(i)), members.get(i));",
           """
           if (caller != null || !branches.isEmpty() || !call.cause().name().equals("LEAVE")) {
-            tally.add(holdings.get(i), members.get(i));
+            tally.add(views.takeLeavesFrom(holdings.get(i)), members.get(i));
           }
           """),
       new Edit(

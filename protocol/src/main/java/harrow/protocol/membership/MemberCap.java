@@ -12,7 +12,10 @@ import harrow.protocol.link.Link;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Overlay;
 import harrow.protocol.overlay.Tree;
+import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Station;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps newcomers waiting while a tree holds more members than a view can list (T14). A roll call
@@ -40,9 +43,25 @@ final class MemberCap {
   boolean refuses(Report summary) {
     boolean over = summary.size() > station.maxMembers && summary.need() != Need.NONE;
     if (over) {
-      turnNewcomersAway();
+      turnNewcomersAway(_ -> true);
     }
     return over;
+  }
+
+  /**
+   * Newcomers may come after the root has counted. Returns whether they have crowded a branch out
+   * of that attempt and been turned away, so that the root should call again.
+   */
+  boolean makesRoomIn(@Nullable RollCall attempt) {
+    if (attempt == null || !attempt.hasOverflowed()) {
+      return false;
+    }
+    Roster roster = views.current() instanceof View view ? view.roster() : Roster.EMPTY;
+    long taken =
+        attempt.answerers().stream().filter(each -> roster.indexOf(each.name()) < 0).count();
+    boolean takenFit = roster.size() + taken <= station.maxMembers;
+    turnNewcomersAway(child -> !takenFit || attempt.sizeBelow(child) == 0);
+    return true;
   }
 
   /** Tells one that wants to join a full view why it has to wait. */
@@ -58,28 +77,29 @@ final class MemberCap {
     boolean parent = overlay.tree.isParent(from);
     if (isListed(from)) {
       if (parent) {
-        turnNewcomersAway();
+        turnNewcomersAway(_ -> true);
       }
       return;
     }
     log();
     if (parent && views.current() == null) {
-      turnNewcomersAway();
+      turnNewcomersAway(_ -> true);
     } else if (parent) {
       // So long as this view hangs from another, nobody can call its roll.
-      probation.postpone(from, station.pick(Probation.STAGGER_US));
+      probation.postpone(from);
       overlay.letGo(from);
     }
   }
 
-  private void turnNewcomersAway() {
+  private void turnNewcomersAway(Predicate<Link> branches) {
     for (Tree.Child child : overlay.tree.children()) {
+      if (!branches.test(child.link)) {
+        continue;
+      }
       if (isListed(child.link)) {
-        if (child.report != null && child.report.need() != Need.NONE) {
-          new Full(group).sendTo(child.link);
-        }
+        new Full(group).sendTo(child.link);
       } else if (!probation.keepsWaiting(child.link)) {
-        probation.postpone(child.link, station.pick(Probation.STAGGER_US));
+        probation.postpone(child.link);
         new Full(group).sendTo(child.link);
         log();
       }

@@ -29,7 +29,7 @@ final class Probation {
   private static final long MEMORY_US = 600 * SECOND;
 
   /** Newcomers that found no room together try again up to this far apart, since one may fit. */
-  static final int STAGGER_US = (int) Promised.HEAL_US;
+  private static final int STAGGER_US = (int) Promised.HEAL_US;
 
   /** Overflow forgets the one that failed longest ago. */
   private static final int MAX_DEVICES = 64;
@@ -43,8 +43,8 @@ final class Probation {
     /** It has been caught out (V20), and so waits even while the view lists it. */
     boolean shunned;
 
-    /** There was no room for it (T14), so even a member without a view keeps it waiting. */
-    boolean postponed;
+    /** There was no room for it (T14). Even a member without a view keeps it waiting so long. */
+    long postponedUntilUs = LONG_AGO;
 
     long failedUs = LONG_AGO;
     long waitsSinceUs = LONG_AGO;
@@ -120,8 +120,9 @@ final class Probation {
   boolean keepsWaiting(Channel link) {
     return hasNoRoomFor(link)
         || (records.get(link.name()) instanceof Record record
-            && (record.shunned || record.postponed || isNewcomer(link))
-            && !agenda.due(record.waitsSinceUs + record.waitUs()));
+            && (!agenda.due(record.postponedUntilUs)
+                || ((record.shunned || isNewcomer(link))
+                    && !agenda.due(record.waitsSinceUs + record.waitUs()))));
   }
 
   /** T14: whether the view is full without that device. */
@@ -168,11 +169,11 @@ final class Probation {
         && agenda.nowUs() - record.failedUs <= MEMORY_US;
   }
 
-  /** T14: there is no room for it. It waits as after a failure, and that much longer. */
-  void postpone(Channel link, long extraUs) {
-    Record record = makeWait(link);
-    record.waitsSinceUs += extraUs;
-    record.postponed = true;
+  /** T14: there is no room for it. That is no fault of its own, so the wait does not grow. */
+  void postpone(Channel link) {
+    Record record = fail(link, false);
+    record.failures = 0;
+    record.postponedUntilUs = agenda.nowUs() + Promised.SPLIT_US + station.pick(STAGGER_US);
   }
 
   private Record makeWait(Channel link) {
@@ -196,7 +197,7 @@ final class Probation {
     hungUs = 0;
     records.forEach((name, record) -> {
       if (roster.indexOf(name) >= 0) {
-        record.waitsSinceUs = LONG_AGO;
+        record.waitsSinceUs = record.postponedUntilUs = LONG_AGO;
       }
     });
     records

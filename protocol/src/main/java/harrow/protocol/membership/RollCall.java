@@ -98,6 +98,7 @@ final class RollCall {
   private final boolean early;
 
   private boolean answered;
+  private boolean overflowed;
   private boolean heldOpen;
   private long listedWeight;
   private long newWeight;
@@ -221,7 +222,9 @@ final class RollCall {
       require(!members.getLast().isEmpty(), "a party of nobody");
       for (Member member : members.getLast()) {
         listsItself |= isProved(member, child, child.run());
-        require(tally.size() + ++count < Roster.MAX_MEMBERS, "too many members");
+        boolean fits = tally.size() + ++count < station.maxMembers;
+        overflowed |= !fits;
+        require(fits, "too many members");
       }
     }
     require(listsItself, "a child must be listed under the name and the run that it proved");
@@ -417,6 +420,11 @@ final class RollCall {
     awaited.clear();
     tally.makeRoomForLeaves(mine.leaves().size());
     tally.add(mine, List.of(me));
+  }
+
+  /** T14: whether a branch was left out for want of room. */
+  boolean hasOverflowed() {
+    return overflowed;
   }
 
   /** Those that have answered from below. */

@@ -246,7 +246,7 @@ final class Seat implements Rekey.Host {
 
   @Override
   public boolean hasLatecomers() {
-    return overlay.muster.hasLatecomers();
+    return cap.makesRoomIn(rekey.ownCall()) || overlay.muster.hasLatecomers();
   }
 
   @Override

@@ -36,6 +36,9 @@ final class Follower {
   /** Whether the sequencer has got far ahead of its link, which has not caught up since. */
   boolean outrun;
 
+  /** Whether its link has slowed under a fast stream, of which it still lacks much (O8). */
+  boolean overrun;
+
   /** What it was last told is stable, and the weight that had left our own log by then. */
   long toldStable = -1;
 

@@ -2,6 +2,7 @@ package harrow.protocol.ordering;
 
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Entry;
@@ -111,7 +112,12 @@ final class Spreader {
    * and on, so only a child that was keeping up is taken for cut off, and not waited for.
    */
   private long appetiteOf(Follower follower) {
-    if (follower.link.isOverrun()) {
+    // What couriers were given is not in flight on this link, but may meet the same bottleneck.
+    boolean bypassed =
+        follower.entrusted > follower.acknowledged() && follower.link.wasLatelyOverrun();
+    follower.overrun =
+        follower.link.isOverrun() || ((follower.overrun || bypassed) && lacksMuch(follower));
+    if (follower.overrun) {
       return 0;
     } else if (follower.link.isSuspect() && !follower.outrun && !follower.link.wasLatelyOverrun()) {
       return Long.MAX_VALUE;
@@ -124,6 +130,14 @@ final class Spreader {
             : Sequencer.MIN_BACKLOG_WEIGHT;
     follower.outrun = unsent > 0 && (follower.outrun || unsent >= lead);
     return (long) roomFor(follower) + lead - unsent;
+  }
+
+  /**
+   * A link ceases to look overrun once it takes its chunks for lost, but they have yet to cross.
+   */
+  private boolean lacksMuch(Follower follower) {
+    long after = Math.clamp(follower.acknowledged(), log.start(), log.end());
+    return Entry.weightOf(log.batch(after, log.end(), Payload.MAX_BYTES)) >= Payload.MAX_BYTES;
   }
 
   /** It counts no further than the longest lead. */

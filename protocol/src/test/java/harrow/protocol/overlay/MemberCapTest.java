@@ -48,7 +48,10 @@ class MemberCapTest {
     camp.network.run(60 * SECOND);
     assertThat(joiners).extracting(joiner -> joiner.viewSize).containsOnlyOnce(CAP);
     for (Camp.Node node : members) {
-      assertThat(node.all(Event.Rekeying.class)).hasSize(1);
+      // The second may come just after the root has counted, which costs one roll call.
+      assertThat(node.all(Event.View.class))
+          .hasSizeBetween(1, 2)
+          .allMatch(view -> view.movedWith().size() == members.size());
       assertThat(node.viewSize).isEqualTo(CAP);
     }
   }
