@@ -2,9 +2,6 @@ package harrow.crypto;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-
 /** SHA-256 under a label, so that a hash made for one purpose is useless for any other. */
 public final class Hash {
   public static final int BYTES = 32;
@@ -15,7 +12,7 @@ public final class Hash {
     byte[] framed = frame(label, parts);
     byte[] hash = Suite.ACTIVE.sha256(framed);
     // The parts may be secret.
-    Arrays.fill(framed, (byte) 0);
+    NativeCall.wipe(framed, framed.length);
     return hash;
   }
 
@@ -26,10 +23,20 @@ public final class Hash {
     for (byte[] part : parts) {
       size += Integer.BYTES + part.length;
     }
-    ByteBuffer framed = ByteBuffer.allocate(size).putInt(name.length).put(name);
+    byte[] framed = new byte[size];
+    int at = append(name, framed, 0);
     for (byte[] part : parts) {
-      framed.putInt(part.length).put(part);
+      at = append(part, framed, at);
     }
-    return framed.array();
+    return framed;
+  }
+
+  /** Returns where the part ends. */
+  private static int append(byte[] part, byte[] framed, int at) {
+    for (int shift = Integer.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+      framed[at++] = (byte) (part.length >>> shift);
+    }
+    System.arraycopy(part, 0, framed, at, part.length);
+    return at + part.length;
   }
 }

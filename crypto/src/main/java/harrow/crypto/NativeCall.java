@@ -93,10 +93,15 @@ final class NativeCall implements AutoCloseable {
 
   @Override
   public void close() {
-    for (int at = 0; at < used; at += ZEROS.length) {
-      System.arraycopy(ZEROS, 0, stage, at, Math.min(ZEROS.length, used - at));
-    }
+    wipe(stage, used);
     MemorySegment.copy(stage, 0, scratch, JAVA_BYTE, 0, used);
     used = 0;
+  }
+
+  /** Under the quick compiler, {@code Arrays.fill} writes one byte at a time. */
+  static void wipe(byte[] bytes, int length) {
+    for (int at = 0; at < length; at += ZEROS.length) {
+      System.arraycopy(ZEROS, 0, bytes, at, Math.min(ZEROS.length, length - at));
+    }
   }
 }
