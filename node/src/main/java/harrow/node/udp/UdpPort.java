@@ -27,12 +27,20 @@ public final class UdpPort implements Closeable {
   /** So that timers and clients get their turn under a flood. */
   private static final int MAX_DATAGRAMS_A_CYCLE = 1024;
 
+  /**
+   * Segmentation offload sends a flood with under a third of the system calls. It is off, because a
+   * capture or a filter on this machine then sees packets longer than any datagram of Harrow's. Turn
+   * it on for floods on a local network that has no such filter. See journal/event-engine.md.
+   */
+  private static final boolean SEGMENTS = Boolean.getBoolean("harrow.gso");
+
   private final DatagramChannel channel;
   private final SelectionKey key;
   private final Receiver receiver;
   private final ByteBuffer out = ByteBuffer.allocateDirect(Protocol.MAX_DATAGRAM_BYTES);
   private final @Nullable NativeSender sender;
-  private final PacketTrain train = new PacketTrain(new UsualWay());
+  private final UsualWay usualWay = new UsualWay();
+  private final PacketTrain train = new PacketTrain(usualWay);
   private final ReturnPaths paths = new ReturnPaths(UdpPort::usualSource, UdpPort::nowUs);
   private final Function<Address, List<Integer>> zonesOf;
   private final SendFailures failures;
@@ -121,8 +129,10 @@ public final class UdpPort implements Closeable {
       if (zones.isEmpty()) {
         failures.note(to, "its interface is down, or has no IPv6");
       }
-    } else {
+    } else if (SEGMENTS) {
       train.add(to, bytes, length);
+    } else {
+      usualWay.send(to, bytes, 0, length);
     }
   }
 
