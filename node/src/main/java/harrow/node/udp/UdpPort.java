@@ -29,8 +29,8 @@ public final class UdpPort implements Closeable {
 
   /**
    * Segmentation offload sends a flood with under a third of the system calls. It is off, because a
-   * capture or a filter on this machine then sees packets longer than any datagram of Harrow's. Turn
-   * it on for floods on a local network that has no such filter. See journal/event-engine.md.
+   * capture or a filter on this machine then sees packets longer than any datagram of Harrow's.
+   * Turn it on for floods on a local network that has no such filter. See journal/event-engine.md.
    */
   private static final boolean SEGMENTS = Boolean.getBoolean("harrow.gso");
 
