@@ -1,5 +1,7 @@
 # How long a tick is
 
+*Superseded by [the engine driven by events](event-engine.md).*
+
 **The problem.** `relief-300` cost 0.066 to 0.078 cores a node against a bar of 0.06, and the machine was
 saturated for a second at each fault, just when the slowest messages wait. A profile was flat: no method
 had 3%. So the cost is in waking and in cold caches, and the lever is how often a node wakes.
