@@ -55,6 +55,7 @@ final class Path implements Outbound.Fates {
   private long echoedUs = LONG_AGO;
   private long reportedUs = LONG_AGO;
   private int unechoedHeaders;
+  private boolean contradicted;
   private int paddedEchoed;
 
   /** Whether the newest echo was a sample. If not, the estimator's queue is an old one. */
@@ -180,7 +181,7 @@ final class Path implements Outbound.Fates {
     return true;
   }
 
-  /** L15: a peer that feigns a queue must not put off other groups' verdicts by over a fade. */
+  /** L15: a peer that feigns a queue must not put off other groups' verdicts by much. */
   private long believedUs(long queueUs) {
     return outsider ? Math.min(queueUs, Promised.FADE_US / 2) : queueUs;
   }
@@ -246,9 +247,15 @@ final class Path implements Outbound.Fates {
   private void reportQueue(long nowUs, long sentUs, long queueUs) {
     uplink.onQueues.note(
         this, nowUs, queueUs > UplinkController.queueLimitUs(controller().capacity()));
-    if (!(outsider && uplink.onQueues.contradicts(this, nowUs))) {
+    contradicted = outsider && uplink.onQueues.contradicts(this, nowUs);
+    if (!contradicted) {
       controller().onQueue(nowUs, sentUs, queueUs);
     }
+  }
+
+  /** L15: whether a queue on this path counts for nothing until other links show it too. */
+  boolean needsSecondOpinion() {
+    return contradicted && isQueueing();
   }
 
   private void report(long nowUs) {

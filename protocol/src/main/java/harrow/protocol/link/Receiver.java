@@ -199,6 +199,9 @@ final class Receiver {
       if (link.stream().inFlightBytes() < inFlightBytes) {
         watch.detector.onProgress(nowUs);
       }
+      if (path.needsSecondOpinion()) {
+        links.corroborate(link);
+      }
       if (!header.padded() && in.remaining() > 0) {
         take(in);
       }

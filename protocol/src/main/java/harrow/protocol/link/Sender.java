@@ -297,8 +297,13 @@ final class Sender {
     }
     boolean uncongested = path.gapUs() <= Watch.ACK_DELAY_US && path.window.isCalm(agenda.nowUs());
     return uncongested
-        && (sent.urgency != Urgency.MESSAGES
-            || (uplink.budget.hasSpare() && path.slowStart.hasSpare(agenda.nowUs())));
+        && (sent.urgency != Urgency.MESSAGES || (uplink.budget.hasSpare() && peerHasSpare()));
+  }
+
+  /** Our own budget speaks for the peer's site too, unless that is the thinner. */
+  private boolean peerHasSpare() {
+    return 2 * path.peerShownRate() >= uplink.budget.knownRate()
+        || path.slowStart.hasSpare(agenda.nowUs());
   }
 
   void sendAcknowledgement(@Nullable Session session, Stream stream) {

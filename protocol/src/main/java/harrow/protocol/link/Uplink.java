@@ -94,6 +94,15 @@ final class Uplink {
     return silentLinks > 0 || budget.controller.isLimited();
   }
 
+  /**
+   * How long a question and its answer may queue. What enters a growing queue waits the longest.
+   */
+  long queuesUs(long nowUs) {
+    long inUs = inbound.us(nowUs);
+    long outUs = outbound.us(nowUs);
+    return inUs + outUs + Math.max(inUs, outUs);
+  }
+
   int busyLinks() {
     return busyLinks;
   }

@@ -169,13 +169,7 @@ final class Watch {
     long nowUs = agenda.nowUs();
     PathEstimator estimator = path.estimator();
     long restUs = Pressure.restUs(Math.max(agenda.pressure(), path.peerPressure()));
-    // What enters a growing queue waits longer than what is leaving it.
-    long queueUs =
-        path.isFar()
-            ? Math.min(
-                2 * Math.max(uplink.inbound.us(nowUs), uplink.outbound.us(nowUs)),
-                Promised.DEEPEST_QUEUE_US)
-            : 0;
+    long queueUs = path.isFar() ? uplink.queuesUs(nowUs) : 0;
     long longRttUs = patienceFor(estimator.longRttUs());
     long unmeasuredUs = Math.max(0, estimator.minRttUs() + queueUs - longRttUs);
     // A standing queue delays all packets alike, and so makes no gap between them.
@@ -189,11 +183,9 @@ final class Watch {
     long timeoutUs = longRttUs + 2 * (TICK_US + restUs);
     long ackDelayUs = Math.max(ACK_DELAY_US + restUs, path.gapUs());
     long stallUs = Math.max(uplink.ownStalls.us(nowUs), peerStalls.us(nowUs));
+    long delayUs = Math.max(Promised.FADE_US + unmeasuredUs, STALL_GROWTH * stallUs);
     long toleranceUs =
-        Math.max(
-                health().outageUs(nowUs),
-                Math.min(STALL_GROWTH * stallUs, Promised.DEEPEST_QUEUE_US))
-            + unmeasuredUs;
+        Math.max(health().outageUs(nowUs), Math.min(delayUs, Promised.DEEPEST_QUEUE_US));
     long spacingUs = (path.isFar() ? 2 : 1) * TICK_US + restUs;
     if (path.isFar()) {
       spacingUs = Math.max(spacingUs, Math.max(uplink.probeGapUs(), path.peerGapUs() / 3));
