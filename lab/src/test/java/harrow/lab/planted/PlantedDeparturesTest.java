@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class PlantedDeparturesTest {
   @ParameterizedTest
-  @ValueSource(strings = {"departures", "stragglers"})
+  @ValueSource(strings = {"departures", "stragglers", "verdicts"})
   void nothingIsFoundWithoutAFault(String scenario) throws IOException {
     assertThat(violations(scenario)).isEmpty();
   }
@@ -41,7 +41,7 @@ class PlantedDeparturesTest {
 
   @Test
   void sealingAfterAVerdictIsCaught() throws IOException {
-    assertThat(violations("departures", Fault.SEALS_AFTER_A_VERDICT))
+    assertThat(violations("verdicts", Fault.SEALS_AFTER_A_VERDICT))
         .anyMatch(line -> line.matches("held_or_refused.*verdict.*"));
   }
 
