@@ -169,7 +169,8 @@ final class Watch {
     long nowUs = agenda.nowUs();
     PathEstimator estimator = path.estimator();
     long restUs = Pressure.restUs(Math.max(agenda.pressure(), path.peerPressure()));
-    long queueUs = path.isFar() ? uplink.queuesUs(nowUs) : 0;
+    // A busy link meets any queue as soon as the others do.
+    long queueUs = path.isFar() && peerBeatUs > BeatInterval.BUSY_US ? uplink.queuesUs(nowUs) : 0;
     long longRttUs = patienceFor(estimator.longRttUs());
     long unmeasuredUs = Math.max(0, estimator.minRttUs() + queueUs - longRttUs);
     // A standing queue delays all packets alike, and so makes no gap between them.
