@@ -52,9 +52,6 @@ final class Sweep {
     final long sinceUs;
     private int tries;
 
-    /** Its first probe may have waited for the uplink's budget until then. */
-    private long heldUs;
-
     /** It is waited for as long as this one is. */
     private Target timedBy = this;
 
@@ -65,7 +62,6 @@ final class Sweep {
       this.member = member;
       this.link = link;
       this.sinceUs = sinceUs;
-      heldUs = sinceUs;
     }
 
     boolean hasAnswered() {
@@ -149,9 +145,6 @@ final class Sweep {
         onFirstTry.accept(target.link);
       }
       targets.add(target);
-      if (target.link.answerDueUs(target.sinceUs, 0) == NEVER) {
-        target.heldUs = agenda.nowUs();
-      }
       if (!target.hasAnswered()
           && target.tries < (thin && target.link.isFar() ? THIN_TRIES : TRIES)
           && agenda.due(target.sinceUs + target.tries * RETRY_US)) {
@@ -200,10 +193,6 @@ final class Sweep {
       Target timed = target.timedBy.hasAnswered() ? target : target.timedBy;
       if (!target.hasAnswered() && !timed.link.isDown()) {
         long dueUs = timed.link.answerDueUs(timed.sinceUs, roundTripUs);
-        if (dueUs != NEVER && !timed.link.isWatched() && roundTripUs > 0) {
-          // An idle link has few samples, which may be of two cold JVMs. The tree knows better.
-          dueUs = Math.min(dueUs, timed.heldUs + roundTripUs + WAVE_US);
-        }
         if (!agenda.due(Math.min(dueUs, timed.sinceUs + Promised.DEEPEST_QUEUE_US))) {
           agenda.wakeAt(agenda.nowUs() + WAVE_US);
           return true;
