@@ -52,6 +52,9 @@ public final class Offers {
 
   private long passedUpUs = LONG_AGO;
 
+  /** This tree's, at the last poll. */
+  private long root = Long.MAX_VALUE;
+
   public Offers(
       Station station,
       Links links,
@@ -247,7 +250,26 @@ public final class Offers {
     return byLink.containsKey(link);
   }
 
+  /**
+   * T4: a way to a root that has since been lost here may be as old as that loss. Whoever offered
+   * one is asked again, as by Babel's route request, and only the reply counts.
+   */
+  private void reviewRoot() {
+    long former = root;
+    root = tree.place().root();
+    if (root > former) {
+      byLink.values().stream()
+          .filter(offer -> offer.place().sure() && offer.root() == former)
+          .limit(Sweep.NARROW)
+          .forEach(offer -> greet(offer.link()));
+      distrust(former);
+    }
+  }
+
   void poll(boolean inRollCall) {
+    if (!tree.isSearching()) {
+      reviewRoot();
+    }
     if (!byLink.isEmpty() || !inviters.isEmpty() || !guests.isEmpty()) {
       // An invitation comes in troubled times, and its sender may soon lose the root too, unless
       // it is the root.
