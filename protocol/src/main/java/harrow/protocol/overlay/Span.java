@@ -32,7 +32,7 @@ final class Span {
     return false;
   }
 
-  private static boolean exceeds(long oneUs, long otherUs) {
+  static boolean exceeds(long oneUs, long otherUs) {
     return oneUs > otherUs + otherUs / 2 + STEP_US;
   }
 

@@ -97,8 +97,23 @@ public final class Tree {
     /** Its answer to the latest question about its load. */
     int busyPercent = 100;
 
+    private long longerSinceUs = Agenda.NEVER;
+
     private Child(Link link) {
       this.link = link;
+    }
+
+    /**
+     * Its round trip, queues aside. A standing queue looks like a longer route, and a longer span
+     * quickens every beat in the tree, which would keep that queue full. So on a congested link a
+     * rise must last before it counts.
+     */
+    private long roundTripUs(long nowUs, long spanUs) {
+      long leastUs = link.isMeasured() ? link.minRttUs() : 0;
+      boolean doubtful =
+          Span.exceeds(leastUs, spanUs) && Span.exceeds(spanUs, 0) && link.isCongested();
+      longerSinceUs = doubtful ? Math.min(longerSinceUs, nowUs) : Agenda.NEVER;
+      return doubtful && nowUs - longerSinceUs < Promised.HEAL_US ? spanUs : leastUs;
     }
   }
 
@@ -243,7 +258,7 @@ public final class Tree {
       }
     }
     for (Child child : children) {
-      longestUs = Math.max(longestUs, child.link.isMeasured() ? child.link.minRttUs() : 0);
+      longestUs = Math.max(longestUs, child.roundTripUs(station.nowUs(), span.us()));
     }
     boolean respanned = span.follow(station.nowUs(), longestUs, open && isSure());
     if (respanned || rerouted || place.sure() != isSure()) {
