@@ -107,6 +107,10 @@ public final class Scout {
     this.roster = roster;
     this.shape = shape;
     plan(shape);
+    if (tree.isRoot()) {
+      // The search before this view has probed them, and an answer may still be on its way.
+      asked.addAll(lostNames);
+    }
   }
 
   /**
