@@ -37,6 +37,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Between sites: a star, shared forwarding, or both](between-sites.md)
 - [A trunk, or direct links](trunk-or-direct-links.md)
 - [Couriers: share the copies, and leave the tree alone](couriers.md)
+- [Roots on ample uplinks, and narrow searches](thin-uplinks.md)
 - [Busy parents: move the edges, and not the copies](busy-parents.md)
 - [Calling the roll before the verdict](head-start.md)
 - [One silent link speaks for a site, and what a storm is made of](lookout.md)

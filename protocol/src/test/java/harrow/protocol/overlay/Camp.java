@@ -9,6 +9,7 @@ import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Send;
+import harrow.protocol.congestion.UplinkRate;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.link.Link;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Real engines in labelled sites, whose tree is read from the frames that they receive. */
@@ -40,6 +42,11 @@ final class Camp {
   private long tokens;
 
   Camp(int sites, int each) {
+    this(sites, each, _ -> UplinkRate.UNKNOWN);
+  }
+
+  /** The function gives each site's uplink, by the place that it would have if all were alike. */
+  Camp(int sites, int each, IntFunction<UplinkRate> uplinks) {
     List<Contact> contacts = new ArrayList<>();
     for (int i = 0; i < sites * each; i++) {
       contacts.add(new Contact("n" + i, "site" + i / each, Address.v4(10 << 24 | (i + 1), 7400)));
@@ -48,7 +55,7 @@ final class Camp {
     for (Contact contact : contacts) {
       List<Address> peers =
           contacts.stream().filter(other -> !other.equals(contact)).map(Contact::address).toList();
-      nodes.add(new Node(contact, peers));
+      nodes.add(new Node(contact, peers, uplinks.apply(nodes.size() / each)));
     }
   }
 
@@ -88,12 +95,15 @@ final class Camp {
     /** Whom it has asked to be its parent, in order. */
     final List<Node> asked = new ArrayList<>();
 
+    /** Whether a parent has asked it to look for a member. */
+    boolean helped;
+
     int views;
     int viewSize;
     boolean foundGroupFull;
     boolean clientReads = true;
 
-    private Node(Contact contact, List<Address> peers) {
+    private Node(Contact contact, List<Address> peers, UplinkRate uplink) {
       super(Camp.this.network, "", contact.address());
       this.contact = contact;
       Engine.Settings settings =
@@ -102,7 +112,9 @@ final class Camp {
               contact.address(),
               contact.site(),
               peers,
-              List.of());
+              List.of(),
+              0,
+              uplink);
       boot(settings, Entropy.seeded(entropy.nextLong()));
     }
 
@@ -139,6 +151,7 @@ final class Camp {
     @Override
     public void onFrame(View view, Link from, Frame.ForGroup frame) {
       Node child = named(from.name());
+      helped |= frame instanceof TreeFrame.Seek;
       if (frame instanceof TreeFrame.Attach) {
         child.asked.add(this);
       } else if (frame instanceof TreeFrame.Report) {
