@@ -16,6 +16,7 @@ All figures are from the simulator. Most rest on one to four runs, since a run o
 | Narrow searches, three helpers, a third standby, and one allowance for all of a node's long rounds (T5, T7, T8). They were not measured apart. | `narrow-split` | never settled | 8 of 87 deadlines missed |
 | A rise of the span must last, on a congested link | `narrow-split`, once verdicts went by beats | 27 of 87, and 17 needless views | 11 and 7 of 87, and none |
 | Ways to a lost root are asked for again (T4) | `hunt-804126` | 4 of 20 draws late | 0 of 40 |
+| An answer to a search counts even just after the view | `hunt-342-shrunk` | over 1.85 s late in 6 of 10 draws | 1 of 40 |
 
 ## Choices
 
