@@ -88,9 +88,7 @@ final class Lines {
   }
 
   private boolean skipToNewline() {
-    while (scanned < end && bytes[scanned] != '\n') {
-      scanned++;
-    }
+    scanned = Scan.toNewline(bytes, scanned, end);
     return isWaiting();
   }
 

@@ -3,84 +3,129 @@ package harrow.node.socket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
-import com.fasterxml.jackson.core.io.SerializedString;
 import harrow.protocol.api.Event;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Result;
 import harrow.protocol.kept.LivePost;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Writes deliveries, which are nearly all events. What a view's have in common is encoded once. */
+/**
+ * Writes deliveries and stable outcomes, which are nearly all events. What a view's have in common
+ * is encoded once.
+ */
 final class MessageWriter {
-  private static final SerializableString FROM = new SerializedString(",\"from\":");
-  private static final SerializableString PROVED = new SerializedString(",\"proved\":true");
-  private static final SerializableString UNPROVED = new SerializedString(",\"proved\":false");
-  private static final SerializableString TEXT = new SerializedString(",\"text\":");
-  private static final SerializableString DATA = new SerializedString(",\"data\":");
-  private static final SerializableString DATE = new SerializedString(",\"date_ms\":");
-  private static final SerializableString SURE_DATE = new SerializedString(",\"sure_date_ms\":");
-  private static final SerializableString END = new SerializedString("}\n");
+  private static final byte[] FROM = encode(",\"from\":");
+  private static final byte[] PROVED = encode(",\"proved\":true");
+  private static final byte[] UNPROVED = encode(",\"proved\":false");
+  private static final byte[] TEXT = encode(",\"text\":");
+  private static final byte[] DATA = encode(",\"data\":");
+  private static final byte[] DATE = encode(",\"date_ms\":");
+  private static final byte[] SURE_DATE = encode(",\"sure_date_ms\":");
+  private static final byte[] END = encode("}\n");
 
   /** Overflow forgets them all. */
-  private static final int MAX_OPENINGS = 1024;
+  private static final int MAX_GROUPS = 1024;
 
-  private record Opening(String view, SerializableString text) {}
+  /** The parts of these lines that depend only on the group and the view. */
+  private static final class Pieces {
+    final String view;
+    final byte[] messageToSeq;
+    final byte[] outcomeToRef;
+    final byte[] stableToSeq;
+
+    Pieces(String group, String view) {
+      this.view = view;
+      String groupField = ",\"group\":" + quoted(group);
+      String toSeq = ",\"view\":" + quoted(view) + ",\"seq\":";
+      messageToSeq = encode("{\"event\":\"message\"" + groupField + toSeq);
+      outcomeToRef = encode("{\"event\":\"outcome\"" + groupField + ",\"ref\":");
+      stableToSeq = encode(",\"result\":\"stable\"" + toSeq);
+    }
+
+    private static String quoted(String text) {
+      return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
+    }
+  }
 
   private final JsonGenerator json;
-  private final Map<String, Opening> byGroup = new HashMap<>();
+  private final LineWriter line;
+  private final Map<String, Pieces> byGroup = new HashMap<>();
 
-  /** The generator must put nothing between values at its root. */
-  MessageWriter(JsonGenerator json) {
+  /** The generator writes to the same stream, and must hold nothing back between lines. */
+  MessageWriter(OutputStream out, JsonGenerator json) {
     this.json = json;
+    line = new LineWriter(out, json);
   }
 
   void write(Event.Message message) throws IOException {
-    json.writeRaw(opening(message.group(), message.view()));
-    json.writeNumber(message.seq());
-    json.writeRaw(FROM);
-    json.writeString(message.from());
-    json.writeRaw(message.proved() ? PROVED : UNPROVED);
-    byte[] bytes = message.payload().bytes();
-    if (LivePost.isIn(message.payload())) {
-      KeptWriter.live(json, message);
-    } else if (message.payload().stored()) {
-      StoreWriter.live(json, message.payload());
-    } else if (message.payload().text()) {
-      json.writeRaw(TEXT);
-      // Decoded, not copied: a member that calls other bytes text must not break our clients' JSON.
-      json.writeString(new String(bytes, UTF_8));
+    line.raw(pieces(message.group(), message.view()).messageToSeq);
+    line.number(message.seq());
+    line.raw(FROM);
+    line.string(message.from());
+    line.raw(message.proved() ? PROVED : UNPROVED);
+    Payload payload = message.payload();
+    if (payload.stored()) {
+      stored(message);
+    } else if (payload.text()) {
+      line.raw(TEXT);
+      line.text(payload.bytes());
     } else {
-      json.writeRaw(DATA);
-      byte[] base64 = Base64.getEncoder().encode(bytes);
-      json.writeRawUTF8String(base64, 0, base64.length);
+      line.raw(DATA);
+      line.plain(Base64.getEncoder().encode(payload.bytes()));
     }
     if (message.dateMs().isPresent()) {
-      json.writeRaw(DATE);
-      json.writeNumber(message.dateMs().getAsLong());
+      line.raw(DATE);
+      line.number(message.dateMs().getAsLong());
     }
     if (message.sureDateMs().isPresent()) {
-      json.writeRaw(SURE_DATE);
-      json.writeNumber(message.sureDateMs().getAsLong());
+      line.raw(SURE_DATE);
+      line.number(message.sureDateMs().getAsLong());
     }
-    json.writeRaw(END);
+    end();
+  }
+
+  void write(String group, String ref, Result.Stable stable) throws IOException {
+    Pieces pieces = pieces(group, stable.view());
+    line.raw(pieces.outcomeToRef);
+    line.string(ref);
+    line.raw(pieces.stableToSeq);
+    line.number(stable.seq());
+    end();
+  }
+
+  private void stored(Event.Message message) throws IOException {
+    line.flush();
+    if (LivePost.isIn(message.payload())) {
+      KeptWriter.live(json, message);
+    } else {
+      StoreWriter.live(json, message.payload());
+    }
     json.flush();
   }
 
-  private SerializableString opening(String group, String view) {
-    Opening opening = byGroup.get(group);
-    if (opening == null || !opening.view.equals(view)) {
-      StringBuilder text = new StringBuilder("{\"event\":\"message\",\"group\":\"");
-      JsonStringEncoder.getInstance().quoteAsString(group, text);
-      JsonStringEncoder.getInstance().quoteAsString(view, text.append("\",\"view\":\""));
-      opening = new Opening(view, new SerializedString(text.append("\",\"seq\":").toString()));
-      if (byGroup.size() >= MAX_OPENINGS) {
+  private void end() throws IOException {
+    line.raw(END);
+    line.flush();
+  }
+
+  private Pieces pieces(String group, String view) {
+    Pieces pieces = byGroup.get(group);
+    if (pieces == null || !pieces.view.equals(view)) {
+      pieces = new Pieces(group, view);
+      if (byGroup.size() >= MAX_GROUPS) {
         byGroup.clear();
       }
-      byGroup.put(group, opening);
+      byGroup.put(group, pieces);
     }
-    return opening.text;
+    return pieces;
+  }
+
+  private static byte[] encode(String json) {
+    return json.getBytes(UTF_8);
   }
 }

@@ -26,7 +26,7 @@ public final class NoticeWriter {
   public NoticeWriter(OutputStream out, Self self) throws IOException {
     this.json = RequestParser.JSON.createGenerator(out);
     this.self = self;
-    messages = new MessageWriter(json);
+    messages = new MessageWriter(out, json);
   }
 
   public void write(Notice notice) throws IOException {
@@ -36,7 +36,13 @@ public final class NoticeWriter {
         messages.write(message.message());
         return;
       }
-      case Notice.Outcome outcome -> outcome(outcome);
+      case Notice.Outcome outcome -> {
+        if (outcome.result() instanceof Result.Stable stable && outcome.id().isEmpty()) {
+          messages.write(outcome.group(), outcome.ref(), stable);
+          return;
+        }
+        outcome(outcome);
+      }
       case Notice.View view -> view(view.view(), view.nextSeq());
       case Notice.Gap gap -> gap(gap);
       case Notice.Forgery(Event.Forgery forgery) -> forgery(forgery);

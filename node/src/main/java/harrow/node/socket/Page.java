@@ -1,8 +1,8 @@
 package harrow.node.socket;
 
 import harrow.node.clients.Notice;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -11,9 +11,23 @@ final class Page {
   private static final int FULL_BYTES = 32 << 10;
   private static final int MAX_LINES = 512;
 
-  private static final class Text extends ByteArrayOutputStream {
-    ByteBuffer view() {
-      return ByteBuffer.wrap(buf, 0, count);
+  /** A ByteArrayOutputStream without its lock, which every line would take. */
+  private static final class Text extends OutputStream {
+    byte[] bytes = new byte[1024];
+    int size;
+
+    @Override
+    public void write(int one) {
+      write(new byte[] {(byte) one}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] more, int offset, int length) {
+      if (size + length > bytes.length) {
+        bytes = Arrays.copyOf(bytes, Math.max(size + length, 2 * bytes.length));
+      }
+      System.arraycopy(more, offset, bytes, size, length);
+      size += length;
     }
   }
 
@@ -27,19 +41,19 @@ final class Page {
   }
 
   void clear() {
-    text.reset();
+    text.size = 0;
     lines = 0;
   }
 
   /** Returns whether there is room for another. */
   boolean add(Notice notice) throws IOException {
     writer.write(notice);
-    starts[++lines] = text.size();
-    return lines < MAX_LINES && text.size() < FULL_BYTES;
+    starts[++lines] = text.size;
+    return lines < MAX_LINES && text.size < FULL_BYTES;
   }
 
   ByteBuffer text() {
-    return text.view();
+    return ByteBuffer.wrap(text.bytes, 0, text.size);
   }
 
   /** How many lines have ended by that offset. */

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -87,7 +88,10 @@ public final class RequestParser {
   public static Request parse(byte[] line, int offset, int length) throws BadRequest {
     RequestParser parser = new RequestParser();
     try {
-      parser.read(line, offset, length);
+      if (!new PlainFields(line, offset, length).readInto(parser.fields)) {
+        parser.fields.clear();
+        parser.read(line, offset, length);
+      }
       return parser.request();
     } catch (JsonProcessingException e) {
       throw parser.refusal("not JSON: " + e.getOriginalMessage());
@@ -212,7 +216,7 @@ public final class RequestParser {
   }
 
   Priority priority() {
-    return switch (String.valueOf(fields.getOrDefault("priority", "normal"))) {
+    return switch (Objects.toString(field("priority"), "normal")) {
       case "urgent" -> Priority.URGENT;
       case "normal" -> Priority.NORMAL;
       case "bulk" -> Priority.BULK;
@@ -242,6 +246,9 @@ public final class RequestParser {
   }
 
   byte[] utf8(String name, String advice) {
+    if (fields.get(name) instanceof PlainFields.Ascii ascii) {
+      return ascii.bytes();
+    }
     String text = string(name);
     byte[] bytes = text.getBytes(UTF_8);
     if (!new String(bytes, UTF_8).equals(text)) {
@@ -252,7 +259,8 @@ public final class RequestParser {
 
   /** A string, a whole number, the token of any other value, or null if the field is absent. */
   @Nullable Object field(String name) {
-    return fields.get(name);
+    Object value = fields.get(name);
+    return value instanceof PlainFields.Ascii ascii ? ascii.text() : value;
   }
 
   private byte[] data() {
@@ -277,7 +285,7 @@ public final class RequestParser {
   }
 
   String string(String name) {
-    if (fields.get(name) instanceof String text) {
+    if (field(name) instanceof String text) {
       return text;
     }
     throw new IllegalArgumentException("this request needs '" + name + "', as a string");
@@ -302,7 +310,7 @@ public final class RequestParser {
   }
 
   private @Nullable String optional(String name) {
-    return fields.get(name) instanceof String text ? text : null;
+    return field(name) instanceof String text ? text : null;
   }
 
   static void require(boolean condition, String reason) {

@@ -26,7 +26,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** A client's bytes, through a whole node and back. Every line of the answer must be an event. */
@@ -78,6 +80,7 @@ public final class SocketFuzzer implements Outlet, Lines.Sink {
 
   @Override
   public void line(byte[] line, int offset, int length) {
+    checkShortCut(line, offset, length);
     try {
       switchboard.handle(nowUs, session, RequestParser.parse(line, offset, length));
     } catch (BadRequest bad) {
@@ -85,6 +88,22 @@ public final class SocketFuzzer implements Outlet, Lines.Sink {
     }
     // The length of a line decides whether the node has time to act before the next.
     switchboard.advance(nowUs += length % 2 * 100 * MS);
+  }
+
+  /** Whatever is read without Jackson, Jackson must read alike. */
+  private static void checkShortCut(byte[] line, int offset, int length) {
+    Map<String, Object> fields = new HashMap<>();
+    if (!new PlainFields(line, offset, length).readInto(fields)) {
+      return;
+    }
+    fields.replaceAll((_, value) -> value instanceof PlainFields.Ascii(String text) ? text : value);
+    try {
+      if (!fields.equals(JSON.readValue(line, offset, length, Map.class))) {
+        throw new AssertionError("misread as " + fields);
+      }
+    } catch (IOException notJson) {
+      throw new AssertionError("taken for " + fields, notJson);
+    }
   }
 
   @Override
