@@ -61,6 +61,7 @@ public final class Client implements AutoCloseable {
   private final Thread reader =
       Thread.ofPlatform().daemon().name("harrow-client").unstarted(this::serve);
   private volatile Session session;
+  private volatile Runnable afterBatch = () -> {};
   private final Store store = new Store(this::session, this::call);
   private final Keeping keeping = new Keeping(this::session, this::keep, this::call);
 
@@ -100,6 +101,14 @@ public final class Client implements AutoCloseable {
   /** Returns the node's name. */
   public String node() {
     return session.node();
+  }
+
+  /**
+   * Has the listener's thread run a task whenever it has handled all that it has read, before it
+   * waits for more. It is the place to flush what the listener and the outcomes have buffered.
+   */
+  public void afterEachBatch(Runnable task) {
+    afterBatch = task;
   }
 
   /**
@@ -283,7 +292,7 @@ public final class Client implements AutoCloseable {
 
   private void serve() {
     do {
-      session.run();
+      session.run(() -> call(afterBatch));
     } while (redial());
   }
 

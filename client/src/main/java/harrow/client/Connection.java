@@ -1,19 +1,15 @@
 package harrow.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.BufferedReader;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.UnixDomainSocketAddress;
-import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -25,24 +21,24 @@ import java.util.function.LongSupplier;
  * node that is waiting to be read would wait for ever.
  */
 final class Connection implements AutoCloseable {
-  private static final ObjectMapper JSON = new ObjectMapper();
   private static final int HELLO_TIMEOUT_S = 10;
 
   /** How far a node's clock may stray from its machine's uptime. */
   private static final long STRAY_MS = 100;
 
   private final SocketChannel channel;
-  private final BufferedReader lines;
+  private final JsonLines.Reader lines;
   // Sends, the only requests that come in bulk, are bounded by the client's window.
   private final BlockingQueue<JsonNode> requests = new LinkedBlockingQueue<>();
   private final Thread writer =
       Thread.ofPlatform().daemon().name("harrow-writer").unstarted(this::writeAll);
+  private Runnable afterBatch = () -> {};
   private String node = "";
   private long originMs;
 
-  private Connection(SocketChannel channel) {
+  private Connection(SocketChannel channel) throws IOException {
     this.channel = channel;
-    this.lines = new BufferedReader(Channels.newReader(channel, UTF_8));
+    this.lines = new JsonLines.Reader(Channels.newInputStream(channel), this::beforeRead);
   }
 
   static Connection open(Path socket, LongSupplier clock) throws IOException {
@@ -113,12 +109,17 @@ final class Connection implements AutoCloseable {
     return node;
   }
 
+  /** Only the thread that reads may call this. */
+  void afterEachBatch(Runnable task) {
+    afterBatch = task;
+  }
+
+  private void beforeRead() {
+    afterBatch.run();
+  }
+
   JsonNode read() throws IOException {
-    String line = lines.readLine();
-    if (line == null) {
-      throw new EOFException();
-    }
-    return JSON.readTree(line);
+    return lines.read();
   }
 
   void write(JsonNode request) {
@@ -127,13 +128,13 @@ final class Connection implements AutoCloseable {
 
   private void writeAll() {
     try {
+      JsonLines.Writer out = new JsonLines.Writer(Channels.newOutputStream(channel));
+      List<JsonNode> batch = new ArrayList<>();
       while (true) {
-        // As bytes, half a surrogate pair is escaped for the node to refuse, and not replaced.
-        byte[] json = JSON.writeValueAsBytes(requests.take());
-        ByteBuffer line = ByteBuffer.allocate(json.length + 1).put(json).put((byte) '\n').flip();
-        while (line.hasRemaining()) {
-          channel.write(line);
-        }
+        batch.add(requests.take());
+        requests.drainTo(batch);
+        out.write(batch);
+        batch.clear();
       }
     } catch (IOException | InterruptedException ended) {
       // The reader reports the end, once it has read all that the node had still to say.

@@ -7,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.UUID;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -28,12 +27,10 @@ public final class Repeats {
 
   /** Returns the message without its mark, or nothing if it has been here before. */
   public Optional<Event.Message> admit(Event.Message message) {
-    byte[] bytes = message.payload().bytes();
-    Matcher mark = markOf(bytes);
-    if (!mark.matches()) {
+    if (!isMarked(message.payload())) {
       return Optional.of(message);
     }
-    if (!seen.add(new Seen(message.group(), message.from().name(), mark.group()))) {
+    if (!seen.add(new Seen(message.group(), message.from().name(), beginning(message.payload())))) {
       return Optional.empty();
     }
     if (seen.size() > REMEMBERED) {
@@ -42,7 +39,7 @@ public final class Repeats {
     Payload bare =
         switch (message.payload()) {
           case Payload.Text(String text) -> new Payload.Text(text.substring(MARK_BYTES));
-          case Payload.Data _ ->
+          case Payload.Data(byte[] bytes) ->
               new Payload.Data(Arrays.copyOfRange(bytes, MARK_BYTES, bytes.length));
         };
     return Optional.of(
@@ -58,11 +55,17 @@ public final class Repeats {
   }
 
   static boolean isMarked(Payload payload) {
-    return markOf(payload.bytes()).matches();
+    String beginning = beginning(payload);
+    return beginning.startsWith("[") && MARK.matcher(beginning).matches();
   }
 
-  private static Matcher markOf(byte[] bytes) {
-    return MARK.matcher(new String(bytes, 0, Math.min(bytes.length, MARK_BYTES), ISO_8859_1));
+  /** As much as a mark would take. A mark is ASCII, so its characters and its bytes are as many. */
+  private static String beginning(Payload payload) {
+    return switch (payload) {
+      case Payload.Text(String text) -> text.substring(0, Math.min(text.length(), MARK_BYTES));
+      case Payload.Data(byte[] bytes) ->
+          new String(bytes, 0, Math.min(bytes.length, MARK_BYTES), ISO_8859_1);
+    };
   }
 
   static Payload mark(Payload payload) {

@@ -49,6 +49,9 @@ final class Room {
   }
 
   void take(String group, int bytes) throws InterruptedException {
+    if (takeAtOnce(group, bytes)) {
+      return;
+    }
     Waiter waiter = queue(group, bytes);
     try {
       // An interrupt refuses only a send that has to wait.
@@ -59,6 +62,28 @@ final class Room {
       withdraw(waiter);
       throw interrupted;
     }
+  }
+
+  private synchronized boolean takeAtOnce(String group, int bytes) {
+    Line line = line(group);
+    if (!line.waiters.isEmpty() || !ready.isEmpty() || !fitsGroup(line, bytes) || !fitsAll(bytes)) {
+      return false;
+    }
+    count(line, bytes);
+    return true;
+  }
+
+  private boolean fitsGroup(Line line, int bytes) {
+    return line.bytes + bytes <= mostBytes;
+  }
+
+  private boolean fitsAll(int bytes) {
+    return allBytes + bytes <= (long) GROUPS * mostBytes;
+  }
+
+  private void count(Line line, int bytes) {
+    line.bytes += bytes;
+    allBytes += bytes;
   }
 
   private synchronized Waiter queue(String group, int bytes) {
@@ -78,19 +103,17 @@ final class Room {
   }
 
   synchronized void release(String group, int bytes) {
-    line(group).bytes -= bytes;
-    allBytes -= bytes;
+    count(line(group), -bytes);
     admit(group);
   }
 
   private void admit(String changed) {
     review(changed);
-    while (!ready.isEmpty() && allBytes + ready.first().bytes <= (long) GROUPS * mostBytes) {
+    while (!ready.isEmpty() && fitsAll(ready.first().bytes)) {
       Waiter next = ready.removeFirst();
       Line line = line(next.group);
       line.waiters.remove(next);
-      line.bytes += next.bytes;
-      allBytes += next.bytes;
+      count(line, next.bytes);
       next.admitted.countDown();
       review(next.group);
     }
@@ -102,7 +125,7 @@ final class Room {
       if (line.bytes == 0) {
         byGroup.remove(group);
       }
-    } else if (line.bytes + line.waiters.getFirst().bytes <= mostBytes) {
+    } else if (fitsGroup(line, line.waiters.getFirst().bytes)) {
       ready.add(line.waiters.getFirst());
     }
   }

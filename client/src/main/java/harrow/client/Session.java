@@ -210,11 +210,16 @@ final class Session {
   }
 
   /** Dispatches what the node says until the connection ends. */
-  void run() {
+  void run(Runnable afterBatch) {
+    connection.afterEachBatch(() -> {
+      afterBatch.run();
+      // A callback may have left the flag set, and a read would then close the socket.
+      var _ = Thread.interrupted();
+    });
     try (connection) {
       listener.accept(new Event.Connected(node()));
       while (true) {
-        // A callback may have left the flag set, and a read would then close the socket.
+        // One callback's interrupt is not meant for the next.
         var _ = Thread.interrupted();
         dispatch(connection.read());
       }
@@ -222,6 +227,7 @@ final class Session {
       // The listener hears of it as Disconnected.
     } finally {
       end();
+      afterBatch.run();
     }
   }
 
@@ -370,7 +376,11 @@ final class Session {
   }
 
   private synchronized List<Member> membersOf(String view, Open send) {
-    return Stream.concat(Stream.ofNullable(send.membership()), memberships.values().stream())
+    if (send.membership() instanceof Membership own
+        && own.views.get(view) instanceof List<Member> members) {
+      return members;
+    }
+    return memberships.values().stream()
         .flatMap(membership -> Stream.ofNullable(membership.views.get(view)))
         .findFirst()
         .orElse(List.of());

@@ -406,6 +406,19 @@ class ClientTest {
     assertThat(request().get("hold_ms").asLong()).isEqualTo(Long.MAX_VALUE);
   }
 
+  @Test
+  void aBatchEndsBeforeTheClientWaitsForTheRestOfALine() throws Exception {
+    BlockingQueue<Event> flushed = new LinkedBlockingQueue<>();
+    client.afterEachBatch(() -> {
+      events.drainTo(flushed);
+      Thread.currentThread().interrupt();
+    });
+    node.write(UTF_8.encode("{'event':'rekeying','group':'g'}\n{'event':".replace('\'', '"')));
+    assertThat(flushed.take()).isEqualTo(new Event.Rekeying("g"));
+    say("'rekeying','group':'h'}");
+    assertThat(flushed.take()).isEqualTo(new Event.Rekeying("h"));
+  }
+
   private void restartNode() throws Exception {
     node.close();
     accept();
