@@ -15,9 +15,7 @@ import harrow.client.Payload;
 import harrow.client.Priority;
 import harrow.client.Saved;
 import harrow.client.Send;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -54,6 +52,9 @@ import picocli.CommandLine.Parameters;
     })
 public final class PubCommand implements Callable<Integer> {
   private static final int RESENDS = 5;
+
+  /** What is said of every stable message of a view, until any news but a message is heard. */
+  private record Refrain(String view, long news, String words) {}
 
   @Parameters(index = "0", paramLabel = "GROUP", description = "The group to send to.")
   private String group = "";
@@ -126,11 +127,15 @@ public final class PubCommand implements Callable<Integer> {
 
   private @Nullable FileSend file;
   private final Phaser open = new Phaser(1);
+  private final Printer printer = new Printer();
   private final Stay stay = new Stay();
   private Narrator narrator = new Narrator(_ -> List.of(), _ -> false);
   private Quorum quorum = new Quorum(1);
   private Duration search = Duration.ZERO;
   private final AtomicLong fellShort = new AtomicLong();
+  private final AtomicLong news = new AtomicLong();
+  private volatile @Nullable Refrain refrain;
+  private volatile @Nullable Thread listener;
   private volatile boolean allConfirmed = true;
 
   @Override
@@ -162,11 +167,13 @@ public final class PubCommand implements Callable<Integer> {
         search = Collections.min(List.of(Quorum.SEARCH, hold()));
       }
       try (Client client = node.connect(event -> hear(event, new GroupLookup(aside)))) {
+        client.afterEachBatch(printer::flush);
         NodeOption.await(client.visit(group));
         try {
           stay.during(() -> sendAll(client));
         } finally {
           open.arriveAndAwaitAdvance();
+          printer.flush();
         }
       }
     }
@@ -190,6 +197,10 @@ public final class PubCommand implements Callable<Integer> {
       quorum.on(next, lookup.belonging(group));
     }
     stay.on(event);
+    if (!(event instanceof Event.Message)) {
+      listener = Thread.currentThread();
+      news.incrementAndGet();
+    }
   }
 
   private void sendAll(Client client) throws IOException, InterruptedException {
@@ -200,29 +211,15 @@ public final class PubCommand implements Callable<Integer> {
     } else if (whole) {
       send(client, System.in.readNBytes(Payload.MAX_BYTES + 1), 0);
     } else {
+      InputLines lines = new InputLines(System.in);
       long number = 0;
-      for (byte[] line = readLine(System.in);
-          line != null && !stay.isOver();
-          line = readLine(System.in)) {
+      for (byte[] line = lines.next(); line != null && !stay.isOver(); line = lines.next()) {
         send(client, line, ++number);
       }
       if (number == 0) {
         System.err.println("harrow pub: the input was empty, so nothing was sent");
       }
     }
-  }
-
-  /** Reads bytes, not characters, so that a line in any encoding arrives as it was. */
-  private static byte @Nullable [] readLine(InputStream in) throws IOException {
-    ByteArrayOutputStream line = new ByteArrayOutputStream();
-    int next;
-    while (line.size() <= Payload.MAX_BYTES && (next = in.read()) != '\n') {
-      if (next < 0) {
-        return line.size() == 0 ? null : line.toByteArray();
-      }
-      line.write(next);
-    }
-    return line.toByteArray();
   }
 
   private void send(Client client, byte[] bytes, long line)
@@ -271,6 +268,23 @@ public final class PubCommand implements Callable<Integer> {
 
   /** The id is that of a message that has been kept. */
   private void report(long line, Outcome outcome, @Nullable String id) {
+    if (outcome instanceof Outcome.Stable stable
+        && refrain instanceof Refrain known
+        && known.view().equals(stable.view())
+        && known.news() == news.get()) {
+      printer.line(label(line) + known.words());
+    } else {
+      describe(line, outcome, id);
+    }
+    // Only the listener's thread comes to the end of a batch.
+    if (!Thread.currentThread().equals(listener)) {
+      printer.flush();
+    }
+    open.arriveAndDeregister();
+  }
+
+  private void describe(long line, Outcome outcome, @Nullable String id) {
+    long newsSoFar = news.get();
     boolean isEnoughToKeep = id != null && minMembers == null;
     boolean confirmed = outcome instanceof Outcome.Confirmed || isEnoughToKeep;
     if (!confirmed) {
@@ -291,16 +305,22 @@ public final class PubCommand implements Callable<Integer> {
       }
       away.forEach(result.putArray("away")::add);
       result.put("away_complete", complete);
-      System.out.println(Json.line(line == 0 ? result : result.put("line", line)));
-    } else {
-      (confirmed ? System.out : System.err)
-          .println(
-              label(line)
-                  + (id == null
-                      ? Words.outcome(outcome, away, complete)
-                      : KeptWords.outcome(outcome, away) + "; id " + id));
+      printer.line(line == 0 ? result : result.put("line", line));
+      return;
     }
-    open.arriveAndDeregister();
+    String text =
+        id == null
+            ? Words.outcome(outcome, away, complete)
+            : KeptWords.outcome(outcome, away) + "; id " + id;
+    if (confirmed) {
+      printer.line(label(line) + text);
+    } else {
+      printer.flush();
+      System.err.println(label(line) + text);
+    }
+    if (keep == null && complete && outcome instanceof Outcome.Stable sent && quorum.holds(sent)) {
+      refrain = new Refrain(sent.view(), newsSoFar, text);
+    }
   }
 
   /** Lines count from 1; a message that is not one of many has line 0. */

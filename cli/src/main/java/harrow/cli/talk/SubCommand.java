@@ -68,6 +68,7 @@ public final class SubCommand implements Callable<Integer> {
   @Mixin private final NodeOption node = new NodeOption();
 
   private final boolean terminal = Ink.writesToTerminal();
+  private final Printer printer = new Printer();
   private final Repeats repeats = new Repeats();
   private final CompletableFuture<Void> done = new CompletableFuture<>();
 
@@ -82,6 +83,7 @@ public final class SubCommand implements Callable<Integer> {
     try (Client aside = node.connect(_ -> {})) {
       Narrator narrator = Narrator.asking(aside);
       try (Client client = node.connect(event -> show(event, narrator))) {
+        client.afterEachBatch(this::endIfDone);
         takeKept(client);
         for (var joined : groups.stream().map(client::join).toList()) {
           NodeOption.await(joined);
@@ -132,6 +134,7 @@ public final class SubCommand implements Callable<Integer> {
     if (done.isDone()) {
       return;
     }
+    printer.flush();
     switch (event) {
       case KeptEvent.Arrived arrived -> print(arrived.message(), event);
       case KeptEvent.Live live -> print(live.message(), event);
@@ -143,6 +146,7 @@ public final class SubCommand implements Callable<Integer> {
         }
       }
     }
+    printer.flush();
     if (resume == null) {
       endIfDone();
     }
@@ -155,7 +159,13 @@ public final class SubCommand implements Callable<Integer> {
     if (event instanceof Event.Message message) {
       var _ = narrator.tell(message);
       repeats.admit(message).ifPresent(this::print);
-    } else if (json) {
+      if (remaining == 0) {
+        endIfDone();
+      }
+      return;
+    }
+    printer.flush();
+    if (json) {
       Json.print(Json.event(event));
     } else {
       narrator
@@ -169,6 +179,7 @@ public final class SubCommand implements Callable<Integer> {
   }
 
   private void endIfDone() {
+    printer.flush();
     // Main tells a full disk from a pipe whose reader has seen enough.
     if (remaining == 0 || System.out.checkError()) {
       done.complete(null);
@@ -203,14 +214,14 @@ public final class SubCommand implements Callable<Integer> {
       String group, Payload payload, Supplier<ObjectNode> fields, Supplier<String> words) {
     remaining--;
     if (json) {
-      Json.print(fields.get());
+      printer.line(fields.get());
     } else if (showsSenders()) {
       String where = groups.size() > 1 ? Ink.FAINT.on("[" + group + "] ") : "";
-
-      System.out.println(where + words.get());
+      printer.line(where + words.get());
+    } else if (raw) {
+      printer.raw(payload.bytes());
     } else {
-      System.out.writeBytes(payload.bytes());
-      System.out.print(raw ? "" : "\n");
+      printer.line(payload.bytes());
     }
   }
 
