@@ -80,7 +80,8 @@ record Publication(
 
   /** Whether these properties can be passed on without making a subscriber hang up. */
   static boolean areSound(MqttProperties properties) {
-    return properties.listAll().stream().allMatch(p -> isSound(p.propertyId(), p.value()));
+    return properties.isEmpty()
+        || properties.listAll().stream().allMatch(p -> isSound(p.propertyId(), p.value()));
   }
 
   private static boolean isSound(int id, Object value) {

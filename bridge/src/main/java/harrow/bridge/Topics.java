@@ -25,7 +25,12 @@ final class Topics {
 
   /** A client may hang up on any other string (5.0 section 1.5.4), and Mosquitto's do. */
   static boolean isText(String string) {
-    return string.codePoints().noneMatch(Topics::isDisallowed);
+    for (int i = 0; i < string.length(); i++) {
+      if (string.charAt(i) < ' ' || string.charAt(i) > '~') {
+        return string.codePoints().noneMatch(Topics::isDisallowed);
+      }
+    }
+    return true;
   }
 
   private static boolean isDisallowed(int point) {
