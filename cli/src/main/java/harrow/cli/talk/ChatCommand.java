@@ -11,11 +11,13 @@ import harrow.client.Send;
 import harrow.client.Status;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -60,7 +62,7 @@ public final class ChatCommand implements Callable<Integer> {
           })) {
         client.keeping().listen(group, room::onKept);
         NodeOption.await(client.join(group));
-        for (Status.Disk disk : NodeOption.await(aside.status()).stores()) {
+        for (Status.Disk disk : stores(client, stay)) {
           if (keep.isZero() && disk.group().equals(group)) {
             keep = Duration.ofSeconds(disk.keepChatS());
           }
@@ -78,6 +80,18 @@ public final class ChatCommand implements Callable<Integer> {
       // A person has seen what became of each line, but a script has only this.
       return room.allConfirmed() || Ink.onTerminal() ? 0 : 1;
     }
+  }
+
+  /** A node that restarts just now is waited for, as it would be later on. */
+  private static List<Status.Disk> stores(Client client, Stay stay) throws InterruptedException {
+    while (!stay.isOver()) {
+      try {
+        return client.status().get().stores();
+      } catch (ExecutionException _) {
+        Thread.sleep(Duration.ofMillis(250));
+      }
+    }
+    return List.of();
   }
 
   private void converse(Client client, ChatScreen screen, ChatRoom room) {
