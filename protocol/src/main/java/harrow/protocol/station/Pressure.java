@@ -21,10 +21,10 @@ public final class Pressure {
   private static final int SPAN_PARTS = 32;
 
   /** Up to this share of the time may go on overhead before the machine counts as filling. */
-  private static final double EASY_SHARE = 0.15;
+  private static final double EASY_SHARE = 0.1;
 
   /** Each further share of this size doubles the interval. */
-  private static final double DOUBLING_SHARE = 0.1;
+  private static final double DOUBLING_SHARE = 0.08;
 
   /** The round trip is an average over so many turns of groups, so the busiest count most. */
   private static final int TURNS = 32;
