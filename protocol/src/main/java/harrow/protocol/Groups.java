@@ -29,7 +29,7 @@ final class Groups {
   private final Station station;
   private final Links links;
   private final Runnable onChange;
-  private final List<Group> groups = new ArrayList<>();
+  private final ArrayList<Group> groups = new ArrayList<>();
 
   /** The groups that were left in this poll. */
   private final List<String> ended = new ArrayList<>();

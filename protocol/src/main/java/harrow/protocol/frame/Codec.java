@@ -93,6 +93,10 @@ public final class Codec {
 
   private static int expectedBytes(Frame frame) {
     return 48
-        + (frame instanceof StreamFrame.Ordered ordered ? Entry.weightOf(ordered.entries()) : 0);
+        + switch (frame) {
+          case StreamFrame.Ordered ordered -> Entry.weightOf(ordered.entries());
+          case StreamFrame.Submit submit -> Entry.weightOf(submit.entries());
+          default -> 0;
+        };
   }
 }

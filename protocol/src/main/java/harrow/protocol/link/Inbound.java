@@ -8,7 +8,6 @@ import harrow.protocol.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving half of one lane: drops repeats, and puts chunks together into frames. */
@@ -21,7 +20,7 @@ final class Inbound {
   private record Whole(byte[] frame, long after) {}
 
   private final boolean inOrder;
-  private final Map<Long, Chunk> pieces = new HashMap<>();
+  private final HashMap<Long, Chunk> pieces = new HashMap<>();
   private final ArrayDeque<Whole> wholes = new ArrayDeque<>(2);
   private BitSet beyond = new BitSet(0);
   private long expected;
@@ -40,25 +39,29 @@ final class Inbound {
         || heldBytes > MAX_HELD_BYTES) {
       return;
     }
-    beyond.set((int) ahead);
     heldBytes += chunk.length() + HELD_OVERHEAD_BYTES;
+    // Nearly every chunk is the next one, with none beyond it.
+    boolean alone = ahead == 0 && beyond.isEmpty();
+    if (!alone) {
+      beyond.set((int) ahead);
+    }
     if (chunk.first() && chunk.last() && (ahead == 0 || !inOrder)) {
       wholes.add(new Whole(chunk.array(), chunk.after()));
     } else {
       pieces.put(chunk.number(), chunk);
     }
-    int run = beyond.nextClearBit(0);
+    int run = alone ? 1 : beyond.nextClearBit(0);
     if (inOrder) {
       for (long number = expected; number < expected + run; number++) {
         if (pieces.get(number) instanceof Chunk piece && piece.last()) {
           assemble(number);
         }
       }
-    } else if (!pieces.isEmpty()) {
+    } else if ((!alone || chunk.last()) && !pieces.isEmpty()) {
       assemble(chunk.number());
     }
-    if (run > 0) {
-      expected += run;
+    expected += run;
+    if (run > 0 && !alone) {
       beyond = beyond.get(run, beyond.length());
     }
   }
@@ -70,7 +73,7 @@ final class Inbound {
     if (first < 0) {
       return;
     }
-    Writer frame = new Writer(0);
+    Writer frame = new Writer((int) (last - first + 1) * Chunk.MAX_BYTES);
     long after = 0;
     for (long each = first; each <= last; each++) {
       Chunk piece = requireNonNull(pieces.remove(each));

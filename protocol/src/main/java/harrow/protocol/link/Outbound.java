@@ -20,6 +20,7 @@ final class Outbound {
     final Chunk chunk;
     final Urgency urgency;
     long sentUs;
+    private long firstSentUs = Long.MAX_VALUE;
     boolean inLargePacket;
     boolean repeated;
     private boolean held;
@@ -28,6 +29,11 @@ final class Outbound {
     private Sent(Chunk chunk, Urgency urgency) {
       this.chunk = chunk;
       this.urgency = urgency;
+    }
+
+    void onSent(long nowUs) {
+      sentUs = nowUs;
+      firstSentUs = Math.min(firstSentUs, nowUs);
     }
 
     boolean isOpen() {
@@ -164,8 +170,15 @@ final class Outbound {
   /** Takes the peer's word on what it holds. What it lacks is lost if sent before that time. */
   void acknowledge(Receipt receipt, long lostBeforeUs, Fates fates) {
     departedBytes = 0;
+    if (inFlight.isEmpty()) {
+      return;
+    }
+    long unheardFrom = receipt.expected() + receipt.beyond().length();
     for (Sent sent : inFlight) {
-      if (!sent.held && receipt.holds(sent.chunk.number())) {
+      if (sent.chunk.number() >= unheardFrom && sent.firstSentUs >= lostBeforeUs) {
+        // The receipt can say nothing of this chunk, nor of any later one.
+        break;
+      } else if (!sent.held && receipt.holds(sent.chunk.number())) {
         inFlightBytes -= sent.lost ? 0 : sent.chunk.length();
         sent.held = true;
         sent.lost = false;

@@ -388,7 +388,7 @@ final class Sender {
 
   private void pack(Stream stream, Outbound.Sent sent) {
     sent.chunk.write(out, stream.deliveredBefore(sent.chunk.lane()));
-    sent.sentUs = agenda.nowUs();
+    sent.onSent(agenda.nowUs());
     packed.add(sent);
   }
 

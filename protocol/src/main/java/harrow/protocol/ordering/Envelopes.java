@@ -11,7 +11,6 @@ import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +83,7 @@ final class Envelopes {
     int from = 0;
     for (; bytes.length - from > PIECE_BYTES; from += PIECE_BYTES) {
       Writer piece = new Writer(PIECE_BYTES + 1).number(UNFINISHED | (from > 0 ? CONTINUED : 0));
-      entries.add(seal(priority, piece.raw(Arrays.copyOfRange(bytes, from, from + PIECE_BYTES))));
+      entries.add(seal(priority, piece.raw(bytes, from, PIECE_BYTES)));
     }
     Writer last = new Writer(bytes.length - from + 1);
     describe(content, kind | (from > 0 ? CONTINUED : 0), last);
@@ -95,7 +94,7 @@ final class Envelopes {
       int lane = Entry.lane(me, priority);
       last.blob(signatures.sign(statement(lane, key.nextCounter(lane), kind, content)));
     }
-    entries.add(seal(priority, last.raw(Arrays.copyOfRange(bytes, from, bytes.length))));
+    entries.add(seal(priority, last.raw(bytes, from, bytes.length - from)));
     return entries;
   }
 

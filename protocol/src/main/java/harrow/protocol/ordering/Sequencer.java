@@ -98,8 +98,12 @@ final class Sequencer {
 
   /** Whether a message that ranks above bulk is ready to be numbered. */
   boolean hasMoreThanBulk() {
-    return turns.entrySet().stream()
-        .anyMatch(each -> each.getKey() != Priority.BULK && !each.getValue().isEmpty());
+    for (Map.Entry<Priority, ArrayDeque<Integer>> each : turns.entrySet()) {
+      if (each.getKey() != Priority.BULK && !each.getValue().isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Numbers what there is room and appetite for, and returns whether more is waiting. */
