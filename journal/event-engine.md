@@ -45,7 +45,7 @@ The first 49 s of real `relief-300`, on 32 cores with nothing else to do. Warmin
 | 6 ms, no drill | 355, 3,229 | 0.092 | 356 | 93% | 18 |
 
 So on a full machine a short interval buys nothing: what it saves at each hop is lost in waiting for a processor. The first choice, 15% and 10%,
-batches too late on both kinds of machine, and 10% and 8% is the better one.
+batches too late on both kinds of machine, and 10% and 8% is what runs.
 
 ## The roofline, and why the node is far from it
 
