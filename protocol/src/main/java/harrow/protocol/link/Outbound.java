@@ -1,5 +1,7 @@
 package harrow.protocol.link;
 
+import static harrow.protocol.station.Agenda.LONG_AGO;
+
 import harrow.protocol.api.Invariant;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -20,7 +22,7 @@ final class Outbound {
     final Chunk chunk;
     final Urgency urgency;
     long sentUs;
-    private long firstSentUs = Long.MAX_VALUE;
+    private long firstSentUs = LONG_AGO;
     boolean inLargePacket;
     boolean repeated;
     private boolean held;
@@ -33,7 +35,7 @@ final class Outbound {
 
     void onSent(long nowUs) {
       sentUs = nowUs;
-      firstSentUs = Math.min(firstSentUs, nowUs);
+      firstSentUs = firstSentUs == LONG_AGO ? nowUs : firstSentUs;
     }
 
     boolean isOpen() {
