@@ -115,6 +115,8 @@ final class GroupKept {
         512 + message.payload().bytes().length,
         replica -> replica.kept().onLive(author, live, place, heard))) {
       miss(live, heard);
+    } else if (heard) {
+      inbox.onHeardLive(live.id(author.name()));
     }
     // Another member could send it again under its author's name, and only the first copy is news.
     boolean proved = isFirstCopy(feed, live.post().seq()) && !isRevoked.test(author);

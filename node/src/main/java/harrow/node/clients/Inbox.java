@@ -4,10 +4,13 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Event;
 import harrow.protocol.kept.Cursor;
+import harrow.protocol.kept.MessageId;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.Replica;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +24,23 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
   /** Those that were given the last page, until the disk has been told of it. */
   private List<Session> told = List.of();
 
+  /**
+   * Those that clients were given live while a page was being read. The store bounds how many it is
+   * offered meanwhile.
+   */
+  private final Set<MessageId> heardMeanwhile = new HashSet<>();
+
   private long toldUs;
   private Event.@Nullable View readIn;
 
   Inbox(StoreDesk desk, String group) {
     super(desk, group);
+  }
+
+  void onHeardLive(MessageId id) {
+    if (isReading()) {
+      heardMeanwhile.add(id);
+    }
   }
 
   /** During a change of view, a message of the old one may still be delivered live. */
@@ -37,6 +52,7 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
   @Override
   Function<Replica, PostReader.Page<Cursor>> nextPage(long maxBytes) {
     Cursor after = cursor;
+    heardMeanwhile.clear();
     readIn = desk.openView(group);
     return replica -> replica.kept().reader().unread(after, maxBytes);
   }
@@ -48,6 +64,9 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
       return true;
     }
     for (PostReader.Entry entry : page.entries()) {
+      if (entry instanceof PostReader.Message message && heardMeanwhile.contains(message.id())) {
+        continue;
+      }
       Notice notice = new Notice.FromStore(group, new KeptNotice(null, new KeptNotice.Told(entry)));
       told.forEach(client -> client.tell(notice));
     }

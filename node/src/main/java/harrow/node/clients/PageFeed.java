@@ -44,6 +44,10 @@ abstract class PageFeed<T> {
 
   abstract void onFailure(String reason);
 
+  boolean isReading() {
+    return reading;
+  }
+
   void onChanged() {
     behind = true;
   }
