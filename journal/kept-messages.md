@@ -32,6 +32,8 @@ I had thought that the live copy always comes first. Within a site it does not: 
 I guessed that the slow start was what held the convoy up. The known rate was only 16 kB/s, and a trace showed bursts of live messages halving the rate three times in three seconds.
 The filter against that may cost urgent sends something. At 64 kbit/s their median during a transfer stayed at 1.42 s, but the worst of one run was 4.3 s, against 2.6 before.
 
+An outside check then found authors' order broken at merges. A node gave up waiting once its neighbours had no more, though they had yet to hear from the other side. It now needs the echo to name the whole view.
+
 ## Still short
 
 - Camps catch up in 1.3 to 1.5 s at the median, but their worst is 16 s. The likely cause is a convoy's new message waiting for that author's backlog.

@@ -106,10 +106,24 @@ class KeptExchangeTest extends KeptCamp {
   }
 
   @Test
+  void itWaitsForAMemberOfTheViewThatNoNeighbourHasHeardFromYet() {
+    send(ana, "advance");
+    deliver(ana, send(ana, "halt"), cy);
+    camp.link(bo, cy);
+    camp.settle();
+    assertThat(told(cy)).isEmpty();
+
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(told(cy)).containsExactly("advance", "halt");
+  }
+
+  @Test
   void aMessageThatNoHolderHasDoesNotHoldBackTheNext() {
     send(ana, "advance");
     deliver(ana, send(ana, "halt"), bo);
     ana.kill();
+    meet(List.of(bo, cy), List.of());
     camp.link(bo, cy);
     camp.settle();
 
@@ -188,6 +202,7 @@ class KeptExchangeTest extends KeptCamp {
     deliver(ana, send(ana, "three"), bo);
     camp.link(bo, cy);
     camp.settle();
+    skip(60);
     camp.cut(bo, cy);
     camp.link(ana, cy);
     camp.settle();

@@ -86,6 +86,10 @@ final class AuthorOrder {
     return arrivals.next(unread);
   }
 
+  boolean isWaiting() {
+    return !waitingSinceUs.isEmpty();
+  }
+
   /** A message of that feed is no longer in flight. */
   void stir(Feed feed) {
     stirred.add(feed.author.name());

@@ -81,6 +81,13 @@ final class Echo {
     return views.getLast().members().stream().noneMatch(awaited::contains);
   }
 
+  /** Whether those have every member of the latest view, as of that view. */
+  boolean coversLatest(List<Sources> parts) {
+    return !views.isEmpty()
+        && namesIn(parts.stream().filter(part -> part.view() == views.getLast().id()).toList())
+            .containsAll(views.getLast().members());
+  }
+
   private Set<String> namesIn(List<Sources> parts) {
     Set<String> names = new HashSet<>(Set.of(self));
     for (Sources part : parts) {

@@ -242,7 +242,18 @@ final class Exchange {
         && partners.stream().allMatch(Partner::hasNoMoreToGive);
   }
 
-  /** Whether this node has all but the files that the members of its present view held. */
+  /**
+   * Whether the echo of the present view names all of those. A neighbour may have yet to find its
+   * own parent.
+   */
+  boolean hasHeardFrom(Set<String> members) {
+    return Set.copyOf(view.members()).containsAll(members)
+        && echo.coversLatest(partners.stream().map(Partner::sources).toList());
+  }
+
+  /**
+   * Whether this node has all but the files that its neighbours have gathered in the present view.
+   */
   boolean isSettled() {
     return partners.stream().allMatch(partner -> partner.hasGivenAllOf(view.id()))
         && hasAllDetours();

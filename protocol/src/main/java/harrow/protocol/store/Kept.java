@@ -259,7 +259,11 @@ public final class Kept {
     boolean settled =
         nowUs >= unsettledUntilUs && refetchUs > nowUs + REFETCH_US && exchange.isSettled();
     nextUs = Math.min(nextUs, nowUs < unsettledUntilUs ? unsettledUntilUs : NEVER);
-    return Math.min(nextUs, Math.min(posts.advance(settled), receipts().advance()));
+    return Math.min(
+        nextUs,
+        Math.min(
+            posts.advance(settled, () -> exchange.hasHeardFrom(belonging.present().keySet())),
+            receipts().advance()));
   }
 
   /** Writes what is only in memory so far. It runs before every commit. */

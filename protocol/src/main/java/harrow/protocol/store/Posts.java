@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -143,10 +144,15 @@ final class Posts {
     return !damaged.isEmpty();
   }
 
-  /** See {@link AuthorOrder#advance}. */
-  long advance(boolean settled) {
+  /**
+   * Does what is due, and returns when more will be.
+   *
+   * @param settled whether the neighbours have no more to give
+   * @param complete whether they have spoken for the whole view
+   */
+  long advance(boolean settled, BooleanSupplier complete) {
     long nowUs = records.nowUs();
-    long nextUs = order.advance(settled);
+    long nextUs = order.advance(settled && order.isWaiting() && complete.getAsBoolean());
     if (nowUs >= Math.max(dueUs, sweepUs)) {
       expire(nowUs);
       dueUs = rows.nextDueUs();
