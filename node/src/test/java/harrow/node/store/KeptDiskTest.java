@@ -98,7 +98,7 @@ class KeptDiskTest extends KeptCamp {
     deliver(ana, send(ana, "brief", 60, ""), bo);
     deliver(ana, send(ana, "lasting"), bo);
     skip(60);
-    camp.link(bo, cy);
+    camp.link(ana, bo, cy);
     camp.settle();
 
     assertThat(unread(cy)).containsExactly("gap [ana]", "lasting");

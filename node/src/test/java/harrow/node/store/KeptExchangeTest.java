@@ -137,7 +137,7 @@ class KeptExchangeTest extends KeptCamp {
     meet(List.of(ana, bo, cy, newcomer), List.of());
     send(ana, "after");
     StringBuilder seen = tap(newcomer);
-    camp.link(ana, newcomer, cy);
+    camp.link(bo, ana, newcomer, cy);
     camp.settle();
 
     assertThat(told(newcomer)).containsExactly("after");
