@@ -11,8 +11,10 @@ import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.ReceiptFrame;
 import harrow.protocol.frame.ReceiptFrame.EarlyTotals;
 import harrow.protocol.frame.ReceiptFrame.SiteSums;
+import harrow.protocol.frame.Signers;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.TagSum;
+import harrow.protocol.ordering.View;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,27 @@ class ShortcutTest {
     mesh.runFor(3 * SECOND);
 
     assertThat(leaf.results()).isEmpty();
+  }
+
+  @Test
+  void aHeadThatAcknowledgesForItsLeafConfirmsNothingAndIsNamed() {
+    new Implant(otherLeaf)
+        .tamper((_, frame) -> frame instanceof StreamFrame.Ordered ? List.of() : List.of(frame));
+    List<Frame> heard = new ArrayList<>();
+    new Implant(leaf).record(heard, _ -> true);
+    leaf.send(GROUP, "evacuate");
+    mesh.runFor(300 * MS);
+    Implant liar = new Implant(otherHead);
+    View view = liar.view(GROUP);
+    Signers forged = Signers.of(view.roster().indexOf(otherLeaf.name()));
+    liar.hear(
+        otherLeaf,
+        new ReceiptFrame.Ack(view.id(), 99, forged, 0, view.delivered() - 1, new long[] {1}));
+    mesh.runFor(3 * SECOND);
+
+    assertThat(heard).as("the lie took the shortcut").hasAtLeastOneElementOfType(EarlyTotals.class);
+    assertThat(leaf.results()).isEmpty();
+    assertThat(leaf.accused()).containsExactly(List.of(otherHead.name(), otherLeaf.name()));
   }
 
   @Test
