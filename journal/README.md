@@ -156,7 +156,6 @@ The reports of the large runs are in [results/](results).
 - [B228](bugs/B228-cookies-fill-an-uplink.md): a stranger's junk draws replies that fill a thin uplink
 - [B233](bugs/B233-name-not-followed.md): a peer's name is not followed to its other addresses
 - [B235](bugs/B235-fade-before-full-queues.md): a fade that is followed at once by full queues ends a view
-- [B237](bugs/B237-expiry-stops-counting.md): a publication was heard long after its Message Expiry
 - [B252](bugs/B252-two-addresses-take-the-cookies.md): junk from two addresses takes all the cookies
 - [B300](bugs/B300-late-behind-nat.md): views are late behind NAT
 - [B301](bugs/B301-crawl-behind-nat.md): a group crawls behind NAT
@@ -377,6 +376,7 @@ Their pages were written while they were open.
 - [B231](bugs/B231-crowded-packet.md): on a thin link, receipts leave no room for a repair, and messages stand still
 - [B232](bugs/B232-machine-on-two-networks.md): a machine on two networks gives out only the address at which it was first seen
 - [B234](bugs/B234-netcheck-and-old-addresses.md): `netcheck` fails on a healthy network after an address has changed hands
+- [B237](bugs/B237-expiry-stops-counting.md): a publication was heard long after its Message Expiry
 - [B238](bugs/B238-interrupt-ends-client.md): a listener's interrupt flag ended the client
 - [B239](bugs/B239-values-that-came-together.md): one of two clients' simultaneous values was heard dozens of times
 - [B240](bugs/B240-takeover-after-a-polite-stop.md): a twin's takeover is late after a polite stop of the other
