@@ -9,7 +9,6 @@ Their authors, and the testers and reviewers that they mention, were all languag
 
 - [Receipts from end to end](receipts.md)
 - [Three crossings](three-crossings.md)
-- [Early calls](early-calls.md)
 - [Credentials, the register and audits](register.md)
 - [Who sent it](who-sent-it.md)
 - [Telling a receiver of gaps, and what `pub`'s status means](gaps.md)
@@ -41,6 +40,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Roots on ample uplinks, and narrow searches](thin-uplinks.md)
 - [Busy parents: move the edges, and not the copies](busy-parents.md)
 - [Calling the roll before the verdict](head-start.md)
+- [Early calls](early-calls.md)
 - [One silent link speaks for a site, and what a storm is made of](lookout.md)
 - [Cuts through sites, at 600 ms](cuts-through-sites.md)
 - [Halves that meet in one member, again](bridges.md)
@@ -51,6 +51,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 ### Links and congestion
 
 - [The second timing layer: the design](timing-layer.md)
+- [Routes beneath sessions, and relays](routes.md)
 - [How long a tick is](tick.md)
 - [An engine driven by events, and what a node costs](event-engine.md)
 - [What gave way under load](sender-window.md)
@@ -83,7 +84,6 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [What a simulation costs](simulator-speed.md)
 - [Cold JVMs in the simulator](cold-jvms.md)
 - [NAT in the lab](lab-nat.md)
-- [Routes beneath sessions, and relays](routes.md)
 - [The lab's heap, touched too late](lab-heap.md)
 - [The outside check](outside.md)
 - [Making the model small enough to check in the tests](model.md)
