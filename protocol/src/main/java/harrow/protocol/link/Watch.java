@@ -172,7 +172,7 @@ final class Watch {
     // A busy link meets any queue as soon as the others do.
     long queueUs = path.isFar() && peerBeatUs > BeatInterval.BUSY_US ? uplink.queuesUs(nowUs) : 0;
     long longRttUs = patienceFor(estimator.longRttUs());
-    long unmeasuredUs = Math.max(0, estimator.minRttUs() + queueUs - longRttUs);
+    long unmeasuredUs = Math.max(0, estimator.minRttUs() + queueUs - estimator.longRttUs());
     // A standing queue delays all packets alike, and so makes no gap between them.
     long usualUs =
         Math.max(estimator.minRttUs(), estimator.smoothedRttUs() - PathEstimator.JITTER_US);
