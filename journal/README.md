@@ -46,6 +46,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Halves that meet in one member, again](bridges.md)
 - [Finding margin at 600 ms](long-ways.md)
 - [Riding out freezes](riding-out-freezes.md)
+- [The verdict by missing beats](beats.md)
 - [A move as a fade ends](fade-and-move.md)
 
 ### Links and congestion
