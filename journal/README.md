@@ -17,6 +17,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [The bridge on the node's store](bridge-on-the-store.md)
 - [How MQTT maps onto groups](mqtt-bridge.md)
 - [The client library takes a listener](client-library.md)
+- [The client's path stays JSON](client-path.md)
 - [The page: a feed without queues, and lines that go at most once](web-page.md)
 - [When a client stops reading](slow-clients.md)
 - [netcheck watches for six seconds](netcheck.md)
