@@ -39,3 +39,6 @@ All figures are from the simulator. Most rest on one to four runs, since a run o
 ## What is still late
 
 In `narrow-radio`, a site that is wholly cut off can take over 6 s to give its verdict. After the root's crash, probes of the dead root fill its site's way in, and answers to the roll call take 1.5 s.
+
+`narrow-radio-hub` holds on 8 seeds of 10. `narrow-split-hub` and `narrow-split-two-hubs` each hold on the five that were run.
+Losing the only ample site costs every group its root at once. On one seed 26 deadlines of 90 were then missed, against 16 before, though no message was missed and no view was needless, against 3 and 22.
