@@ -313,6 +313,7 @@ final class Seat implements Rekey.Host {
     View view = views.current();
     if (view == null) {
       rankAsJoiner();
+      overlay.greeter.greetNeighbours();
     }
     if (!rekey.isUnderWay() && tree.outranksItsRoot() && tree.parentLink() instanceof Link parent) {
       overlay.letGo(parent);

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class Greeter {
   private static final long ROUND_US = 3 * Promised.FADE_US;
 
+  /** A joiner greets no more near peers than this. */
+  private static final int MAX_NEIGHBOURS = 8;
+
   private final Agenda agenda;
   private final Links links;
   private final Tree tree;
@@ -35,6 +38,7 @@ public final class Greeter {
   private long rivalUs;
   private long forgotUs = Agenda.LONG_AGO;
   private long roundUs;
+  private boolean greetedNeighbours;
 
   public Greeter(Agenda agenda, Links links, Tree tree, Offers offers, Scout scout) {
     this.agenda = agenda;
@@ -98,5 +102,19 @@ public final class Greeter {
         && !absent.contains(link)
         && tree.edge(link) == null
         && tree.child(link) == null;
+  }
+
+  /**
+   * A joiner asks its own site first. The directory would send the joiners of all sites to the same
+   * few rivals, whose uplink must then carry a whole list of members to each.
+   */
+  public void greetNeighbours() {
+    if (!greetedNeighbours) {
+      greetedNeighbours = true;
+      links.nearbyBut(null).stream()
+          .filter(link -> link.mayJoin(tree.group()))
+          .limit(MAX_NEIGHBOURS)
+          .forEach(offers::greet);
+    }
   }
 }
