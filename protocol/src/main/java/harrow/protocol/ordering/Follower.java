@@ -39,6 +39,9 @@ final class Follower {
   /** Whether its link has slowed under a fast stream, of which it still lacks much (O8). */
   boolean overrun;
 
+  /** When the link itself last said so. */
+  long overrunUs = LONG_AGO;
+
   /** What it was last told is stable, and the weight that had left our own log by then. */
   long toldStable = -1;
 

@@ -12,6 +12,7 @@ import harrow.protocol.frame.StreamFrame.Unreachable;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.link.Urgency;
+import harrow.protocol.path.PathEstimator;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 import java.util.ArrayList;
@@ -112,11 +113,7 @@ final class Spreader {
    * and on, so only a child that was keeping up is taken for cut off, and not waited for.
    */
   private long appetiteOf(Follower follower) {
-    // What couriers were given is not in flight on this link, but may meet the same bottleneck.
-    boolean bypassed =
-        follower.entrusted > follower.acknowledged() && follower.link.wasLatelyOverrun();
-    follower.overrun =
-        follower.link.isOverrun() || ((follower.overrun || bypassed) && lacksMuch(follower));
+    follower.overrun = isOverrun(follower);
     if (follower.overrun) {
       return 0;
     } else if (follower.link.isSuspect() && !follower.outrun && !follower.link.wasLatelyOverrun()) {
@@ -138,6 +135,21 @@ final class Spreader {
   private boolean lacksMuch(Follower follower) {
     long after = Math.clamp(follower.acknowledged(), log.start(), log.end());
     return Entry.weightOf(log.batch(after, log.end(), Payload.MAX_BYTES)) >= Payload.MAX_BYTES;
+  }
+
+  private boolean isOverrun(Follower follower) {
+    Link link = follower.link;
+    follower.overrunUs = link.isOverrun() ? agenda.nowUs() : follower.overrunUs;
+    // What couriers were given is not in flight on this link, but may meet the same bottleneck.
+    boolean bypassed = follower.entrusted > follower.acknowledged() && link.wasLatelyOverrun();
+    // The first late receipts make the link more patient, by up to the jitter that it allows.
+    return agenda.nowUs() - follower.overrunUs < PathEstimator.JITTER_US
+        || ((follower.overrun || bypassed) && hasDeepQueue(link) && lacksMuch(follower));
+  }
+
+  /** Mere loss makes receipts overdue too, and a long path must be kept full through that. */
+  private static boolean hasDeepQueue(Link link) {
+    return link.longRttUs() > link.minRttUs() + Promised.LONGEST_RTT_US + Promised.FADE_US;
   }
 
   /** It counts no further than the longest lead. */
