@@ -12,6 +12,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Follows docs/relays.md. Ana and Ben are each behind the kernel's NAT, and Cho's is the relay. */
 class RelayIT {
+  /** It counts as public, and exists only in the test's own namespaces (RFC 5737). */
+  private static final String RELAY = "203.0.113.1";
+
   @AutoClose private Field field;
   private Laptop router;
 
@@ -38,6 +41,7 @@ class RelayIT {
     assertThat(field.cho.start("harrow sub ops").complaint()).contains("a relay is in no group");
 
     router.run("ip address flush dev eth0; ip address add 192.168.1.31/24 dev eth0");
+    router.run("ip route replace " + RELAY + " dev eth0");
     assertTheyTalk();
     assertThat(field.cho.run("harrow status").out()).containsPattern("ana .* 192.168.1.31:");
 
@@ -82,13 +86,15 @@ class RelayIT {
   private void start(String natFlags, String firewall) {
     router = field.putBehindNat(field.ana, "192.168.1.21", natFlags);
     router.run(firewall);
-    field.putBehindNat(field.ben, "192.168.1.22", natFlags);
+    Laptop other = field.putBehindNat(field.ben, "192.168.1.22", natFlags);
+    List.of(router, other).forEach(each -> each.run("ip route add " + RELAY + " dev eth0"));
+    field.cho.run("ip address add " + RELAY + " dev eth0");
     field.cho.node = field.cho.start("harrow node --credentials keys/relay-1 --relay");
     for (Laptop laptop : List.of(field.ana, field.ben)) {
       laptop.node =
           laptop.start(
               "harrow node --credentials keys/%s --group ops --peer %s"
-                  .formatted(laptop.name, field.cho.ip));
+                  .formatted(laptop.name, RELAY));
     }
   }
 

@@ -94,6 +94,20 @@ public record Address(long high, long low, int port) {
     return isV4() ? (int) low >>> 24 == 127 : high == 0 && low == 1;
   }
 
+  /** Whether it is in none of the private, link-local, loopback and carriers' ranges. */
+  public boolean isPublic() {
+    if (!isV4()) {
+      return high >>> 61 == 1;
+    }
+    int ip = (int) low;
+    return ip >>> 24 != 10
+        && ip >>> 20 != 0xac1 // 172.16/12
+        && ip >>> 16 != 0xc0a8 // 192.168/16
+        && ip >>> 16 != 0xa9fe // 169.254/16
+        && ip >>> 22 != 0x191 // 100.64/10
+        && !isLoopback();
+  }
+
   /** One machine has all of its ports, and in IPv6 a whole /64. */
   public long machine() {
     return isV4() || isRelayed() ? low : high;

@@ -33,7 +33,10 @@ final class Neighbours {
   /** The rest of a heal's time is for the directory, the greeting and the merge. */
   private static final long UNMET_ROUND_US = 4 * SECOND;
 
-  /** While another far peer answers, TCP is tried only this often. */
+  /** By then two dials over UDP have had time to be answered. */
+  private static final long TCP_AFTER_US = 3 * SECOND;
+
+  /** While a relay answers, TCP is tried only this often. */
   private static final long TCP_AT_LEISURE_US = 60 * SECOND;
 
   private final Station station;
@@ -64,7 +67,7 @@ final class Neighbours {
     this.addresses = new ArrayList<>(addresses);
     atStart = addresses.size();
     dialUs = station.nowUs();
-    tcpUs = station.effects.hasTcp() ? dialUs + FIRST_RETRY_US : NEVER;
+    tcpUs = station.effects.hasTcp() ? dialUs + TCP_AFTER_US : NEVER;
   }
 
   /** Dials every address a few times at start-up. After that each waits for its turn. */
@@ -91,18 +94,21 @@ final class Neighbours {
     }
   }
 
-  /** W8: a far peer that has never answered may be a relay, and UDP may be blocked. */
+  /**
+   * W8: a public peer that has never answered may be a relay, and UDP may be blocked. If another
+   * answers that is no relay, it is not.
+   */
   private void tryNextOverTcp() {
     List<Address> far =
         addresses.stream()
             .filter(address -> seeds.contains(address) || siblings.containsKey(address))
-            .filter(address -> !address.isLoopback() && !station.isOnLocalNetwork(address))
+            .filter(address -> address.isPublic() && !station.isOnLocalNetwork(address))
             .toList();
     List<Address> unmet =
         far.stream().filter(address -> links.at(address) == null && isUnreached(address)).toList();
     boolean pressing = !unmet.isEmpty() && far.stream().noneMatch(this::answers);
     tcpUs = station.nowUs() + (pressing ? UNMET_ROUND_US / unmet.size() : TCP_AT_LEISURE_US);
-    if (!unmet.isEmpty()) {
+    if (pressing || (!unmet.isEmpty() && links.relays().isAnyUp())) {
       links.dialOverTcp(unmet.get(tcpTurn++ % unmet.size()));
     }
   }
@@ -142,7 +148,7 @@ final class Neighbours {
           siblings.remove(addresses.remove(atStart));
         }
         links.probe(address);
-        tcpUs = tcpUs == NEVER ? NEVER : Math.min(tcpUs, station.nowUs() + FIRST_RETRY_US);
+        tcpUs = tcpUs == NEVER ? NEVER : Math.min(tcpUs, station.nowUs() + TCP_AFTER_US);
       }
     }
     return peer.stream().anyMatch(this::answers);

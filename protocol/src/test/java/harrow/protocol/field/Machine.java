@@ -37,6 +37,9 @@ final class Machine extends Node {
   /** Whether its node is started as a relay. */
   boolean relay;
 
+  /** Whether its node may send over TCP. The field carries none of that. */
+  boolean tcp;
+
   int viewsInstalled;
   int sendsNotStable;
 
@@ -156,6 +159,11 @@ final class Machine extends Node {
 
   private void wakeIn(long delayUs) {
     alarmUs = Math.min(alarmUs, field.nowUs() + delayUs);
+  }
+
+  @Override
+  public boolean hasTcp() {
+    return tcp;
   }
 
   @Override

@@ -14,6 +14,7 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.api.Status;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,32 @@ class RelayTest {
     assertThat(ana.results()).hasSize(8).allMatch(Result.Stable.class::isInstance);
     assertThat(peer(ana, "ben").way().through()).isEqualTo("relay-0");
     assertThat(peer(ana, "ben").packetBytes()).isEqualTo(packetBytes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10.99.0.1, false",
+    "172.31.0.1, false",
+    "192.168.0.1, false",
+    "100.127.0.1, false",
+    "169.254.0.1, false",
+    "fd00::1, false",
+    "203.0.113.1, true",
+    "2001:db8::1, true"
+  })
+  void onlyASilentPeerWithAPublicAddressIsTriedOverTcp(String ip, boolean tried) {
+    Machine silent = field.add("silent", "cloud");
+    silent.moveTo(Address.of(InetAddress.ofLiteral(ip).getAddress(), 7400));
+    Machine ana = field.add("ana", "camp");
+    List<Address> sentTo = new ArrayList<>();
+    ana.tap = (to, _) -> sentTo.add(to);
+    ana.tcp = true;
+
+    ana.start(silent);
+    field.run(SPLIT_US);
+
+    assertThat(sentTo.stream().filter(Address::isTcp).distinct().toList())
+        .isEqualTo(tried ? silent.address().overTcp() : List.of());
   }
 
   @Test
