@@ -37,7 +37,37 @@ Remembering each site's pace over a split was considered. It would save one roun
   Counting repeated pauses in full took the wait p99 from 27 to 16 s. Nothing was missed either way, against 11,497 messages before. Both ran on a machine that was otherwise full.
   What is left is that any member of that group needs about 7% of a core, and a send is stable only when every member has it.
 
+## What still fails: a site that restarts under traffic
+
+The scenarios are in [results/busy-parents](results/busy-parents), and ran with `one-core.toml` and a `lead_s` of 42 or 50, or 20 for `site-restart`.
+At c0d69091 `storm-short` missed nothing. But its wait p99 was 13.9 s, 26 deadlines were broken and 5 views were needless, on cores that were 59% busy. The ten examples in its report all followed the restart of two sites.
+Even the faults during the surge had a p99 of 2.6 to 5 s. It took over 40 core-minutes. `site-restart` shows the same fault in three.
+
+A trace of its slowest machine, where each cold node has a tenth of a core, showed three things.
+
+1. The node drowns in what comes in: 700 packets a second, against 100 that it sends. Its peers gather for 55 ms at most, and a quarter of their packets were second copies or repairs. A cycle takes a second, and each hop of a roll call takes two.
+2. It does not find its site, so all its 72 peers are far, and it can delegate to none. The simulator may be to blame: it tells a node how late a packet leaves without counting the turns of others, where a real node reads the clock.
+3. Its siblings read 56 to 65% busy, which is just too much to be given children.
+
+| single runs | slowest heal, s | needless views |
+| --- | --- | --- |
+| as it was | 16.3 | 9 |
+| peers gather for 200 ms for a node whose cycles take over 80; a delegate need only be 20 points less busy | 17.0 | 5 |
+| that, no second copies to or from such a node, and a truer lag in the simulator ([the patch](../alternatives/starved-nodes.patch), on 691ceb3b) | 12.7 | 3 |
+| that, and an overloaded node without a site ranks lower | 16.0 | 10 |
+| that, with 400 ms | 12.1 | 2 |
+
+None keeps the deadline, and two runs of nearly the same code differ by 4 s, so none was adopted. `slow-restart` failed under 2 seeds of 6 at 802e94a8, 3 of 4 with the patch, and 10 of 10 at 2bdc12ee.
+Not tried: letting a saturated node put off the messages of the groups that it has joined until the others have their views.
+
+## Two faults found on the way
+
+- **A crowd's installs met on one uplink.** The directory sent the joiners of every site to the same few rivals, and one site sent thirteen lists of 9.7 kB at once. Joiners now greet their own site first, which took `crowd-3`'s mean wait p99 from about 1,550 to 1,166 ms over twelve draws.
+  Making the root wait a round trip for more joiners gained nothing. One draw still fails, in which the root takes its uplink of 250 kB/s for 33.
+- **Waiting until an overrun child has caught up** kept the lead short behind a link that had slowed, but made floods on lossy paths of 600 ms miss a thousand messages. It now applies only behind a deep queue.
+
 ## The question for real machines
 
 The simulator showed a milder collapse than the machines did, and its division of a packet's cost among wake-ups, packets and bytes is a guess. One large machine cannot run 1,000 nodes at this load.
 So: **does `storm-1000` hold on 250 one-core machines, and does a real node on a shared core read its load as the simulated one does?**
+It has not been asked yet, since the simulator must pass first. Its prices are also older than the event-driven engine and the cheaper start of a JVM.
