@@ -104,6 +104,10 @@ public final class Branch {
     return covered;
   }
 
+  boolean isIn(BitSet places) {
+    return place >= 0 && places.get(place);
+  }
+
   Signers signers() {
     return signers;
   }

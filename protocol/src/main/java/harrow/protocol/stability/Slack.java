@@ -84,7 +84,7 @@ final class Slack {
   boolean isBelow() {
     for (Branch branch : subtree.branches()) {
       // Other sites hang below a near child only if this member could not carry them.
-      if (site.get(branch.place)
+      if (branch.isIn(site)
           ? reachesBeyond(branch.covered)
           : !(branch.hasSlack && branch.link.isAmple())) {
         return false;
