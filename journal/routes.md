@@ -33,6 +33,21 @@ The real run misses the aim of 1,500 ms, and was not repeated with more cores. I
 - **Offers echoed for ever.** An offer made the peer compare routes, which sent a challenge through the relay, which was another offer. Every test passed. Only measuring an idle day for the manual showed it: 3,036 MB for a site of four, and 54 after the fix.
 - **Counting fruitless receipts did not find a relay that drops only large packets,** since any small chunk that arrived began the count anew. The link stayed on the liar for 25 s. Following one lost chunk leaves it within 2 s.
 - **One lost probe was enough to blame a route that answered challenges,** and would have kept a link on the relay for ten minutes. That was found by reading. It now takes three round trips.
+- **Fleets without a relay sent TCP.** Any given peer that seemed far and was silent for a second was dialled so, and the outside checks caught it. Only public addresses are now, after 3 s.
+
+## B300 and B301
+
+Neither had the cause that was guessed. **The last three changes below were tried, and are not in the product yet.** Without them, 16 and 6 of 60 draws fail, and 10 of `nat-late-heal` miss messages, against 4 in its baseline. Failing draws:
+
+| after | `nat-late-heal` | `nat-crawl` |
+| --- | --- | --- |
+| nothing | 31 of 60 | 10 of 60 |
+| routes, and other changes of the same day | 8 of 20 | 3 of 20, with a mean p99 of 9.7 s |
+| a near link that leaves the subnet is measured afresh | 12 of 30 | |
+| a courier does not queue for a member behind a NAT that it has no session with | | 0 of 20, and 2.8 s |
+| a scout stops trusting a rank that a `Lead` has contradicted | 3 of 30, at most 1.9 s late | |
+
+In `nat-late-heal` a node that moved took its site's name along, so two sites had one. Mending that changed nothing by itself. The renaming changed a lost member's rank, and the other side's root hung itself from that member for its old rank, let go, and did so again every round trip.
 
 ## B61, B62 and B93
 
