@@ -133,7 +133,7 @@ final class Uplink {
 
   /** L9: loss takes some packets, so it does not explain why no far peer at all is heard. */
   int probes(long nowUs) {
-    return nowUs - heardUs > BLACKOUT_US ? health.probesInBlackout() : health.probes();
+    return nowUs - heardUs > BLACKOUT_US ? health.probesInBlackout(silentLinks) : health.probes();
   }
 
   /** A watched link is still waiting for the answer to a question that it asked at that time. */

@@ -101,11 +101,13 @@ public final class NetworkHealth {
   }
 
   /**
-   * How many probes must time out, in a silence that no more loss than the promises allow can have
-   * a part in.
+   * How many probes must time out on each of so many silent links, while nobody at all is heard. No
+   * more loss than the promises allow has a part in that, and chance must have taken every link's.
    */
-  public int probesInBlackout() {
-    return probesAt(Math.min(loss, Promised.WORST_LOSS));
+  public int probesInBlackout(int links) {
+    return Math.max(
+        MIN_PROBES,
+        Math.ceilDiv(probesAt(Math.min(loss, Promised.WORST_LOSS)), Math.max(1, links)));
   }
 
   private static int probesAt(double loss) {
