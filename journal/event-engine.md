@@ -15,7 +15,7 @@ of one build differed by a fifth. The *mix* is `relief-40` cut to 24 nodes, with
 | Lambdas, type switches and records' methods as plain bytecode (`cli.desugar`) | In the mix's profile, writing a header fell from 3.5 to 1.1%. Method handles, and the calls into the JVM that made each capturing lambda, had been about 4% and are gone |
 | Those three and segmentation offload, three nodes on loopback | confirmed after 1.9 ms for 24; 56,000 messages a second for 29,000; but 184 µs a delivery for 77 at 2,000 a second |
 | A young generation of 16 MB with larger survivor spaces, measured with some saved copies | 62,000 a second for 54,000, and 100 MB for 176 in a flood. Collecting had been 14% |
-| The ahead-of-time cache mapped in place; picocli in it; the drill first, and two compiler threads | The node's own thread spends 0.61 s until its groups have formed, for 0.84. `relief-300`'s largest node is 99 MB for 122 |
+| The ahead-of-time cache mapped in place; picocli in it; the drill first, and two compiler threads | The node's own thread spends 0.61 s until its groups have formed, for 0.84 |
 | No collection to unload code | removes one pause, of 150 ms, in the first seconds of traffic |
 | No eager compiling on one or two cores | Four nodes on one core: 0.8 s of compiling each, for 4.9. In the first four seconds of traffic the median was 19 ms, for 1,091 |
 
@@ -46,6 +46,11 @@ The first 49 s of real `relief-300`, on 32 cores with nothing else to do. Warmin
 
 So on a full machine a short interval buys nothing: what it saves at each hop is lost in waiting for a processor. The first choice, 15% and 10%,
 batches too late on both kinds of machine, and 10% and 8% is what runs.
+
+**On the whole of real `relief-300` the aim was missed.** With the verdict by beats and all else at `c4be371a`, a node costs 0.086 cores, against 0.058 at `4fefa38b`
+in the same sitting and 0.074 before this work in another. The median of three p99s is 1,234 ms, against 1,065 and 1,970 ([all runs](../docs/performance.md)).
+The machine settles at 88% busy, which leaves nothing for a fault. A machine of many cores shows little queueing until it is nearly full, so a node's own
+lateness is probably too late a signal there. The next thing to try is the machine's idle time, as the kernel reports it. How much of the rise is beats was not measured.
 
 ## The roofline, and why the node is far from it
 
