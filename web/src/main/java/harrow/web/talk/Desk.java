@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -184,10 +185,15 @@ public final class Desk implements AutoCloseable {
   /** Runs on the client's thread. */
   private void pass(Runnable handling) {
     queue.acquireUninterruptibly();
-    thread.execute(() -> {
+    try {
+      thread.execute(() -> {
+        queue.release();
+        handling.run();
+      });
+    } catch (RejectedExecutionException _) {
+      // The server has closed while this event was on its way.
       queue.release();
-      handling.run();
-    });
+    }
   }
 
   private void on(Event event) {
