@@ -1,7 +1,6 @@
 package harrow.protocol.ordering;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
-import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
 import harrow.protocol.api.Audit;
@@ -83,15 +82,6 @@ public final class View {
     NOW
   }
 
-  /** What became of the view before this one (O8). */
-  private enum Precedent {
-    SETTLED,
-    /** It never reached everybody, but one that it did not reach is gone, which explains that. */
-    CUT_SHORT,
-    /** It never reached everybody, and all of those are still here. */
-    TOO_SLOW
-  }
-
   /**
    * A view's members have each other's credentials within two round trips, unless links are thin.
    */
@@ -116,34 +106,18 @@ public final class View {
 
   private final Stability stability;
   private final Followers followers;
-  private final Spreader spreader;
-  private final Courier courier;
-  private final Backpressure backpressure;
+  private final Flow flow;
   private final Pending pending;
   private final Origination origination;
   private final Delivery delivery;
-  private final Upward upward = new Upward();
   private final SendHold hold = new SendHold();
   private final Silence silence;
-  private final Standstill standstill = new Standstill();
-
-  /** Those below this member that were ever known to have installed it. */
-  private final BitSet reached = new BitSet();
-
-  /** Null at all members but one, and there too once it has answered a call. */
-  private @Nullable Sequencer numbering;
 
   private Stage stage = Stage.COMING;
   private Ending ending = Ending.NO;
-  private Precedent precedent = Precedent.SETTLED;
   private boolean throttled;
   private boolean dropped;
-  private boolean shedding;
-  private boolean submitted;
   private boolean owesEarlier;
-  private boolean congestedAbove;
-  private long spreadUpTo = Long.MAX_VALUE;
-  private long pacedUpTo;
   private int fetchedWeight;
 
   /**
@@ -173,10 +147,6 @@ public final class View {
             key.commitment(),
             position -> log.get(position).sender());
     followers = new Followers(station.agenda, roster, stability.subtree(), log.end());
-    spreader = new Spreader(station.agenda, context.links, id, log, followers);
-
-    backpressure = new Backpressure(spreader, followers);
-    courier = new Courier(station.agenda, context.links, id, roster, me);
     pending = new Pending(context, label, log, roster.size());
     Parts parts =
         new Parts(
@@ -191,10 +161,10 @@ public final class View {
             pending,
             hold,
             stability);
-    origination = new Origination(context, parts, marked.get(me), this::submit);
+    flow = new Flow(context, parts, id, followers, isSequencer());
+    origination = new Origination(context, parts, marked.get(me), flow::submit);
     delivery = new Delivery(context, parts);
     bornUs = station.nowUs();
-    numbering = isSequencer() ? new Sequencer(log, roster.size(), bornUs) : null;
   }
 
   /** Takes a frame from a member of this view. Only a parent is believed on stability. */
@@ -203,24 +173,23 @@ public final class View {
       case StreamFrame.Ordered run -> take(run, fromParent);
       case StreamFrame.Shared shared -> {
         if (fromParent) {
-          courier.passOn(from, shared, isHurried());
+          flow.passOn(from, shared, isHurried());
         }
         take(shared.run(), fromParent);
       }
-      case StreamFrame.Unreachable news -> spreader.onUnreachable(from, news);
+      case StreamFrame.Unreachable news -> flow.onUnreachable(from, news);
       case ReceiptFrame receipt -> {
         if (receipt instanceof ReceiptFrame.Ack ack) {
           followers.onAck(from, ack);
         } else if (receipt instanceof ReceiptFrame.Totals totals && fromParent) {
-          congestedAbove = totals.congested();
+          flow.setCongestedAbove(totals.congested());
         }
         stability.receive(from, placeOf(from), receipt, fromParent);
       }
-      case StreamFrame.Submit _ when shedding -> {}
+      case StreamFrame.Submit _ when flow.isShedding() -> {}
       case StreamFrame.Submit submit -> {
         dating.onSubmit();
-        spreader.onSubmitted(from, Entry.weightOf(submit.entries()));
-        submit.entries().forEach(this::submit);
+        flow.submit(from, submit.entries());
       }
     }
   }
@@ -248,17 +217,14 @@ public final class View {
 
   /** O9: while memory is short, it takes no more for numbering. Their senders repeat them (O2). */
   public void shed(boolean on) {
-    shedding = on;
-    if (on && numbering != null) {
-      numbering.dropEarly();
-    }
+    flow.shed(on);
   }
 
   /** O9: keeps nothing of a frame that its sender takes for delivered. An errand keeps nothing. */
   public void drop(Link from, StreamFrame frame, boolean fromParent) {
     dropped = true;
     if (frame instanceof StreamFrame.Shared shared && fromParent) {
-      courier.passOn(from, shared, isHurried());
+      flow.passOn(from, shared, isHurried());
     }
   }
 
@@ -288,7 +254,7 @@ public final class View {
   }
 
   public void onReset(Link link) {
-    courier.onReset(link);
+    flow.onReset(link);
   }
 
   void send(Send send) {
@@ -331,15 +297,6 @@ public final class View {
     origination.repeatAll();
   }
 
-  private void submit(Entry entry) {
-    submitted = true;
-    if (numbering != null) {
-      numbering.submit(entry);
-    } else if (!isSequencer()) {
-      upward.add(entry);
-    }
-  }
-
   /**
    * Sends what has gathered since the last poll, up to the parent and down to the children.
    *
@@ -348,18 +305,16 @@ public final class View {
   public void poll(@Nullable Link parent, long roundTripUs) {
     admission.setRoundTrip(roundTripUs);
     origination.poll(ending != Ending.NOW && stage == Stage.DELIVERING, owesEarlier, roundTripUs);
-    if (parent != null && (upward.weight() > 0 || !pending.isEmpty())) {
+    if (parent != null && (flow.hasUpward() || !pending.isEmpty())) {
       parent.expect();
     }
-    if (upward.send(id, stage == Stage.ANSWERED ? null : parent, isHurried())) {
-      onSlowed();
-    }
+    flow.sendUp(stage == Stage.ANSWERED ? null : parent, isHurried());
     settle();
-    if (numbering != null) {
-      number(numbering, roundTripUs);
+    if (flow.number(roundTripUs)) {
+      settle();
     }
     spread();
-    boolean congested = congestedAbove || backpressure.isCongestedWith(parent);
+    boolean congested = flow.isCongested(parent);
     if (congested) {
       station.signing.onCongestion();
     }
@@ -369,73 +324,23 @@ public final class View {
 
   /** Feeds the children. It goes on after the view has ended, until they have reached its cut. */
   public void spread() {
-    courier.poll();
-    if (spreader.feed(spreadUpTo, stability.stable(), isHurried())) {
-      onSlowed();
-    }
-  }
-
-  /** More is waiting for room on a link. */
-  private void onSlowed() {
-    station.linksWereFull = true;
-    standstill.onSlowed(station.nowUs());
-    station.agenda.soon();
+    flow.spread(isHurried());
   }
 
   public Pace pace(List<Link> edges) {
-    boolean arriving = log.end() > pacedUpTo;
-    pacedUpTo = log.end();
-    boolean queueing = numbering != null && numbering.waitingWeight() > 0;
-    boolean behind =
-        (submitted || log.end() > 0)
-            && (edges.stream().anyMatch(Link::isBehind) || courier.isBehind());
-    if (shedding || behind || (arriving && queueing) || stability.isLearningKeys()) {
-      standstill.onSlowed(station.nowUs());
-    }
-    return standstill.pace(station.nowUs(), Math.min(pending.waitingSinceUs(), hold.sinceUs()));
+    return flow.pace(edges, Math.min(pending.waitingSinceUs(), hold.sinceUs()));
   }
 
   public Lag lag() {
-    boolean unnumbered = numbering != null && numbering.waitingWeight() > 0;
-    return Lag.of(
-        log.end(),
-        stability.subtree().acknowledgedByMe(),
-        followers,
-        unnumbered,
-        spreader.isUplinkFull());
+    return flow.lag();
   }
 
   public void spreadNoFurtherThan(long position) {
-    spreadUpTo = position;
-  }
-
-  private void number(Sequencer sequencer, long roundTripUs) {
-    // O9: what is numbered cannot be shed, and a member that has no room for it ends the view.
-    long appetite = Math.min(spreader.appetite(), station.backlogs.lendable() - log.weight());
-    if (!isSettled()
-        && (precedent == Precedent.TOO_SLOW
-            || (precedent == Precedent.CUT_SHORT && spreader.isUplinkFull()))) {
-      // O8: a second view in a row may fail to reach everybody, and its flush should then be short.
-      appetite = Math.min(appetite, Log.BATCH_WEIGHT - log.carried());
-    }
-    log.onAcknowledged(followers.acknowledgedByAll());
-    sequencer.setCongested(backpressure.isCongested());
-    boolean yields = !sequencer.hasMoreThanBulk() && backpressure.isClaimed();
-    if (sequencer.poll(station.nowUs(), roundTripUs, yields ? 0 : appetite)) {
-      station.agenda.soon();
-      if (yields) {
-        standstill.onSlowed(station.nowUs());
-      } else if (sequencer.hasMoreThanBulk()) {
-        backpressure.claimRoom();
-      }
-    }
-    settle();
+    flow.spreadNoFurtherThan(position);
   }
 
   private void settle() {
-    if (!isSettled()) {
-      reached.or(followers.covered());
-    }
+    flow.noteReach();
     deliver();
     if (stage == Stage.DELIVERING) {
       stability.settle();
@@ -492,22 +397,10 @@ public final class View {
     return roster.select(delivery.dissenters());
   }
 
-  /** Starts out at the pace that the view before this one kept up, unless it has newcomers. */
+  /** Takes over what the view before this one has learned of the network. */
   public void follow(View old) {
-    BitSet stayed = old.roster.placesOf(roster.members());
     stability.follow(old.stability, roster.placesOf(old.roster.members()));
-    BitSet accounted = (BitSet) stayed.clone();
-    accounted.or(old.reached);
-    precedent =
-        old.isSettled()
-            ? Precedent.SETTLED
-            : accounted.cardinality() == old.roster.size()
-                ? Precedent.TOO_SLOW
-                : Precedent.CUT_SHORT;
-    if (numbering != null && stayed.cardinality() == roster.size()) {
-      numbering.assume(
-          old.log.carried() * (double) SECOND / Math.max(SECOND, station.nowUs() - old.bornUs));
-    }
+    flow.follow(old.flow);
   }
 
   /**
@@ -545,7 +438,7 @@ public final class View {
   public void pause() {
     deliver();
     stage = Stage.ANSWERED;
-    numbering = null;
+    flow.stopNumbering();
   }
 
   private void deliver() {
@@ -594,10 +487,7 @@ public final class View {
 
   /** Of all the messages that it holds. */
   public long weight() {
-    return orderedWeight()
-        + stability.weight()
-        + upward.weight()
-        + (numbering == null ? 0 : numbering.waitingWeight());
+    return orderedWeight() + stability.weight() + flow.weight();
   }
 
   /** Of those that have been numbered, which cannot be shed. */
