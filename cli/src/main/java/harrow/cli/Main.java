@@ -41,6 +41,7 @@ public final class Main {
           CaCommand.class,
           DemoCommand.class,
           NodeCommand.class,
+          ReloadCommand.class,
           ChatCommand.class,
           PubCommand.class,
           SubCommand.class,

@@ -222,6 +222,40 @@ class CaTest {
     assertThat(run("revoke ~/ca --out ~ --deputy north").err()).contains("is damaged");
   }
 
+  @Test
+  void anAuthorityListsItsDeputies() throws IOException {
+    succeed("appoint ~/ca north --groups ops-* --out ~ cho dev");
+    succeed("appoint ~/ca south --groups medics --out ~ eve");
+    succeed("revoke ~/ca --deputy north --out ~");
+    succeed("issue ~/ca --groups medics --out ~/keys cho dev");
+
+    assertThat(succeed("show ~/ca").lines())
+        .endsWith(
+            "deputy       north (revoked): groups ops-*; names cho dev",
+            "deputy       south: groups medics; names eve");
+    assertThat(show("~/ca").at("/deputies/1/names")).hasToString("[\"eve\"]");
+  }
+
+  @Test
+  void aGrantWidensACredentialButNeverARevokedOne() throws IOException {
+    Identity before = identity("keys/ana");
+    succeed("grant ~/ca --groups boats ~/keys/ana");
+    assertThat(succeed("grant ~/ca --groups boats ~/keys/ana")).contains("already");
+    assertThat(
+            before
+                .widenedBy(identity("keys/ana").credential())
+                .in("boats")
+                .credential()
+                .generation())
+        .isOne();
+
+    succeed("revoke ~/ca --out ~ ben");
+    assertThat(run("grant ~/ca --groups boats ~/keys/ben").err()).contains("has been revoked");
+    succeed("issue ~/ca --groups medics --out ~/spare ben");
+    assertThat(run("grant ~/ca --groups boats ~/keys/ben").err()).contains("has been revoked");
+    assertThat(identity("keys/ben").credential().generation()).isZero();
+  }
+
   private Identity identity(String directory) throws IOException {
     return CredentialFiles.loadIdentity(home.resolve(directory));
   }

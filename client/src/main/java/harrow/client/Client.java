@@ -136,6 +136,15 @@ public final class Client implements AutoCloseable {
     return session.resign(group);
   }
 
+  /**
+   * Has the node read its credential again, and take it if it is a wider one.
+   *
+   * @return what the node is now granted, or a {@link HarrowException} if it refuses the credential
+   */
+  public CompletableFuture<List<String>> reload() {
+    return session.reload();
+  }
+
   /** Leaves a group politely. The node itself stays a member while any of its clients is one. */
   public synchronized CompletableFuture<Event.Left> leave(String group) {
     positions.forget(group);

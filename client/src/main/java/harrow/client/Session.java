@@ -52,7 +52,7 @@ final class Session {
   private final Map<String, Membership> memberships = new LinkedHashMap<>();
   private final Map<String, Open> sends = new LinkedHashMap<>();
   private final Queue<CompletableFuture<Status>> statuses = new ArrayDeque<>();
-  private final Map<String, CompletableFuture<List<String>>> resignations =
+  private final Map<String, CompletableFuture<List<String>>> awaitedLists =
       new ConcurrentHashMap<>();
   private final Store store;
   private final Keeping keeping;
@@ -89,15 +89,23 @@ final class Session {
     return join(group);
   }
 
-  synchronized CompletableFuture<List<String>> resign(String group) {
+  CompletableFuture<List<String>> resign(String group) {
+    return askForList(Wire.request("resign").put("group", group));
+  }
+
+  CompletableFuture<List<String>> reload() {
+    return askForList(Wire.request("reload"));
+  }
+
+  private synchronized CompletableFuture<List<String>> askForList(ObjectNode request) {
     if (ended) {
       return failure(GONE);
     }
     String ref = Long.toString(++lastRef);
-    CompletableFuture<List<String>> notedBy = new CompletableFuture<>();
-    resignations.put(ref, notedBy);
-    connection.write(Wire.request("resign").put("group", group).put("ref", ref));
-    return notedBy;
+    CompletableFuture<List<String>> answer = new CompletableFuture<>();
+    awaitedLists.put(ref, answer);
+    connection.write(request.put("ref", ref));
+    return answer;
   }
 
   synchronized CompletableFuture<Event.View> join(String group) {
@@ -252,7 +260,9 @@ final class Session {
       case "outcome" -> onOutcome(json);
       case "status" -> complete(takeStatus(), Wire.status(json));
       case "resigned" ->
-          complete(resignations.remove(Wire.text(json, "ref")), Wire.texts(json, "noted_by"));
+          complete(awaitedLists.remove(Wire.text(json, "ref")), Wire.texts(json, "noted_by"));
+      case "reloaded" ->
+          complete(awaitedLists.remove(Wire.text(json, "ref")), Wire.texts(json, "grants"));
       case "error" -> onError(json);
       default -> StoreWire.event(json).ifPresent(e -> store.tell(Wire.text(json, "group"), e));
     }
@@ -304,8 +314,8 @@ final class Session {
 
   private void onError(JsonNode json) {
     String reason = Wire.text(json, "reason");
-    if (resignations.remove(Wire.text(json, "ref")) instanceof CompletableFuture<?> resignation) {
-      resignation.completeExceptionally(new HarrowException(reason));
+    if (awaitedLists.remove(Wire.text(json, "ref")) instanceof CompletableFuture<?> awaited) {
+      awaited.completeExceptionally(new HarrowException(reason));
       return;
     }
     if (json.has("ref")) {
@@ -346,7 +356,7 @@ final class Session {
     listener.accept(new Event.Disconnected());
     calls.failAll(GONE);
     inquiries.endAll();
-    resignations.values().forEach(each -> each.completeExceptionally(new HarrowException(GONE)));
+    awaitedLists.values().forEach(each -> each.completeExceptionally(new HarrowException(GONE)));
     open.forEach(send -> send.complete(new Outcome.Unknown()));
     asked.forEach(status -> status.completeExceptionally(new HarrowException(GONE)));
     lost.forEach((group, membership) -> {

@@ -1,5 +1,7 @@
 package harrow.crypto;
 
+import static harrow.crypto.Credential.BLOCK;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -22,12 +24,6 @@ public final class CertificateAuthority {
    * @param revoked whether that generation has been revoked since
    */
   public record Entry(int generation, boolean revoked) {}
-
-  /**
-   * A revocation voids a whole block of generations, so that an old copy of the ledger also reaches
-   * those that were issued after it was made.
-   */
-  private static final int BLOCK = 100;
 
   /** A deputy can revoke and issue each of its names so many times over. */
   private static final int DEPUTY_BLOCKS = 10;
@@ -78,10 +74,36 @@ public final class CertificateAuthority {
   public Credential sign(KeyRequest request, List<String> grants) {
     // A view lists a name and a generation, so no two credentials may share both (R3).
     int generation = ledger.get(request.name()) instanceof Entry last ? last.generation() + 1 : 0;
-    Credential credential =
+    return note(
         Credential.sign(
-            key, warrantFor(request.name(), generation, grants), request, generation, grants);
-    ledger.put(request.name(), new Entry(generation, false));
+            key, warrantFor(request.name(), generation, grants), request, generation, grants));
+  }
+
+  /** Adds grants to a credential of this authority. Returns the same one if it has them all. */
+  public Credential widen(Credential held, List<String> more) {
+    more.forEach(Names::checkGlob);
+    String name = held.name();
+    // Signing a revoked key again would let a stolen device back in.
+    Entry last = ledger.getOrDefault(name, new Entry(held.generation(), false));
+    if (last.generation() / BLOCK > held.generation() / BLOCK
+        || (last.revoked() && last.generation() >= held.generation())) {
+      throw new IllegalArgumentException(
+          "'%s' has been revoked or given to a deputy: %s"
+              .formatted(name, "ask the deputy, if it has one, or issue the name anew"));
+    }
+    if (Names.coverAll(held.grants(), more)) {
+      return held;
+    }
+    int generation = Math.max(last.generation(), held.generation()) + 1;
+    if (generation % BLOCK == 0) {
+      throw new IllegalArgumentException("'" + name + "' cannot be widened again: issue it anew");
+    }
+    List<String> grants = Stream.concat(held.grants().stream(), more.stream()).distinct().toList();
+    return note(held.signAgain(key, warrantFor(name, generation, grants), generation, grants));
+  }
+
+  private Credential note(Credential credential) {
+    ledger.put(credential.name(), new Entry(credential.generation(), false));
     issued.add(credential);
     return credential;
   }

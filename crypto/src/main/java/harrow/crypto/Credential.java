@@ -18,6 +18,12 @@ public final class Credential {
 
   public static final int SHORT_ID_BYTES = 4;
 
+  /**
+   * A revocation voids a whole block of generations, so that an old copy of the ledger also reaches
+   * those that were issued after it was made.
+   */
+  static final int BLOCK = 100;
+
   private final byte[] encoded;
   private final long shortId;
   private final String name;
@@ -43,7 +49,23 @@ public final class Credential {
       KeyRequest request,
       int generation,
       List<String> grants) {
-    int size = 1 + request.name().length() + Integer.BYTES + 2 * Suite.KEY_BYTES;
+    return sign(
+        key, warrant, request.name(), request.dhKey(), request.verifyingKey(), generation, grants);
+  }
+
+  Credential signAgain(SigningKey key, Optional<Warrant> warrant, int next, List<String> wider) {
+    return sign(key, warrant, name, dhKey, verifyingKey, next, wider);
+  }
+
+  private static Credential sign(
+      SigningKey key,
+      Optional<Warrant> warrant,
+      String name,
+      byte[] dhKey,
+      byte[] verifyingKey,
+      int generation,
+      List<String> grants) {
+    int size = 1 + name.length() + Integer.BYTES + 2 * Suite.KEY_BYTES;
     for (String grant : grants) {
       size += 1 + Names.checkGlob(grant).length();
     }
@@ -52,8 +74,8 @@ public final class Credential {
           grants.size() + " grants do not fit in one credential: use patterns such as 'ops-*'");
     }
     ByteBuffer fields = ByteBuffer.allocate(size);
-    Statement.putText(fields, request.name());
-    fields.putInt(generation).put(request.dhKey()).put(request.verifyingKey());
+    Statement.putText(fields, name);
+    fields.putInt(generation).put(dhKey).put(verifyingKey);
     grants.forEach(grant -> Statement.putText(fields, grant));
     return parse(Statement.CREDENTIAL.sign(key, fields, warrant)).orElseThrow();
   }
@@ -95,6 +117,30 @@ public final class Credential {
   /** Whether each of the other's grants lies within one of these. */
   public boolean grantsAllOf(Credential other) {
     return Names.coverAll(grants, other.grants);
+  }
+
+  /** Whether it comes after that generation, and no revocation can void one without the other. */
+  public boolean follows(int earlier) {
+    return generation > earlier && generation / BLOCK == earlier / BLOCK;
+  }
+
+  /** Whether the bytes, which are not checked, claim to be a credential that follows this one. */
+  public boolean seemsFollowedBy(byte[] other) {
+    return parse(other).filter(claim -> claim.follows(generation)).isPresent();
+  }
+
+  /** Whether it {@link #follows} that one, for the same name and keys, and takes no grant away. */
+  public boolean widens(Credential earlier) {
+    return follows(earlier.generation)
+        && Arrays.equals(holder(), earlier.holder())
+        && grantsAllOf(earlier);
+  }
+
+  /** The name and the keys, which stay the same when a credential is widened. */
+  byte[] holder() {
+    ByteBuffer fields = ByteBuffer.allocate(1 + name.length() + 2 * Suite.KEY_BYTES);
+    Statement.putText(fields, name);
+    return fields.put(dhKey).put(verifyingKey).array();
   }
 
   /** The holder's static X25519 key, which authenticates its links. */

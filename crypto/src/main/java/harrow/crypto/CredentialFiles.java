@@ -57,8 +57,13 @@ public final class CredentialFiles {
   /** Writes the public files of a device's directory. */
   public static void saveCredential(Path directory, Credential credential, Authority authority)
       throws CredentialException {
-    TextFiles.writeLine(directory.resolve(CREDENTIAL), CREDENTIAL, credential.encode(), PUBLIC);
+    replaceCredential(directory.resolve(CREDENTIAL), credential);
     saveAuthority(directory, authority);
+  }
+
+  public static void replaceCredential(Path file, Credential credential)
+      throws CredentialException {
+    TextFiles.writeLine(file, CREDENTIAL, credential.encode(), PUBLIC);
   }
 
   public static Credential loadCredential(Path file, Authority authority)

@@ -1,5 +1,8 @@
 package harrow.crypto;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /** What an enrolled device holds: its key, its credential, and the authority that it trusts. */
 public final class Identity {
   private final DeviceKey key;
@@ -7,11 +10,20 @@ public final class Identity {
   private final Authority authority;
   private final Bundle peers;
 
+  /** Each widens the one before, so there are fewer than {@link Credential#BLOCK}. */
+  private final List<Credential> wider;
+
   Identity(DeviceKey key, Credential credential, Authority authority) {
-    this(key, credential, authority, Bundle.EMPTY);
+    this(key, credential, authority, Bundle.EMPTY, List.of());
   }
 
-  private Identity(DeviceKey key, Credential credential, Authority authority, Bundle peers) {
+  private Identity(
+      DeviceKey key,
+      Credential credential,
+      Authority authority,
+      Bundle peers,
+      List<Credential> wider) {
+    this.wider = wider;
     this.peers = peers;
     this.key = key;
     this.credential = credential;
@@ -37,7 +49,42 @@ public final class Identity {
 
   /** The bundle must be of this device's authority. */
   public Identity withPeers(Bundle others) {
-    return new Identity(key, credential, authority, others);
+    return new Identity(key, credential, authority, others, wider);
+  }
+
+  /** The credentials that it has taken besides {@link #credential}, the latest last. */
+  public List<Credential> wider() {
+    return wider;
+  }
+
+  public Credential latest() {
+    return wider.isEmpty() ? credential : wider.getLast();
+  }
+
+  /**
+   * This identity with one more credential, which must have been checked against its authority.
+   *
+   * @throws IllegalArgumentException with a reason for a person, unless that widens the latest
+   */
+  public Identity widenedBy(Credential next) {
+    if (!next.widens(latest())) {
+      throw new IllegalArgumentException(
+          "that credential was not made by `harrow ca grant` from the one in use, so it needs a restart");
+    }
+    return new Identity(
+        key, credential, authority, peers, Stream.concat(wider.stream(), Stream.of(next)).toList());
+  }
+
+  /** The identity as it acts in a group: under the first of its credentials to grant that. */
+  public Identity in(String group) {
+    if (!wider.isEmpty() && !credential.grants(group)) {
+      for (Credential each : wider) {
+        if (each.grants(group)) {
+          return new Identity(key, each, authority, peers, List.of());
+        }
+      }
+    }
+    return this;
   }
 
   /** A 64-byte signature that {@link Credential#verify} accepts under the same label only. */

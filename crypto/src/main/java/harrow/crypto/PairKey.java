@@ -23,12 +23,12 @@ public final class PairKey {
   }
 
   /**
-   * Both credentials go in, since a device can enrol another's public key. Their order does too, so
-   * that a tag cannot be reflected to its maker.
+   * Both names go in, since a device can enrol another's public key. Their order does too, so that
+   * a tag cannot be reflected to its maker.
    */
   private static KeyParameter derive(Secret shared, Credential from, Credential to) {
     return new KeyParameter(
-        shared.authenticate("harrow pair key", from.encode(), to.encode()), 0, BYTES);
+        shared.authenticate("harrow pair key", from.holder(), to.holder()), 0, BYTES);
   }
 
   /** This device's tag for the other. */

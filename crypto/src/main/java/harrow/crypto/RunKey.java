@@ -21,11 +21,11 @@ public final class RunKey {
   }
 
   /**
-   * The name of a run. The credential is hashed in so that a search for a second key with a given
-   * id must be made for each device separately.
+   * The name of a run. The device's name and keys are hashed in so that a search for a second key
+   * with a given id must be made for each device separately.
    */
   public static long idOf(Credential device, byte[] publicKey) {
-    return ByteBuffer.wrap(Hash.of("run id", device.encode(), publicKey)).getLong();
+    return ByteBuffer.wrap(Hash.of("run id", device.holder(), publicKey)).getLong();
   }
 
   public long id() {

@@ -1,9 +1,12 @@
 package harrow.crypto;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A deputy's warrants on disk, in its own directory and again in its authority's. */
 public final class WarrantFiles {
@@ -13,12 +16,44 @@ public final class WarrantFiles {
   /** The number of warrants follows, so that a file that was cut short is not taken for whole. */
   private static final String HEAD = "harrow-warrants-1/";
 
+  private static final String DEPUTIES = "deputies";
+
+  /** No deputy's name can end so. */
+  private static final String ENDED = "+ended";
+
   private static final int MAX_BYTES = 4 << 20;
 
   private WarrantFiles() {}
 
   public static Path ofDeputy(Path authority, String deputy) {
-    return authority.resolve("deputies", Names.checkNode(deputy));
+    return authority.resolve(DEPUTIES, Names.checkNode(deputy));
+  }
+
+  /** All that the authority has ever appointed, in alphabetical order. */
+  public static List<String> deputiesOf(Path authority) throws IOException {
+    if (Files.notExists(authority.resolve(DEPUTIES))) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(authority.resolve(DEPUTIES))) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> !name.startsWith(".") && !name.endsWith(ENDED))
+          .sorted()
+          .toList();
+    }
+  }
+
+  /** The ledger cannot show this, since a name may be issued again or revoked by itself. */
+  public static boolean hasEnded(Path authority, String deputy) {
+    return Files.exists(endOf(authority, deputy));
+  }
+
+  public static void markEnded(Path authority, String deputy) throws CredentialException {
+    TextFiles.write(endOf(authority, deputy), "harrow-deputy-ended-1\n", TextFiles.PUBLIC);
+  }
+
+  private static Path endOf(Path authority, String deputy) {
+    return ofDeputy(authority, deputy).resolveSibling(deputy + ENDED);
   }
 
   public static void save(Path file, List<Warrant> warrants) throws CredentialException {

@@ -93,12 +93,20 @@ public final class Node {
               saved -> state.whenSaved(ok -> running.join().submit(_ -> saved.accept(ok))));
       switchboard.useStore(store, settings.identity().authority(), Entropy.system());
       switchboard.keepChats(settings.keptChats()::secondsFor);
+      OwnCredential credential =
+          new OwnCredential(
+              settings, switchboard.protocol(), store, work -> running.join().submit(work), log);
+      switchboard.reloadWith(credential);
       for (String group : settings.groups()) {
         switchboard.stayIn(clock.nowUs(), group);
       }
       try (ClientSocket clients =
           new ClientSocket(
-              settings.socket(), selector, switchboard, self(settings, clock), log::warn)) {
+              settings.socket(),
+              selector,
+              switchboard,
+              self(settings, credential, clock),
+              log::warn)) {
         Loop loop = new Loop(selector, udp, clients, switchboard, clock);
         running.complete(loop);
         try (Closeable metrics = metrics(settings, loop, switchboard, clients, udp)) {
@@ -261,13 +269,13 @@ public final class Node {
         });
   }
 
-  private static Self self(Settings settings, Clock clock) {
+  private static Self self(Settings settings, OwnCredential credential, Clock clock) {
     Identity identity = settings.identity();
     return new Self(
         identity.name(),
         settings.listen(),
         identity.authority().fingerprint(),
-        identity.credential().grants(),
+        credential::grants,
         clock.startedMs());
   }
 }

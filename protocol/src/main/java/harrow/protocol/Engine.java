@@ -2,6 +2,7 @@ package harrow.protocol;
 
 import static harrow.protocol.station.Agenda.NEVER;
 
+import harrow.crypto.Credential;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.crypto.Names;
@@ -103,6 +104,7 @@ public final class Engine implements Protocol {
   private final Probes probes;
   private final BulkLinks bulk;
   private final Registrar registrar;
+  private final Widening widening;
   private final boolean knowsPeers;
 
   /** Whether the last poll found a link or a view changing, so that the next should not wait. */
@@ -153,6 +155,7 @@ public final class Engine implements Protocol {
             station, links, settings.seeds, peers, !memory.names().isEmpty(), groups::introduce);
 
     // The services, in the order in which they are called.
+    widening = dispatcher.add(new Widening(station, links));
     dispatcher.add(new Discovery(station, links, directory));
     bulk = dispatcher.add(new BulkLinks(station, links, groups::find));
     CredentialExchange credentials = dispatcher.add(new CredentialExchange(station));
@@ -264,6 +267,12 @@ public final class Engine implements Protocol {
           "that is not a revocation signed by this node's authority");
     }
     dispatcher.revocations.askForReceipts();
+  }
+
+  @Override
+  public void widen(long nowUs, Credential wider) {
+    moveTo(nowUs);
+    widening.take(wider);
   }
 
   @Override

@@ -58,7 +58,7 @@ final class Groups {
   }
 
   void requireGranted(String name) {
-    Credential credential = station.identity.credential();
+    Credential credential = station.credentials.own().latest();
     if (!credential.grants(Names.checkGroup(name))) {
       throw new IllegalArgumentException(
           "this node was not granted the group "

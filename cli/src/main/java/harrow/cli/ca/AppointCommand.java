@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
     name = "appoint",
     header = "Let a deputy enrol, grant and revoke some names in the field.",
     description = {
-      "DIR/DEPUTY/ holds a secret key. Use it as CA_DIR with issue, sign and revoke.",
+      "DIR/DEPUTY/ holds a secret key. Use it as CA_DIR to issue, sign, grant, revoke.",
       "`harrow ca revoke CA_DIR --deputy DEPUTY` ends it, and voids all that it issued."
     },
     footerHeading = "%nExample:%n",

@@ -22,6 +22,7 @@ import picocli.CommandLine.Command;
       IssueCommand.class,
       RequestCommand.class,
       SignCommand.class,
+      GrantCommand.class,
       RevokeCommand.class,
       AnnounceCommand.class,
       AppointCommand.class,

@@ -177,6 +177,9 @@ final class RevokeCommand implements Callable<Integer> {
               .anyMatch(other ->
                   other.name().equals(one.name()) && other.generation() > one.generation()));
       open.saveLedger();
+      for (String deputy : deputies) {
+        WarrantFiles.markEnded(directory, deputy);
+      }
       return new Revoked(before, revocations);
     }
   }

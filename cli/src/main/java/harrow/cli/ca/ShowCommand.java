@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -41,7 +42,19 @@ final class ShowCommand implements Callable<Integer> {
       String kind, String name, List<String> groups, int generation, String id, String authority) {}
 
   record OfAuthority(
-      String kind, String fingerprint, List<String> enrolled, List<String> revoked) {}
+      String kind,
+      String fingerprint,
+      List<String> enrolled,
+      List<String> revoked,
+      List<Appointed> deputies) {}
+
+  record Appointed(String name, boolean revoked, List<String> groups, List<String> names) {
+    String line() {
+      return "%s%s: groups %s; names %s"
+          .formatted(
+              name, revoked ? " (revoked)" : "", String.join(" ", groups), String.join(" ", names));
+    }
+  }
 
   record OfDeputy(
       String kind,
@@ -73,13 +86,19 @@ final class ShowCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ObjectNode fields = Json.of(Files.isDirectory(path) ? ofDirectory() : ofFile());
+    Record shown = Files.isDirectory(path) ? ofDirectory() : ofFile();
+    ObjectNode fields = Json.of(shown);
     PrintWriter say = spec.commandLine().getOut();
     if (json) {
       say.println(fields);
     } else {
+      fields.remove("deputies");
       for (Map.Entry<String, JsonNode> field : fields.properties()) {
         say.println("%-12s %s".formatted(field.getKey(), text(field.getValue())));
+      }
+      if (shown instanceof OfAuthority authority) {
+        authority.deputies.forEach(
+            each -> say.println("%-12s %s".formatted("deputy", each.line())));
       }
     }
     return 0;
@@ -105,7 +124,8 @@ final class ShowCommand implements Callable<Integer> {
             ? CredentialFiles.loadAuthority(path)
             : CredentialFiles.loadCa(path).authority();
     if (!holds(WarrantFiles.OWN)) {
-      return new OfAuthority("authority", authority.fingerprint(), names(false), names(true));
+      return new OfAuthority(
+          "authority", authority.fingerprint(), names(false), names(true), deputies(authority));
     }
     List<Warrant> warrants = WarrantFiles.load(path.resolve(WarrantFiles.OWN), authority);
     return new OfDeputy(
@@ -115,6 +135,20 @@ final class ShowCommand implements Callable<Integer> {
         warrants.stream().map(Warrant::name).toList(),
         names(false),
         names(true));
+  }
+
+  private List<Appointed> deputies(Authority authority) throws IOException {
+    List<Appointed> deputies = new ArrayList<>();
+    for (String deputy : WarrantFiles.deputiesOf(path)) {
+      List<Warrant> warrants = WarrantFiles.load(WarrantFiles.ofDeputy(path, deputy), authority);
+      deputies.add(
+          new Appointed(
+              deputy,
+              WarrantFiles.hasEnded(path, deputy),
+              warrants.getFirst().grants(),
+              warrants.stream().map(Warrant::name).toList()));
+    }
+    return deputies;
   }
 
   private Record ofFile() throws IOException {

@@ -18,12 +18,20 @@ class DeputyIT {
       assertThat(init.succeeds().out()).doesNotContain("ridge");
       String unlocked = " --passphrase-file <(echo ridge road)";
       ana.run("harrow ca issue ca --groups ops --out keys ana ben" + unlocked);
-      ana.run("harrow ca appoint ca north --groups ops ben cho" + unlocked);
+      ana.run("harrow ca appoint ca north --groups ops,boats ben cho" + unlocked);
 
       ana.run("harrow ca issue north --groups ops --out keys cho");
       field.laptops().forEach(Laptop::startNode);
       field.laptops().forEach(laptop -> laptop.sees(3));
       field.cho.run("harrow pub ops --min-members 3 here").shows("reached (all )?3");
+
+      ana.run("harrow ca grant ca --groups boats keys/ana" + unlocked + " && harrow reload");
+      field.cho.run("harrow ca grant north --groups boats keys/cho");
+      field.cho.run("harrow reload").shows("cho may join ops, boats");
+      Job boats = ana.start("harrow sub boats");
+      field.cho.run("harrow pub boats --min-members 2 --keep 1h launched");
+      boats.shows("launched").kill();
+      ana.run("harrow log boats").shows("launched");
 
       field.cho.run("harrow ca revoke north ben && harrow ca announce ben.revocation");
       ana.sees(2);

@@ -135,7 +135,11 @@ final class ClientSocket implements Connection, Outlet {
         case Notice.Report report ->
             application.status(report.status().counters(), report.status().peers().size());
         case Notice.Rejected rejected -> application.error(nowUs, rejected.reason());
-        case Notice.Hello _, Notice.Gap _, Notice.Revoked _, Notice.Resigned _ -> {}
+        case Notice.Hello _,
+            Notice.Gap _,
+            Notice.Revoked _,
+            Notice.Reloaded _,
+            Notice.Resigned _ -> {}
       }
     }
   }

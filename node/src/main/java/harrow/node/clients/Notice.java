@@ -52,6 +52,9 @@ public sealed interface Notice {
 
   record Revoked() implements Notice {}
 
+  /** The answer to {@link Request.Reload}. */
+  record Reloaded(@Nullable String ref, List<String> grants) implements Notice {}
+
   /** The answer to {@link Request.Resign}, with some members that have noted it so far. */
   record Resigned(String group, @Nullable String ref, List<String> notedBy) implements Notice {}
 

@@ -70,5 +70,8 @@ public sealed interface Request {
 
   record Revoke(byte[] statement) implements Request {}
 
+  /** Has the node read its credential again. */
+  record Reload(@Nullable String ref) implements Request {}
+
   record Probe(Address address) implements Request {}
 }

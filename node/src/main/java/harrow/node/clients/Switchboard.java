@@ -36,6 +36,12 @@ public final class Switchboard {
     void whenSaved(Consumer<Boolean> saved);
   }
 
+  /** Where the node's credential comes from. */
+  public interface Reloader {
+    /** Says later, on the driving thread, what the node is now granted or why nothing changed. */
+    void reload(Consumer<List<String>> granted, Consumer<String> failed);
+  }
+
   static final String STOPPING = "the node is stopping";
 
   /** Of the 5 s in which a node must be gone, the rest is for its clients and its own end. */
@@ -54,6 +60,7 @@ public final class Switchboard {
   private long lastSessionId;
   private @Nullable StoreDesk store;
   private ToLongFunction<String> keepChatS = _ -> 0;
+  private Reloader reloader = (_, failed) -> failed.accept("this node has no credential on disk");
   private boolean stopping;
   private boolean leaving;
   private long stoppedAtUs;
@@ -82,6 +89,10 @@ public final class Switchboard {
   public void useStore(Store records, Authority authority, Entropy entropy) {
     store = new StoreDesk(this, sends, protocol.bulk(), records, authority, entropy);
     store.start();
+  }
+
+  public void reloadWith(Reloader source) {
+    reloader = source;
   }
 
   /** Takes the operator's wish for each group, which clients learn from the status. */
@@ -135,6 +146,7 @@ public final class Switchboard {
       case Request.Resign resign -> resign(nowUs, session, resign);
       case Request.Status _ -> session.tell(new Notice.Report(protocol.status(nowUs), stores()));
       case Request.Revoke revoke -> revoke(nowUs, session, revoke.statement());
+      case Request.Reload reload -> reload(session, reload.ref());
       case Request.Probe probe -> probe(nowUs, session, probe);
     }
   }
@@ -288,10 +300,19 @@ public final class Switchboard {
 
   private void tellOnceSaved(Session session, Notice success, Notice failure) {
     session.awaitsDisk = true;
-    disk.whenSaved(saved -> {
-      session.awaitsDisk = false;
-      session.tell(saved ? success : failure);
-    });
+    disk.whenSaved(saved -> resume(session, saved ? success : failure));
+  }
+
+  private void reload(Session session, @Nullable String ref) {
+    session.awaitsDisk = true;
+    reloader.reload(
+        grants -> resume(session, new Notice.Reloaded(ref, grants)),
+        reason -> resume(session, new Notice.Rejected(reason, null, ref)));
+  }
+
+  private static void resume(Session session, Notice answer) {
+    session.awaitsDisk = false;
+    session.tell(answer);
   }
 
   private void revoke(long nowUs, Session session, byte[] statement) {

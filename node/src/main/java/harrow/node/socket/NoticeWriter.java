@@ -57,6 +57,7 @@ public final class NoticeWriter {
         StoreWriter.fields(json, store.notice());
       }
       case Notice.Resigned resigned -> resigned(resigned);
+      case Notice.Reloaded reloaded -> reloaded(reloaded);
       case Notice.Revoked _ -> begin("revoked");
       case Notice.Rejected rejected -> error(rejected);
     }
@@ -70,6 +71,14 @@ public final class NoticeWriter {
       json.writeStringField("ref", resigned.ref());
     }
     strings("noted_by", resigned.notedBy());
+  }
+
+  private void reloaded(Notice.Reloaded reloaded) throws IOException {
+    begin("reloaded");
+    if (reloaded.ref() != null) {
+      json.writeStringField("ref", reloaded.ref());
+    }
+    strings("grants", reloaded.grants());
   }
 
   private void hello(Notice.Hello hello) throws IOException {
@@ -187,7 +196,7 @@ public final class NoticeWriter {
     json.writeEndObject();
     json.writeStringField("listen", self.listen().toString());
     json.writeStringField("authority", self.authority());
-    strings("grants", self.grants());
+    strings("grants", self.grants().get());
     json.writeArrayFieldStart("groups");
     for (Status.Group group : status.groups()) {
       group(group);

@@ -161,10 +161,11 @@ public final class RequestParser {
       case "release" -> new Request.ForStore(new StoreParser(this).release());
       case "status" -> new Request.Status();
       case "revoke" -> new Request.Revoke(data());
+      case "reload" -> new Request.Reload(fields.containsKey("ref") ? ref() : null);
       case "probe" -> new Request.Probe(Addresses.parse(string("address")));
       default ->
           throw new IllegalArgumentException(
-              "'op' must be join, leave, send, put, watch, claim, release, log, follow, receipts, upload, download, cancel, resign, status, revoke or probe");
+              "'op' must be join, leave, send, put, watch, claim, release, log, follow, receipts, upload, download, cancel, resign, status, reload, revoke or probe");
     };
   }
 

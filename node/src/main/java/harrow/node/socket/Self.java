@@ -2,6 +2,7 @@ package harrow.node.socket;
 
 import harrow.protocol.api.Address;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * What a node tells its clients about itself. The authority is a fingerprint.
@@ -9,8 +10,8 @@ import java.util.List;
  * @param startedMs the machine's uptime when the node's clock began
  */
 public record Self(
-    String name, Address listen, String authority, List<String> grants, long startedMs) {
+    String name, Address listen, String authority, Supplier<List<String>> grants, long startedMs) {
   public Self(String name, Address listen, String authority, List<String> grants) {
-    this(name, listen, authority, grants, 0);
+    this(name, listen, authority, () -> grants, 0);
   }
 }

@@ -42,7 +42,7 @@ public final class StoreThread implements Store, AutoCloseable {
   private static final long WARN_AGAIN_US = 600 * SECOND;
 
   private final Path directory;
-  private final Identity identity;
+  private volatile Identity identity;
   private final Supplier<MachineTime> time;
   private final Runnable wake;
   private final Consumer<String> warn;
@@ -67,6 +67,11 @@ public final class StoreThread implements Store, AutoCloseable {
     this.time = time;
     this.wake = wake;
     this.warn = warn;
+  }
+
+  /** Later jobs are done by this identity, which is the same device with a wider credential. */
+  public void widen(Identity wider) {
+    identity = wider;
   }
 
   @Override
@@ -132,7 +137,8 @@ public final class StoreThread implements Store, AutoCloseable {
         new SqliteStorage(directory, identity, Entropy.system(), clocks, warnings);
     try {
       Replicas replicas =
-          new Replicas(identity, storage, Limits.DEFAULT, new Deferred(answers::add), warnings);
+          new Replicas(
+              () -> identity, storage, Limits.DEFAULT, new Deferred(answers::add), warnings);
       long keepTimeUs = storage.nowUs() + KEEP_TIME_US;
       long dueUs = NEVER;
       while (!closed || !jobs.isEmpty()) {

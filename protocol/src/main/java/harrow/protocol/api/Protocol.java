@@ -1,5 +1,6 @@
 package harrow.protocol.api;
 
+import harrow.crypto.Credential;
 import java.util.List;
 
 /**
@@ -64,6 +65,13 @@ public interface Protocol {
    * @throws IllegalArgumentException with a reason for a person, if our authority did not sign it
    */
   void revoke(long nowUs, byte[] statement);
+
+  /**
+   * Takes a credential of our authority with more grants, and disturbs no membership.
+   *
+   * @throws IllegalArgumentException with a reason for a person, unless it widens the one in use
+   */
+  default void widen(long nowUs, Credential wider) {}
 
   /**
    * Tries for a few seconds to reach an address; {@link #status} shows what came of it.

@@ -15,7 +15,8 @@ public sealed interface DeviceFrame extends Frame {
         new Kind(2, Resign.class, in -> new Resign(in.text(), in.blob())),
         new Kind(3, Noted.class, in -> new Noted(in.text(), in.blob())),
         new Kind(4, Challenge.class, in -> new Challenge(in.text(), in.id())),
-        new Kind(5, StillGone.class, in -> new StillGone(in.text(), in.id())));
+        new Kind(5, StillGone.class, in -> new StillGone(in.text(), in.id())),
+        new Kind(6, Widened.class, in -> new Widened(in.blob())));
   }
 
   @Override
@@ -62,6 +63,14 @@ public sealed interface DeviceFrame extends Frame {
     @Override
     public void write(Writer out) {
       out.text(group).id(nonce);
+    }
+  }
+
+  /** The sender has taken this credential since the handshake (G11). */
+  record Widened(byte[] credential) implements DeviceFrame {
+    @Override
+    public void write(Writer out) {
+      out.blob(credential);
     }
   }
 

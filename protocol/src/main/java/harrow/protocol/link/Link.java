@@ -389,6 +389,12 @@ public final class Link implements Channel {
     return contact().name();
   }
 
+  /** G11: the peer has shown a credential that widens the one that it proved. */
+  public void widen(Credential wider) {
+    peer.widen(wider);
+    reviewGrants();
+  }
+
   /** Whether the peer has proved a credential that grants the group. */
   public boolean mayJoin(String group) {
     return peer.mayJoin(group);

@@ -136,6 +136,11 @@ public final class Links {
     List.copyOf(all()).forEach(Link::reviewGrants);
   }
 
+  /** G11: handshakes carry this credential from now on. */
+  public void present(Credential wider) {
+    sessions.present(wider);
+  }
+
   public int groupCount() {
     return groups.size();
   }

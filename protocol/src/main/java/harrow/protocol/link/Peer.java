@@ -81,14 +81,27 @@ final class Peer {
 
   void proved(Contact newContact, Credential newCredential, long newBoot) {
     contact = newContact;
-    credential = newCredential;
+    // A handshake may have begun before the peer took the wider credential that it has since shown.
+    if (credential == null || newBoot != boot || !credential.widens(newCredential)) {
+      credential = newCredential;
+    }
     boot = newBoot;
     hints.clear();
   }
 
   /** Whether a handshake is with another process than the last one was. */
   boolean isReplacedBy(Credential newCredential, long newBoot) {
-    return credential != null && (newBoot != boot || !credential.equals(newCredential));
+    return credential != null && !isSameRun(newCredential, newBoot);
+  }
+
+  private boolean isSameRun(Credential shown, long run) {
+    return credential != null
+        && run == boot
+        && (credential.equals(shown) || credential.widens(shown) || shown.widens(credential));
+  }
+
+  void widen(Credential wider) {
+    credential = wider;
   }
 
   /**
@@ -98,7 +111,9 @@ final class Peer {
    * the two are ordered, lest they take it from each other for ever.
    */
   boolean yieldsTo(Session rival, boolean returns, List<String> groups) {
-    if (credential == null || rival.address().equals(contact.address())) {
+    if (credential == null
+        || rival.address().equals(contact.address())
+        || isSameRun(rival.credential(), rival.run())) {
       return true;
     }
     Credential theirs = rival.credential();

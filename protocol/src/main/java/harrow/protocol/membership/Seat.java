@@ -118,7 +118,12 @@ final class Seat implements Rekey.Host {
         || me.serial() != serial
         || me.uplink() != uplink) {
       me =
-          new Member(group, contact, incarnation, station.identity.credential(), wantsSignatures)
+          new Member(
+                  group,
+                  contact,
+                  incarnation,
+                  station.identityIn(group).credential(),
+                  wantsSignatures)
               .withSerial(serial)
               .behind(uplink);
     }

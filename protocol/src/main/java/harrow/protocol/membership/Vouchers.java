@@ -122,7 +122,9 @@ final class Vouchers {
     if (call.audit() && !isExempt(me, mine)) {
       byte[] statement = statement(me, mine);
       byte[] signature = station.identity.sign(LABEL, statement);
-      checked.add(new Voucher(idOf(statement), station.identity.credential().encode(), signature));
+      checked.add(
+          new Voucher(
+              idOf(statement), station.identityIn(call.group()).credential().encode(), signature));
     }
     for (int from = 0; from < checked.size(); from += Vouch.MOST) {
       List<Voucher> some = checked.subList(from, Math.min(checked.size(), from + Vouch.MOST));

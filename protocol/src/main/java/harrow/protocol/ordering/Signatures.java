@@ -60,7 +60,7 @@ final class Signatures {
   }
 
   byte[] credential() {
-    return station.identity.credential().encode();
+    return station.identityIn(group).credential().encode();
   }
 
   byte[] sign(byte[] statement) {

@@ -95,7 +95,11 @@ final class OwnRegistration {
     }
     Registration next =
         Registration.sign(
-            station.identity, register.group, station.contact(), serial, station.runKey.id());
+            station.identityIn(register.group),
+            register.group,
+            station.contact(),
+            serial,
+            station.runKey.id());
     // A later credential of this name has the last word.
     if (!(register.find(next.device()) instanceof Registration latest
         && latest.isLaterThan(next))) {
@@ -107,7 +111,8 @@ final class OwnRegistration {
 
   private @Nullable Registration held() {
     return register.find(station.identity.name()) instanceof Registration latest
-            && latest.credential().generation() == station.identity.credential().generation()
+            && latest.credential().generation()
+                == station.identityIn(register.group).credential().generation()
         ? latest
         : null;
   }

@@ -164,9 +164,14 @@ public final class Member implements Comparable<Member> {
         && credentialId == credential.shortId();
   }
 
-  /** R4: a copy of a device's key shares its credential too, and only the run tells which. */
+  /**
+   * R4: a copy of a device's key shares its credential too, and only the run tells which. A run may
+   * have taken a wider credential since it joined (G11).
+   */
   public boolean isProvedBy(Credential credential, long run) {
-    return holds(credential) && origin.run() == run;
+    return origin.run() == run
+        && (holds(credential)
+            || (credential.follows(generation) && name().equals(credential.name())));
   }
 
   /** About the memory that they take (O9): each one's text three times over, and nine objects. */

@@ -38,7 +38,7 @@ final class Endpoint {
   private final Identity identity;
   private final RunKey runKey;
   private final byte[] greeting;
-  private final byte[] credential;
+  private byte[] credential;
 
   Endpoint(
       Identity identity,
@@ -56,6 +56,10 @@ final class Endpoint {
     this.entropy = entropy;
     this.counters = counters;
     this.host = host;
+  }
+
+  void present(Credential wider) {
+    credential = wider.encodeWithoutDhKey();
   }
 
   Hello hello(int index) {

@@ -129,6 +129,11 @@ public final class Sessions {
     responder = new Responder(endpoint);
   }
 
+  /** Handshakes that begin from now on carry this credential, which must be for the same keys. */
+  public void present(Credential wider) {
+    endpoint.present(wider);
+  }
+
   /**
    * Sends one initiation. Until it is answered, calling again repeats it at no cost in public-key
    * work; after that, it begins a further session. Our own address never answers.

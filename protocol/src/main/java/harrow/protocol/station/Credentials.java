@@ -27,13 +27,22 @@ public final class Credentials {
     }
   }
 
-  private final Identity identity;
+  private Identity identity;
   private final LinkedHashMap<CredentialName, Learned> learned =
       new LinkedHashMap<>(16, 0.75f, true);
   private long arrivals;
 
   Credentials(Identity identity) {
     this.identity = identity;
+  }
+
+  /** This device, with every credential that it has taken since it started (G11). */
+  public Identity own() {
+    return identity;
+  }
+
+  public void widenOwn(Credential wider) {
+    identity = identity.widenedBy(wider);
   }
 
   /** Returns that credential, checked against the authority, or null if it is not held. */
@@ -56,6 +65,11 @@ public final class Credentials {
     for (Credential preloaded : identity.peers().issuedTo(wanted.device())) {
       if (wanted.names(preloaded)) {
         return preloaded;
+      }
+    }
+    for (Credential wider : identity.wider()) {
+      if (wanted.names(wider)) {
+        return wider;
       }
     }
     return wanted.names(identity.credential()) ? identity.credential() : null;

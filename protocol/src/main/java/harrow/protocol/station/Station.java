@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What all parts of one node share: who it is, what time it is, and its ways to the world. */
 public final class Station {
+  /** As the node started. What it signs for a group goes by {@link #identityIn}. */
   public final Identity identity;
+
   public final RunKey runKey;
   public final Entropy entropy;
   public final Effects effects;
@@ -77,6 +79,11 @@ public final class Station {
     signing = new SigningBudget(agenda);
     revocations = new Revocations(identity.authority());
     credentials = new Credentials(identity);
+  }
+
+  /** This device under the credential by which it is in that group (G11). */
+  public Identity identityIn(String group) {
+    return credentials.own().in(group);
   }
 
   /** O9: whether the groups' memory must be counted at every poll. */

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +57,7 @@ public final class PostWriter {
   }
 
   private final Replicas.Context context;
-  private final Identity me;
+  private final Supplier<Identity> me;
   private final Posts posts;
   private final Map<FeedHeader.Kind, Open> open = new HashMap<>();
   private final Map<Upload, Open> uploads = new HashMap<>();
@@ -71,7 +72,7 @@ public final class PostWriter {
   PostWriter(Replicas.Context context, Posts posts) {
     this.context = context;
     this.posts = posts;
-    me = context.identity();
+    me = context.device();
   }
 
   /** Stores a message, and returns it as it is to be sent live. */
@@ -158,10 +159,10 @@ public final class PostWriter {
   }
 
   private void requireRoom(int bytes) {
-    if (posts.records.authors.isRevoked(me.credential())) {
+    if (posts.records.authors.isRevoked(me.get().credential())) {
       throw new Refusal("this device has been revoked");
     }
-    if (posts.feeds.lackOfRoom(me.name(), bytes, 1) instanceof String reason) {
+    if (posts.feeds.lackOfRoom(me.get().name(), bytes, 1) instanceof String reason) {
       throw new Refusal(reason);
     }
   }
@@ -171,8 +172,8 @@ public final class PostWriter {
     Belonging belonging = posts.feeds.entitlement.belonging();
     if (recipients == null || belonging != listedFrom) {
       listedFrom = belonging;
-      recipients = Recipients.of(belonging, me.credential());
-      if (!belonging.generations().containsKey(me.name())) {
+      recipients = Recipients.of(belonging, me.get().credential());
+      if (!belonging.generations().containsKey(me.get().name())) {
         // A visitor may be gone before anybody could fetch the list from it.
         introducedList = recipients.id();
         introduced.clear();
@@ -201,8 +202,8 @@ public final class PostWriter {
     Feed feed =
         new Feed(
             group,
-            FeedHeader.sign(me, group, kind, posts.rows.random(), wallUs(), list.id()),
-            me.credential());
+            FeedHeader.sign(me.get(), group, kind, posts.rows.random(), wallUs(), list.id()),
+            me.get().credential());
     feed.draft = kind == FeedHeader.Kind.FILE;
     feed.activeUs = posts.records.nowUs();
     if (!posts.feeds.add(feed, list, 1)) {
@@ -221,7 +222,7 @@ public final class PostWriter {
     Feed feed = to.feed;
     long latestUs = 0;
     long previousUs = 0;
-    for (Feed own : feed.isFile() ? List.<Feed>of() : posts.feeds.of(me.name())) {
+    for (Feed own : feed.isFile() ? List.<Feed>of() : posts.feeds.of(me.get().name())) {
       if (!own.isFile()) {
         latestUs = Math.max(latestUs, own.latestUs);
         previousUs = own.count > 0 ? Math.max(previousUs, own.latestUs) : previousUs;
@@ -231,7 +232,7 @@ public final class PostWriter {
     long timeUs = Math.max(Math.max(sentUs, feed.header.baseUs()), latestUs + 1);
     Post post =
         new Post(feed.had.last() + 1, timeUs, previousUs, sentUs, body, to.link, new byte[0])
-            .signedBy(me, feed.id);
+            .signedBy(me.get(), feed.id);
     to.link = post.linkForNext(feed.id);
     to.payloadBytes += body.payload().bytes().length;
     if (to.recipients.names().size() > 1) {

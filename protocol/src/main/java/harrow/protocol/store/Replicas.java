@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,11 +60,12 @@ public final class Replicas {
   /**
    * What all groups share.
    *
+   * @param device gives this device, which may take a wider credential at any time (G11)
    * @param serials gives rising numbers for messages and sessions
    * @param mayAsk whether another ask may be opened with a device
    */
   record Context(
-      Identity identity,
+      Supplier<Identity> device,
       Storage storage,
       Limits limits,
       Authors authors,
@@ -71,7 +73,24 @@ public final class Replicas {
       Consumer<String> warn,
       Consumer<Runnable> afterCommit,
       LongSupplier serials,
-      Predicate<String> mayAsk) {}
+      Predicate<String> mayAsk) {
+    Identity identity() {
+      return device.get();
+    }
+
+    Context in(String group) {
+      return new Context(
+          () -> identity().in(group),
+          storage,
+          limits,
+          authors,
+          outputs,
+          warn,
+          afterCommit,
+          serials,
+          mayAsk);
+    }
+  }
 
   private final Context context;
   private final Map<String, Replica> byGroup = new LinkedHashMap<>();
@@ -83,12 +102,22 @@ public final class Replicas {
   /** Lines for the operator go to {@code warn}, and are repeated for as long as they are true. */
   public Replicas(
       Identity identity, Storage storage, Limits limits, Outputs outputs, Consumer<String> warn) {
+    this(() -> identity, storage, limits, outputs, warn);
+  }
+
+  /** The same, for a device that may take a wider credential. */
+  public Replicas(
+      Supplier<Identity> device,
+      Storage storage,
+      Limits limits,
+      Outputs outputs,
+      Consumer<String> warn) {
     context =
         new Context(
-            identity,
+            device,
             storage,
             limits,
-            new Authors(identity.authority()),
+            new Authors(device.get().authority()),
             outputs,
             warn,
             unsaid::add,
@@ -110,7 +139,7 @@ public final class Replicas {
 
   /** It is for use within the present transaction. */
   public Replica of(String group) {
-    Replica replica = byGroup.computeIfAbsent(group, _ -> new Replica(context, group));
+    Replica replica = byGroup.computeIfAbsent(group, _ -> new Replica(context.in(group), group));
     touched.add(replica);
     dueUs.put(group, Long.MIN_VALUE);
     return replica;

@@ -1,0 +1,75 @@
+package harrow.node;
+
+import harrow.crypto.Credential;
+import harrow.crypto.CredentialException;
+import harrow.crypto.CredentialFiles;
+import harrow.crypto.Identity;
+import harrow.node.clients.Switchboard;
+import harrow.node.settings.Settings;
+import harrow.node.store.StoreThread;
+import harrow.protocol.api.Protocol;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Reads the node's credential again, and gives a wider one to the protocol and the store (G11). */
+final class OwnCredential implements Switchboard.Reloader {
+  private final Path file;
+  private final Protocol protocol;
+  private final StoreThread store;
+  private final Consumer<LongConsumer> loop;
+  private final Log log;
+  private Identity identity;
+
+  OwnCredential(
+      Settings settings,
+      Protocol protocol,
+      StoreThread store,
+      Consumer<LongConsumer> loop,
+      Log log) {
+    file = settings.credentials().resolve(CredentialFiles.CREDENTIAL);
+    identity = settings.identity();
+    this.protocol = protocol;
+    this.store = store;
+    this.loop = loop;
+    this.log = log;
+  }
+
+  List<String> grants() {
+    return identity.latest().grants();
+  }
+
+  /** The loop must not wait for a disk. A client waits for each thread, which bounds them. */
+  @Override
+  public void reload(Consumer<List<String>> granted, Consumer<String> failed) {
+    var authority = identity.authority();
+    Runnable read =
+        () -> {
+          try {
+            Credential found = CredentialFiles.loadCredential(file, authority);
+            loop.accept(nowUs -> take(nowUs, found, granted, failed));
+          } catch (CredentialException e) {
+            loop.accept(_ -> failed.accept(String.valueOf(e.getMessage())));
+          }
+        };
+    Thread.ofPlatform().name("reload").daemon().start(read);
+  }
+
+  private void take(
+      long nowUs, Credential found, Consumer<List<String>> granted, Consumer<String> failed) {
+    if (!found.equals(identity.latest())) {
+      try {
+        identity = identity.widenedBy(found);
+      } catch (IllegalArgumentException refusal) {
+        failed.accept(file + ": " + refusal.getMessage());
+        return;
+      }
+      store.widen(identity);
+      protocol.widen(nowUs, found);
+      log.info(
+          "widened generation=" + found.generation() + " grants=" + String.join(",", grants()));
+    }
+    granted.accept(grants());
+  }
+}

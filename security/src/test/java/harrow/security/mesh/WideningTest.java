@@ -1,0 +1,101 @@
+package harrow.security.mesh;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import harrow.crypto.Credential;
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Priority;
+import harrow.protocol.api.Result;
+import harrow.protocol.frame.DeviceFrame.Widened;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** G11: a running node takes a wider credential. */
+class WideningTest {
+  private static final String BOATS = "boats";
+
+  private final Mesh mesh = new Mesh(1, 20 * MS);
+  private final List<Host> hosts = new ArrayList<>(mesh.sites(2, 2, 10 * SECOND));
+  private final Host ana = hosts.getFirst();
+  private final Host bo = hosts.get(1);
+
+  @Test
+  void allJoinTheNewGroupAndTheOldViewGoesOn() {
+    var before = ana.view(GROUP);
+    hosts.forEach(host -> widen(host).join(BOATS));
+    mesh.await(10 * SECOND, "one view of boats", () -> Mesh.shareView(BOATS, hosts));
+
+    assertAllAreHeard(BOATS, GROUP);
+    assertThat(ana.view(GROUP)).isEqualTo(before);
+    assertThat(hosts).allMatch(host -> host.count(Counter.FRAMES_REJECTED) == 0);
+  }
+
+  /** Its handshakes show only the wider credentials, and one view lists the earlier ones. */
+  @Test
+  void aLatecomerSharesBothGroupsThroughASplit() {
+    hosts.forEach(host -> widen(host).join(BOATS));
+    mesh.runFor(5 * SECOND);
+    hosts.add(mesh.start(mesh.enrol("late", GROUP, BOATS), "far").join(GROUP).join(BOATS));
+    awaitBoth(hosts);
+    List<Host> side = List.of(bo, hosts.getLast());
+    mesh.split(side);
+    awaitBoth(side);
+    mesh.heal();
+    awaitBoth(hosts);
+
+    assertAllAreHeard(BOATS, GROUP);
+  }
+
+  @Test
+  void newsThatIsLostInACutIsToldAgain() {
+    widen(bo).join(BOATS);
+    mesh.split(List.of(ana));
+    widen(ana).join(BOATS);
+    mesh.runFor(10 * SECOND);
+    mesh.heal();
+
+    mesh.await(10 * SECOND, "one view of boats", () -> Mesh.shareView(BOATS, List.of(ana, bo)));
+  }
+
+  @Test
+  void aCredentialForAnotherKeyGrantsNothing() {
+    Credential replacement = mesh.enrol(ana.name(), GROUP, BOATS).credential();
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ana.engine().widen(mesh.nowUs(), replacement));
+
+    new Implant(ana).say(bo, new Widened(replacement.encode()));
+    mesh.runFor(SECOND);
+
+    assertThat(bo.count(Counter.FRAMES_REJECTED)).isOne();
+    assertThat(bo.engine().status(mesh.nowUs()).peers())
+        .noneMatch(peer -> peer.grants().contains(BOATS));
+  }
+
+  private Host widen(Host host) {
+    host.engine().widen(mesh.nowUs(), mesh.ca.widen(host.identity().credential(), List.of(BOATS)));
+    return host;
+  }
+
+  private void awaitBoth(List<Host> side) {
+    mesh.await(
+        10 * SECOND,
+        "both views",
+        () -> Mesh.shareView(BOATS, side) && Mesh.shareView(GROUP, side));
+  }
+
+  /** Urgent messages are signed, and carry their sender's credential. */
+  private void assertAllAreHeard(String... groups) {
+    for (String group : groups) {
+      hosts.forEach(host -> host.send(group, "here", Priority.URGENT));
+    }
+    mesh.runFor(5 * SECOND);
+    for (Host host : hosts) {
+      assertThat(host.results()).hasSize(groups.length).allMatch(Result.Stable.class::isInstance);
+    }
+  }
+}
