@@ -26,6 +26,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 
 - [The key tree: folded into the roll call, or built after it](key-tree.md)
 - [Deputies: a warrant for each name](deputies.md)
+- [A wider credential on a running node](widening.md)
 - [The link handshake](link-handshake.md)
 - [Keys in memory, and who holds a seat](keys-in-memory.md)
 - [Holding sends after a verdict](holding-after-a-verdict.md)
