@@ -104,5 +104,8 @@ class PackageIT {
           .isEmpty();
     }
     assertThat(notices).isDirectoryRecursivelyContaining("glob:**/bcprov*/META-INF/LICENSE*");
+    assertThat(Pattern.compile("]\\((.*?)\\)").matcher(table).results())
+        .isNotEmpty()
+        .allSatisfy(link -> assertThat(notices.resolve(link.group(1))).isNotEmptyFile());
   }
 }
