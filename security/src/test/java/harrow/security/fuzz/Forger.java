@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -125,6 +126,7 @@ final class Forger {
       case "int", "Integer" -> (int) number();
       case "boolean" -> choices.below(2) == 1;
       case "byte[]" -> Arrays.copyOf(choices.chunk(), choices.oneOf(List.of(32, 0, 16, 49)));
+      case "long[]" -> LongStream.generate(this::number).limit(choices.below(4)).toArray();
       case "String" -> choices.oneOf(texts);
       case "Address" -> choices.oneOf(addresses);
       case "BitSet" -> bits();
