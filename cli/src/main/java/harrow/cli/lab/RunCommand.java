@@ -125,7 +125,7 @@ final class RunCommand implements Callable<Integer> {
   private int publish(Verdict verdict) throws IOException {
     ReportFile.write(verdict.report(), out.resolve("report.json"));
     Picture.write(verdict.report(), verdict.timeline(), out.resolve("report.html"));
-    System.out.print(ReportTable.of(verdict.report(), detail));
+    System.out.print(ReportTable.of(verdict.report(), verdict.timeline(), detail));
     return verdict.report().passed() ? 0 : 1;
   }
 

@@ -1,22 +1,26 @@
 package harrow.lab.report;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A report as a short table for the terminal. */
 public final class ReportTable {
   private static final int MAX_EVENTS = 30;
+  private static final int MAX_SECONDS = 20;
   private static final int MAX_VIOLATIONS = 12;
 
   private final StringBuilder text = new StringBuilder();
 
   private ReportTable() {}
 
-  /** With detail, it adds a line for each event and the nodes' counters. */
-  public static String of(Report report, boolean detail) {
+  /** With detail, it adds a line for each event, the slowest seconds and the nodes' counters. */
+  public static String of(Report report, Timeline timeline, boolean detail) {
     ReportTable table = new ReportTable();
     table.figures(report);
     if (report.machines() != null) {
@@ -24,6 +28,7 @@ public final class ReportTable {
     }
     if (detail) {
       table.events(report.detail().events());
+      table.slowest(timeline.seconds());
       table.line("%ncounters: %s", report.detail().counters());
     }
     table.verdict(report);
@@ -138,6 +143,25 @@ public final class ReportTable {
     if (events.size() > MAX_EVENTS) {
       line("         and %d more in report.json", events.size() - MAX_EVENTS);
     }
+  }
+
+  private void slowest(List<Timeline.Second> seconds) {
+    List<String> slowest =
+        IntStream.range(0, seconds.size())
+            .boxed()
+            .sorted(
+                Comparator.comparingDouble(
+                    at -> -Objects.requireNonNullElse(seconds.get(at).waitP99Ms(), 0.0)))
+            .limit(MAX_SECONDS)
+            .sorted()
+            .map(at ->
+                at
+                    + ": "
+                    + cell(seconds.get(at).waitP50Ms())
+                    + "/"
+                    + cell(seconds.get(at).waitP99Ms()))
+            .toList();
+    line("%nslowest seconds, wait p50/p99: %s", String.join(", ", slowest));
   }
 
   private void verdict(Report report) {
