@@ -388,7 +388,7 @@ public final class Engine implements Protocol {
 
   @Override
   public int pressure() {
-    return station.agenda.pressure();
+    return station.agenda.forcedPressure();
   }
 
   @Override

@@ -20,7 +20,7 @@ public sealed interface ReceiptFrame extends StreamFrame {
         new Kind(1, Totals.class, Totals::read),
         new Kind(2, Trace.class, in -> new Trace(in.id(), in.number())),
         new Kind(3, Parts.class, Parts::read),
-        new Kind(4, Slack.class, in -> new Slack(in.id(), in.flag())),
+        new Kind(4, Slack.class, in -> new Slack(in.id(), Room.read(in))),
         new Kind(
             5, SiteSums.class, in -> new SiteSums(in.id(), in.list(MAX_EARLY_SUMS, TagSum::read))),
         new Kind(
@@ -94,13 +94,32 @@ public sealed interface ReceiptFrame extends StreamFrame {
     }
   }
 
-  /**
-   * Whether there is room for shortcuts: from a child, in its subtree; from a parent, everywhere.
-   */
-  record Slack(long view, boolean ample) implements ReceiptFrame {
+  /** What has room for work that only saves time (A10). Each includes the one before. */
+  enum Room {
+    NONE,
+    UPLINKS,
+    PROCESSORS;
+
+    public Room atMost(Room other) {
+      return compareTo(other) <= 0 ? this : other;
+    }
+
+    void write(Writer out) {
+      out.flag(this != NONE).flag(this == PROCESSORS);
+    }
+
+    static Room read(Reader in) {
+      boolean uplinks = in.flag();
+      boolean processors = in.flag();
+      return !uplinks ? NONE : processors ? PROCESSORS : UPLINKS;
+    }
+  }
+
+  /** The room that there is: from a child, in its subtree; from a parent, everywhere. */
+  record Slack(long view, Room room) implements ReceiptFrame {
     @Override
     public void write(Writer out) {
-      out.id(view).flag(ample);
+      room.write(out.id(view));
     }
 
     @Override

@@ -155,7 +155,7 @@ final class Sender {
     return path.peerPressure() > 0
         && stream.messagesOut.queuedBytes() < path.mtu.bytes()
         && chunksUs < agenda.nowUs()
-        && !agenda.due(chunksUs + TICK_US + Pressure.restUs(path.peerPressure()));
+        && !agenda.due(chunksUs + Pressure.gatherUs(path.peerPressure()));
   }
 
   /**

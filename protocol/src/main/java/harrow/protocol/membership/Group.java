@@ -255,7 +255,7 @@ public final class Group {
       passUs = agenda.turnDueUs();
     }
     blocked = agenda.retries() > retries;
-    agenda.servesSpan(seat.spanUs());
+    agenda.onGroupTurn(seat.spanUs(), seat.childCount());
     return lives;
   }
 

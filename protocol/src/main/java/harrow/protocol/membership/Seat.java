@@ -263,6 +263,10 @@ final class Seat implements Rekey.Host {
     }
   }
 
+  int childCount() {
+    return tree.children().size();
+  }
+
   long spanUs() {
     return tree.spanUs();
   }

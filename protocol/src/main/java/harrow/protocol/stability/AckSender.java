@@ -28,7 +28,7 @@ public final class AckSender {
   private long start;
   private long posted;
   private long taken;
-  private boolean saidAmple;
+  private ReceiptFrame.Room said = ReceiptFrame.Room.NONE;
 
   AckSender(long view, Subtree subtree, Slack slack, Channel parent, BooleanSupplier congested) {
     this.slack = slack;
@@ -40,11 +40,8 @@ public final class AckSender {
 
   /** Returns whether more is waiting than one frame takes. */
   public boolean poll() {
-    if (parent.isFar()
-        && saidAmple != (parent.isAmple() && slack.isBelow())
-        && !parent.isFlooded()) {
-      saidAmple = !saidAmple;
-      new ReceiptFrame.Slack(view, saidAmple).sendTo(parent);
+    if (parent.isFar()) {
+      tellRoom(parent.isAmple() ? slack.below() : ReceiptFrame.Room.NONE);
     }
     if (!signers.equals(subtree.signers())) {
       signers = subtree.signers();
@@ -65,6 +62,13 @@ public final class AckSender {
       StreamFrame.post(parent, view, Ack.class, this::take);
     }
     return posted < acknowledged;
+  }
+
+  private void tellRoom(ReceiptFrame.Room room) {
+    if (room != said && !parent.isFlooded()) {
+      said = room;
+      new ReceiptFrame.Slack(view, room).sendTo(parent);
+    }
   }
 
   /** A4: those receipts, less the sums that the parent has had from here already. */

@@ -3,6 +3,7 @@ package harrow.protocol.stability;
 import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.protocol.frame.ReceiptFrame.Ack;
+import harrow.protocol.frame.ReceiptFrame.Room;
 import harrow.protocol.frame.Signers;
 import harrow.protocol.link.Channel;
 import java.util.BitSet;
@@ -30,7 +31,7 @@ public final class Branch {
   BitSet covered = new BitSet();
 
   // What it has said of its subtree, and been told of the view (A10).
-  boolean hasSlack;
+  Room room = Room.NONE;
   int slackChanges;
 
   private long serial = -1;

@@ -1,8 +1,10 @@
 package harrow.protocol.stability;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.frame.ReceiptFrame;
+import harrow.protocol.frame.ReceiptFrame.Room;
 import harrow.protocol.link.Channel;
 import harrow.protocol.station.Promised;
 import java.util.BitSet;
@@ -14,7 +16,10 @@ import java.util.BitSet;
 final class Slack {
 
   /** Beyond this, queueing for the processor costs more than further packets can save. */
-  private static final int BUSY_PERCENT = 50;
+  private static final int BUSY_PERCENT = 60;
+
+  /** A change of view keeps a head that busy for a moment, which is no lack of room. */
+  private static final long BURST_US = Promised.SPLIT_US / 2;
 
   /** The extra work may be what used the room up, so it does not begin again at once. */
   private static final long HOLD_DOWN_US = Promised.HEAL_US;
@@ -27,9 +32,11 @@ final class Slack {
   private final BitSet site;
 
   private long inheritedUntilUs = LONG_AGO;
+  private Room inherited = Room.NONE;
+  private long congestedUs = LONG_AGO;
+  private long busySinceUs = NEVER;
   private long strainedUs = LONG_AGO;
-
-  private boolean everywhere;
+  private Room everywhere = Room.NONE;
 
   /** How often that has changed. Until it has, no child need be told anything. */
   private int changes;
@@ -43,34 +50,38 @@ final class Slack {
   /** Takes over from the view before, which says nothing of any site that is new. */
   void follow(Slack old, boolean hasNewSites) {
     strainedUs = old.strainedUs;
-    if (old.isEverywhere() && !hasNewSites) {
+    congestedUs = old.congestedUs;
+    if (!hasNewSites) {
+      inherited = old.everywhere();
       inheritedUntilUs = scope.station().nowUs() + INHERITED_US;
     }
   }
 
-  void receive(Channel from, boolean ample, boolean fromParent) {
+  void receive(Channel from, Room room, boolean fromParent) {
     if (fromParent) {
-      setEverywhere(ample);
+      setEverywhere(room);
       inheritedUntilUs = LONG_AGO;
     }
     for (Branch branch : subtree.branches()) {
       if (branch.link == from) {
-        branch.hasSlack = ample;
+        branch.room = room;
       }
     }
   }
 
-  private void setEverywhere(boolean ample) {
-    changes += ample == everywhere ? 0 : 1;
-    everywhere = ample;
+  private void setEverywhere(Room room) {
+    changes += room == everywhere ? 0 : 1;
+    everywhere = room;
   }
 
   void poll(boolean congested) {
-    if (congested || scope.station().load.busyPercent() > BUSY_PERCENT) {
-      strainedUs = scope.station().nowUs();
-    }
+    long nowUs = scope.station().nowUs();
+    congestedUs = congested ? nowUs : congestedUs;
+    busySinceUs =
+        scope.station().load.busyPercent() > BUSY_PERCENT ? Math.min(busySinceUs, nowUs) : NEVER;
+    strainedUs = nowUs - busySinceUs > BURST_US ? nowUs : strainedUs;
     if (scope.me() == scope.sequencer()) {
-      setEverywhere(isBelow());
+      setEverywhere(below());
     }
     for (Branch branch : subtree.branches()) {
       if (branch.slackChanges != changes && !branch.covered.isEmpty() && !branch.link.isFlooded()) {
@@ -80,28 +91,33 @@ final class Slack {
     }
   }
 
-  /** Whether this member, and every head below it, has room. */
-  boolean isBelow() {
+  /** The room that this member and every head below it have. */
+  Room below() {
+    Room least = here();
     for (Branch branch : subtree.branches()) {
-      // Other sites hang below a near child only if this member could not carry them.
-      if (branch.isIn(site)
-          ? reachesBeyond(branch.covered)
-          : !(branch.hasSlack && branch.link.isAmple())) {
-        return false;
+      if (!branch.isIn(site)) {
+        least = least.atMost(branch.link.isAmple() ? branch.room : Room.NONE);
+      } else if (reachesBeyond(branch.covered)) {
+        // Other sites hang below a near child only if this member could not carry them.
+        least = Room.NONE;
       }
     }
-    return isHere();
+    return least;
   }
 
   private boolean reachesBeyond(BitSet places) {
     return !places.isEmpty() && !(site.get(places.nextSetBit(0)) && site.get(places.length() - 1));
   }
 
-  private boolean isHere() {
-    return scope.station().nowUs() - strainedUs >= HOLD_DOWN_US;
+  private Room here() {
+    long sinceUs = scope.station().nowUs() - HOLD_DOWN_US;
+    return congestedUs > sinceUs
+        ? Room.NONE
+        : strainedUs > sinceUs ? Room.UPLINKS : Room.PROCESSORS;
   }
 
-  boolean isEverywhere() {
-    return (everywhere || scope.station().nowUs() < inheritedUntilUs) && isHere();
+  Room everywhere() {
+    boolean inherits = everywhere == Room.NONE && scope.station().nowUs() < inheritedUntilUs;
+    return here().atMost(inherits ? inherited : everywhere);
   }
 }

@@ -113,7 +113,7 @@ public final class Stability {
         onStable(totals.stable());
       }
       case ReceiptFrame.Totals _ -> {}
-      case ReceiptFrame.Slack word -> slack.receive(from, word.ample(), fromParent);
+      case ReceiptFrame.Slack word -> slack.receive(from, word.room(), fromParent);
       case ReceiptFrame.SiteSums part -> collector.onSums(place, part.sums());
       case ReceiptFrame.EarlyTotals early ->
           collector.passDown(fromParent ? early.sums() : List.of());
@@ -209,7 +209,7 @@ public final class Stability {
   public void poll(boolean congestedNow) {
     congested = congestedNow;
     slack.poll(congested);
-    if (slack.isEverywhere()) {
+    if (slack.everywhere() == ReceiptFrame.Room.PROCESSORS) {
       siteSender.poll(stable, senderAt);
     }
     if (router.poll(stable, congested)) {
@@ -323,9 +323,9 @@ public final class Stability {
     return stable >= 0;
   }
 
-  /** A10: whether the view has room for work that only saves time. */
+  /** A10: whether the view's uplinks have room for work that only saves time. */
   public boolean hasSlack() {
-    return slack.isEverywhere();
+    return slack.everywhere() != ReceiptFrame.Room.NONE;
   }
 
   public Digest digest() {

@@ -84,9 +84,14 @@ public final class Agenda {
     return pressure.level();
   }
 
-  /** A group is being polled, whose tree's longest round trip is that. */
-  public void servesSpan(long spanUs) {
-    pressure.onSpan(spanUs);
+  /** The same while the machine is short of processor time, and otherwise 0. */
+  public int forcedPressure() {
+    return pressure.isForced() ? pressure.level() : 0;
+  }
+
+  /** A group is being polled. Its tree has that longest round trip, and so many children here. */
+  public void onGroupTurn(long spanUs, int children) {
+    pressure.onTurn(spanUs, children);
   }
 
   /** Whether that time has come. If it has not, there will be a poll when it does. */

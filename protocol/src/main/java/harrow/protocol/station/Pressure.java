@@ -7,7 +7,9 @@ import static harrow.protocol.station.Agenda.TICK_US;
  * How far apart a busy node keeps its polls (L14), as a network card moderates its interrupts. Much
  * of a node's work goes by the wake-up and the packet, and a longer interval makes both rarer.
  *
- * <p>The interval is a function of the present {@link Load}, so it eases as soon as that does.
+ * <p>The interval is a function of the present {@link Load}, so it eases as soon as that does. A
+ * parent's load is shared out among those that it serves: parents are few, and a message waits for
+ * them several times over.
  */
 public final class Pressure {
   public static final int MAX_LEVEL = 3;
@@ -20,17 +22,30 @@ public final class Pressure {
    */
   private static final int SPAN_PARTS = 32;
 
-  /** Up to this share of the time may go on overhead before the machine counts as filling. */
+  /** To save wake-ups, a node batches for this part of the round trip at most. */
+  private static final int THRIFTY_SPAN_PARTS = 3;
+
+  /** It batches for 5 ms for each percent of overhead that falls to one member. */
+  private static final long THRIFT_US = 500 * MS;
+
+  /** Beyond this overhead for one member the machine is filling, and each further step doubles. */
   private static final double EASY_SHARE = 0.1;
 
-  /** Each further share of this size doubles the interval. */
   private static final double DOUBLING_SHARE = 0.08;
 
-  /** The round trip is an average over so many turns of groups, so the busiest count most. */
+  /** The same goes for this much overhead in all, however many members the node serves. */
+  private static final double FULL_SHARE = 0.5;
+
+  /**
+   * The round trip and the children are averages over so many turns of groups, so the busiest count
+   * most.
+   */
   private static final int TURNS = 32;
 
   private final Load load;
   private long spanUs = SPAN_PARTS * TICK_US;
+  private double children;
+  private double share;
   private boolean uplinkLimited;
   private double stretch = 1;
   private long intervalUs;
@@ -44,7 +59,15 @@ public final class Pressure {
     return level * STEP_US;
   }
 
-  void onSpan(long groupSpanUs) {
+  /**
+   * How long its peers may wait to fill a packet. Its own rest adds to that, so it starts small.
+   */
+  public static long gatherUs(int level) {
+    return level * level * TICK_US / 2;
+  }
+
+  void onTurn(long groupSpanUs, int groupChildren) {
+    children += (groupChildren - children) / TURNS;
     spanUs += (Math.min(groupSpanUs, SPAN_PARTS * TICK_US) - spanUs) / TURNS;
   }
 
@@ -54,14 +77,23 @@ public final class Pressure {
 
   void onPoll(long nowUs) {
     if (load.onPoll(nowUs)) {
-      stretch = StrictMath.pow(2, Math.max(0, load.overheadShare() - EASY_SHARE) / DOUBLING_SHARE);
+      share = load.overheadShare() / (1 + children);
+      double excess = Math.max(share - EASY_SHARE, load.overheadShare() - FULL_SHARE);
+      stretch = StrictMath.pow(2, Math.max(0, excess) / DOUBLING_SHARE);
     }
-    long wantedUs = (long) (stretch * spanUs / SPAN_PARTS + (stretch - 1) * load.delayUs());
+    long thriftyUs =
+        Math.clamp((long) (share * THRIFT_US), spanUs / SPAN_PARTS, spanUs / THRIFTY_SPAN_PARTS);
+    long wantedUs = (long) (stretch * thriftyUs + (stretch - 1) * load.delayUs());
     intervalUs = Math.clamp(wantedUs, uplinkLimited ? TICK_US : 0, TICK_US + restUs(MAX_LEVEL));
   }
 
   long intervalUs() {
     return intervalUs;
+  }
+
+  /** Whether the interval is long because the machine is filling, and not merely from thrift. */
+  boolean isForced() {
+    return stretch > 1;
   }
 
   /** What peers are told of the interval: 0 while it is no longer than a tick. */

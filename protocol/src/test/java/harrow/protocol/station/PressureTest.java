@@ -16,14 +16,41 @@ class PressureTest {
   private final Agenda agenda = new Agenda(0);
   private long spanUs = WIDE_SPAN_US;
   private long workUs;
+  private int children;
   private int packetBytes = 100;
   private boolean uplinkIsLimited;
 
   @Test
   void aNodeThatIsWokenInTimeBatchesForASmallPartOfTheRoundTrip() {
-    pollsIn(2 * SECOND, 100);
-    assertThat(pollsIn(3 * SECOND, 100)).isBetween(990L, 1010L);
+    pollsIn(2 * SECOND, 10);
+    assertThat(pollsIn(3 * SECOND, 10)).isBetween(990L, 1010L);
     assertThat(agenda.pressure()).isZero();
+  }
+
+  @Test
+  void aLeafWhoseWakeUpsAreCostlyRestsThoughTheMachineHasRoom() {
+    workUs = 500;
+    pollsIn(3 * SECOND, 0);
+    assertThat(pollsIn(SECOND, 0)).isBetween(55L, 75L);
+    assertThat(agenda.pressure()).isOne();
+    assertThat(agenda.forcedPressure()).isZero();
+  }
+
+  @Test
+  void aParentWithTheSameCostsHardlyRests() {
+    workUs = 500;
+    children = 20;
+    pollsIn(3 * SECOND, 0);
+    assertThat(pollsIn(SECOND, 0)).isGreaterThan(280);
+    assertThat(agenda.pressure()).isZero();
+  }
+
+  @Test
+  void aParentDoesNotFillItsCoreWithPolls() {
+    workUs = 15 * MS;
+    children = 40;
+    pollsIn(5 * SECOND, 0);
+    assertThat(agenda.load.busyPercent()).isLessThan(75);
   }
 
   @Test
@@ -58,6 +85,8 @@ class PressureTest {
     pollsIn(2 * SECOND, 30 * MS);
     assertThat(agenda.pressure()).isEqualTo(Pressure.MAX_LEVEL);
 
+    pollsIn(SECOND, 0);
+    assertThat(agenda.forcedPressure()).isZero();
     pollsIn(SECOND, 0);
     assertThat(agenda.pressure()).isZero();
     assertThat(pollsIn(300 * MS, 0)).isGreaterThan(95);
@@ -94,7 +123,7 @@ class PressureTest {
       long nextUs = Math.max(agenda.wakeUs(), agenda.nowUs() + Math.max(workUs, INPUT_GAP_US));
       agenda.moveTo(nextUs + lateUs);
       assertThat(agenda.beginPoll()).isTrue();
-      agenda.servesSpan(spanUs);
+      agenda.onGroupTurn(spanUs, children);
       agenda.load.onPacket(packetBytes);
       agenda.endPoll(uplinkIsLimited);
       agenda.heldUp(agenda.nowUs() + workUs, workUs);

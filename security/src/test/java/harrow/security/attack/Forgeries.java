@@ -152,7 +152,7 @@ final class Forgeries {
             new Unreachable(view, all),
             new ReceiptFrame.Totals(view, 1, false, Signers.of(all), List.of(new TagSum(0, 1, 0))),
             new ReceiptFrame.Trace(view, 1),
-            new ReceiptFrame.Slack(view, true),
+            new ReceiptFrame.Slack(view, ReceiptFrame.Room.PROCESSORS),
             new ReceiptFrame.SiteSums(view, List.of(new TagSum(0, 1, 0))),
             new ReceiptFrame.EarlyTotals(view, List.of(new TagSum(0, 1, 0))),
             new ReceiptFrame.Parts(view, 1, List.of(new ReceiptFrame.Part(1, Signers.of(all), 0))),
