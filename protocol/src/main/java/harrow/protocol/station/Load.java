@@ -33,6 +33,7 @@ public final class Load {
   // Averages over the spans.
   private double busyShare;
   private double overheadShare;
+  private double wasteShare;
   private double delayUs;
 
   Load(long nowUs) {
@@ -56,6 +57,11 @@ public final class Load {
   /** The part of the busy share that batching could save. It is none once all packets are full. */
   double overheadShare() {
     return overheadShare;
+  }
+
+  /** The part of that in which the node was running, and not waiting. */
+  double wasteShare() {
+    return wasteShare;
   }
 
   /** How long the node waits for a processor, for each poll. */
@@ -102,6 +108,8 @@ public final class Load {
     double fullness = (double) bytes / (Math.max(1, packets) * Protocol.MAX_DATAGRAM_BYTES);
     busyShare = average(busyShare, busy, spanUs);
     overheadShare = average(overheadShare, busy * (1 - fullness), spanUs);
+    wasteShare =
+        average(wasteShare, Math.min(1, (double) workUs / spanUs) * (1 - fullness), spanUs);
     delayUs = average(delayUs, Math.min(MAX_DELAY_US, (double) waitUs / polls), spanUs);
     spanStartUs = nowUs;
     workUs = waitUs = packets = bytes = polls = 0;

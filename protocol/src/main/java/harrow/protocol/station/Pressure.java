@@ -25,8 +25,8 @@ public final class Pressure {
   /** To save wake-ups, a node batches for this part of the round trip at most. */
   private static final int THRIFTY_SPAN_PARTS = 3;
 
-  /** It batches for 5 ms for each percent of overhead that falls to one member. */
-  private static final long THRIFT_US = 500 * MS;
+  /** It batches for 8 ms for each percent of a core that it could save for one member. */
+  private static final long THRIFT_US = 800 * MS;
 
   /** Beyond this overhead for one member the machine is filling, and each further step doubles. */
   private static final double EASY_SHARE = 0.1;
@@ -45,7 +45,7 @@ public final class Pressure {
   private final Load load;
   private long spanUs = SPAN_PARTS * TICK_US;
   private double children;
-  private double share;
+  private long thriftUs;
   private boolean uplinkLimited;
   private double stretch = 1;
   private long intervalUs;
@@ -77,12 +77,12 @@ public final class Pressure {
 
   void onPoll(long nowUs) {
     if (load.onPoll(nowUs)) {
-      share = load.overheadShare() / (1 + children);
+      thriftUs = (long) (THRIFT_US * load.wasteShare() / (1 + children));
+      double share = load.overheadShare() / (1 + children);
       double excess = Math.max(share - EASY_SHARE, load.overheadShare() - FULL_SHARE);
       stretch = StrictMath.pow(2, Math.max(0, excess) / DOUBLING_SHARE);
     }
-    long thriftyUs =
-        Math.clamp((long) (share * THRIFT_US), spanUs / SPAN_PARTS, spanUs / THRIFTY_SPAN_PARTS);
+    long thriftyUs = Math.clamp(thriftUs, spanUs / SPAN_PARTS, spanUs / THRIFTY_SPAN_PARTS);
     long wantedUs = (long) (stretch * thriftyUs + (stretch - 1) * load.delayUs());
     intervalUs = Math.clamp(wantedUs, uplinkLimited ? TICK_US : 0, TICK_US + restUs(MAX_LEVEL));
   }

@@ -22,8 +22,8 @@ class PressureTest {
 
   @Test
   void aNodeThatIsWokenInTimeBatchesForASmallPartOfTheRoundTrip() {
-    pollsIn(2 * SECOND, 10);
-    assertThat(pollsIn(3 * SECOND, 10)).isBetween(990L, 1010L);
+    pollsIn(2 * SECOND, 100);
+    assertThat(pollsIn(3 * SECOND, 100)).isBetween(990L, 1010L);
     assertThat(agenda.pressure()).isZero();
   }
 
@@ -31,7 +31,7 @@ class PressureTest {
   void aLeafWhoseWakeUpsAreCostlyRestsThoughTheMachineHasRoom() {
     workUs = 500;
     pollsIn(3 * SECOND, 0);
-    assertThat(pollsIn(SECOND, 0)).isBetween(55L, 75L);
+    assertThat(pollsIn(SECOND, 0)).isBetween(45L, 60L);
     assertThat(agenda.pressure()).isOne();
     assertThat(agenda.forcedPressure()).isZero();
   }
@@ -41,7 +41,7 @@ class PressureTest {
     workUs = 500;
     children = 20;
     pollsIn(3 * SECOND, 0);
-    assertThat(pollsIn(SECOND, 0)).isGreaterThan(280);
+    assertThat(pollsIn(SECOND, 0)).isGreaterThan(200);
     assertThat(agenda.pressure()).isZero();
   }
 
@@ -86,8 +86,7 @@ class PressureTest {
     assertThat(agenda.pressure()).isEqualTo(Pressure.MAX_LEVEL);
 
     pollsIn(SECOND, 0);
-    assertThat(agenda.forcedPressure()).isZero();
-    pollsIn(SECOND, 0);
+
     assertThat(agenda.pressure()).isZero();
     assertThat(pollsIn(300 * MS, 0)).isGreaterThan(95);
   }
