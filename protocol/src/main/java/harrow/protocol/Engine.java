@@ -93,6 +93,8 @@ public final class Engine implements Protocol {
   /** O9: the groups' memory is counted again after so much input, which is little of any ration. */
   private static final int COUNT_BYTES = 32 << 10;
 
+  private static final long COUNT_US = TEND_US;
+
   private final Settings settings;
   private final Observer observer;
   private final Station station;
@@ -117,6 +119,7 @@ public final class Engine implements Protocol {
 
   private long servicesUs = NEVER;
   private long uncountedBytes;
+  private long countedUs = Agenda.LONG_AGO;
 
   public Engine(Settings settings, Memory memory, Entropy entropy, Effects effects, long nowUs) {
     this(settings, memory, entropy, effects, Observer.NONE, nowUs);
@@ -333,7 +336,10 @@ public final class Engine implements Protocol {
       dispatcher.pollServices();
       servicesUs = agenda.turnDueUs();
     }
-    if (tends || uncountedBytes > COUNT_BYTES || station.isShortOfMemory()) {
+    if ((tends && agenda.nowUs() - countedUs >= COUNT_US)
+        || uncountedBytes > COUNT_BYTES
+        || station.isShortOfMemory()) {
+      countedUs = agenda.nowUs();
       uncountedBytes = 0;
       groups.ration();
     }
@@ -403,9 +409,18 @@ public final class Engine implements Protocol {
 
   @Override
   public Status status(long nowUs) {
+    return statusOf(nowUs, groups.all());
+  }
+
+  @Override
+  public Status statusWithoutGroups(long nowUs) {
+    return statusOf(nowUs, List.of());
+  }
+
+  private Status statusOf(long nowUs, List<Group> shown) {
     moveTo(nowUs);
     return new StatusReport(station, links, groups, directory, probes, persistence)
-        .gather(settings.seeds, dispatcher.revocations.informed());
+        .gather(shown, settings.seeds, dispatcher.revocations.informed());
   }
 
   private void moveTo(long nowUs) {

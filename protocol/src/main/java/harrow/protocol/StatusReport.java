@@ -25,11 +25,11 @@ record StatusReport(
     Probes probes,
     Persistence persistence) {
   /** The informed are the peers that are known to have this node's revocations. */
-  Status gather(List<Address> seeds, List<String> informed) {
+  Status gather(List<Group> shown, List<Address> seeds, List<String> informed) {
     UplinkController uplink = links.budget().controller;
     return new Status(
         new Status.Site(station.contact().site(), (long) uplink.capacity(), uplink.isLimited()),
-        groups.all().stream().map(Group::status).toList(),
+        shown.stream().map(Group::status).toList(),
         Stream.concat(
                 links.status().stream().filter(peer -> !hasMoved(peer) && !isSpare(peer)),
                 probes.aliases().stream())
@@ -62,6 +62,9 @@ record StatusReport(
 
   /** A replacement, or else a device that an authority with an old ledger failed to revoke. */
   private Map<String, Integer> reissued() {
+    if (station.revocations.isEmpty()) {
+      return Map.of();
+    }
     Map<String, Integer> latest = new TreeMap<>();
     latest.put(station.identity.name(), station.identity.credential().generation());
     for (Link link : links.all()) {

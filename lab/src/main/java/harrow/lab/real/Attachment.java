@@ -86,7 +86,7 @@ final class Attachment implements Connection {
 
   @Override
   public void status() {
-    write("{\"op\":\"status\"}\n");
+    write("{\"op\":\"status\",\"groups\":false}\n");
   }
 
   /** Tries to connect, and returns whether there is no need to try again. */

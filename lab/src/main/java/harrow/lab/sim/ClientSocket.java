@@ -81,7 +81,7 @@ final class ClientSocket implements Connection, Outlet {
 
   @Override
   public void status() {
-    request(new Request.Status());
+    request(new Request.Status(false));
   }
 
   @Override

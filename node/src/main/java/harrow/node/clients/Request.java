@@ -66,7 +66,8 @@ public sealed interface Request {
 
   record ForStore(StoreRequest request) implements Request {}
 
-  record Status() implements Request {}
+  /** The groups' lists of members are most of what an answer costs. */
+  record Status(boolean withGroups) implements Request {}
 
   record Revoke(byte[] statement) implements Request {}
 

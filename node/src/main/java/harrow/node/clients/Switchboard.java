@@ -144,7 +144,11 @@ public final class Switchboard {
       case Request.ForStore _ ->
           session.tell(new Notice.Rejected("this node has no store", null, null));
       case Request.Resign resign -> resign(nowUs, session, resign);
-      case Request.Status _ -> session.tell(new Notice.Report(protocol.status(nowUs), stores()));
+      case Request.Status(boolean withGroups) ->
+          session.tell(
+              new Notice.Report(
+                  withGroups ? protocol.status(nowUs) : protocol.statusWithoutGroups(nowUs),
+                  stores()));
       case Request.Revoke revoke -> revoke(nowUs, session, revoke.statement());
       case Request.Reload reload -> reload(session, reload.ref());
       case Request.Probe probe -> probe(nowUs, session, probe);

@@ -64,6 +64,7 @@ public final class RequestParser {
           "name",
           "fire",
           "address",
+          "groups",
           "keep_s",
           "kept",
           "id",
@@ -159,7 +160,7 @@ public final class RequestParser {
       case "watch" -> new Request.ForStore(new StoreRequest.Watch(group()));
       case "claim" -> new Request.ForStore(new StoreParser(this).claim());
       case "release" -> new Request.ForStore(new StoreParser(this).release());
-      case "status" -> new Request.Status();
+      case "status" -> new Request.Status(!fields.containsKey("groups") || flag("groups"));
       case "revoke" -> new Request.Revoke(data());
       case "reload" -> new Request.Reload(fields.containsKey("ref") ? ref() : null);
       case "probe" -> new Request.Probe(Addresses.parse(string("address")));

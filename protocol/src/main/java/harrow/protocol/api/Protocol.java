@@ -122,4 +122,9 @@ public interface Protocol {
   }
 
   Status status(long nowUs);
+
+  /** The same with an empty list of groups, if that is quicker. */
+  default Status statusWithoutGroups(long nowUs) {
+    return status(nowUs);
+  }
 }

@@ -2,7 +2,6 @@ package harrow.protocol.ordering;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
 
-import harrow.crypto.Credential;
 import harrow.protocol.api.Audit;
 import harrow.protocol.api.Send;
 import harrow.protocol.frame.Digest;
@@ -93,6 +92,7 @@ public final class View {
   private final long id;
   private final String label;
   private final Roster roster;
+  private final Places places;
   private final int me;
   private final int sequencer;
   private final ViewKey key;
@@ -131,6 +131,7 @@ public final class View {
     objections = context.objections;
 
     this.roster = roster;
+    places = new Places(roster);
     this.me = me;
     this.sequencer = sequencer;
     this.key = key;
@@ -544,11 +545,7 @@ public final class View {
 
   /** The peer's place, or -1. One that has yet to prove anything is taken by its name (R3, R4). */
   public int placeOf(Channel link) {
-    int place = roster.indexOf(link.name());
-    Credential proved = link.credential();
-    return place < 0 || proved == null || roster.get(place).isProvedBy(proved, link.run())
-        ? place
-        : -1;
+    return places.of(link);
   }
 
   public Log log() {
