@@ -29,7 +29,14 @@ public sealed interface RegisterFrame extends Frame.ForGroup {
             4,
             Updates.class,
             in -> new Updates(in.text(), in.flag(), in.list(Updates.MOST, Reader::blob))),
-        new Kind(5, Inquiry.class, in -> new Inquiry(in.text(), in.id(), in.id())));
+        new Kind(5, Inquiry.class, in -> new Inquiry(in.text(), in.id(), in.id())),
+        new Kind(6, Attest.class, in -> new Attest(in.text(), in.id(), in.flag())),
+        new Kind(
+            7,
+            Attestation.class,
+            in ->
+                new Attestation(
+                    in.text(), in.id(), in.text(), in.raw(in.upTo(Attestation.SIGNATURE_BYTES)))));
   }
 
   /** Sixteen groups of the greatest size, and half a frame. */
@@ -81,6 +88,28 @@ public sealed interface RegisterFrame extends Frame.ForGroup {
     @Override
     public void write(Writer out) {
       out.id(roster).id(absent);
+    }
+  }
+
+  /**
+   * To a neighbour: once this hash is that of your view and of whom you miss, send me a signature
+   * on it, your own or another member's (G11).
+   */
+  record Attest(String group, long list, boolean byAnother) implements RegisterFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(list).flag(byAnother);
+    }
+  }
+
+  /** Answers an {@link Attest}. */
+  record Attestation(String group, long list, String witness, byte[] signature)
+      implements RegisterFrame {
+    static final int SIGNATURE_BYTES = 64;
+
+    @Override
+    public void write(Writer out) {
+      out.id(list).text(witness).blob(signature);
     }
   }
 

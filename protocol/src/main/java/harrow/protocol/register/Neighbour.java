@@ -137,6 +137,8 @@ final class Neighbour {
         // It was sent before the two were neighbours, and their comparison answers it.
         return;
       }
+      case RegisterFrame.Attest _, RegisterFrame.Attestation _ ->
+          throw new IllegalArgumentException("not a part of the comparison");
       case Want want -> {
         Set<Long> lacking = new HashSet<>(want.fingerprints());
         if (!lacking.isEmpty()) {

@@ -64,6 +64,9 @@ final class Register {
   private byte @Nullable [] digest;
   private long version;
 
+  /** Whether, in this run, two other members have agreed on who is missing (G11). */
+  boolean isCorroborated;
+
   Register(Station station, String group) {
     this.station = station;
     this.group = group;

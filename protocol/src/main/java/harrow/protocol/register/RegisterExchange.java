@@ -26,6 +26,7 @@ public final class RegisterExchange {
   private final OwnRegistration own;
   private final Disputes disputes;
   private final CrossCheck crossCheck;
+  private final Corroboration corroboration;
   private final LinkedHashMap<Link, Neighbour> neighbours = new LinkedHashMap<>();
 
   /** The edges over which a comparison has been begun. */
@@ -60,6 +61,7 @@ public final class RegisterExchange {
     own = registrar.open(group);
     register = own.register;
     crossCheck = registrar.crossCheck(group);
+    corroboration = new Corroboration(station, register);
     disputes = registrar.disputes(group);
     register.listen(device -> neighbours.values().forEach(each -> each.owe(device)));
   }
@@ -95,7 +97,12 @@ public final class RegisterExchange {
 
   public void receive(Link from, RegisterFrame frame) {
     if (tree.edge(from) != null || tree.child(from) != null) {
-      neighbour(from).receive(frame);
+      Neighbour neighbour = neighbour(from);
+      switch (frame) {
+        case RegisterFrame.Attest request -> corroboration.onAttest(from, request);
+        case RegisterFrame.Attestation answer -> corroboration.onAttestation(from, answer);
+        default -> neighbour.receive(frame);
+      }
     } else if (frame instanceof RegisterFrame.Inquiry inquiry && versionSeen >= 0) {
       crossCheck.onInquiry(from, inquiry, absent.names());
     } else if (frame instanceof RegisterFrame.Updates updates) {
@@ -114,6 +121,7 @@ public final class RegisterExchange {
 
   public void onReset(Link link) {
     crossCheck.forget(link);
+    corroboration.forget(link);
     if (neighbours.remove(link) instanceof Neighbour lost) {
       lost.salvage();
     }
@@ -139,6 +147,7 @@ public final class RegisterExchange {
       crossCheck.chooseWitnesses(neighbours.keySet());
     }
     crossCheck.poll(isCalm, absent.names());
+    changed |= corroboration.poll(neighbours.keySet(), isBehind, isCalm);
     return changed;
   }
 
@@ -198,6 +207,7 @@ public final class RegisterExchange {
     versionSeen = register.version();
     absent = register.absentFrom(roster);
     disputes.onMissing(absent.names());
+    corroboration.onAbsent(roster, absent.names());
     return true;
   }
 
@@ -208,6 +218,7 @@ public final class RegisterExchange {
         hasCaughtUp
             && !now.hasUnnamed()
             && !crossCheck.mayKnowMore()
+            && !corroboration.isLacking()
             && neighbours.values().stream().noneMatch(Neighbour::mayKnowMore);
     List<String> passing =
         view.members().stream()

@@ -330,6 +330,48 @@ class RegisterTest {
     assertAllMiss(lost.name());
   }
 
+  /** The only member that it can reach withholds the name. */
+  @ParameterizedTest
+  @ValueSource(strings = {"site-0", "far"})
+  void oneWithNoOtherPeerDoesNotTakeItsListForComplete(String site) {
+    loseOne();
+    Host newcomer = mesh.start(mesh.enrol("new", GROUP), site);
+    hosts.stream().skip(1).forEach(other -> mesh.sever(newcomer, other));
+    List<Frame> attestations = new ArrayList<>();
+    new Implant(newcomer)
+        .tamper((_, frame) -> {
+          if (frame instanceof RegisterFrame.Attestation) {
+            attestations.add(frame);
+          }
+          return List.of(frame instanceof Updates ? new Updates(GROUP, true, List.of()) : frame);
+        });
+
+    hosts.add(newcomer.join(GROUP));
+    mesh.awaitView(15 * SECOND, hosts);
+
+    for (int i = 0; i < 100; i++) {
+      mesh.runFor(SECOND / 10);
+      assertThat(absenceAt(newcomer).missing()).isEmpty();
+      assertThat(absenceAt(newcomer).complete()).isFalse();
+    }
+    assertThat(attestations).as("signatures on the short list").isEmpty();
+  }
+
+  @Test
+  void norIfTheSecondOpinionIsForged() {
+    Host newcomer = mesh.start(mesh.enrol("new", GROUP), "site-0");
+    new Implant(newcomer)
+        .rewrite(
+            RegisterFrame.Attestation.class,
+            real ->
+                new RegisterFrame.Attestation(GROUP, real.list(), real.witness(), new byte[64]));
+
+    hosts.add(newcomer.join(GROUP));
+    settle();
+
+    assertThat(absenceAt(newcomer).complete()).isFalse();
+  }
+
   @Test
   void norInventNames() {
     Identity stranger =

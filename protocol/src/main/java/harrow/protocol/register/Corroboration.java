@@ -1,0 +1,168 @@
+package harrow.protocol.register;
+
+import harrow.crypto.Credential;
+import harrow.crypto.Hash;
+import harrow.protocol.frame.RegisterFrame.Attest;
+import harrow.protocol.frame.RegisterFrame.Attestation;
+import harrow.protocol.link.Link;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Station;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a node from taking one neighbour's word for who is missing (G11). That neighbour must bring
+ * another member's signature on the same list, so the node needs no second link. Each collection
+ * has an entry for each neighbour at most.
+ */
+final class Corroboration {
+  private static final String LABEL = "harrow absent from view";
+
+  private final Station station;
+  private final Register register;
+
+  /** The requests that wait for this node's list to be the one that they name. */
+  private final Map<Link, Attest> owed = new LinkedHashMap<>();
+
+  // These three are about the present list.
+  private @Nullable Link consulted;
+  private final Set<Link> asked = new HashSet<>();
+  private final Map<Link, Attestation> answers = new LinkedHashMap<>();
+
+  private Roster roster = Roster.EMPTY;
+  private List<String> absent = List.of();
+  private byte @Nullable [] statement;
+  private long list;
+
+  Corroboration(Station station, Register register) {
+    this.station = station;
+    this.register = register;
+  }
+
+  void onAbsent(Roster view, List<String> names) {
+    roster = view;
+    absent = names;
+    statement = null;
+  }
+
+  void onAttest(Link from, Attest request) {
+    owed.put(from, request);
+  }
+
+  void onAttestation(Link from, Attestation answer) {
+    if (answer.list() == list && (asked.contains(from) || from.equals(consulted))) {
+      answers.put(from, answer);
+    }
+  }
+
+  /** The link is no edge of the tree any more, or has lost what was on it. */
+  void forget(Link link) {
+    owed.remove(link);
+    asked.remove(link);
+    answers.remove(link);
+    consulted = link.equals(consulted) ? null : consulted;
+  }
+
+  /** Whether the list rests on one member's word, although the view has others. */
+  boolean isLacking() {
+    return !register.isCorroborated && roster.size() > 2;
+  }
+
+  /**
+   * Returns whether the list has just been corroborated.
+   *
+   * @param isBehind whether some neighbour may know of more absent devices
+   */
+  boolean poll(Set<Link> neighbours, boolean isBehind, boolean isCalm) {
+    boolean seeks = isLacking() && !isBehind;
+    if (!seeks && owed.isEmpty()) {
+      return false;
+    }
+    List<Link> members =
+        neighbours.stream().filter(link -> roster.indexOf(link.name()) >= 0).toList();
+    byte[] signed = statement();
+    owed.entrySet()
+        .removeIf(each ->
+            each.getValue().list() == list && serve(each.getKey(), each.getValue(), members));
+    if (seeks) {
+      register.isCorroborated =
+          members.size() > 1
+              || (members.size() == 1 && isAttested(members.getFirst(), signed, isCalm));
+    }
+    return seeks && register.isCorroborated;
+  }
+
+  private boolean isAttested(Link through, byte[] signed, boolean isCalm) {
+    if ((isCalm || !through.isFar()) && !through.equals(consulted)) {
+      consulted = through;
+      new Attest(register.group, list, true).sendTo(through);
+    }
+    if (!(answers.get(through) instanceof Attestation answer)) {
+      return false;
+    }
+    int place = roster.indexOf(answer.witness());
+    if (place < 0
+        || answer.witness().equals(through.name())
+        || answer.witness().equals(station.identity.name())
+        || !(station.credentials.find(roster.get(place).credential())
+            instanceof Credential witness)) {
+      return false;
+    }
+    answers.remove(through);
+    return witness.grants(register.group) && witness.verify(LABEL, signed, answer.signature());
+  }
+
+  /** Returns whether the request has been answered. One signature serves all who ask for it. */
+  private boolean serve(Link to, Attest request, List<Link> members) {
+    if (to.isFlooded()) {
+      return false;
+    } else if (!request.byAnother()) {
+      byte[] signature = station.identity.sign(LABEL, statement());
+      new Attestation(register.group, list, station.identity.name(), signature).sendTo(to);
+      return true;
+    }
+    for (Map.Entry<Link, Attestation> answer : answers.entrySet()) {
+      if (!answer.getValue().witness().equals(to.name())) {
+        answer.getValue().sendTo(to);
+        return true;
+      }
+    }
+    if (asked.stream().allMatch(to::equals)) {
+      members.stream()
+          .filter(link -> !link.equals(to))
+          .min(Comparator.comparing(Link::isFar).thenComparing(Link::name))
+          .ifPresent(witness -> {
+            asked.add(witness);
+            new Attest(register.group, list, false).sendTo(witness);
+          });
+    }
+    return false;
+  }
+
+  /** Sightings are left out, since members do not pass them on and so need never agree on them. */
+  private byte[] statement() {
+    if (statement == null) {
+      List<String> registered =
+          absent.stream()
+              .filter(name -> register.find(name) instanceof Registration held && held.isJoin())
+              .toList();
+      Writer out = new Writer(128).text(register.group).raw(roster.digest());
+      statement = Hash.of(LABEL, out.list(registered, (name, to) -> to.text(name)).toBytes());
+      long latest = new Reader(statement).id();
+      if (latest != list) {
+        list = latest;
+        consulted = null;
+        asked.clear();
+        answers.clear();
+      }
+    }
+    return statement;
+  }
+}
