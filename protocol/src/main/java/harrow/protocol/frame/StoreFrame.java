@@ -21,8 +21,9 @@ public record StoreFrame(String group, byte[] piece) implements Frame {
     out.text(group).blob(piece);
   }
 
+  /** An offer, an ask or a short reply is worth a second copy, and a long transfer is not. */
   @Override
   public Urgency urgency() {
-    return Urgency.MESSAGES;
+    return piece.length > Bulk.MAX_PIECE_BYTES / 2 ? Urgency.BULK : Urgency.MESSAGES;
   }
 }

@@ -94,7 +94,7 @@ final class GroupQueues {
   }
 
   private static boolean isLong(Waiting waiting) {
-    return waiting.urgency != Urgency.MESSAGES && waiting.frame.length > LONG_BYTES;
+    return !waiting.urgency.takesMessageLane() && waiting.frame.length > LONG_BYTES;
   }
 
   private static int weightOf(Waiting waiting) {

@@ -37,7 +37,7 @@ final class SendQueue {
       stream.defer(group, new GroupQueues.Waiting(frame, urgency, null));
     } else {
       stream.add(frame, urgency);
-      if (urgency == Urgency.MESSAGES) {
+      if (urgency.takesMessageLane()) {
         flow.onMessagesQueued();
       }
       if (link.drawsOnBudget()) {
@@ -89,7 +89,7 @@ final class SendQueue {
   /** L17: the group in whose name the frame must be deferred, if it must. */
   private @Nullable String deferredFor(@Nullable String owner, byte[] frame, Urgency urgency) {
     Stream stream = link.stream();
-    if (urgency == Urgency.MESSAGES) {
+    if (urgency.takesMessageLane()) {
       return stream.deferred.bytesOf(owner) > 0 ? owner : null;
     }
     boolean counts = frame.length > GroupQueues.SHORT_BYTES && link.isFar();

@@ -194,7 +194,7 @@ final class Sender {
   /** Until the uplink has shown a limit, a short control frame is always worth its copy. */
   private boolean isAffordable(Outbound.Sent sent) {
     return uplink.budget.hasSpare()
-        || (sent.urgency != Urgency.MESSAGES
+        || (!sent.urgency.takesMessageLane()
             && sent.chunk.length() < Chunk.MAX_BYTES
             && !uplink.budget.controller.isLimited());
   }
@@ -267,14 +267,14 @@ final class Sender {
       }
       station.counters.add(Counter.RETRANSMISSIONS, repair ? 1 : 0);
       pack(stream, sent);
-      if (sent.urgency == Urgency.MESSAGES && paced) {
+      if (sent.urgency.takesMessageLane() && paced) {
         path.slowStart.spend(agenda.nowUs(), sent.chunk.length(), path.peerShownRate());
       }
       if (deservesRepeats(stream, sent)) {
         // The lane is in order, so whatever is lost ahead of it holds it up too.
         lane.forEachOpen(open -> stream.repeats.add(open, agenda.nowUs()));
       } else if (deservesCopy(sent)) {
-        if (sent.urgency == Urgency.MESSAGES) {
+        if (sent.urgency.takesMessageLane()) {
           stream.copies.addLast(sent);
         } else {
           stream.copies.addFirst(sent);
@@ -292,12 +292,15 @@ final class Sender {
 
   /** L4: a second copy costs less than the round trip that it saves, if the budget has room. */
   private boolean deservesCopy(Outbound.Sent sent) {
-    if (!path.isFar() || sent.urgency == Urgency.ROUTINE || !uplink.isLossy(agenda.nowUs())) {
+    if (!path.isFar()
+        || sent.urgency == Urgency.ROUTINE
+        || sent.urgency == Urgency.BULK
+        || !uplink.isLossy(agenda.nowUs())) {
       return false;
     }
     boolean uncongested = path.gapUs() <= Watch.ACK_DELAY_US && path.window.isCalm(agenda.nowUs());
     return uncongested
-        && (sent.urgency != Urgency.MESSAGES || (uplink.budget.hasSpare() && peerHasSpare()));
+        && (!sent.urgency.takesMessageLane() || (uplink.budget.hasSpare() && peerHasSpare()));
   }
 
   /** Our own budget speaks for the peer's site too, unless that is the thinner. */

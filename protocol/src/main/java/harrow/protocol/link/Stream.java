@@ -67,7 +67,7 @@ final class Stream {
     if (overflowed) {
       return;
     }
-    if (urgency == Urgency.MESSAGES) {
+    if (urgency.takesMessageLane()) {
       messagesOut.add(frame, urgency, controlOut.endNumber());
     } else if (urgency == Urgency.EXPRESS) {
       expressOut.add(frame, urgency, 0);

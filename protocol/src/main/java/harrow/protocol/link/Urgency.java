@@ -6,10 +6,16 @@ public enum Urgency {
   ROUTINE,
   /** In the message lane, with the next poll. */
   MESSAGES,
+  /** The same, but never sent twice against loss (L4): its rate counts, and not its delay. */
+  BULK,
   /** In the control lane, with the next poll, as part of a view change. */
   CONTROL,
   /** In the control lane, at once, as part of a view change. */
   URGENT,
   /** In a lane of its own, at once, and so past whatever else is queued: for revocations. */
-  EXPRESS
+  EXPRESS;
+
+  boolean takesMessageLane() {
+    return this == MESSAGES || this == BULK;
+  }
 }
