@@ -39,6 +39,9 @@ final class Connection implements Outlet, Lines.Sink {
   /** A little more than a socket holds, unless its client has enlarged it. */
   private static final int SOCKET_BYTES = 256 << 10;
 
+  /** Twice the most that Linux lets a client enlarge it to by default. */
+  private static final int LARGEST_SOCKET_BYTES = 4 * SOCKET_BYTES;
+
   private final SocketChannel channel;
   private final SelectionKey key;
   private final Switchboard switchboard;
@@ -54,6 +57,7 @@ final class Connection implements Outlet, Lines.Sink {
   private long servedBytes;
   private long closeByUs = Long.MAX_VALUE;
   private boolean finishing;
+  private boolean hasAnsweredAll;
   private boolean handedOver;
   private boolean readOn;
   private boolean pausedForDisk;
@@ -62,6 +66,7 @@ final class Connection implements Outlet, Lines.Sink {
   private long owedBytes = Long.MAX_VALUE;
 
   private long stalledAtUs;
+  private long graceEndsUs;
   private long handOverAtUs = Long.MAX_VALUE;
 
   Connection(
@@ -198,13 +203,30 @@ final class Connection implements Outlet, Lines.Sink {
    */
   void finish() {
     finishing = true;
+    answerWaiting();
     owedBytes = outbox.bytes();
     drain();
   }
 
+  /** Answers all that waits in the socket, whatever the client's respite or its turn. */
+  private void answerWaiting() {
+    long untilBytes = servedBytes + LARGEST_SOCKET_BYTES;
+    try {
+      long beforeBytes;
+      do {
+        beforeBytes = servedBytes;
+        inputEnded = inputEnded || (!lines.isWaiting() && !lines.read(channel));
+        lines.serve(() -> hasRoom() && !session.awaitsDisk());
+      } while (servedBytes > beforeBytes && servedBytes < untilBytes);
+    } catch (IOException _) {
+      broken = true;
+    }
+  }
+
   /** The node has been told to stop. */
   void giveGrace(long nowUs) {
-    stalledAtUs = Math.max(stalledAtUs, nowUs + GRACE_US);
+    graceEndsUs = nowUs + GRACE_US;
+    stalledAtUs = Math.max(stalledAtUs, graceEndsUs);
     handOverAtUs = Math.min(handOverAtUs, nowUs + HANDOVER_US);
   }
 
@@ -214,6 +236,7 @@ final class Connection implements Outlet, Lines.Sink {
       return Optional.empty();
     }
     handOverAtUs = Long.MAX_VALUE;
+    answerWaiting();
     return Optional.of(new Heir.Share(channel, outbox, () -> handedOver = true));
   }
 
@@ -230,17 +253,34 @@ final class Connection implements Outlet, Lines.Sink {
   }
 
   boolean isOver(long nowUs) {
+    if (!hasAnsweredAll && isServed(nowUs)) {
+      // Each write of the client's now either fails, or is answered.
+      hasAnsweredAll = true;
+      Heir.refuseWrites(channel);
+      answerWaiting();
+      owedBytes = outbox.bytes();
+      drain();
+    }
     if (readOn) {
       readOn = false;
       stalledAtUs = nowUs + STALL_US;
     }
     return broken
         || nowUs >= closeByUs
-        || (finishing && ((outbox.bytes() == 0 && !isBehindDisk()) || nowUs >= stalledAtUs))
+        || isServed(nowUs)
+        || (finishing && nowUs >= stalledAtUs)
         || (inputEnded
             && outbox.bytes() == 0
             && !session.awaitsOutcomes()
             && !session.awaitsDisk());
+  }
+
+  /** Whether a stopped node owes it nothing more. A send may still be at the store's disk. */
+  private boolean isServed(long nowUs) {
+    return finishing
+        && outbox.bytes() == 0
+        && !isBehindDisk()
+        && (!session.awaitsOutcomes() || nowUs >= graceEndsUs);
   }
 
   /** Whether a revocation, or the requests that came behind it, have yet to be answered. */

@@ -34,6 +34,7 @@ final class Heir {
   private static final String SHELL = "/bin/sh";
   private static final String PATH = "PATH=/usr/bin:/bin";
   private static final int POSIX_SPAWN_SETSID = 0x80;
+  private static final int SHUT_RD = 0;
   private static final int F_SETFL = 4;
   private static final int O_NONBLOCK = 0x800;
 
@@ -86,6 +87,18 @@ final class Heir {
         | NoSuchElementException
         | IllegalCallerException _) {
       // The node serves the rest itself.
+    }
+  }
+
+  /**
+   * Makes the client's later writes fail, while those before can still be read. Java's own {@code
+   * shutdownInput} would drop them.
+   */
+  static void refuseWrites(SocketChannel channel) {
+    try {
+      call("shutdown", descriptorOf(channel), SHUT_RD, 0);
+    } catch (ReflectiveOperationException | NoSuchElementException | IllegalCallerException _) {
+      // The close refuses them a moment later.
     }
   }
 

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node is told to stop while a client is behind, on a clock that the test turns. */
 class StoppingTest {
@@ -198,6 +200,30 @@ class StoppingTest {
         each.close();
       }
     }
+  }
+
+  /**
+   * One cycle reads a tenth of them. The node may be so starved that its handover is due at once.
+   */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 3500000", "false, 3500000"})
+  @Timeout(60)
+  void everySendThatWaitsInTheSocketHasItsOutcome(boolean hasCaughtUp, long starvedUs)
+      throws IOException {
+    for (int i = 0; hasCaughtUp && i < 20; i++) {
+      readASocketful();
+    }
+    say("{'op':'send','group':'ops','ref':'flood','text':''}\n".repeat(2000).strip());
+    stop();
+    nowUs += starvedUs;
+    while (!clients.hasStopped()) {
+      cycle();
+      read(hasCaughtUp ? 1 << 20 : 0);
+    }
+    heard.append(String.join("\n", rest(client)));
+
+    assertThat(heard.toString().lines().filter(line -> line.contains("flood")).count())
+        .isEqualTo(2000);
   }
 
   @Test
