@@ -76,6 +76,12 @@ final class GroupStore {
     clocksDueUs = ofMembership == membership && membership != 0 ? 0 : clocksDueUs;
   }
 
+  void onOthersClocks(long ofMembership) {
+    if (ofMembership == membership && desk.tenure(group) instanceof Tenure tenure) {
+      tenure.hasOthersClocks = true;
+    }
+  }
+
   void onView() {
     kept.reportMissed();
     desk.tell(group, Replica::onView);

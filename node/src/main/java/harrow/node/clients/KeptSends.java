@@ -6,6 +6,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Event;
+import harrow.protocol.api.Readers;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.kept.Body;
@@ -67,6 +68,7 @@ final class KeptSends {
       private Store.Ticket ticket = () -> true;
       private String sharedView = "";
       private String author = "";
+      private Readers readers = new Readers("", Belonging.UNKNOWN);
 
       /** What is on the disk can no longer be refused, so all that may refuse it comes first. */
       @Override
@@ -99,6 +101,7 @@ final class KeptSends {
                 .anyMatch(
                     name -> !name.equals(author) && belonging.generations().containsKey(name));
         sharedView = shared ? open.view() : "";
+        readers = new Readers(open.view(), belonging);
         ticket =
             desk.write(
                 group,
@@ -112,7 +115,8 @@ final class KeptSends {
         tell(session, request, new KeptNotice.Saved(id, live.post().sentUs()));
         byToken.put(rest.token(), new Live(id, sharedView));
         desk.sends.identify(rest, id.text());
-        desk.dispatch(session, group, rest.carrying(live.toPayload(), rest.dateMs()));
+        desk.dispatch(
+            session, group, rest.carrying(live.toPayload(), rest.dateMs()).onlyFor(readers));
         if (manifest != null) {
           desk.tell(group, Replica::announce);
         }
@@ -176,6 +180,7 @@ final class KeptSends {
 
   /**
    * An old or empty disk may not know all who belong, and those would never be owed the message.
+   * Nor may it know the time of its last message, which the others' clocks have passed.
    */
   private @Nullable String registerObstacle() {
     if (!(desk.tenure(group) instanceof Tenure tenure)) {
@@ -186,12 +191,15 @@ final class KeptSends {
         tenure.companyUs == NEVER
             ? nowUs >= tenure.firstViewUs + AWAIT_COMPANY_US
             : nowUs >= tenure.companyUs + AWAIT_REGISTER_US;
-    if (!overdue && !tenure.knowsWhoBelongs && nowUs >= lookUs) {
+    if (!overdue && !(tenure.knowsWhoBelongs && tenure.hasOthersClocks) && nowUs >= lookUs) {
       lookUs = nowUs + LOOK_US;
-      tenure.knowsWhoBelongs = desk.absence(group).complete();
+      tenure.knowsWhoBelongs |= desk.absence(group).complete();
     }
-    return overdue || tenure.knowsWhoBelongs
-        ? null
+    if (overdue || (tenure.knowsWhoBelongs && tenure.hasOthersClocks)) {
+      return null;
+    }
+    return tenure.knowsWhoBelongs
+        ? "the node had heard from the group"
         : "the node had learned who belongs to the group";
   }
 

@@ -382,6 +382,14 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
     }
   }
 
+  @Override
+  public void hasOthersClocks(String group, long membership) {
+    if (groups.get(group) instanceof GroupStore at) {
+      at.onOthersClocks(membership);
+      wake();
+    }
+  }
+
   /**
    * Gives the store something that a member sent, unless too much is waiting. Returns whether it
    * did.

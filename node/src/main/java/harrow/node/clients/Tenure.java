@@ -14,6 +14,7 @@ final class Tenure {
 
   long companyUs = NEVER;
   boolean knowsWhoBelongs;
+  boolean hasOthersClocks;
 
   Tenure(long firstViewUs) {
     this.firstViewUs = firstViewUs;

@@ -40,6 +40,11 @@ public record Deferred(Consumer<Consumer<Replicas.Outputs>> queue) implements Re
   }
 
   @Override
+  public void hasOthersClocks(String group, long membership) {
+    queue.accept(outputs -> outputs.hasOthersClocks(group, membership));
+  }
+
+  @Override
   public void hasClocks(String group, long membership) {
     queue.accept(outputs -> outputs.hasClocks(group, membership));
   }

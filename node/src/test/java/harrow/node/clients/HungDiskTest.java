@@ -30,6 +30,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A disk that hangs keeps no client waiting beyond its hold, and makes no answer untrue. */
 class HungDiskTest {
@@ -94,6 +96,32 @@ class HungDiskTest {
     pair.runFor(SECOND);
     ana.heard.clear();
     hangs = true;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0, Unknown", "true, 1, Stable"})
+  void aKeptSendThatWaitsGoesLiveOnlyToThoseWhoBelonged(
+      boolean belonged, int copies, String result) {
+    hangs = false;
+    if (belonged) {
+      Client earlier = pair.join(pair.bo);
+      ana.awaitMembers(2);
+      earlier.leave();
+      ana.awaitMembers(1);
+    }
+    pair.runFor(6 * SECOND);
+    hangs = true;
+    ask(
+        new KeptRequest.Keep(
+            new Request.Send(GROUP, "order", new Payload(new byte[1], false)), 60, "", null));
+    Client bo = pair.join(pair.bo);
+    bo.awaitMembers(2);
+    hangs = false;
+    pair.runFor(SECOND);
+
+    assertThat(bo.all(Notice.Message.class)).hasSize(copies);
+    assertThat(ana.await(Notice.Outcome.class).result().getClass().getSimpleName())
+        .isEqualTo(result);
   }
 
   @Test

@@ -77,6 +77,7 @@ final class Camp implements AutoCloseable {
     long wallErrorUs;
     long bytesIn;
     boolean full;
+    boolean hasOthersClocks;
     UnaryOperator<byte[]> tamper = UnaryOperator.identity();
     Consumer<byte[]> tap = _ -> {};
     Replicas replicas;
@@ -93,6 +94,7 @@ final class Camp implements AutoCloseable {
 
     void start() {
       running = true;
+      hasOthersClocks = false;
       long startedUs = nowUs;
       MachineTime time =
           new MachineTime(
@@ -201,6 +203,11 @@ final class Camp implements AutoCloseable {
 
     @Override
     public void hasClocks(String group, long membership) {}
+
+    @Override
+    public void hasOthersClocks(String group, long membership) {
+      hasOthersClocks = true;
+    }
   }
 
   /** A disk that takes no changes while it is full. */

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kept messages on disks that are old, empty, full or damaged, and under wrong clocks. */
 class KeptDiskTest extends KeptCamp {
@@ -74,6 +76,52 @@ class KeptDiskTest extends KeptCamp {
     camp.settle();
 
     assertThat(told(ana)).containsExactlyInAnyOrder("mine", "yours");
+  }
+
+  /**
+   * It sends as soon as it has the others' clocks. Cy has the new message before the old ones too.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, -50})
+  void anEmptiedDisksNewMessageFollowsItsOldOnes(int clockErrorYears) throws IOException {
+    send(ana, "one");
+    send(ana, "two");
+    camp.link(ana, bo);
+    camp.settle();
+    ana.kill();
+    Files.delete(ana.file());
+    ana.wallErrorUs = clockErrorYears * Camp.YEAR_US;
+    restart(ana);
+    camp.link(ana, bo);
+    while (!ana.hasOthersClocks) {
+      camp.runFor(camp.stepUs);
+    }
+    assertThat(held(ana)).isEmpty();
+    camp.link(ana, cy);
+    deliver(ana, send(ana, "three"), cy);
+    camp.settle();
+
+    for (Node node : List.of(ana, bo, cy)) {
+      assertThat(told(node)).containsExactly("one", "two", "three").isEqualTo(held(node));
+    }
+  }
+
+  /** Each run has a feed of its own, and feeds are fetched in the order of their hashes. */
+  @Test
+  void messagesThatWereGivenUpForLostStillComeInTheirOrder() {
+    List<String> early = IntStream.range(0, 6).mapToObj(i -> "early " + i).toList();
+    for (String text : early) {
+      deliver(ana, send(ana, text), bo);
+      ana.kill();
+      restart(ana);
+    }
+    deliver(ana, send(ana, "last"), cy);
+    skip(61);
+    assertThat(told(cy)).containsExactly("last");
+    camp.link(ana, bo, cy);
+    camp.settle();
+
+    assertThat(unread(cy)).isEqualTo(early);
   }
 
   @Test

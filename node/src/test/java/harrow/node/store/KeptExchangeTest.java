@@ -267,6 +267,27 @@ class KeptExchangeTest extends KeptCamp {
   }
 
   @Test
+  void aFileIsForThoseWhoBelongWhenItIsSent() {
+    byte[] map = new byte[40_000];
+    camp.random.nextBytes(map);
+    PostWriter.Upload upload = new PostWriter.Upload(1, "u");
+    meet(List.of(ana, bo), List.of(cy));
+    ana.tell(replica -> replica.kept().writer().upload(upload, 0, map, HOUR_S));
+    meet(List.of(ana, cy), List.of(bo));
+    Body caption = new Body(new Payload(new byte[0], true), HOUR_S, "", null);
+    var manifest = new PostWriter.Manifest(upload, "map", map.length, new byte[32]);
+    MessageId id =
+        ana.with(replica -> replica.kept().writer().send(caption, Priority.NORMAL, manifest))
+            .id("ana");
+    ana.tell(replica -> replica.kept().onOutcome(id, false));
+    camp.link(bo, ana, cy);
+    camp.settle();
+
+    assertThat(held(bo)).isEmpty();
+    assertThat(cy.with(replica -> replica.kept().reader().file(id, 0)).bytes()).isEqualTo(map);
+  }
+
+  @Test
   void aFileResumesFromAnotherHolderAfterACut() {
     byte[] map = new byte[3_000_000];
     camp.random.nextBytes(map);

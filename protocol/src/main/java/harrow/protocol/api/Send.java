@@ -1,6 +1,7 @@
 package harrow.protocol.api;
 
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request to send one message.
@@ -11,6 +12,7 @@ import java.util.OptionalLong;
  * @param minMembers hold until the view is this large
  * @param view the id of the only view that it may go out in, or empty for any
  * @param dateMs a time on this node's clock, which each member is told on its own (O17)
+ * @param readers if not null, it is refused rather than go out in a view with anybody else
  */
 public record Send(
     long token,
@@ -20,7 +22,21 @@ public record Send(
     int minMembers,
     Priority priority,
     String view,
-    OptionalLong dateMs) {
+    OptionalLong dateMs,
+    @Nullable Readers readers) {
+  /** A send that any member may read. */
+  public Send(
+      long token,
+      long client,
+      Payload payload,
+      long holdMs,
+      int minMembers,
+      Priority priority,
+      String view,
+      OptionalLong dateMs) {
+    this(token, client, payload, holdMs, minMembers, priority, view, dateMs, null);
+  }
+
   /** A send without a date. */
   public Send(
       long token,
@@ -39,10 +55,14 @@ public record Send(
   }
 
   public Send carrying(Payload other, OptionalLong itsDateMs) {
-    return new Send(token, client, other, holdMs, minMembers, priority, view, itsDateMs);
+    return new Send(token, client, other, holdMs, minMembers, priority, view, itsDateMs, readers);
   }
 
   public Send withHoldMs(long otherMs) {
-    return new Send(token, client, payload, otherMs, minMembers, priority, view, dateMs);
+    return new Send(token, client, payload, otherMs, minMembers, priority, view, dateMs, readers);
+  }
+
+  public Send onlyFor(Readers those) {
+    return new Send(token, client, payload, holdMs, minMembers, priority, view, dateMs, those);
   }
 }

@@ -13,7 +13,8 @@ import harrow.protocol.wire.Writer;
  * lead up to it.
  *
  * @param timeUs its place in its author's order: the wall clock, or just after the author's last
- * @param previousUs that of the author's last message in any feed, or 0
+ * @param previousUs that of the author's last message in any feed, or 0. It equals the time if the
+ *     author had yet to learn whether its disk lacked a later one.
  * @param sentUs the author's wall clock
  * @param signature empty if this copy was proved by a later message of the feed
  */

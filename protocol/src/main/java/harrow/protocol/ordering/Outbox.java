@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Priority;
+import harrow.protocol.api.Readers;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.station.Station;
@@ -138,6 +139,10 @@ public final class Outbox {
       refuse(send, "it was only for view " + send.view() + ", and the view is now " + open.label());
       return;
     }
+    if (open != null && !isMeantFor(send, open)) {
+      refuse(send, "the view now has a member for whom it was not meant");
+      return;
+    }
     Obstacle obstacle = open == null ? Obstacle.REKEY : obstacleTo(send, line, open);
     if (obstacle == null && !fresh && station.nowUs() > entry.untilUs) {
       refuse(send, "hold_ms ran out before it could go out");
@@ -158,6 +163,14 @@ public final class Outbox {
 
       line.firstExpiryUs = Math.min(line.firstExpiryUs, entry.untilUs);
     }
+  }
+
+  /** H3: whether every member of that view may read it. */
+  static boolean isMeantFor(Send send, View open) {
+    return !(send.readers() instanceof Readers readers)
+        || readers.view().equals(open.label())
+        || open.roster().members().stream()
+            .allMatch(member -> readers.include(member.name(), member.belongs()));
   }
 
   private @Nullable Obstacle obstacleTo(Send send, Line line, View open) {

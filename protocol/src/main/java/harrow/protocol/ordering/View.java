@@ -284,7 +284,11 @@ public final class View {
     boolean hasNewcomers = old.roster.placesOf(roster.members()).cardinality() < roster.size();
     old.pending
         .recall(
-            send -> send.view().isEmpty() && send.minMembers() <= roster.size() && admitsSend(),
+            send ->
+                send.view().isEmpty()
+                    && Outbox.isMeantFor(send, this)
+                    && send.minMembers() <= roster.size()
+                    && admitsSend(),
             hasNewcomers)
         .forEach(this::send);
   }

@@ -120,6 +120,11 @@ public final class Member implements Comparable<Member> {
     return serial;
   }
 
+  /** Whether it says that its device belongs to the group, and is not only passing (G4). */
+  public boolean belongs() {
+    return serial() % 2 == 1;
+  }
+
   public void write(Writer out) {
     out.raw(encoded);
   }

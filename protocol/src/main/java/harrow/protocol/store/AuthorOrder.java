@@ -67,11 +67,37 @@ final class AuthorOrder {
     gainedUs = late ? records.nowUs() : gainedUs;
     if (waitingSinceUs.containsKey(author)
         || feed.inFlight.contains(post.seq())
-        || post.previousUs() > releasedUs(author)) {
+        || !follows(feed, post, 0)) {
       await(author);
       return PostStorage.WAITING;
     }
     return release(feed, post.timeUs(), unread);
+  }
+
+  /**
+   * Whether the message before it has been let through.
+   *
+   * @param freedUs the time of the last that is about to be, or 0
+   */
+  private boolean follows(Feed feed, Post post, long freedUs) {
+    long lastUs = Math.max(releasedUs(feed.author.name()), freedUs);
+    if (post.timeUs() > lastUs) {
+      return post.previousUs() <= lastUs;
+    }
+    // It was given up for lost, and so the one before it may have been too.
+    return post.previousUs() <= freedUs || hasArrival(post.previousUs());
+  }
+
+  private boolean hasArrival(long timeUs) {
+    boolean[] found = {false};
+    rows.byTime(
+        timeUs - 1,
+        Long.MAX_VALUE,
+        row -> {
+          found[0] = row.timeUs() == timeUs && row.arrival() != PostStorage.WAITING;
+          return false;
+        });
+    return found[0];
   }
 
   private long releasedUs(String author) {
@@ -126,10 +152,8 @@ final class AuthorOrder {
         author,
         row -> {
           if (feeds.find(row.feed()) instanceof Feed feed) {
-            long previousUs = HeldPost.of(feed, row).post().previousUs();
-            boolean follows =
-                previousUs
-                    <= Math.max(releasedUs(author), free.isEmpty() ? 0 : free.getLast().timeUs);
+            Post post = HeldPost.of(feed, row).post();
+            boolean follows = follows(feed, post, free.isEmpty() ? 0 : free.getLast().timeUs);
             // What came before a feed's first message may have been for other recipients.
             more[0] =
                 free.size() == BATCH

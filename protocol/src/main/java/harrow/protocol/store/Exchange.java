@@ -263,6 +263,16 @@ final class Exchange {
     return partners.stream().map(partner -> partner.neighbour.name()).toList().containsAll(detours);
   }
 
+  /** Whether the group's clock has followed those of other members, and of all beyond them. */
+  boolean hasOthersClocks() {
+    return hasCompany() && leastOf(partners.stream()) != Gathered.NOTHING;
+  }
+
+  /** Nobody makes an offer in a group whose members have stored nothing. */
+  boolean hasOffers() {
+    return partners.stream().anyMatch(Partner::hasOffered);
+  }
+
   boolean hasCompany() {
     return !partners.isEmpty();
   }

@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The kept messages of one {@link Replica}. Any call may throw {@link StorageFailure}. */
@@ -65,6 +66,9 @@ public final class Kept {
   private long unsettledUntilUs;
   private boolean changed;
 
+  /** Whether this run has ever had all that a view with other members held. */
+  private boolean hasCaughtUp;
+
   Kept(Replicas.Context context, Records records, Exchange exchange) {
     this.context = context;
     this.records = records;
@@ -83,7 +87,7 @@ public final class Kept {
       loaded =
           new Loaded(
               posts,
-              new PostWriter(context, posts),
+              new PostWriter(context, posts, () -> !hasCaughtUp && exchange.hasOffers()),
               new Receipts(context.identity().name(), posts, exchange, polls));
       changed |= !posts.feeds.all().isEmpty();
     }
@@ -253,17 +257,16 @@ public final class Kept {
       return nowUs;
     }
     long nextUs = Math.min(refetchUs, polls.advance(posts.feeds));
+    boolean settled =
+        nowUs >= unsettledUntilUs && refetchUs > nowUs + REFETCH_US && exchange.isSettled();
+    BooleanSupplier complete = () -> exchange.hasHeardFrom(belonging.present().keySet());
+    hasCaughtUp =
+        hasCaughtUp || (exchange.hasCompany() && exchange.isSettled() && complete.getAsBoolean());
     if (posts.feeds.all().isEmpty()) {
       return nextUs;
     }
-    boolean settled =
-        nowUs >= unsettledUntilUs && refetchUs > nowUs + REFETCH_US && exchange.isSettled();
     nextUs = Math.min(nextUs, nowUs < unsettledUntilUs ? unsettledUntilUs : NEVER);
-    return Math.min(
-        nextUs,
-        Math.min(
-            posts.advance(settled, () -> exchange.hasHeardFrom(belonging.present().keySet())),
-            receipts().advance()));
+    return Math.min(nextUs, Math.min(posts.advance(settled, complete), receipts().advance()));
   }
 
   /** Writes what is only in memory so far. It runs before every commit. */

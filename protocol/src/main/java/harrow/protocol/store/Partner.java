@@ -95,6 +95,10 @@ final class Partner {
     return hasBeenPulled || pull.isDone() || pull.hasFailed();
   }
 
+  boolean hasOffered() {
+    return heard != null;
+  }
+
   boolean isFailing() {
     return heard != null && heard.failing();
   }

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ public final class PostWriter {
   private static final int UPLOAD_S = 600;
 
   private static final int MAX_UPLOADS = 64;
+
+  /** No clock is followed further, so that the times can never be used up. */
+  private static final long LATEST_START_US = FeedHeader.MAX_TIME_US / 2;
 
   /** A client's name for a file that it is handing over. */
   public record Upload(long client, String name) {}
@@ -59,6 +63,7 @@ public final class PostWriter {
   private final Replicas.Context context;
   private final Supplier<Identity> me;
   private final Posts posts;
+  private final BooleanSupplier isCatchingUp;
   private final Map<FeedHeader.Kind, Open> open = new HashMap<>();
   private final Map<Upload, Open> uploads = new HashMap<>();
 
@@ -68,8 +73,10 @@ public final class PostWriter {
   private Digest introducedList = Digest.NONE;
   private @Nullable Belonging listedFrom;
   private @Nullable Recipients recipients;
+  private boolean hasSent;
 
-  PostWriter(Replicas.Context context, Posts posts) {
+  PostWriter(Replicas.Context context, Posts posts, BooleanSupplier isCatchingUp) {
+    this.isCatchingUp = isCatchingUp;
     this.context = context;
     this.posts = posts;
     me = context.device();
@@ -82,10 +89,13 @@ public final class PostWriter {
     if (file != null && file.keepS < body.keepS()) {
       throw new Refusal("the file's parts were given a shorter keep_s");
     }
-    Recipients list = file == null ? recipients() : file.recipients;
+    Recipients list = recipients();
     if (posts.feeds.entitlement.find(list.id()) == null) {
       introducedList = list.id();
       introduced.clear();
+    }
+    if (file != null && !file.recipients.id().equals(list.id())) {
+      file = readdress(file, list);
     }
     Open to =
         openFor(body.key().isEmpty() ? FeedHeader.Kind.MESSAGES : FeedHeader.Kind.KEYED, list);
@@ -124,6 +134,22 @@ public final class PostWriter {
       append(file, new Body(new Payload(part, false), keepS + UPLOAD_S, "", null));
     }
     return file.payloadBytes;
+  }
+
+  /** Those who belong have changed since the file began to be handed over. */
+  private Open readdress(Open file, Recipients list) {
+    Open copy = begin(FeedHeader.Kind.FILE, list);
+    for (long seq = 1; seq <= file.feed.had.last(); seq++) {
+      if (posts.find(file.feed, seq) instanceof HeldPost part) {
+        append(copy, part.post().body());
+      }
+    }
+    posts.feeds.remove(file.feed);
+    if (copy.payloadBytes != file.payloadBytes) {
+      posts.feeds.remove(copy.feed);
+      throw new Refusal("this node no longer holds all of the file; begin again");
+    }
+    return copy;
   }
 
   private Open uploaded(Upload upload, long bytes) {
@@ -215,7 +241,7 @@ public final class PostWriter {
   }
 
   private long wallUs() {
-    return Math.clamp(context.storage().wallUs(), 1, FeedHeader.MAX_TIME_US / 2);
+    return Math.clamp(context.storage().wallUs(), 1, LATEST_START_US);
   }
 
   private Post append(Open to, Body body) {
@@ -230,6 +256,12 @@ public final class PostWriter {
     }
     long sentUs = wallUs();
     long timeUs = Math.max(Math.max(sentUs, feed.header.baseUs()), latestUs + 1);
+    if (!feed.isFile() && !hasSent) {
+      // This disk may be old or empty. The group's clock is past whatever it has lost (H6).
+      hasSent = true;
+      timeUs = Math.max(timeUs, Math.min(posts.records.clock.tick(), LATEST_START_US));
+      previousUs = isCatchingUp.getAsBoolean() ? timeUs : previousUs;
+    }
     Post post =
         new Post(feed.had.last() + 1, timeUs, previousUs, sentUs, body, to.link, new byte[0])
             .signedBy(me.get(), feed.id);

@@ -49,6 +49,7 @@ final class Posts {
     arrivals = new Arrivals(records.shelf);
     order = new AuthorOrder(records, feeds, arrivals);
     dueUs = rows.nextDueUs();
+    feeds.all().forEach(feed -> records.clock.follow(feed.latestUs));
     feeds.all().stream().filter(feed -> feed.expiredSeq > feed.mournedSeq).forEach(bereft::add);
   }
 
@@ -83,6 +84,7 @@ final class Posts {
     String key = feed.header.kind() == FeedHeader.Kind.KEYED ? post.body().key() : "";
     feed.had.add(post.seq());
     feed.latestUs = Math.max(feed.latestUs, post.timeUs());
+    records.clock.follow(post.timeUs());
     feeds.touch(feed);
     if (!key.isEmpty() && rows.withKey(author, key) instanceof PostStorage.Row other) {
       if (other.timeUs() >= post.timeUs()) {

@@ -52,6 +52,7 @@ public final class Replica {
   private final Kept kept;
   private long membership;
   private Gathered reported = Gathered.NOTHING;
+  private boolean reportedOthersClocks;
   private boolean mayHoldRevoked = true;
 
   /** It stands from a failed transaction until all that the neighbours hold has been saved. */
@@ -151,6 +152,7 @@ public final class Replica {
   public void beginMembership(long number) {
     membership = number;
     reported = Gathered.NOTHING;
+    reportedOthersClocks = false;
     exchange.onLeft();
   }
 
@@ -293,6 +295,10 @@ public final class Replica {
       context.outputs().hasClocks(records.group, membership);
     }
     reported = exchange.gathered();
+    if (!reportedOthersClocks && exchange.hasOthersClocks()) {
+      reportedOthersClocks = true;
+      context.outputs().hasOthersClocks(records.group, membership);
+    }
     if (recovered) {
       recovered = false;
       failure = null;

@@ -47,6 +47,9 @@ public final class Replicas {
     /** The group's clock has followed those of all the members that this membership can reach. */
     void hasClocks(String group, long membership);
 
+    /** The same, and those members were more than this one. */
+    default void hasOthersClocks(String group, long membership) {}
+
     /** The group's kept messages or their receipts have changed. */
     default void kept(String group, Kept.Summary summary) {}
 
