@@ -41,7 +41,7 @@ final class Carrier implements Outlet {
     if (nowUs >= dueUs) {
       dueUs = NEVER;
       wasPutOut = false;
-      session = desk.connect(this);
+      session = desk.switchboard.connect(this);
       desk.ask(session, new Request.Join(group, Optional.empty(), true));
     }
     return dueUs;

@@ -63,7 +63,7 @@ final class GroupKept {
     Belonging latest = desk.belonging(group);
     if (latest != belonging && latest != Belonging.UNKNOWN) {
       belonging = latest;
-      desk.tell(group, replica -> replica.kept().onBelonging(latest));
+      desk.jobs.tell(group, replica -> replica.kept().onBelonging(latest));
     }
     return belonging;
   }
@@ -103,14 +103,14 @@ final class GroupKept {
     require(live.header().kind() != FeedHeader.Kind.FILE, "not a message");
     RecentlyLive.Place place = RecentlyLive.Place.of(message);
     reached = place;
-    boolean heard = desk.hearersOfKept(group).stream().anyMatch(Session::hasRoom);
+    boolean heard = desk.switchboard.hearersOfKept(group).stream().anyMatch(Session::hasRoom);
     if (!(followBelonging().credentialOf(nameOf(message.from())) instanceof Credential author)) {
       miss(live, heard);
       return message;
     }
     Digest feed = live.header().id(group, author);
     require(live.post().isSignedBy(author, feed), "not its sender's");
-    if (!desk.offer(
+    if (!desk.jobs.offer(
         group,
         512 + message.payload().bytes().length,
         replica -> replica.kept().onLive(author, live, place, heard))) {
@@ -155,7 +155,7 @@ final class GroupKept {
   void onChanged() {
     inquiries.values().forEach(Inquiry::onChanged);
     inbox.onChanged();
-    if (desk.failureOf(group) instanceof String reason) {
+    if (desk.outputs.failureOf(group) instanceof String reason) {
       warnClients(reason);
     } else {
       failed = false;
@@ -168,9 +168,10 @@ final class GroupKept {
   }
 
   private void warnClients(String reason) {
-    if (!failed && (!delivered.isEmpty() || desk.summary(group).messages() > 0)) {
+    if (!failed && (!delivered.isEmpty() || desk.outputs.summary(group).messages() > 0)) {
       failed = true;
-      desk.hearersOfKept(group)
+      desk.switchboard
+          .hearersOfKept(group)
           .forEach(client ->
               client.tell(
                   new Notice.FromStore(
@@ -180,10 +181,10 @@ final class GroupKept {
 
   /** Does what is due, and returns when more will be. */
   long advance(long nowUs) {
-    if (missedLive && desk.isKeepingUp(group)) {
+    if (missedLive && desk.jobs.isKeepingUp(group)) {
       reportMissed();
     }
-    Kept.Summary summary = desk.summary(group);
+    Kept.Summary summary = desk.outputs.summary(group);
     long nextUs =
         Math.min(
             sends.dueUs(nowUs),
@@ -202,7 +203,8 @@ final class GroupKept {
   void reportMissed() {
     if (missedLive && reached instanceof RecentlyLive.Place last) {
       List<Digest> marks = List.copyOf(heardOnly);
-      if (desk.offer(group, 48 * marks.size(), replica -> replica.kept().onMissed(last, marks))) {
+      if (desk.jobs.offer(
+          group, 48 * marks.size(), replica -> replica.kept().onMissed(last, marks))) {
         missedLive = false;
         heardOnly.clear();
       }

@@ -66,10 +66,10 @@ final class GroupStore {
       long number = desk.nextMembership();
       membership = number;
       clocksDueUs = desk.nowUs() + AWAIT_CLOCKS_US;
-      desk.tell(group, replica -> replica.beginMembership(number));
+      desk.jobs.tell(group, replica -> replica.beginMembership(number));
     }
     kept.followBelonging();
-    desk.tell(group, replica -> replica.onNeighbours(view, neighbours));
+    desk.jobs.tell(group, replica -> replica.onNeighbours(view, neighbours));
   }
 
   void onClocks(long ofMembership) {
@@ -84,18 +84,19 @@ final class GroupStore {
 
   void onView() {
     kept.reportMissed();
-    desk.tell(group, Replica::onView);
+    desk.jobs.tell(group, Replica::onView);
   }
 
   void onLeft() {
     membership = 0;
     clocksDueUs = NEVER;
-    desk.forget(group);
+    desk.outputs.forget(group);
   }
 
   void onLive(LiveRecord record) {
     seenUs = Math.max(seenUs, record.record().stamp().timeUs());
-    missedLive |= !desk.offer(group, record.record().weight(), replica -> replica.onLive(record));
+    missedLive |=
+        !desk.jobs.offer(group, record.record().weight(), replica -> replica.onLive(record));
   }
 
   void onChanged() {
@@ -121,7 +122,7 @@ final class GroupStore {
             long claim = wills.idOf(session, put.claim());
             long seen = seenUs;
             ticket =
-                desk.write(
+                desk.jobs.write(
                     group,
                     replica -> {
                       replica.onSeen(seen);
@@ -255,7 +256,7 @@ final class GroupStore {
     if (live.isEmpty() || !live.remove(outcome.token()) || result instanceof Result.Stable) {
       return kept.sends.onOutcome(outcome);
     }
-    desk.tell(group, Replica::announce);
+    desk.jobs.tell(group, Replica::announce);
     return result instanceof Result.Refused
         ? new Event.Outcome(group, outcome.token(), new Result.Unknown("", false))
         : outcome;
@@ -281,9 +282,9 @@ final class GroupStore {
     if (nowUs < clocksDueUs && !queue.isEmpty()) {
       nextUs = Math.min(nextUs, clocksDueUs);
     }
-    if (missedLive && desk.isKeepingUp(group)) {
+    if (missedLive && desk.jobs.isKeepingUp(group)) {
       missedLive = false;
-      desk.tell(group, Replica::onMissed);
+      desk.jobs.tell(group, Replica::onMissed);
     }
     for (Watch watch : watches.values()) {
       nextUs = Math.min(nextUs, watch.advance(nowUs));
@@ -294,7 +295,7 @@ final class GroupStore {
   /** Returns whether it has nothing more to do. */
   boolean endIfIdle() {
     if (isIdle() && kept.wasAsked()) {
-      desk.forget(group);
+      desk.outputs.forget(group);
     }
     return isIdle();
   }

@@ -46,7 +46,7 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
   /** During a change of view, a message of the old one may still be delivered live. */
   @Override
   List<Session> clients() {
-    return desk.openView(group) == null ? List.of() : desk.hearersOfKept(group);
+    return desk.openView(group) == null ? List.of() : desk.switchboard.hearersOfKept(group);
   }
 
   @Override
@@ -93,7 +93,7 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
         onChanged();
       } else if (nowUs - toldUs >= TAKEN_US
           || connected.stream().anyMatch(client -> client.backlogBytes() == 0)) {
-        desk.tell(group, replica -> replica.kept().reader().markRead(upTo));
+        desk.jobs.tell(group, replica -> replica.kept().reader().markRead(upTo));
       } else {
         return nowUs + Math.min(LOOK_US, nowUs - toldUs + 1);
       }

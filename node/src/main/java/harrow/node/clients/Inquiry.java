@@ -101,7 +101,7 @@ abstract class Inquiry<T> extends PageFeed<T> {
         upToDate = true;
         tell(new KeptNotice.End(cursor));
       }
-      if (page.last() && desk.failureOf(group) instanceof String reason) {
+      if (page.last() && desk.outputs.failureOf(group) instanceof String reason) {
         onFailure(reason);
       } else if (page.last() && failed) {
         failed = false;

@@ -103,7 +103,7 @@ final class KeptSends {
         sharedView = shared ? open.view() : "";
         readers = new Readers(open.view(), belonging);
         ticket =
-            desk.write(
+            desk.jobs.write(
                 group,
                 replica -> replica.kept().writer().send(body, asked.priority(), manifest),
                 done);
@@ -118,7 +118,7 @@ final class KeptSends {
         desk.dispatch(
             session, group, rest.carrying(live.toPayload(), rest.dateMs()).onlyFor(readers));
         if (manifest != null) {
-          desk.tell(group, Replica::announce);
+          desk.jobs.tell(group, Replica::announce);
         }
       }
 
@@ -147,7 +147,7 @@ final class KeptSends {
       @Override
       public void start(Consumer<Store.Answer<Long>> done) {
         kept.followBelonging();
-        desk.write(
+        desk.jobs.write(
             group,
             replica ->
                 replica
@@ -214,7 +214,7 @@ final class KeptSends {
       return outcome;
     }
     Result result = outcome.result();
-    desk.tell(
+    desk.jobs.tell(
         group,
         replica -> {
           replica
@@ -233,7 +233,7 @@ final class KeptSends {
 
   void abandon(Session session, String upload) {
     if (uploaders.contains(session)) {
-      desk.tell(
+      desk.jobs.tell(
           group,
           replica ->
               replica.kept().writer().abandon(new PostWriter.Upload(session.id, upload)::equals));
@@ -243,7 +243,7 @@ final class KeptSends {
   void dismiss(Predicate<Session> gone) {
     for (Session session : uploaders.stream().filter(gone).toList()) {
       uploaders.remove(session);
-      desk.tell(
+      desk.jobs.tell(
           group,
           replica -> replica.kept().writer().abandon(upload -> upload.client() == session.id));
     }

@@ -15,70 +15,36 @@ import harrow.protocol.api.Send;
 import harrow.protocol.api.Status;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.store.Authors;
-import harrow.protocol.store.Kept;
 import harrow.protocol.store.LiveRecord;
 import harrow.protocol.store.RecordKind;
-import harrow.protocol.store.Replica;
 import harrow.protocol.store.Replicas;
-import harrow.protocol.store.Will;
 import harrow.protocol.wire.MalformedException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Connects the store to the clients and to the protocol, on the driving thread. A group in which
  * nobody uses the store has nothing here.
  */
-final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
-  /**
-   * For what members have sent and the disk has yet to take. One group may have half. The rest is
-   * dropped, and fetched by the exchange, so a slow disk holds up no group.
-   */
-  private static final long MAX_INBOUND_BYTES = 16 << 20;
-
-  /**
-   * For all claims and their wills, which may have to be in memory at once. Beyond it they are
-   * refused.
-   */
-  private static final long MAX_CLAIM_BYTES = 16 << 20;
-
-  /** What a queued job takes besides its bytes. */
-  private static final int JOB_BYTES = 256;
-
-  private static final Payload NOTHING = new Payload(new byte[0], false);
-
+final class StoreDesk implements Bulk.Listener {
   final WatchedStore store;
   final Sends sends;
+  final Switchboard switchboard;
+  final StoreJobs jobs;
+  final StoreOutputs outputs;
+  final ClaimBudget claims = new ClaimBudget();
 
-  private final Switchboard switchboard;
+  private final StoreRequests requests = new StoreRequests(this);
   private final Bulk bulk;
   private final Authors authors;
   private final Entropy entropy;
   private final Map<String, GroupStore> groups = new LinkedHashMap<>();
-  private final Map<String, Long> inboundByGroup = new HashMap<>();
   private final Map<String, Tenure> tenures = new HashMap<>();
-  private final Map<String, Kept.Summary> summaries = new HashMap<>();
-  private final Map<String, Long> valueBytes = new HashMap<>();
-  private final Map<String, String> failures = new HashMap<>();
-
-  /** The groups that have records on this disk, which are offered whenever the node is a member. */
-  private final Set<String> stocked = new HashSet<>();
-
   private Map<String, Integer> revoked = Map.of();
-  private long inboundBytes;
-  private long claimBytes;
-  private int openWrites;
   private int overdueWrites;
   private long memberships;
   private long nowUs;
@@ -98,6 +64,8 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
     this.store = new WatchedStore(store);
     this.entropy = entropy;
     authors = new Authors(authority);
+    jobs = new StoreJobs(this.store, this::wake);
+    outputs = new StoreOutputs(this, bulk);
   }
 
   /** Begins to listen, and takes up what an earlier run has left on the disk. */
@@ -113,7 +81,7 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
   }
 
   private void resume(String group, List<Long> claims) {
-    stocked.add(group);
+    outputs.changed(group);
     bulk.open(group);
     if (!claims.isEmpty()) {
       engage(group).wills.inherit(claims);
@@ -123,55 +91,8 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
 
   void handle(long nowUs, Session session, StoreRequest request) {
     this.nowUs = nowUs;
-    String group = request.group();
-    switch (request) {
-      case StoreRequest.Put put ->
-          admit(session, put.send(), (at, send) -> at.put(session, send, put));
-      case StoreRequest.Claim claim -> {
-        Payload payload = claim.will() instanceof Will will ? will.draft().payload() : NOTHING;
-        admit(
-            session,
-            new Request.Send(group, claim.ref(), payload),
-            (at, send) -> at.claim(session, send, claim));
-      }
-      case StoreRequest.Release release ->
-          admit(
-              session,
-              new Request.Send(group, release.ref(), NOTHING),
-              (at, send) -> at.release(session, send, release));
-      case KeptRequest.Keep keep ->
-          admit(session, keep.send(), (at, send) -> at.keep(session, send, keep));
-      case KeptRequest.Upload upload ->
-          admit(session, upload.send(), (at, send) -> at.upload(session, send, upload));
-      case KeptRequest.Log log -> engage(group).kept.inquire(new Inquiry.Log(this, session, log));
-      case KeptRequest.Follow follow ->
-          engage(group).kept.inquire(new Inquiry.Follow(this, session, follow));
-      case KeptRequest.Receipts receipts ->
-          engage(group).kept.inquire(new Inquiry.Tallies(this, session, receipts));
-      case KeptRequest.Download download ->
-          engage(group).kept.inquire(new Inquiry.Download(this, session, download));
-      case KeptRequest.Cancel cancel -> engage(group).kept.cancel(session, cancel.ref());
-      case StoreRequest.Watch _ -> {
-        if (holds(session, group)) {
-          engage(group).watch(session);
-        } else {
-          session.tell(
-              new Notice.FromStore(
-                  group, new StoreNotice.WatchFailed("join " + group + " before watching it")));
-        }
-      }
-    }
+    requests.handle(session, request);
     wake();
-  }
-
-  private void admit(Session session, Request.Send request, BiConsumer<GroupStore, Send> admitted) {
-    if (switchboard.admit(session, request) instanceof Send send) {
-      if (stopping) {
-        sends.refuse(request.group(), send, Switchboard.STOPPING);
-      } else {
-        admitted.accept(engage(request.group()), send);
-      }
-    }
   }
 
   /** Returns whether a plain send must wait behind its client's puts, and has been taken. */
@@ -194,7 +115,7 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
     noteTenure(event);
     GroupStore at = groups.get(group);
     switch (event) {
-      case Event.View _ when at != null || stocked.contains(group) -> {
+      case Event.View _ when at != null || outputs.hasRecordsOf(group) -> {
         engage(group).onView();
         wake();
       }
@@ -244,8 +165,8 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
   /** Ends all that belongs to clients which have left their groups. */
   void review(long nowUs) {
     this.nowUs = nowUs;
-    groups.forEach(
-        (group, at) -> at.dismiss(session -> !holds(session, group), "left the group first"));
+    groups.forEach((group, at) ->
+        at.dismiss(session -> !switchboard.holds(session, group), "left the group first"));
     if (!groups.isEmpty()) {
       wake();
     }
@@ -261,16 +182,16 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
 
   /** Whether the node can leave its groups without losing a will or an answer. */
   boolean isSettled() {
-    return openWrites == 0 && groups.values().stream().allMatch(at -> at.wills.isSettled());
+    return !jobs.hasOpenWrites() && groups.values().stream().allMatch(at -> at.wills.isSettled());
   }
 
   void advance(long nowUs) {
     this.nowUs = nowUs;
-    if (!groups.isEmpty() || !stocked.isEmpty()) {
+    if (!groups.isEmpty() || outputs.hasRecords()) {
       followRevocations();
     }
     boolean wasOverdue = isDiskOverdue();
-    store.poll(this);
+    store.poll(outputs);
     store.look(nowUs);
     if (wasOverdue != isDiskOverdue()) {
       groups.values().forEach(wasOverdue ? at -> at.kept.onChanged() : GroupStore::onDiskOverdue);
@@ -305,7 +226,15 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
     }
   }
 
-  private GroupStore engage(String group) {
+  @Nullable GroupStore find(String group) {
+    return groups.get(group);
+  }
+
+  Set<String> groups() {
+    return groups.keySet();
+  }
+
+  GroupStore engage(String group) {
     followRevocations();
     if (groups.get(group) instanceof GroupStore at) {
       return at;
@@ -329,115 +258,7 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
       at.kept.followBelonging();
       at.kept.reportMissed();
     }
-    offer(group, piece.length, replica -> replica.onPiece(neighbour, piece));
-  }
-
-  @Override
-  public void send(String group, long neighbour, int topic, List<byte[]> pieces) {
-    bulk.send(group, neighbour, topic, pieces);
-  }
-
-  @Override
-  public void detour(String group, Set<String> members) {
-    bulk.detour(group, members);
-  }
-
-  @Override
-  public void changed(String group) {
-    stocked.add(group);
-    if (groups.get(group) instanceof GroupStore at) {
-      at.onChanged();
-      wake();
-    }
-  }
-
-  @Override
-  public void kept(String group, Kept.Summary summary) {
-    stocked.add(group);
-    summaries.put(group, summary);
-    engage(group).kept.onChanged();
-    wake();
-  }
-
-  @Override
-  public void sized(String group, long bytes) {
-    valueBytes.put(group, bytes);
-  }
-
-  @Override
-  public void failing(String group, @Nullable String reason) {
-    failures.compute(group, (_, _) -> reason);
-    if (groups.get(group) instanceof GroupStore at) {
-      at.kept.onChanged();
-      wake();
-    }
-  }
-
-  @Override
-  public void hasClocks(String group, long membership) {
-    if (groups.get(group) instanceof GroupStore at) {
-      at.onClocks(membership);
-      at.onChanged();
-      wake();
-    }
-  }
-
-  @Override
-  public void hasOthersClocks(String group, long membership) {
-    if (groups.get(group) instanceof GroupStore at) {
-      at.onOthersClocks(membership);
-      wake();
-    }
-  }
-
-  /**
-   * Gives the store something that a member sent, unless too much is waiting. Returns whether it
-   * did.
-   */
-  boolean offer(String group, int bytes, Consumer<Replica> work) {
-    long weight = JOB_BYTES + (long) bytes;
-    if (inboundBytes >= MAX_INBOUND_BYTES
-        || inboundByGroup.getOrDefault(group, 0L) >= MAX_INBOUND_BYTES / 2) {
-      return false;
-    }
-    inboundBytes += weight;
-    inboundByGroup.merge(group, weight, Long::sum);
-    store.write(
-        replicas -> run(work, replicas.of(group)),
-        _ -> {
-          inboundBytes -= weight;
-          if (inboundByGroup.merge(group, -weight, Long::sum) == 0) {
-            inboundByGroup.remove(group);
-            wake();
-          }
-        });
-    return true;
-  }
-
-  boolean isKeepingUp(String group) {
-    return !inboundByGroup.containsKey(group);
-  }
-
-  /** Has the store do something whose answer nobody awaits. */
-  void tell(String group, Consumer<Replica> work) {
-    store.write(replicas -> run(work, replicas.of(group)), _ -> {});
-  }
-
-  private static boolean run(Consumer<Replica> work, Replica replica) {
-    work.accept(replica);
-    return true;
-  }
-
-  /** Has the store do something whose answer a stopping node waits for. */
-  <T> Store.Ticket write(String group, Function<Replica, T> work, Consumer<Store.Answer<T>> done) {
-    openWrites++;
-    return store.write(
-        replicas -> work.apply(replicas.of(group)),
-        answer -> {
-          openWrites--;
-          wake();
-          done.accept(answer);
-        });
+    jobs.offer(group, piece.length, replica -> replica.onPiece(neighbour, piece));
   }
 
   /** Counts the writes that the disk still has, and whose clients have stopped waiting. */
@@ -451,45 +272,6 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
 
   boolean isDiskOverdue() {
     return overdueWrites > 0 || store.hangs();
-  }
-
-  @Nullable String failureOf(String group) {
-    return isDiskOverdue() ? StoreQueue.DISK_HANGS : failures.get(group);
-  }
-
-  /** Nobody uses the group's store any more, so its thread may forget it. */
-  void forget(String group) {
-    store.write(
-        replicas -> replicas.leave(group),
-        answer -> {
-          if (Objects.equals(answer.value(), false)) {
-            failures.remove(group);
-          }
-        });
-  }
-
-  List<StoreUsage> usage(Set<String> joined, ToLongFunction<String> keepChatS) {
-    Set<String> named = new TreeSet<>(summaries.keySet());
-    named.addAll(valueBytes.keySet());
-    named.addAll(isDiskOverdue() ? groups.keySet() : failures.keySet());
-    joined.stream().filter(group -> keepChatS.applyAsLong(group) > 0).forEach(named::add);
-    return named.stream().map(group -> usage(group, keepChatS.applyAsLong(group))).toList();
-  }
-
-  private StoreUsage usage(String group, long keepChatS) {
-    Kept.Summary kept = summary(group);
-    return new StoreUsage(
-        group,
-        kept.messages(),
-        kept.bytes(),
-        valueBytes.getOrDefault(group, 0L),
-        kept.soleHolder(),
-        Objects.requireNonNullElse(failureOf(group), ""),
-        keepChatS);
-  }
-
-  Kept.Summary summary(String group) {
-    return summaries.getOrDefault(group, Kept.Summary.NONE);
   }
 
   @Nullable Tenure tenure(String group) {
@@ -506,20 +288,6 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
 
   Status.Absence absence(String group) {
     return switchboard.protocol().absence(group);
-  }
-
-  List<Session> hearersOfKept(String group) {
-    return switchboard.hearersOfKept(group);
-  }
-
-  boolean reserveForClaim(int bytes) {
-    boolean fits = claimBytes + bytes <= MAX_CLAIM_BYTES;
-    claimBytes += fits ? bytes : 0;
-    return fits;
-  }
-
-  void releaseFromClaim(int bytes) {
-    claimBytes -= bytes;
   }
 
   long drawId() {
@@ -546,21 +314,9 @@ final class StoreDesk implements Bulk.Listener, Replicas.Outputs {
     return stopping;
   }
 
-  boolean holds(Session session, String group) {
-    return switchboard.holds(session, group);
-  }
-
-  boolean awaitsMembership(Session session, String group) {
-    return switchboard.awaitsMembership(session, group);
-  }
-
   /** Sends what has waited for the store. */
   void dispatch(Session session, String group, Send send) {
     switchboard.dispatch(nowUs, session, group, send);
-  }
-
-  Session connect(Outlet outlet) {
-    return switchboard.connect(outlet);
   }
 
   void ask(Session session, Request request) {

@@ -160,7 +160,7 @@ final class StoreQueue {
   private <T> void onAnswer(Entry entry, Write<T> write, Store.Answer<T> answer) {
     if (!atDisk.remove(entry)) {
       desk.countOverdue(-1);
-      desk.tell(group, Replica::announce);
+      desk.jobs.tell(group, Replica::announce);
       return;
     }
     answer.match(

@@ -102,7 +102,7 @@ public final class Switchboard {
 
   /** The groups of which there is something to say, whether or not the node is in them. */
   public List<StoreUsage> stores() {
-    return store == null ? List.of() : store.usage(seats.keySet(), keepChatS);
+    return store == null ? List.of() : store.outputs.usage(seats.keySet(), keepChatS);
   }
 
   public Protocol protocol() {

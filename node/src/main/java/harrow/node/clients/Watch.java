@@ -34,7 +34,7 @@ final class Watch extends PageFeed<Replica.Page> {
   Function<Replica, Replica.Page> nextPage(long maxBytes) {
     long after = cursor;
     // That an earlier membership had caught up says nothing of the one that this client will have.
-    isOwnMembership = !desk.awaitsMembership(session, group);
+    isOwnMembership = !desk.switchboard.awaitsMembership(session, group);
     return replica -> replica.read(after, maxBytes);
   }
 
@@ -69,7 +69,7 @@ final class Watch extends PageFeed<Replica.Page> {
   }
 
   private void tell(StoreNotice notice) {
-    if (!ended && desk.holds(session, group)) {
+    if (!ended && desk.switchboard.holds(session, group)) {
       session.tell(new Notice.FromStore(group, notice));
     }
   }

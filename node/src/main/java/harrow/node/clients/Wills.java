@@ -102,7 +102,7 @@ final class Wills implements Outlet {
             + (will == null
                 ? 0
                 : will.draft().key().length() + will.draft().payload().bytes().length);
-    if (!desk.reserveForClaim(bytes)) {
+    if (!desk.claims.reserve(bytes)) {
       done.accept(new Store.Answer<>(null, "this node holds too many claims and wills", true));
       return;
     }
@@ -188,7 +188,7 @@ final class Wills implements Outlet {
             retry(ending);
           } else {
             endings.remove(ending.id);
-            desk.releaseFromClaim(ending.bytes);
+            desk.claims.release(ending.bytes);
           }
         });
   }
@@ -239,7 +239,7 @@ final class Wills implements Outlet {
       renewUs = byName.isEmpty() ? NEVER : nowUs + Claims.RENEWAL_US;
       byName
           .values()
-          .forEach(claim -> desk.tell(group, replica -> replica.claims().renew(claim.id)));
+          .forEach(claim -> desk.jobs.tell(group, replica -> replica.claims().renew(claim.id)));
     }
     if (lingerUntilUs == NEVER && hasCompany) {
       lingerUntilUs = nowUs + LINGER_US;
@@ -264,7 +264,7 @@ final class Wills implements Outlet {
       ending.fire = false;
       attempt(ending);
     } else {
-      desk.tell(group, Replica::announce);
+      desk.jobs.tell(group, Replica::announce);
       retry(ending);
     }
   }
@@ -286,7 +286,7 @@ final class Wills implements Outlet {
 
   private Session join() {
     if (session == null) {
-      session = desk.connect(this);
+      session = desk.switchboard.connect(this);
     }
     if (!joined) {
       joined = true;
@@ -296,7 +296,7 @@ final class Wills implements Outlet {
   }
 
   private <T> void write(Function<Claims, T> work, Consumer<Store.Answer<T>> done) {
-    desk.write(group, replica -> work.apply(replica.claims()), done);
+    desk.jobs.write(group, replica -> work.apply(replica.claims()), done);
   }
 
   /** Whether every claim that has ended is off the disk. */

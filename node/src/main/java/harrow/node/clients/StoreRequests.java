@@ -1,0 +1,69 @@
+package harrow.node.clients;
+
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Send;
+import harrow.protocol.store.Will;
+import java.util.function.BiConsumer;
+
+/** Takes each of a client's requests for the store to the part that serves it. */
+final class StoreRequests {
+  private static final Payload NOTHING = new Payload(new byte[0], false);
+
+  private final StoreDesk desk;
+
+  StoreRequests(StoreDesk desk) {
+    this.desk = desk;
+  }
+
+  void handle(Session session, StoreRequest request) {
+    String group = request.group();
+    switch (request) {
+      case StoreRequest.Put put ->
+          admit(session, put.send(), (at, send) -> at.put(session, send, put));
+      case StoreRequest.Claim claim -> {
+        Payload payload = claim.will() instanceof Will will ? will.draft().payload() : NOTHING;
+        admit(
+            session,
+            new Request.Send(group, claim.ref(), payload),
+            (at, send) -> at.claim(session, send, claim));
+      }
+      case StoreRequest.Release release ->
+          admit(
+              session,
+              new Request.Send(group, release.ref(), NOTHING),
+              (at, send) -> at.release(session, send, release));
+      case KeptRequest.Keep keep ->
+          admit(session, keep.send(), (at, send) -> at.keep(session, send, keep));
+      case KeptRequest.Upload upload ->
+          admit(session, upload.send(), (at, send) -> at.upload(session, send, upload));
+      case KeptRequest.Log log ->
+          desk.engage(group).kept.inquire(new Inquiry.Log(desk, session, log));
+      case KeptRequest.Follow follow ->
+          desk.engage(group).kept.inquire(new Inquiry.Follow(desk, session, follow));
+      case KeptRequest.Receipts receipts ->
+          desk.engage(group).kept.inquire(new Inquiry.Tallies(desk, session, receipts));
+      case KeptRequest.Download download ->
+          desk.engage(group).kept.inquire(new Inquiry.Download(desk, session, download));
+      case KeptRequest.Cancel cancel -> desk.engage(group).kept.cancel(session, cancel.ref());
+      case StoreRequest.Watch _ -> {
+        if (desk.switchboard.holds(session, group)) {
+          desk.engage(group).watch(session);
+        } else {
+          session.tell(
+              new Notice.FromStore(
+                  group, new StoreNotice.WatchFailed("join " + group + " before watching it")));
+        }
+      }
+    }
+  }
+
+  private void admit(Session session, Request.Send request, BiConsumer<GroupStore, Send> admitted) {
+    if (desk.switchboard.admit(session, request) instanceof Send send) {
+      if (desk.isStopping()) {
+        desk.sends.refuse(request.group(), send, Switchboard.STOPPING);
+      } else {
+        admitted.accept(desk.engage(request.group()), send);
+      }
+    }
+  }
+}
