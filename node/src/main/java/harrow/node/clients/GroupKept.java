@@ -109,7 +109,10 @@ final class GroupKept {
       return message;
     }
     Digest feed = live.header().id(group, author);
-    require(live.post().isSignedBy(author, feed), "not its sender's");
+    require(
+        sends.isOwn(live.id(author.name()), message.payload())
+            || live.post().isSignedBy(author, feed),
+        "not its sender's");
     if (!desk.jobs.offer(
         group,
         512 + message.payload().bytes().length,

@@ -6,6 +6,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Event;
+import harrow.protocol.api.Payload;
 import harrow.protocol.api.Readers;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
@@ -14,6 +15,7 @@ import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.store.PostWriter;
 import harrow.protocol.store.Replica;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -43,6 +45,7 @@ final class KeptSends {
   private final String group;
   private final GroupKept kept;
   private final Map<Long, Live> byToken = new HashMap<>();
+  private final Map<MessageId, Payload> dispatched = new HashMap<>();
   private final Set<Session> uploaders = new HashSet<>();
 
   private long lookUs;
@@ -114,9 +117,10 @@ final class KeptSends {
         MessageId id = live.id(author);
         tell(session, request, new KeptNotice.Saved(id, live.post().sentUs()));
         byToken.put(rest.token(), new Live(id, sharedView));
+        Payload payload = live.toPayload();
+        dispatched.put(id, payload);
         desk.sends.identify(rest, id.text());
-        desk.dispatch(
-            session, group, rest.carrying(live.toPayload(), rest.dateMs()).onlyFor(readers));
+        desk.dispatch(session, group, rest.carrying(payload, rest.dateMs()).onlyFor(readers));
         if (manifest != null) {
           desk.jobs.tell(group, Replica::announce);
         }
@@ -208,11 +212,18 @@ final class KeptSends {
     return lookUs > nowUs ? lookUs : NEVER;
   }
 
+  /** Whether those are the very bytes that this node signed, so that they need no check. */
+  boolean isOwn(MessageId id, Payload payload) {
+    return dispatched.remove(id) instanceof Payload own
+        && Arrays.equals(own.bytes(), payload.bytes());
+  }
+
   /** A message that is on the disk will leave this node, so it is never said to be refused. */
   Event.Outcome onOutcome(Event.Outcome outcome) {
     if (byToken.isEmpty() || !(byToken.remove(outcome.token()) instanceof Live live)) {
       return outcome;
     }
+    dispatched.remove(live.id);
     Result result = outcome.result();
     desk.jobs.tell(
         group,

@@ -141,6 +141,7 @@ public final class StoreThread implements Store, AutoCloseable {
               () -> identity, storage, Limits.DEFAULT, new Deferred(answers::add), warnings);
       long keepTimeUs = storage.nowUs() + KEEP_TIME_US;
       long dueUs = NEVER;
+      HeapTrimmer heap = HeapTrimmer.ofThisProcess();
       while (!closed || !jobs.isEmpty()) {
         long waitUs = Math.max(0, Math.clamp(dueUs, 0, keepTimeUs) - storage.nowUs());
         if (jobs.poll(waitUs, TimeUnit.MICROSECONDS) instanceof Job<?> first) {
@@ -151,6 +152,7 @@ public final class StoreThread implements Store, AutoCloseable {
         }
         dueUs = replicas.advance();
         wakeIfNeeded();
+        heap.trim();
         if (storage.nowUs() >= keepTimeUs) {
           storage.keepTime();
           keepTimeUs = storage.nowUs() + KEEP_TIME_US;
