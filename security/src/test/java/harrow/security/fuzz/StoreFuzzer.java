@@ -3,14 +3,23 @@ package harrow.security.fuzz;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.CertificateAuthority;
+import harrow.crypto.Credential;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
+import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Neighbour;
 import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import harrow.protocol.kept.Body;
+import harrow.protocol.kept.Digest;
+import harrow.protocol.kept.LivePost;
+import harrow.protocol.kept.MessageId;
 import harrow.protocol.store.Draft;
 import harrow.protocol.store.Limits;
 import harrow.protocol.store.LiveRecord;
+import harrow.protocol.store.PostReader;
+import harrow.protocol.store.PostWriter;
 import harrow.protocol.store.Replica;
 import harrow.protocol.store.Replicas;
 import harrow.protocol.store.SignedRecord;
@@ -19,11 +28,15 @@ import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * Two stores exchange while the input drops, repeats, alters and invents their pieces. They must
@@ -32,12 +45,18 @@ import java.util.function.Consumer;
 public final class StoreFuzzer {
   private static final String GROUP = "ops";
   private static final int VALUES_EACH = 20;
+  private static final int MESSAGES_EACH = 5;
   private static final Entropy ENTROPY = Entropy.seeded(1);
   private static final CertificateAuthority CA = CertificateAuthority.create(ENTROPY);
   private static final Set<Stamp> SIGNED = new HashSet<>();
+  private static final SequencedMap<MessageId, Digest> KEPT = new LinkedHashMap<>();
   private static final Queue<Sent> IN_FLIGHT = new ArrayDeque<>();
   private static final List<Side> SIDES = List.of(new Side(0), new Side(1));
   private static long nowUs;
+
+  static {
+    SIDES.forEach(Side::keepMessages);
+  }
 
   private record Sent(int to, byte[] piece) {}
 
@@ -57,6 +76,24 @@ public final class StoreFuzzer {
         Draft draft =
             new Draft(index + "/" + i, new Payload(new byte[i], false), false, Draft.FOR_EVER);
         tell(replica -> SIGNED.add(replica.put(draft, 0).record().stamp()));
+      }
+      disk.keep();
+    }
+
+    /** A run of messages, one with a key, and a file. */
+    void keepMessages() {
+      PostWriter.Upload upload = new PostWriter.Upload(1, "u");
+      tell(replica -> replica.kept().onBelonging(belonging()));
+      tell(replica -> replica.kept().writer().upload(upload, 0, new byte[100], Body.MAX_KEEP_S));
+      for (int i = 0; i < MESSAGES_EACH; i++) {
+        Body body =
+            new Body(new Payload(new byte[i], false), Body.MAX_KEEP_S, i == 1 ? "key" : "", null);
+        var file = i == 0 ? new PostWriter.Manifest(upload, "map", 100, new byte[32]) : null;
+        tell(replica -> {
+          LivePost live = replica.kept().writer().send(body, Priority.NORMAL, file);
+          replica.kept().onOutcome(live.id(identity.name()), false);
+          KEPT.put(live.id(identity.name()), live.post().linkForNext(Digest.NONE));
+        });
       }
       disk.keep();
     }
@@ -96,12 +133,18 @@ public final class StoreFuzzer {
   private StoreFuzzer() {}
 
   public static void fuzzerTestOneInput(byte[] input) {
-    passOnAsLive(input);
+    passOnAsLive(input, payload -> LiveRecord.of(payload).toPayload());
+    passOnAsLive(
+        new Writer(input.length).fixed(0, 2).raw(input).toBytes(),
+        payload -> LivePost.of(payload).toPayload());
     nowUs = 0;
     SIDES.forEach(Side::start);
+    SIDES.forEach(side -> side.tell(replica -> replica.kept().onBelonging(belonging())));
+    SIDES.getFirst().tell(replica -> replica.kept().receipts().of(KEPT.firstEntry().getKey()));
     meet(1, new Choices(input));
     meet(2, new Choices(new byte[0]));
     for (Side side : SIDES) {
+      side.tell(replica -> checkMessages(replica.kept().reader()));
       side.tell(replica -> {
         List<Replica.Value> values = replica.read(0, Long.MAX_VALUE).values();
         if (values.size() != SIGNED.size()
@@ -112,6 +155,33 @@ public final class StoreFuzzer {
     }
   }
 
+  private static Belonging belonging() {
+    Belonging all = new Belonging(new HashMap<>(), Set.of(), new LinkedHashMap<>());
+    for (Side side : SIDES) {
+      Credential credential = side.identity.credential();
+      all.generations().put(credential.name(), credential.generation());
+      all.present()
+          .put(credential.name(), new Belonging.Present(credential.generation(), "", credential));
+    }
+    return all;
+  }
+
+  /** The time that a message has left is not signed, so one may have expired. That is a gap. */
+  private static void checkMessages(PostReader reader) {
+    List<PostReader.Entry> held = reader.byTime(PostReader.Moment.START, Long.MAX_VALUE).entries();
+    for (PostReader.Entry entry : held) {
+      PostReader.Message message = (PostReader.Message) entry;
+      if (!message.post().linkForNext(Digest.NONE).equals(KEPT.get(message.id()))) {
+        throw new AssertionError("a store holds a message that was not signed");
+      }
+    }
+    if (held.size() != KEPT.size()
+        && reader.after(null, Long.MAX_VALUE).entries().stream()
+            .noneMatch(PostReader.Gap.class::isInstance)) {
+      throw new AssertionError("a store lacks a message, and shows no gap");
+    }
+  }
+
   private static boolean isGenuine(SignedRecord record) {
     byte[] payload = new byte[Integer.parseInt(record.draft().key().substring(2))];
     return SIGNED.contains(record.stamp())
@@ -119,14 +189,14 @@ public final class StoreFuzzer {
         && Arrays.equals(record.draft().payload().bytes(), payload);
   }
 
-  private static void passOnAsLive(byte[] input) {
+  private static void passOnAsLive(byte[] input, UnaryOperator<Payload> hop) {
     Payload passedOn;
     try {
-      passedOn = LiveRecord.of(new Payload(input, false, true)).toPayload();
+      passedOn = hop.apply(new Payload(input, false, true));
     } catch (MalformedException _) {
       return;
     }
-    if (!Arrays.equals(passedOn.bytes(), LiveRecord.of(passedOn).toPayload().bytes())) {
+    if (!Arrays.equals(passedOn.bytes(), hop.apply(passedOn).bytes())) {
       throw new AssertionError("a record changes at each hop");
     }
   }
