@@ -1,5 +1,6 @@
 package harrow.lab.check;
 
+import harrow.lab.plan.Plan;
 import harrow.lab.record.KeptRecord;
 import harrow.lab.record.Outcome;
 import harrow.lab.record.Promise;
@@ -137,7 +138,10 @@ final class Keeping {
     }
   }
 
-  /** The site of whichever of the two was on the smaller side, and whether that device was down. */
+  /**
+   * The site of whichever of the two was on the smaller side, and whether that device was down. The
+   * other's site is named too if its uplink is the thinner, since that then sets the pace.
+   */
   private String whoWasAway(Send send, int node) {
     int sender = send.seat().node();
     Epoch epoch = evidence.history.at(send.sent().submittedUs());
@@ -145,8 +149,29 @@ final class Keeping {
       epoch = evidence.history.at(send.sent().submittedUs() + WRITING_US);
     }
     int away = sideSize(epoch, sender) < sideSize(epoch, node) ? sender : node;
-    return evidence.plan.sites().get(evidence.plan.nodes().get(away).site()).name()
-        + (epoch.isDown(away) ? ", restarted" : "");
+    Plan.Site own = siteOf(away);
+    Plan.Site other = siteOf(away == node ? sender : node);
+    return own.name()
+        + (epoch.isDown(away) ? ", restarted" : "")
+        + (kbitS(other) < kbitS(own) ? ", with " + other.name() : "");
+  }
+
+  private Plan.Site siteOf(int node) {
+    return evidence.plan.sites().get(evidence.plan.nodes().get(node).site());
+  }
+
+  private double kbitS(Plan.Site site) {
+    return evidence.steps.isEmpty()
+        ? Double.MAX_VALUE
+        : evidence
+            .steps
+            .getFirst()
+            .after()
+            .network()
+            .links()
+            .uplink(site.index())
+            .kbitS()
+            .orElse(Double.MAX_VALUE);
   }
 
   private static int sideSize(Epoch epoch, int node) {

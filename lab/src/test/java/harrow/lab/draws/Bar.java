@@ -17,6 +17,7 @@ public record Bar(Figure figure, double limit) {
     SPLIT_MAX(report -> report.splitMs().max()),
     HEAL_P99(report -> report.healMs().p99()),
     HEAL_MAX(report -> report.healMs().max()),
+    CATCH_UP_MAX(report -> report.kept().catchUpMs().max()),
     DROPPED_PERCENT(report -> report.uplink().droppedPercent()),
     UPLINK_KBIT_S(report -> report.uplink().kbitSMean()),
     DH_MAX(report -> report.rekey().dhMax()),

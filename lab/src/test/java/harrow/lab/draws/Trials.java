@@ -2,6 +2,7 @@ package harrow.lab.draws;
 
 import static harrow.lab.draws.Bar.Figure.CALM_WAIT_P50;
 import static harrow.lab.draws.Bar.Figure.CALM_WAIT_P99;
+import static harrow.lab.draws.Bar.Figure.CATCH_UP_MAX;
 import static harrow.lab.draws.Bar.Figure.DH_MAX;
 import static harrow.lab.draws.Bar.Figure.DROPPED_PERCENT;
 import static harrow.lab.draws.Bar.Figure.EVICTIONS;
@@ -99,6 +100,7 @@ final class Trials {
         file("late-site", 1, EVICTIONS.atMost(0), WAIT_P99.atMost(2000)),
         file("quiet-radio", 1, UPLINK_KBIT_S.atMost(50)),
         file("busy-root", 1, WAIT_P99.atMost(1000)),
+        file("blinking-dishes-small", 1, CATCH_UP_MAX.atMost(30_000)),
         file("first-split", 1),
         file("satellite", 1),
         file("rough-links", 1),
