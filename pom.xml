@@ -182,6 +182,7 @@
       </activation>
       <properties>
         <skipTests>true</skipTests>
+        <skipITs>true</skipITs>
       </properties>
       <build>
         <directory>${project.basedir}/target/for-${harrow.tested}</directory>

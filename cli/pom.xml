@@ -68,8 +68,13 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <!-- Real nodes have real deadlines, so a class runs beside others only with eight cores each. -->
-          <forkCount>0.125C</forkCount>
+          <!-- Real nodes have real deadlines, so a class runs beside others only with five cores each. -->
+          <forkCount>0.2C</forkCount>
+          <!-- The longest classes are in `field` and `lab`, which so start first. -->
+          <runOrder>alphabetical</runOrder>
+          <properties>
+            <configurationParameters>junit.jupiter.testmethod.order.default=</configurationParameters>
+          </properties>
         </configuration>
       </plugin>
       <plugin>

@@ -13,3 +13,16 @@ include compiling and `cli`'s unit tests, about 30 s each. No test changed. On t
 
 **Not done.** Maven could also build modules side by side. But simulations fill every core, and real nodes have real
 deadlines, so the two kinds never overlap. `HostsIT`, at two minutes, now sets the time of `cli`.
+
+## At 19 minutes
+
+The suite then grew to 1,184 s: about 10 minutes of simulations, 1.5 of small modules and 7.5 of `cli`. The simulations need only about 200 core-minutes, which is six minutes of 32 cores.
+
+| found | changed |
+| --- | --- |
+| Failsafe 3.6 ignores `skipTests`. So every part that depends on `protocol` first ran Spin's 61 searches again, which take 252 s on one core. The lab, `security`, the small modules and `cli` each waited for that | `skipITs` too. It showed by accident, in a trial of the next change |
+| `NobodyLeftOutTest` takes over 300 s by itself, and ran at the lowest priority, so it hardly began until the lab had ended | Classes tagged `long` are parts of their own, at normal priority |
+| The lab's largest runs have four threads that go in step, in a pool that already had a thread for each core | A run reserves its cores, and the lab has three quarters of them |
+| Four of `cli`'s classes ran at once, in the file system's order, after its unit tests | Six at once, in an order that starts the longest early. Its unit tests run with the small modules |
+
+No test changed. The changes were made on two cores, and were not timed one by one. Eight classes at once would save about another minute, but give real nodes less slack.

@@ -7,11 +7,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs Spin on the model in spec/, whose README explains the scopes and the weakened forms. */
+@Tag("long")
 class ModelIT {
   enum Scope {
     ONE_ATTEMPT("-DMESSAGES=3", "-DATTEMPTS=1"),

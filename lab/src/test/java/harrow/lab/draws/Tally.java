@@ -30,7 +30,7 @@ final class Tally {
   }
 
   static ExecutorService cores() {
-    return Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
+    return Executors.newFixedThreadPool(Trial.CORES);
   }
 
   private static String line(Trial trial, int run) {

@@ -3,6 +3,7 @@ package harrow.lab.draws;
 import harrow.lab.plan.Plan;
 import harrow.lab.report.Report;
 import harrow.lab.sim.Simulation;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 
@@ -13,6 +14,12 @@ import java.util.function.IntFunction;
  * @param seeds how many runs make up one draw: 1, but for the hunts
  */
 public record Trial(String name, int seeds, IntFunction<Draw> run) {
+  static final int CORES =
+      Integer.getInteger("harrow.lab.cores", Runtime.getRuntime().availableProcessors());
+
+  /** The threads of one run go in step, so all of them wait whenever one lacks a core. */
+  private static final Semaphore FREE_CORES = new Semaphore(CORES, true);
+
   Trial(String name, IntFunction<Draw> run) {
     this(name, 1, run);
   }
@@ -24,8 +31,13 @@ public record Trial(String name, int seeds, IntFunction<Draw> run) {
 
   public static Report simulate(Plan plan, int draw) {
     // The history is the same on any number of threads, and on one the largest take minutes.
-    int threads = plan.nodes().size() >= 250 ? 4 : 1;
-    return Simulation.run(plan, Draw.rig(draw), threads, (_, _) -> {}).judge().report();
+    int threads = plan.nodes().size() >= 250 ? Math.min(4, CORES) : 1;
+    FREE_CORES.acquireUninterruptibly(threads);
+    try {
+      return Simulation.run(plan, Draw.rig(draw), threads, (_, _) -> {}).judge().report();
+    } finally {
+      FREE_CORES.release(threads);
+    }
   }
 
   String describe(int run) {

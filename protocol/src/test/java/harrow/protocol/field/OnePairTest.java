@@ -11,11 +11,13 @@ import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** T8: two sides heal through a single pair of members, whichever they are (B61). */
+@Tag("long")
 class OnePairTest {
   @ParameterizedTest
   @CsvSource({"10, 10, 1", "9, 11, 1", "4, 16, 1", "1, 19, 1", "10, 10, 2", "8, 12, 4"})

@@ -16,12 +16,14 @@ import harrow.protocol.frame.TreeFrame.Report;
 import harrow.security.mesh.Host;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * V13, against ways that nobody thought of: whatever a past member says, the group either does not
  * notice, or has the device's name in a view or in a log.
  */
+@Tag("long")
 class AnonymityTest {
   private static final int ATTACKS = 300;
   private static final int MAX_FRAMES = 12;

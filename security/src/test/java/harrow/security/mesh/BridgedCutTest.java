@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** On long ways, a cut through every site leaves two halves that meet in one member (T6, T9). */
+@Tag("long")
 class BridgedCutTest {
   /**
    * Seeds 2, 16, 19, 22 and 25 took about 6 s while only a child of the root offered a way round.

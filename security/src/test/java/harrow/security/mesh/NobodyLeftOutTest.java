@@ -23,11 +23,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** B62: a member that can be reached throughout is in every view of its side. */
+@Tag("long")
 class NobodyLeftOutTest {
   private static final int EACH = 4;
 

@@ -12,11 +12,13 @@ import harrow.protocol.station.Promised;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** L1, V18: two devices of one name are running. */
+@Tag("long")
 class TwinTest {
   private Mesh.Datagram lastDial;
   private long replayedUs;
