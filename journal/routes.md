@@ -49,9 +49,23 @@ Neither had the cause that was guessed. **The last three changes below were trie
 
 In `nat-late-heal` a node that moved took its site's name along, so two sites had one. Mending that changed nothing by itself. The renaming changed a lost member's rank, and the other side's root hung itself from that member for its old rank, let go, and did so again every round trip.
 
+## B300 and B301
+
+Neither had the cause that was guessed. Failing draws:
+
+| after | `nat-late-heal` | `nat-crawl` |
+| --- | --- | --- |
+| nothing | 31 of 60 | 10 of 60 |
+| routes, and other changes of the same day | 8 of 20 | 3 of 20, with a mean p99 of 9.7 s |
+| a near link that leaves the subnet is measured afresh | 12 of 30 | |
+| a courier does not queue for a member behind a NAT that it has no session with | | 0 of 20, and 2.8 s |
+| a scout stops trusting a rank that a `Lead` has contradicted | 3 of 30, at most 1.9 s late | |
+
+In `nat-late-heal` a node that moved took its site's name along, so two sites had one. Mending that changed nothing by itself. The renaming changed a lost member's rank, and the other side's root hung itself from that member for its old rank, let go, and did so again every round trip.
+
 ## B61, B62 and B93
 
-All three are about a cut with one way round. A relay that both sides reach makes it no cut: two simulated halves of six, 80 ms apart, lost every direct link and no view ended.
+All three are about a cut with one way round. A relay that both sides reach makes it no cut: in `RelayTest` two halves of six, 80 ms apart, lose every direct link and no view ends.
 Fleets without a relay have them as before, so no rule of the tree could go.
 
 ## A relay's speed
@@ -64,6 +78,7 @@ The kernel took 48% of the time, the cipher 8%, and Java most of the rest, sprea
 
 The real run took 111 s to form. The simulator repeats that, at 85 to 100 s, with 21 cold JVMs on each core. The relays fall seconds behind, and it seems that their peers' retries keep them so.
 Asking a slow relay less often changed nothing (87 and 92 s), and was dropped. A relay needs a core that it does not share with twenty others.
+Taking a relay's uplink for 100 Mbit/s, and not for the thinnest, lets it pass on more referrals: 300 groups of three among 300 NATs form in 1.5 s, and not 2.6.
 
 ## Not done
 

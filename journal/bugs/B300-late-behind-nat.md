@@ -1,6 +1,8 @@
 # B300: late views behind NAT
 
-Open. `harrow lab hunt --roaming` found it with seeds 125 and 183, which pass without `--roaming`.
+Open, but much rarer: [two causes were mended](../routes.md#b300-and-b301). What follows is as it was found.
+
+`harrow lab hunt --roaming` found it with seeds 125 and 183, which pass without `--roaming`.
 
 | scenario in `known-failures/` | draws that fail, of 60 | how |
 | --- | --- | --- |

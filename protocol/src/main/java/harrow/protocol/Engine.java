@@ -147,10 +147,8 @@ public final class Engine implements Protocol {
             .toList();
     dispatcher = new Dispatcher(station, given, settings.unresolved, this::remember);
     links = dispatcher.links;
-    links
-        .budget()
-        .controller
-        .expect(settings.uplink.isKnown() ? settings.uplink : persistence.uplinkRate());
+    UplinkRate presumed = settings.relay ? UplinkRate.OF_A_RELAY : persistence.uplinkRate();
+    links.budget().controller.expect(settings.uplink.isKnown() ? settings.uplink : presumed);
     groups = dispatcher.groups;
     probes = new Probes(links);
     directory =

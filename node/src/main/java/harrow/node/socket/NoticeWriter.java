@@ -270,7 +270,7 @@ public final class NoticeWriter {
     json.writeStringField("through", peer.way().through());
     json.writeBooleanField("tcp", peer.way().tcp());
     json.writeBooleanField("to_relay", peer.way().toRelay());
-    json.writeNumberField("bytes_per_day", peer.way().bytesADay());
+    json.writeNumberField("bytes_per_day", peer.way().bytesPerDay());
     json.writeEndObject();
     json.writeEndObject();
   }

@@ -107,9 +107,9 @@ public record Status(
    * @param through the name of the relay that passes them on, or nothing
    * @param tcp whether they leave this node over TCP
    * @param toRelay whether the peer is itself a relay
-   * @param bytesADay both ways and with IP headers, at the rate of the last few minutes
+   * @param bytesPerDay both ways and with IP headers, at the rate of the last few minutes
    */
-  public record Way(String through, boolean tcp, boolean toRelay, long bytesADay) {
+  public record Way(String through, boolean tcp, boolean toRelay, long bytesPerDay) {
     public static final Way UNUSED = new Way("", false, false, 0);
   }
 

@@ -8,6 +8,11 @@ public record UplinkRate(double bytesPerSecond, Source source) {
   public static final UplinkRate UNKNOWN =
       new UplinkRate(Promised.LEAST_UPLINK_RATE, Source.UNKNOWN);
 
+  /**
+   * The least that a rented server has, 100 Mbit/s. A relay sends too little itself to measure it.
+   */
+  public static final UplinkRate OF_A_RELAY = declared(12_500_000);
+
   public enum Source {
     UNKNOWN,
     /** An earlier run of this node measured it. */

@@ -31,7 +31,7 @@ final class Meter {
     }
   }
 
-  long bytesADay(long nowUs) {
+  long bytesPerDay(long nowUs) {
     return (long) ((earlierBytes + bytes) * DAY_US / Math.max(SECOND, nowUs - earlierSinceUs));
   }
 }

@@ -74,7 +74,7 @@ final class Receiver {
       boolean returns = sessions.isRetired(session.run());
       sessions.retire(peer.boot());
       path.startOver();
-      wasFar = true;
+      wasFar = wasFar || !leavesNetwork(link.route.address(), session.address());
       reachability.forgetOutage();
       watch.startOver();
       highestEpoch = Math.max(highestEpoch, link.stream().epoch);
@@ -141,12 +141,21 @@ final class Receiver {
     }
   }
 
+  /** D5: one of the two may have moved to another site, and the sites must not share a name. */
+  private boolean leavesNetwork(Address former, Address route) {
+    return !route.equals(former)
+        && !route.isLoopback()
+        && !links.station.effects.localNetworks().isEmpty()
+        && !links.station.isOnLocalNetwork(route);
+  }
+
   /** Points the sessions at the link's route. What was measured on a way that differs is void. */
   private void follow(Address former, long roundTripUs) {
     Address route = link.route.address();
     sessions.moveTo(route);
     links.routes.relays.onSuccess(route);
-    if (!route.equals(former) && !(route.isDirect() && former.isDirect())) {
+    boolean direct = route.isDirect() && former.isDirect();
+    if (direct ? !link.isFar() && leavesNetwork(former, route) : !route.equals(former)) {
       path.startOver();
       path.mtu.reserve(route.isRelayed() ? RoutePacket.Relayed.OVERHEAD_BYTES : 0);
     }

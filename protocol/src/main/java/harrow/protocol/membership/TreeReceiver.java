@@ -83,7 +83,10 @@ final class TreeReceiver {
         }
       }
       case TreeFrame.Seek seek -> overlay.muster.onSeek(from, seek);
-      case Lead lead -> onLead(from, lead);
+      case Lead lead -> {
+        overlay.scout.onLead(from, lead.place());
+        onLead(from, lead);
+      }
 
       case TreeFrame.Twin twin -> {
         // It follows a call, so an open view has no need of it.

@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.SECOND;
 import static java.util.stream.Collectors.toSet;
 
+import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Member;
@@ -58,6 +59,9 @@ public final class Scout {
   private final Canvass canvass;
   private final LinkedHashMap<String, Member> missing = new LinkedHashMap<>();
   private final Set<String> absent = new HashSet<>();
+
+  /** The missing that have shown another rank than they were lost with, as in a renamed site. */
+  private final Set<Member> reranked = new HashSet<>();
 
   /** By name, since a link that was never tried is forgotten, and made anew in the next round. */
   private final Set<String> asked = new HashSet<>();
@@ -145,6 +149,7 @@ public final class Scout {
 
   private void plan(Shape shape) {
     root = shape.root().rank();
+    reranked.removeIf(member -> !missing.containsValue(member));
     List<Member> sought = sought();
     targets = sought.isEmpty() ? List.of() : chooseTargets(roster, shape, sought);
     canvass.update(roster, shape.me(), sought, !neverMet.isEmpty());
@@ -189,12 +194,23 @@ public final class Scout {
     if (ours) {
       canvass.rest();
     }
-    if (member.rank() < root && link.run() == member.origin().run() && (ours || tree.isRoot())) {
+    if (member.rank() < root
+        && !reranked.contains(member)
+        && link.run() == member.origin().run()
+        && (ours || tree.isRoot())) {
       // Whatever its root is, it is better than ours, so a greeting would only cost a round trip.
       offers.add(Offer.ofRank(link, member.rank(), station.nowUs()));
     } else if (ours && station.nowUs() - greetedUs >= ROUND_US) {
       greetedUs = station.nowUs();
       offers.greet(link);
+    }
+  }
+
+  /** Or this member would hang itself from that one, and let go, at each of its answers. */
+  public void onLead(Link parent, Place place) {
+    if (missing.get(parent.name()) instanceof Member member
+        && !place.path().contains(member.rank())) {
+      reranked.add(member);
     }
   }
 

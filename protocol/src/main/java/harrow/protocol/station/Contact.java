@@ -33,6 +33,10 @@ public record Contact(
     return local == null || twoNetworks ? address : local;
   }
 
+  public boolean isBehindNat() {
+    return local != null && !twoNetworks;
+  }
+
   public void write(Writer out) {
     out.text(name).text(site);
     if (local != null) {

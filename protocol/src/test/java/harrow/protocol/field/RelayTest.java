@@ -136,6 +136,20 @@ class RelayTest {
     assertThat(peer(members.getFirst(), "ben").way().through()).isEmpty();
   }
 
+  /** Without a relay they would be two sides, with only a search of all pairs to join them. */
+  @Test
+  void aRelayIsTheWayRoundACutBetweenTwoHalves() {
+    Machine relay = relay();
+    for (int i = 0; i < 12; i++) {
+      members.add(field.add("n" + i, "site-" + i / 3).start(relay).join(GROUP));
+    }
+    field.run(2 * HEAL_US);
+    List<Machine> east = members.subList(0, 6);
+    List<Machine> west = members.subList(6, 12);
+
+    assertNoViewEnds(() -> field.cut((one, other) -> east.contains(one) && west.contains(other)));
+  }
+
   @Test
   void eachOfTwoRelaysCanDieInTurn() {
     meet(2, true);
@@ -171,7 +185,7 @@ class RelayTest {
 
     field.run(4 * MINUTE);
 
-    long said = ana.status().peers().stream().mapToLong(peer -> peer.way().bytesADay()).sum();
+    long said = ana.status().peers().stream().mapToLong(peer -> peer.way().bytesPerDay()).sum();
     assertThat(said / (bytes[0] * 360.0)).isBetween(0.95, 1.05);
     assertThat(said).as("holes are not punched without end").isLessThan(40_000_000);
   }

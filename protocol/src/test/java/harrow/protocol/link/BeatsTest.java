@@ -68,7 +68,7 @@ class BeatsTest {
   }
 
   @Test
-  void anIdleLinkCostsUnderFiveMegabytesADay() {
+  void anIdleLinkCostsUnderFiveMegabytesPerDay() {
     connect(20, 0, 0);
     talk(5 * SECOND);
     pair.network.run(FORGET_US);
