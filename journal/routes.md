@@ -37,20 +37,6 @@ The real run misses the aim of 1,500 ms, and was not repeated with more cores. I
 
 ## B300 and B301
 
-Neither had the cause that was guessed. **The last three changes below were tried, and are not in the product yet.** Without them, 16 and 6 of 60 draws fail, and 10 of `nat-late-heal` miss messages, against 4 in its baseline. Failing draws:
-
-| after | `nat-late-heal` | `nat-crawl` |
-| --- | --- | --- |
-| nothing | 31 of 60 | 10 of 60 |
-| routes, and other changes of the same day | 8 of 20 | 3 of 20, with a mean p99 of 9.7 s |
-| a near link that leaves the subnet is measured afresh | 12 of 30 | |
-| a courier does not queue for a member behind a NAT that it has no session with | | 0 of 20, and 2.8 s |
-| a scout stops trusting a rank that a `Lead` has contradicted | 3 of 30, at most 1.9 s late | |
-
-In `nat-late-heal` a node that moved took its site's name along, so two sites had one. Mending that changed nothing by itself. The renaming changed a lost member's rank, and the other side's root hung itself from that member for its old rank, let go, and did so again every round trip.
-
-## B300 and B301
-
 Neither had the cause that was guessed. Failing draws:
 
 | after | `nat-late-heal` | `nat-crawl` |
@@ -62,6 +48,8 @@ Neither had the cause that was guessed. Failing draws:
 | a scout stops trusting a rank that a `Lead` has contradicted | 3 of 30, at most 1.9 s late | |
 
 In `nat-late-heal` a node that moved took its site's name along, so two sites had one. Mending that changed nothing by itself. The renaming changed a lost member's rank, and the other side's root hung itself from that member for its old rank, let go, and did so again every round trip.
+
+A day later, with all else that had changed, `nat-late-heal` failed 0 of 30 draws, `nat-unsettled` 2 and `nat-crawl` 6. So the courier was not the only cause of B301.
 
 ## B61, B62 and B93
 

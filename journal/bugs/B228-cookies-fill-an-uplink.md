@@ -1,5 +1,7 @@
 # B228: a stranger's junk draws replies that fill a thin uplink
 
+Ended for strangers by [tagged dials](../hidden-groups.md#floods). What a revoked device can still do is B117. The rest of this page is older.
+
 **How it showed.** A site had 2 Mbit/s down and 64 kbit/s up. One stranger sent a node 400 bare headers a second, a tenth of the way in. The cookies came to 186 kbit/s, and of a neighbour's 40 sends 16 had no outcome.
 
 **Cause.** A node gives 10,000 cookies a second, and repeats a response as often as it is asked, whatever its uplink carries.

@@ -1,5 +1,7 @@
 # B252: junk from two addresses takes all the cookies
 
+Ended for strangers by [tagged dials](../hidden-groups.md#floods). What a revoked device can still do is B117. The rest of this page is older.
+
 **How it showed.** Two strangers sent 300 junk headers a second to a node on a busy uplink of 256 kbit/s. Of 19 joins that needed a cookie, three took 12 to 20 s. Before B228's fix the slowest took 4.1 s.
 
 **Cause.** B228's fix rations cookies, and one machine may take half of the ration. Two take all, and an honest request gets one by luck.

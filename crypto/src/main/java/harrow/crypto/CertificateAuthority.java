@@ -40,20 +40,34 @@ public final class CertificateAuthority {
   /** Empty unless this is a deputy. */
   private final Map<String, Warrant> warrants = new TreeMap<>();
 
+  /** The same without grants, for what a relay is shown: passes and revocations. */
+  private final Map<String, Warrant> bareWarrants = new TreeMap<>();
+
+  /** A deputy that was appointed before there were passes has neither this nor bare warrants. */
+  private final Optional<FleetKey> fleetKey;
+
   CertificateAuthority(Secret seed, Map<String, Entry> ledger) {
     this.seed = seed;
     this.key = new SigningKey(seed);
     this.authority = new Authority(key.publicKey());
+    this.fleetKey = Optional.of(FleetKey.of(key));
     this.ledger = new TreeMap<>(ledger);
   }
 
   CertificateAuthority(
-      Secret seed, Map<String, Entry> ledger, Authority authority, List<Warrant> warrants) {
+      Secret seed,
+      Map<String, Entry> ledger,
+      Authority authority,
+      List<Warrant> warrants,
+      List<Warrant> bareWarrants,
+      Optional<FleetKey> fleetKey) {
+    this.fleetKey = fleetKey;
     this.seed = seed;
     this.key = new SigningKey(seed);
     this.authority = authority;
     this.ledger = new TreeMap<>(ledger);
     warrants.forEach(warrant -> this.warrants.put(warrant.name(), warrant));
+    bareWarrants.forEach(warrant -> this.bareWarrants.put(warrant.name(), warrant));
   }
 
   public static CertificateAuthority create(Entropy entropy) {
@@ -67,7 +81,18 @@ public final class CertificateAuthority {
   /** Makes a device's key here and enrols it. */
   public Identity issue(String name, List<String> grants, Entropy entropy) {
     DeviceKey device = DeviceKey.create(entropy);
-    return new Identity(device, sign(device.request(name), grants), authority);
+    KeyRequest request = device.request(name);
+    Credential credential = sign(request, grants);
+    return new Identity(device, credential, authority, passFor(request, credential));
+  }
+
+  /** The pass that goes with the credential that this request was given, unless it needs none. */
+  public Optional<Pass> passFor(KeyRequest request, Credential credential) {
+    int generation = credential.generation();
+    Optional<Warrant> warrant = warrantFor(request.name(), generation, List.of());
+    return fleetKey
+        .filter(_ -> !credential.grants().isEmpty())
+        .map(it -> new Pass(Credential.sign(key, warrant, request, generation, List.of()), it));
   }
 
   /** Enrols a key that was made on its device. */
@@ -173,13 +198,15 @@ public final class CertificateAuthority {
     Map<String, Entry> sofar = new TreeMap<>(ledger);
     sofar.keySet().retainAll(names);
     List<Warrant> given = new ArrayList<>();
+    List<Warrant> bare = new ArrayList<>();
     for (String name : names) {
       int used = sofar.get(name) instanceof Entry last ? last.generation() : 0;
-      given.add(
-          Warrant.sign(key, name, endOfBlock(used) + DEPUTY_BLOCKS * BLOCK, deputyKey, grants));
+      int lastGeneration = endOfBlock(used) + DEPUTY_BLOCKS * BLOCK;
+      given.add(Warrant.sign(key, name, lastGeneration, deputyKey, grants));
+      bare.add(Warrant.sign(key, name, lastGeneration, deputyKey, List.of()));
     }
     given.forEach(each -> ledger.put(each.name(), new Entry(each.lastGeneration(), false)));
-    return new CertificateAuthority(deputySeed, sofar, authority, given);
+    return new CertificateAuthority(deputySeed, sofar, authority, given, bare, fleetKey);
   }
 
   /** Voids all that a deputy has signed or can sign for a name, and nothing issued here since. */
@@ -195,6 +222,14 @@ public final class CertificateAuthority {
 
   public List<Warrant> warrants() {
     return List.copyOf(warrants.values());
+  }
+
+  List<Warrant> bareWarrants() {
+    return List.copyOf(bareWarrants.values());
+  }
+
+  Optional<FleetKey> fleetKey() {
+    return fleetKey;
   }
 
   boolean ownsItsWarrants() {
@@ -215,7 +250,7 @@ public final class CertificateAuthority {
       throw new IllegalArgumentException(
           "this deputy may grant only " + String.join(", ", warrant.grants()));
     }
-    return Optional.of(warrant);
+    return Optional.of(grants.isEmpty() ? bareWarrants.getOrDefault(name, warrant) : warrant);
   }
 
   private void requireNoDeputy() {

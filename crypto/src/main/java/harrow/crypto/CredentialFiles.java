@@ -14,9 +14,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Enrolment on disk. A device's directory holds {@code device.key}, {@code credential} and {@code
- * authority}; an authority's holds {@code authority.key}, {@code authority} and {@code ledger}.
- * Only the {@code .key} files are secret, and they are written for their owner alone.
+ * Enrolment on disk. A device's directory holds {@code device.key}, {@code credential}, {@code
+ * authority} and its {@link Pass}; an authority's holds {@code authority.key}, {@code authority}
+ * and {@code ledger}. Only the {@code .key} files are secret, and they are written for their owner
+ * alone.
  */
 public final class CredentialFiles {
   public static final String DEVICE_KEY = "device.key";
@@ -42,12 +43,16 @@ public final class CredentialFiles {
       throw new CredentialException(
           keyFile + " is not the key that the credential beside it names");
     }
-    return new Identity(key, credential, authority);
+    return new Identity(
+        key, credential, authority, Pass.load(directory, key, credential, authority));
   }
 
   public static void saveIdentity(Path directory, Identity identity) throws CredentialException {
     saveDeviceKey(directory, identity.key());
     saveCredential(directory, identity.credential(), identity.authority());
+    if (identity.pass().isPresent()) {
+      identity.pass().get().save(directory);
+    }
   }
 
   public static void saveDeviceKey(Path directory, DeviceKey key) throws CredentialException {
@@ -128,12 +133,9 @@ public final class CredentialFiles {
 
   private static CertificateAuthority assemble(Path directory, Secret seed)
       throws CredentialException {
-    Path warrants = directory.resolve(WarrantFiles.OWN);
-    if (Files.exists(warrants)) {
+    if (Files.exists(directory.resolve(WarrantFiles.OWN))) {
       Authority authority = loadAuthority(directory);
-      var deputy =
-          new CertificateAuthority(
-              seed, loadLedger(directory), authority, WarrantFiles.load(warrants, authority));
+      var deputy = WarrantFiles.loadDeputy(directory, seed, loadLedger(directory), authority);
       if (!deputy.ownsItsWarrants()) {
         throw TextFiles.damaged(directory.resolve(AUTHORITY_KEY));
       }
@@ -175,7 +177,7 @@ public final class CredentialFiles {
     try {
       saveAuthority(directory, ca.authority());
       if (ca.isDeputy()) {
-        WarrantFiles.save(directory.resolve(WarrantFiles.OWN), ca.warrants());
+        WarrantFiles.saveDeputy(directory, ca);
       }
       saveLedger(directory, ca);
     } catch (CredentialException e) {

@@ -1,6 +1,7 @@
 package harrow.crypto;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** What an enrolled device holds: its key, its credential, and the authority that it trusts. */
@@ -8,22 +9,25 @@ public final class Identity {
   private final DeviceKey key;
   private final Credential credential;
   private final Authority authority;
+  private final Optional<Pass> pass;
   private final Bundle peers;
 
   /** Each widens the one before, so there are fewer than {@link Credential#BLOCK}. */
   private final List<Credential> wider;
 
-  Identity(DeviceKey key, Credential credential, Authority authority) {
-    this(key, credential, authority, Bundle.EMPTY, List.of());
+  Identity(DeviceKey key, Credential credential, Authority authority, Optional<Pass> pass) {
+    this(key, credential, authority, pass, Bundle.EMPTY, List.of());
   }
 
   private Identity(
       DeviceKey key,
       Credential credential,
       Authority authority,
+      Optional<Pass> pass,
       Bundle peers,
       List<Credential> wider) {
     this.wider = wider;
+    this.pass = pass;
     this.peers = peers;
     this.key = key;
     this.credential = credential;
@@ -42,6 +46,11 @@ public final class Identity {
     return authority;
   }
 
+  /** Empty for a device without grants, and for one that was enrolled before there were passes. */
+  public Optional<Pass> pass() {
+    return pass;
+  }
+
   /** The credentials of other devices that it was enrolled with. */
   public Bundle peers() {
     return peers;
@@ -49,7 +58,7 @@ public final class Identity {
 
   /** The bundle must be of this device's authority. */
   public Identity withPeers(Bundle others) {
-    return new Identity(key, credential, authority, others, wider);
+    return new Identity(key, credential, authority, pass, others, wider);
   }
 
   /** The credentials that it has taken besides {@link #credential}, the latest last. */
@@ -72,7 +81,12 @@ public final class Identity {
           "that credential was not made by `harrow ca grant` from the one in use, so it needs a restart");
     }
     return new Identity(
-        key, credential, authority, peers, Stream.concat(wider.stream(), Stream.of(next)).toList());
+        key,
+        credential,
+        authority,
+        pass,
+        peers,
+        Stream.concat(wider.stream(), Stream.of(next)).toList());
   }
 
   /** The identity as it acts in a group: under the first of its credentials to grant that. */
@@ -80,7 +94,7 @@ public final class Identity {
     if (!wider.isEmpty() && !credential.grants(group)) {
       for (Credential each : wider) {
         if (each.grants(group)) {
-          return new Identity(key, each, authority, peers, List.of());
+          return new Identity(key, each, authority, pass, peers, List.of());
         }
       }
     }

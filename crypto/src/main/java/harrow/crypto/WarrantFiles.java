@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A deputy's warrants on disk, in its own directory and again in its authority's. */
@@ -23,7 +25,43 @@ public final class WarrantFiles {
 
   private static final int MAX_BYTES = 4 << 20;
 
+  private static final String BARE = "bare-warrants";
+  private static final String FLEET_KEY = "fleet-key";
+  private static final String FLEET_KEY_KIND = "fleet-key-1";
+
   private WarrantFiles() {}
+
+  /** Writes what a deputy has and an authority has not. Its fleet key is encrypted to its own. */
+  static void saveDeputy(Path directory, CertificateAuthority deputy) throws CredentialException {
+    save(directory.resolve(OWN), deputy.warrants());
+    save(directory.resolve(BARE), deputy.bareWarrants());
+    byte[] publicKey = openingKey(deputy.seed()).blind();
+    byte[] sealed = deputy.fleetKey().flatMap(key -> key.sealFor(publicKey)).orElseThrow();
+    TextFiles.writeLine(directory.resolve(FLEET_KEY), FLEET_KEY_KIND, sealed, TextFiles.PUBLIC);
+  }
+
+  static CertificateAuthority loadDeputy(
+      Path directory,
+      Secret seed,
+      Map<String, CertificateAuthority.Entry> ledger,
+      Authority authority)
+      throws CredentialException {
+    List<Warrant> warrants = load(directory.resolve(OWN), authority);
+    Path file = directory.resolve(FLEET_KEY);
+    if (!Files.exists(file)) {
+      return new CertificateAuthority(
+          seed, ledger, authority, warrants, List.of(), Optional.empty());
+    }
+    FleetKey key =
+        FleetKey.open(authority, openingKey(seed), TextFiles.readLine(file, FLEET_KEY_KIND))
+            .orElseThrow(() -> TextFiles.damaged(file));
+    List<Warrant> bare = load(directory.resolve(BARE), authority);
+    return new CertificateAuthority(seed, ledger, authority, warrants, bare, Optional.of(key));
+  }
+
+  private static Secret openingKey(Secret seed) {
+    return seed.derive("deputy opening key");
+  }
 
   public static Path ofDeputy(Path authority, String deputy) {
     return authority.resolve(DEPUTIES, Names.checkNode(deputy));

@@ -131,7 +131,6 @@ final class Dispatcher implements Links.Listener {
       case NodeFrame.Preamble preamble -> revocations.onPreamble(link, preamble);
       case NodeFrame.Compare compare -> revocations.onCompare(link, compare);
       case NodeFrame.Revoked revoked -> revocations.onRevoked(link, revoked);
-      case NodeFrame.Claim claim -> groups.noteClaim(claim.group(), claim.claimant());
       default -> {}
     }
   }

@@ -153,7 +153,13 @@ public final class Engine implements Protocol {
     probes = new Probes(links);
     directory =
         new Directory(
-            station, links, settings.seeds, peers, !memory.names().isEmpty(), groups::introduce);
+            station,
+            links,
+            settings.seeds,
+            peers,
+            !memory.names().isEmpty(),
+            groups::introduce,
+            groups::noteClaim);
 
     // The services, in the order in which they are called.
     widening = dispatcher.add(new Widening(station, links));

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * G11: a running node takes a wider credential. Later handshakes carry it, and this shows it to the
- * peers that have a session already.
+ * peers that have a session already, but for relays (S18).
  */
 final class Widening implements Service {
   private final Station station;
@@ -46,7 +46,11 @@ final class Widening implements Service {
 
   @Override
   public void onAnswer(Link link) {
-    if (news != null && link.hasSession() && !link.isDown() && told.add(link)) {
+    if (news != null
+        && link.hasSession()
+        && !link.hasNoGrants()
+        && !link.isDown()
+        && told.add(link)) {
       news.sendTo(link);
     }
   }

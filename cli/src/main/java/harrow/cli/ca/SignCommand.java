@@ -3,6 +3,7 @@ package harrow.cli.ca;
 import harrow.crypto.Credential;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.KeyRequest;
+import harrow.crypto.Pass;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Spec;
     name = "sign",
     header = "Enrol a key that was made on its device.",
     description = {
-      "Writes credential, authority and peers in DIR/NAME/. None is secret. First",
+      "Writes credential, pass, authority and peers in DIR/NAME/. None is secret. First",
       "check with `harrow ca show REQUEST` that its fingerprint is the device's."
     },
     footerHeading = "%nExample:%n",
@@ -51,6 +52,9 @@ final class SignCommand implements Callable<Integer> {
       open.saveLedger();
       open.saveIssued(spec.commandLine().getErr());
       CredentialFiles.saveCredential(out, credential, open.ca().authority());
+      if (open.ca().passFor(request, credential).orElse(null) instanceof Pass pass) {
+        pass.save(out);
+      }
       enrolment.preload(open.ca(), List.of(request.name()));
     }
     PrintWriter say = spec.commandLine().getOut();

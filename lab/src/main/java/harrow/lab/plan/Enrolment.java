@@ -21,8 +21,13 @@ public final class Enrolment {
     Entropy entropy = Entropy.seeded(plan.dice().stream("authority", 0).nextLong());
     CertificateAuthority authority = CertificateAuthority.create(entropy);
     List<Identity> issued =
-        plan.nodes().stream().map(node -> authority.issue(node.name(), GRANTS, entropy)).toList();
+        plan.nodes().stream()
+            .map(node -> authority.issue(node.name(), node.relay() ? List.of() : GRANTS, entropy))
+            .toList();
     Bundle peers = plan.scenario().preload() ? authority.peersFor(GRANTS) : Bundle.EMPTY;
-    return issued.stream().map(identity -> identity.withPeers(peers)).toList();
+    return issued.stream()
+        .map(identity ->
+            identity.credential().grants().isEmpty() ? identity : identity.withPeers(peers))
+        .toList();
   }
 }

@@ -58,7 +58,9 @@ final class Backbone {
     this.station = station;
     this.neighbours = neighbours;
     this.reserves = reserves;
-    me = station.entropy.nextLong();
+    long drawn = station.entropy.nextLong();
+    // D11: a relay cannot read claims, so it is the root only of other relays.
+    me = station.isRelay ? Long.MAX_VALUE - (drawn >>> Integer.SIZE) : drawn;
     root = me;
     pulsedUs = station.nowUs();
   }

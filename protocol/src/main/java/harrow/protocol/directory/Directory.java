@@ -9,6 +9,7 @@ import harrow.protocol.frame.NodeFrame.Beacon;
 import harrow.protocol.frame.NodeFrame.Claim;
 import harrow.protocol.frame.NodeFrame.Introduction;
 import harrow.protocol.frame.NodeFrame.Referral;
+import harrow.protocol.frame.NodeFrame.SharedKey;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Rank;
@@ -68,20 +69,29 @@ public final class Directory {
   private final Reserves reserves;
   private final Backbone backbone;
   private final Knocker knocker;
+  private final Pseudonyms pseudonyms;
   private final BiConsumer<String, Contact> introduce;
+  private final BiConsumer<String, Contact> noteClaim;
   private final LinkedHashMap<String, List<Heard>> claims = new LinkedHashMap<>();
   private final Map<String, Schedule> mine = new HashMap<>();
   private Address claimedAt;
   private long movedUs = LONG_AGO;
 
-  /** The last argument is told of a node that may head another tree of one of our groups. */
+  /**
+   * Makes the directory.
+   *
+   * @param introduce is told of a node that may head another tree of one of our groups
+   * @param noteClaim is told of every claim that a peer passes on
+   */
   public Directory(
       Station station,
       Links links,
       List<Address> seeds,
       List<Address> peers,
       boolean knewPeers,
-      BiConsumer<String, Contact> introduce) {
+      BiConsumer<String, Contact> introduce,
+      BiConsumer<String, Contact> noteClaim) {
+    this.noteClaim = noteClaim;
     this.station = station;
     this.links = links;
     this.introduce = introduce;
@@ -91,6 +101,7 @@ public final class Directory {
     reserves = new Reserves(station, links);
     backbone = new Backbone(station, neighbours, reserves);
     knocker = new Knocker(station, links, neighbours, backbone, knewPeers);
+    pseudonyms = new Pseudonyms(station, links);
   }
 
   /** Says, at each poll, whether this node heads a tree of the group. */
@@ -114,7 +125,29 @@ public final class Directory {
     }
   }
 
-  public void onClaim(@Nullable Link from, Claim claim) {
+  void receive(Link from, Claim claim) {
+    pseudonyms.onClaim(from, claim.group(), claim.claimant().name());
+    pseudonyms
+        .meantBy(from, claim.group())
+        .ifPresent(group -> {
+          onClaim(from, claim.naming(group));
+          noteClaim.accept(group, claim.claimant());
+        });
+  }
+
+  void receive(Link from, Referral referral) {
+    pseudonyms
+        .meantBy(from, referral.group())
+        .ifPresent(group -> onReferral(from, referral.naming(group)));
+  }
+
+  void receive(Link from, SharedKey key) {
+    if (pseudonyms.onKey(from, key)) {
+      claimAfresh();
+    }
+  }
+
+  private void onClaim(@Nullable Link from, Claim claim) {
     List<Heard> heard = claims.getOrDefault(claim.group(), new ArrayList<>());
     claims.putLast(claim.group(), heard);
     if (claims.size() > MAX_GROUPS) {
@@ -155,10 +188,12 @@ public final class Directory {
     if (parent != null && parent != from && (claim.insist() || rivals.isEmpty())) {
       // Claims fall due together and in one order, so a full link would drop the same ones each
       // time.
+      Claim onward =
+          (from == null ? claim : claim.passedBy(from))
+              .naming(pseudonyms.nameFor(parent, claim.group()));
       if (from == null && !parent.isFlooded()) {
-        claim.sendTo(parent);
+        onward.sendTo(parent);
       } else {
-        Claim onward = from == null ? claim : claim.passedBy(from);
         onward.passOnTo(parent, onward.way(), claim.group(), name);
       }
     } else if (!rivals.isEmpty()) {
@@ -173,7 +208,7 @@ public final class Directory {
     }
   }
 
-  public void onReferral(@Nullable Link from, Referral referral) {
+  private void onReferral(@Nullable Link from, Referral referral) {
     // One that names this node as the rival is on its way to a twin.
     if (referral.claimant().equals(station.contact().name())
         && referral.rivals().stream().noneMatch(this::isThisNode)) {
@@ -188,8 +223,9 @@ public final class Directory {
           && claim.claimant.name().equals(referral.claimant())
           && !(twin && referral.rivals().getFirst().address().equals(claim.claimant.address()))) {
         List<Integer> way = from == null ? List.of() : List.of(Claim.markOf(from));
-        referral.passOnTo(
-            child, way, referral.group(), referral.claimant() + (twin ? " twin" : ""));
+        referral
+            .naming(pseudonyms.nameFor(child, referral.group()))
+            .passOnTo(child, way, referral.group(), referral.claimant() + (twin ? " twin" : ""));
         heard.set(i, claim.after(twin));
       }
     }
@@ -272,6 +308,7 @@ public final class Directory {
   }
 
   public void onReset(Link link) {
+    pseudonyms.onReset(link);
     introductions.onReset(link);
     backbone.onReset(link);
   }
@@ -282,6 +319,7 @@ public final class Directory {
   }
 
   public void onAnswer(Link link) {
+    pseudonyms.onAnswer(link);
     backbone.onAnswer(link);
     if (neighbours.isGiven(link)) {
       links.relays().adopt(link);
@@ -293,12 +331,16 @@ public final class Directory {
     neighbours.poll();
     introductions.poll();
     if (backbone.poll() || hasMoved()) {
-      for (Schedule schedule : mine.values()) {
-        schedule.nextUs = Math.min(schedule.nextUs, station.nowUs());
-        schedule.gapUs = Math.min(schedule.gapUs, 2 * FIRST_CLAIM_GAP_US);
-      }
+      claimAfresh();
     }
     knocker.poll();
+  }
+
+  private void claimAfresh() {
+    for (Schedule schedule : mine.values()) {
+      schedule.nextUs = Math.min(schedule.nextUs, station.nowUs());
+      schedule.gapUs = Math.min(schedule.gapUs, 2 * FIRST_CLAIM_GAP_US);
+    }
   }
 
   /** At most once in a fade, since peers could make it seem to move as often as they like. */

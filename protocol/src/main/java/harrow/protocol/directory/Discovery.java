@@ -44,8 +44,9 @@ public final class Discovery implements Service {
       }
       case NodeFrame.Beacon beacon -> directory.onBeacon(from, beacon);
       case NodeFrame.Introduction others -> directory.onIntroduction(from, others);
-      case NodeFrame.Claim claim -> directory.onClaim(from, claim);
-      case NodeFrame.Referral referral -> directory.onReferral(from, referral);
+      case NodeFrame.Claim claim -> directory.receive(from, claim);
+      case NodeFrame.Referral referral -> directory.receive(from, referral);
+      case NodeFrame.SharedKey key -> directory.receive(from, key);
       case NodeFrame.SiteName name -> siteFinder.onName(from, name);
       case NodeFrame.UplinkNews news -> uplinkGossip.onNews(from, news);
       case NodeFrame.OutageNews news -> outageGossip.onNews(from, news);

@@ -1,5 +1,6 @@
 package harrow.protocol.frame;
 
+import harrow.crypto.Credential;
 import harrow.protocol.link.Channel;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.wire.Writer;
@@ -19,7 +20,12 @@ public sealed interface Frame
   Urgency urgency();
 
   default void sendTo(Channel link) {
-    if (!(link.isFlooded() && isHint())) {
+    // D11: a relay could name itself as a rival, to be greeted in a group's name.
+    boolean leaks =
+        this instanceof ForGroup
+            && link.credential() instanceof Credential peer
+            && peer.grants().isEmpty();
+    if (!leaks && !(link.isFlooded() && isHint())) {
       link.send(Codec.encode(this), urgency());
     }
   }

@@ -20,7 +20,11 @@ public sealed interface NodeFrame extends Frame {
         new Kind(
             3,
             Referral.class,
-            in -> new Referral(in.text(), in.text(), in.list(Referral.MAX_RIVALS, Contact::read))),
+            in ->
+                new Referral(
+                    in.text(Claim.MAX_GROUP_BYTES),
+                    in.text(),
+                    in.list(Referral.MAX_RIVALS, Contact::read))),
         new Kind(
             4,
             SiteName.class,
@@ -41,7 +45,8 @@ public sealed interface NodeFrame extends Frame {
         new Kind(
             9,
             Introduction.class,
-            in -> new Introduction(in.list(Introduction.MAX_OTHERS, Contact::read))));
+            in -> new Introduction(in.list(Introduction.MAX_OTHERS, Contact::read))),
+        new Kind(10, SharedKey.class, in -> new SharedKey(in.blob())));
   }
 
   /** Sends it in place of any of its kind that has not left, so a flood is not passed on (V15). */
@@ -129,6 +134,14 @@ public sealed interface NodeFrame extends Frame {
     }
   }
 
+  /** The fleet key, for a device that has grants and no pass (D11). */
+  record SharedKey(byte[] encoded) implements NodeFrame {
+    @Override
+    public void write(Writer out) {
+      out.blob(encoded);
+    }
+  }
+
   /** Between near peers: what I call our site, since which election, and whether for long (D5). */
   record SiteName(long term, boolean settled, String name) implements NodeFrame {
     @Override
@@ -170,6 +183,9 @@ public sealed interface NodeFrame extends Frame {
    */
   record Claim(String group, Contact claimant, boolean insist, List<Integer> way)
       implements NodeFrame {
+    /** A relay is told a pseudonym, which is longer than any name (D11). */
+    static final int MAX_GROUP_BYTES = 120;
+
     private static final int MAX_WAY = 6;
     private static final int MAX_MARK = (1 << 14) - 1;
 
@@ -181,6 +197,10 @@ public sealed interface NodeFrame extends Frame {
     public Claim passedBy(Link from) {
       Stream<Integer> longer = Stream.concat(Stream.of(markOf(from)), way.stream());
       return new Claim(group, claimant, insist, longer.limit(MAX_WAY).toList());
+    }
+
+    public Claim naming(String other) {
+      return new Claim(other, claimant, insist, way);
     }
 
     public static int markOf(Link link) {
@@ -195,13 +215,20 @@ public sealed interface NodeFrame extends Frame {
 
     static Claim read(Reader in) {
       return new Claim(
-          in.text(), Contact.read(in), in.flag(), in.list(MAX_WAY, r -> r.upTo(MAX_MARK)));
+          in.text(MAX_GROUP_BYTES),
+          Contact.read(in),
+          in.flag(),
+          in.list(MAX_WAY, r -> r.upTo(MAX_MARK)));
     }
   }
 
   /** Back down the way that a claim came: these have claimed the same group. */
   record Referral(String group, String claimant, List<Contact> rivals) implements NodeFrame {
     public static final int MAX_RIVALS = 4;
+
+    public Referral naming(String other) {
+      return new Referral(other, claimant, rivals);
+    }
 
     @Override
     public void write(Writer out) {

@@ -1,20 +1,39 @@
 package harrow.protocol.link;
 
+import harrow.protocol.station.Station;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 
-/** What a node says of itself in every handshake: its site's label, and whether it is a relay. */
-record Greeting(String label, boolean relay) {
+/**
+ * What a node says of itself in every handshake.
+ *
+ * @param label its site's, or nothing
+ * @param wantsFleetKey whether it has grants and no pass (S18)
+ */
+record Greeting(String label, boolean relay, boolean wantsFleetKey) {
+  /** Stands in until a handshake. */
+  static final Greeting NONE = new Greeting("", false, false);
+
   private static final int RELAY = 1;
+  private static final int WANTS_FLEET_KEY = 2;
+
+  static Greeting of(Station station) {
+    boolean granted = !station.identity.credential().grants().isEmpty();
+    return new Greeting(
+        station.label(), station.isRelay, granted && station.identity.pass().isEmpty());
+  }
 
   byte[] encode() {
     Writer out = new Writer(32).text(label);
-    return (relay ? out.u8(RELAY) : out).toBytes();
+    int flags = (relay ? RELAY : 0) | (wantsFleetKey ? WANTS_FLEET_KEY : 0);
+    return (flags != 0 ? out.u8(flags) : out).toBytes();
   }
 
   /** Throws {@code MalformedException}. */
   static Greeting decode(byte[] bytes) {
     Reader in = new Reader(bytes);
-    return new Greeting(in.text(), in.remaining() > 0 && (in.u8() & RELAY) != 0);
+    String label = in.text();
+    int flags = in.remaining() > 0 ? in.u8() : 0;
+    return new Greeting(label, (flags & RELAY) != 0, (flags & WANTS_FLEET_KEY) != 0);
   }
 }

@@ -400,6 +400,11 @@ public final class Link implements Channel {
     return peer.mayJoin(group);
   }
 
+  /** Whether the peer has proved a credential that grants nothing, as a relay's does. */
+  public boolean hasNoGrants() {
+    return credential() instanceof Credential proved && proved.grants().isEmpty();
+  }
+
   @Override
   public @Nullable Credential credential() {
     return peer.credential();

@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
+import harrow.crypto.FleetKey;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Protocol;
@@ -114,7 +115,7 @@ public final class Links {
     scheduler = new Scheduler(station, uplink);
     peers = new PeerTable(station, contact -> new Link(this, contact));
     routes = new Routes(station, uplink, peers);
-    byte[] greeting = new Greeting(station.label(), station.isRelay).encode();
+    byte[] greeting = Greeting.of(station).encode();
     sessions =
         new Sessions(
             station.identity,
@@ -209,6 +210,20 @@ public final class Links {
   void bind(Address proved, Link link) {
     unprovedAddresses.remove(proved);
     peers.bind(proved, link);
+  }
+
+  /** Null if this device has no pass, and no peer has given it the key (S18). */
+  public @Nullable FleetKey fleetKey() {
+    return sessions.fleetKey();
+  }
+
+  public void learn(FleetKey key) {
+    sessions.learn(key);
+  }
+
+  /** Whether that peer started without the fleet key, and may have it. */
+  public static boolean wantsFleetKey(Link link) {
+    return link.peer.greeting.wantsFleetKey() && !link.hasNoGrants() && !link.isRevoked();
   }
 
   public Relays relays() {

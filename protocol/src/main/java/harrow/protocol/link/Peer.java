@@ -22,7 +22,9 @@ final class Peer {
   private @Nullable Credential credential;
   private long boot;
   private long device;
-  private boolean relay;
+
+  /** That of its last handshake. */
+  Greeting greeting = Greeting.NONE;
 
   Peer(Contact contact) {
     this.contact = contact;
@@ -72,11 +74,7 @@ final class Peer {
 
   /** Whether its last handshake said that it is a relay. */
   boolean isRelay() {
-    return relay;
-  }
-
-  void setRelay(boolean isRelay) {
-    relay = isRelay;
+    return greeting.relay();
   }
 
   void proved(Contact newContact, Credential newCredential, long newBoot) {

@@ -79,6 +79,9 @@ final class Receiver {
       watch.startOver();
       highestEpoch = Math.max(highestEpoch, link.stream().epoch);
       link.reset(returns ? highestEpoch + 1 : 0);
+    } else if (peer.credential() == null && session.credential().grants().isEmpty()) {
+      // D11: what was queued before anybody knew that this is a relay may name groups.
+      link.abandon();
     }
     boolean moved = !proved.address().equals(link.contact().address());
     peer.proved(proved, session.credential(), session.run());

@@ -67,7 +67,7 @@ final class SessionHost implements Sessions.Host {
     Contact contact = new Contact(name, greeting.label(), peers.addressOf(name, session));
     Link link = peers.to(contact);
     session.attachment(link);
-    link.peer.setRelay(greeting.relay());
+    link.peer.greeting = greeting;
     if (!route.isRelayed()) {
       links.bind(contact.address(), link);
     }
@@ -206,6 +206,11 @@ final class SessionHost implements Sessions.Host {
   private boolean isRefused(Session offered, boolean proved) {
     return peers.find(offered.credential().name()) instanceof Link held
         && held.receiver.refuses(offered, proved);
+  }
+
+  @Override
+  public boolean wantsPass(Address address) {
+    return peers.at(address) instanceof Link link && link.hasNoGrants();
   }
 
   @Override

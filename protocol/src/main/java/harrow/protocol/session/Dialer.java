@@ -35,7 +35,7 @@ final class Dialer {
 
   private static final int PADDING_BYTES =
       (RESPONSE_NOISE + Noise.RESPONSE_OVERHEAD_BYTES)
-          - (INITIATION_NOISE + Noise.INITIATION_OVERHEAD_BYTES)
+          - (INITIATION_NOISE + SealedDial.OVERHEAD_BYTES)
           + SLACK_BYTES;
 
   /** Bounds the work that whoever saw an initiation can cause by forging answers to it (S11). */
@@ -47,6 +47,7 @@ final class Dialer {
     final Noise.Initiator handshake;
     final byte[] packet;
     final long startedUs;
+    final boolean showsPass;
     final Pieces response = new Pieces(Pieces.Kind.RESPONSE);
     long repeatedUs;
     int answersLeft;
@@ -61,13 +62,19 @@ final class Dialer {
     /** Where the answer is known to come from, so that there is no need to follow it. */
     @Nullable Address known;
 
-    Dial(Address to, int index, Noise.Initiator handshake, long nowUs) {
+    Dial(
+        Address to,
+        int index,
+        Noise.Initiator handshake,
+        byte[] message,
+        boolean showsPass,
+        long nowUs) {
       this.to = to;
       asked = to;
       this.index = index;
       this.handshake = handshake;
       this.startedUs = nowUs;
-      byte[] message = handshake.message();
+      this.showsPass = showsPass;
       packet = new byte[INITIATION_NOISE + message.length];
       packet[0] = Packets.INITIATION;
       System.arraycopy(message, 0, packet, INITIATION_NOISE, message.length);
@@ -99,28 +106,55 @@ final class Dialer {
   void dial(long nowUs, Address to, @Nullable Address known, boolean hinted) {
     Dial dial = dials.get(to);
     if (dial == null) {
-      if (dials.size() == MAX_DIALS) {
-        forgetOldest();
-      }
-      if (endpoint.table.full()) {
-        endpoint.counters.count(Counter.HANDSHAKES_SHED);
-        return;
-      }
-      int index = endpoint.table.reserve();
-      Hello hello = endpoint.hello(index);
-      int room = Pieces.MAX_PACKET_BYTES - INITIATION_NOISE - Noise.INITIATION_OVERHEAD_BYTES;
-      byte[] payload = hello.encode(Math.clamp(room - hello.size(), 0, PADDING_BYTES));
-      dial = new Dial(to, index, endpoint.noise.initiate(payload, endpoint.entropy), nowUs);
-      byEcho.put(dial.echo(), dial);
+      dial = begin(nowUs, to, endpoint.host.wantsPass(to), Pieces.MAX_PACKET_BYTES);
     }
-    dials.putLast(to, dial);
+    if (dial != null) {
+      repeat(nowUs, dial, known, hinted);
+    }
+  }
+
+  /** S18: answers a dial of that length, whose credential is hidden, by one that is no longer. */
+  void reverse(long nowUs, Address to, int length) {
+    Dial dial = dials.get(to);
+    if (dial == null || dial.showsPass) {
+      dial = begin(nowUs, to, false, Math.min(length, Pieces.MAX_PACKET_BYTES));
+    }
+    if (dial != null) {
+      repeat(nowUs, dial, null, dial.packet.length > length);
+    }
+  }
+
+  /** Takes the place of any dial of that address. It is padded to that length at most. */
+  private @Nullable Dial begin(long nowUs, Address to, boolean toRelay, int paddedBytes) {
+    if (dials.get(to) instanceof Dial former) {
+      forget(former);
+    } else if (dials.size() == MAX_DIALS) {
+      forget(dials.firstEntry().getValue());
+    }
+    if (endpoint.table.full()) {
+      endpoint.counters.count(Counter.HANDSHAKES_SHED);
+      return null;
+    }
+    int index = endpoint.table.reserve();
+    Hello hello = endpoint.hello(index, toRelay);
+    int room = paddedBytes - INITIATION_NOISE - SealedDial.OVERHEAD_BYTES;
+    byte[] payload = hello.encode(Math.clamp(room - hello.size(), 0, PADDING_BYTES));
+    Noise.Initiator handshake = endpoint.noise.initiate(payload, endpoint.entropy);
+    Dial dial =
+        new Dial(to, index, handshake, endpoint.seal(handshake, toRelay), hello.isPass(), nowUs);
+    byEcho.put(dial.echo(), dial);
+    return dial;
+  }
+
+  private void repeat(long nowUs, Dial dial, @Nullable Address known, boolean hinted) {
+    dials.putLast(dial.to, dial);
     dial.repeatedUs = nowUs;
     dial.answersLeft = ANSWERS_FOR_EACH_REPEAT;
     dial.cookieSent = false;
     dial.followed = false;
     dial.known = known;
     dial.hinted = hinted;
-    send(nowUs, to, dial);
+    send(nowUs, dial.to, dial);
   }
 
   /** Takes a response, a piece of one, a cookie or a refusal. */
@@ -148,8 +182,7 @@ final class Dialer {
       if (packet[0] == Packets.RESPONSE) {
         onResponse(nowUs, from, dial, packet, length);
       } else {
-        // Anyone on the path can forge this, so the dial goes on (S3).
-        endpoint.refuse(from, reasonIn(packet));
+        onRefusal(nowUs, dial, packet);
       }
     }
   }
@@ -177,7 +210,7 @@ final class Dialer {
     if (packet[0] == Packets.COOKIE) {
       keepCookie(answered, packet);
     } else if (packet[0] == Packets.REFUSAL) {
-      endpoint.refuse(answered.to, reasonIn(packet));
+      onRefusal(nowUs, answered, packet);
     } else {
       endpoint.host.delayed(answered.to);
       dialFor(nowUs, from, answered.to, true);
@@ -193,7 +226,7 @@ final class Dialer {
 
   void expire(long nowUs) {
     while (!dials.isEmpty() && nowUs - dials.firstEntry().getValue().repeatedUs > PATIENCE_US) {
-      forgetOldest();
+      forget(dials.firstEntry().getValue());
     }
   }
 
@@ -204,6 +237,19 @@ final class Dialer {
       case Packets.RESPONSE_PIECE -> Pieces.Kind.RESPONSE.isPiece(packet, length);
       default -> length >= RESPONSE_NOISE + Noise.RESPONSE_OVERHEAD_BYTES;
     };
+  }
+
+  /** Anyone on the path can forge a refusal, so the dial goes on (S3). */
+  private void onRefusal(long nowUs, Dial dial, byte[] refusal) {
+    if (refusal[ANSWER_BODY] != Packets.REASON_SHOW_PASS) {
+      endpoint.refuse(dial.to, reasonIn(refusal));
+    } else if (!dial.showsPass
+        && endpoint.hasPass()
+        && begin(nowUs, dial.to, true, Pieces.MAX_PACKET_BYTES) instanceof Dial withPass) {
+      withPass.asked = dial.asked;
+      endpoint.host.delayed(dial.asked);
+      repeat(nowUs, withPass, dial.known, false);
+    }
   }
 
   private static Reach reasonIn(byte[] refusal) {
@@ -220,13 +266,7 @@ final class Dialer {
 
   /** Every repeat of the dial carries it from now on. */
   private void keepCookie(Dial dial, byte[] packet) {
-    byte[] cookie = Arrays.copyOfRange(packet, ANSWER_BODY, ANSWER_BODY + COOKIE_BYTES);
-    System.arraycopy(
-        Gate.countersign(endpoint.authority(), cookie),
-        0,
-        dial.packet,
-        Packets.INITIATION_COOKIE,
-        COOKIE_BYTES);
+    System.arraycopy(packet, ANSWER_BODY, dial.packet, Packets.INITIATION_COOKIE, COOKIE_BYTES);
     dial.hasCookie = true;
     endpoint.host.delayed(dial.asked);
   }
@@ -281,6 +321,7 @@ final class Dialer {
 
   private void send(long nowUs, Address to, Dial dial) {
     Packets.writeInt(dial.packet, Packets.INITIATION_STAMP, dial.stamp(nowUs));
+    DialTags.write(endpoint.authority(), dial.packet);
     List<byte[]> datagrams = Pieces.Kind.INITIATION.cut(dial.packet);
     if ((datagrams.size() > 1 || dial.hinted) && !dial.hasCookie) {
       // No piece would be kept without a cookie, and a bare header is enough to ask for one.
@@ -289,8 +330,8 @@ final class Dialer {
     datagrams.forEach(datagram -> endpoint.host.transmit(to, datagram, datagram.length));
   }
 
-  private void forgetOldest() {
-    Dial dial = dials.pollFirstEntry().getValue();
+  private void forget(Dial dial) {
+    dials.remove(dial.to);
     byEcho.remove(dial.echo());
     dial.handshake.erase();
     endpoint.table.release(dial.index);

@@ -3,8 +3,10 @@ package harrow.protocol.session;
 import harrow.crypto.Authority;
 import harrow.crypto.Credential;
 import harrow.crypto.Entropy;
+import harrow.crypto.FleetKey;
 import harrow.crypto.Identity;
 import harrow.crypto.Noise;
+import harrow.crypto.Pass;
 import harrow.crypto.RunKey;
 import harrow.crypto.Secret;
 import harrow.protocol.api.Address;
@@ -14,6 +16,7 @@ import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Status.Reach;
 import java.util.Arrays;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** This node as its handshakes and sessions see it: who it is, and whom it accepts. */
 final class Endpoint {
@@ -35,10 +38,14 @@ final class Endpoint {
   /** Every transport packet is sealed here, one at a time. */
   final byte[] outgoing = new byte[Protocol.MAX_DATAGRAM_BYTES];
 
+  /** From this device's pass, or else from a peer. */
+  @Nullable FleetKey fleetKey;
+
   private final Identity identity;
   private final RunKey runKey;
   private final byte[] greeting;
   private byte[] credential;
+  private boolean granted;
 
   Endpoint(
       Identity identity,
@@ -56,14 +63,53 @@ final class Endpoint {
     this.entropy = entropy;
     this.counters = counters;
     this.host = host;
+    granted = !identity.credential().grants().isEmpty();
+    fleetKey = identity.pass().map(Pass::fleetKey).orElse(null);
   }
 
   void present(Credential wider) {
     credential = wider.encodeWithoutDhKey();
+    granted = !wider.grants().isEmpty();
   }
 
   Hello hello(int index) {
     return new Hello(index, runKey.publicKey(), greeting, credential);
+  }
+
+  /** S18: a node without grants is shown only this device's pass, if it has one. */
+  Hello hello(int index, boolean toRelay) {
+    return toRelay && identity.pass().orElse(null) instanceof Pass pass
+        ? new Hello(
+            index,
+            Versions.SPOKEN,
+            runKey.publicKey(),
+            greeting,
+            pass.credential().encodeWithoutDhKey(),
+            true)
+        : hello(index);
+  }
+
+  boolean hasPass() {
+    return identity.pass().isPresent();
+  }
+
+  boolean hasGrants() {
+    return granted;
+  }
+
+  /** A device without a pass must let a relay read its credential. */
+  byte[] seal(Noise.Initiator handshake, boolean toRelay) {
+    SealedDial.SharedKey key =
+        !toRelay && identity.pass().orElse(null) instanceof Pass pass
+            ? pass.fleetKey()::tag
+            : authority()::tag;
+    return SealedDial.seal(key, Noise.Initiation.parse(handshake.message()).orElseThrow());
+  }
+
+  Optional<Noise.Initiation> open(byte[] message) {
+    return Optional.ofNullable(fleetKey)
+        .flatMap(key -> SealedDial.open(key::tag, message))
+        .or(() -> SealedDial.open(authority()::tag, message));
   }
 
   /** Takes over a handshake's keys. Empty, and counted, if the peer's run key has low order. */

@@ -1,6 +1,5 @@
 package harrow.protocol.session;
 
-import harrow.crypto.Authority;
 import harrow.crypto.Entropy;
 import harrow.crypto.Secret;
 import harrow.protocol.api.Address;
@@ -22,26 +21,19 @@ final class Gate {
   static final int UNPROVEN_PER_SECOND = 100;
   static final int PROVEN_PER_SECOND = 500;
   static final int EACH_HOST_PER_SECOND = 100;
-  static final int STRANGERS_PER_SECOND = 20;
   static final int COOKIES_PER_SECOND = 10_000;
 
   private static final long EPOCH_US = 60_000_000;
   private static final int HOST_BITS = 6;
 
-  /** A cookie's first half proves the address. A dialler puts its countersign in the second. */
-  private static final int HALF = Packets.COOKIE_BYTES / 2;
-
-  private final Authority authority;
   private final Secret cookieKey;
   private final long hostSalt;
   private final TokenBucket unproven = new TokenBucket(BURST, UNPROVEN_PER_SECOND);
   private final TokenBucket proven = new TokenBucket(BURST, PROVEN_PER_SECOND);
-  private final TokenBucket strangers = new TokenBucket(EACH_HOST_PER_SECOND, STRANGERS_PER_SECOND);
   private final Lottery cookies;
   private final TokenBucket[] hosts = new TokenBucket[1 << HOST_BITS];
 
-  Gate(Authority authority, Entropy entropy) {
-    this.authority = authority;
+  Gate(Entropy entropy) {
     cookieKey = Secret.random(entropy);
     cookies = new Lottery(COOKIES_PER_SECOND, entropy);
     hostSalt = entropy.nextLong() | 1;
@@ -57,11 +49,7 @@ final class Gate {
    */
   Decision admit(long nowUs, Address from, byte[] cookie, boolean amplifies) {
     if (proves(nowUs, from, cookie)) {
-      boolean served =
-          isCountersigned(cookie)
-              ? host(from).take(nowUs) && proven.take(nowUs)
-              : strangers.take(nowUs);
-      return served ? Decision.SERVE : Decision.DROP;
+      return host(from).take(nowUs) && proven.take(nowUs) ? Decision.SERVE : Decision.DROP;
     }
     if (!amplifies && unproven.take(nowUs)) {
       return Decision.SERVE;
@@ -78,14 +66,7 @@ final class Gate {
     if (!proves(nowUs, from, cookie)) {
       return askForCookie(nowUs);
     }
-    return !first || (isCountersigned(cookie) ? host(from) : strangers).take(nowUs)
-        ? Decision.SERVE
-        : Decision.DROP;
-  }
-
-  /** Whether a device of this authority is dialling from that address now. */
-  boolean vouchesFor(long nowUs, Address from, byte[] cookie) {
-    return proves(nowUs, from, cookie) && isCountersigned(cookie);
+    return !first || host(from).take(nowUs) ? Decision.SERVE : Decision.DROP;
   }
 
   Decision askForCookie(long nowUs) {
@@ -97,26 +78,13 @@ final class Gate {
     return cookieOf(Math.floorDiv(nowUs, EPOCH_US), address);
   }
 
-  /** What a dialler returns for a cookie. It takes the authority's public key to make (S10). */
-  static byte[] countersign(Authority authority, byte[] cookie) {
-    byte[] signed = cookie.clone();
-    byte[] tag = authority.tag("harrow cookie", Arrays.copyOf(cookie, HALF));
-    System.arraycopy(tag, 0, signed, HALF, HALF);
-    return signed;
-  }
-
-  private boolean isCountersigned(byte[] cookie) {
-    return MessageDigest.isEqual(cookie, countersign(authority, cookie));
-  }
-
-  private boolean proves(long nowUs, Address from, byte[] cookie) {
+  /** Whether that address has lately been sent this cookie. */
+  boolean proves(long nowUs, Address from, byte[] cookie) {
     long epoch = Math.floorDiv(nowUs, EPOCH_US);
     if (cookie[0] != mark(epoch)) {
       epoch--;
     }
-    return cookie[0] == mark(epoch)
-        && MessageDigest.isEqual(
-            Arrays.copyOf(cookie, HALF), Arrays.copyOf(cookieOf(epoch, from), HALF));
+    return cookie[0] == mark(epoch) && MessageDigest.isEqual(cookie, cookieOf(epoch, from));
   }
 
   private byte[] cookieOf(long epoch, Address address) {

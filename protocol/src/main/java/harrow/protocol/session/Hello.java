@@ -1,8 +1,11 @@
 package harrow.protocol.session;
 
 import harrow.crypto.RunKey;
+import harrow.protocol.wire.Writer;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -18,18 +21,28 @@ import java.util.Optional;
  * @param index what the other side is to put in the transport packets that it sends
  * @param runKey the public half, which only a transport packet proves
  * @param credential encoded without the handshake's static key, and not yet checked
+ * @param isPass whether the credential is only the sender's pass (S18)
  */
-record Hello(int index, Versions versions, byte[] runKey, byte[] greeting, byte[] credential) {
+record Hello(
+    int index,
+    Versions versions,
+    byte[] runKey,
+    byte[] greeting,
+    byte[] credential,
+    boolean isPass) {
   private static final byte PADDING = 0;
 
   /** One byte. Without this extension the oldest version is the only one. */
   private static final byte NEWEST_VERSION = 1;
 
+  /** It has no body. */
+  private static final byte PASS = 2;
+
   private static final int MAX_VERSION = 0xff;
 
   /** This build's. */
   Hello(int index, byte[] runKey, byte[] greeting, byte[] credential) {
-    this(index, Versions.SPOKEN, runKey, greeting, credential);
+    this(index, Versions.SPOKEN, runKey, greeting, credential, false);
   }
 
   int size() {
@@ -51,9 +64,11 @@ record Hello(int index, Versions versions, byte[] runKey, byte[] greeting, byte[
   }
 
   private byte[] extensions() {
-    return versions.newest() == versions.oldest()
-        ? new byte[0]
-        : new byte[] {NEWEST_VERSION, 1, (byte) versions.newest()};
+    Writer out = new Writer(0);
+    if (versions.newest() != versions.oldest()) {
+      out.u8(NEWEST_VERSION).u8(1).u8(versions.newest());
+    }
+    return (isPass ? out.u8(PASS).u8(0) : out).toBytes();
   }
 
   /** Empty if it is malformed, or its sender speaks none of this build's versions. */
@@ -65,39 +80,48 @@ record Hello(int index, Versions versions, byte[] runKey, byte[] greeting, byte[
       byte[] runKey = take(in, RunKey.BYTES);
       byte[] greeting = take(in, Byte.toUnsignedInt(in.get()));
       byte[] credential = take(in, Short.toUnsignedInt(in.getShort()));
-      Versions versions = new Versions(oldest, newestIn(in, oldest));
+      Map<Byte, ByteBuffer> extensions = extensionsIn(in);
+      int newest =
+          extensions.get(NEWEST_VERSION) instanceof ByteBuffer body
+              ? Byte.toUnsignedInt(body.get())
+              : oldest;
+      Versions versions = new Versions(oldest, newest);
       return isVersion(oldest)
               && versions.overlaps(Versions.SPOKEN)
               && greeting.length <= Sessions.MAX_GREETING_BYTES
-          ? Optional.of(new Hello(index, versions, runKey, greeting, credential))
+          ? Optional.of(
+              new Hello(
+                  index, versions, runKey, greeting, credential, extensions.containsKey(PASS)))
           : Optional.empty();
     } catch (BufferUnderflowException e) {
       return Optional.empty();
     }
   }
 
-  private static int newestIn(ByteBuffer extensions, int oldest) {
-    int newest = oldest;
-    while (extensions.hasRemaining()) {
-      byte kind = extensions.get();
+  private static Map<Byte, ByteBuffer> extensionsIn(ByteBuffer in) {
+    Map<Byte, ByteBuffer> bodies = new HashMap<>();
+    while (in.hasRemaining()) {
+      byte kind = in.get();
       if (kind == PADDING) {
         break;
       }
-      ByteBuffer body = ByteBuffer.wrap(take(extensions, Byte.toUnsignedInt(extensions.get())));
-      if (kind == NEWEST_VERSION) {
-        newest = Byte.toUnsignedInt(body.get());
-      }
+      bodies.put(kind, ByteBuffer.wrap(take(in, Byte.toUnsignedInt(in.get()))));
     }
-    return newest;
+    return bodies;
   }
 
   /** Whether a payload that did not parse is another version's hello, and not mere junk. */
   static boolean isOfAnotherVersion(byte[] payload) {
-    if (payload.length < Short.BYTES + Integer.BYTES) {
+    if (!statesVersion(payload)) {
       return false;
     }
     int oldest = Packets.readInt(payload, Short.BYTES);
-    return isVersion(oldest) && !Versions.SPOKEN.overlaps(new Versions(oldest, oldest));
+    return !Versions.SPOKEN.overlaps(new Versions(oldest, oldest));
+  }
+
+  static boolean statesVersion(byte[] payload) {
+    return payload.length >= Short.BYTES + Integer.BYTES
+        && isVersion(Packets.readInt(payload, Short.BYTES));
   }
 
   private static boolean isVersion(int number) {

@@ -8,9 +8,9 @@ import harrow.protocol.api.Protocol;
  * The layout of the datagrams, in bytes. Numbers are big-endian.
  *
  * <pre>
- * initiation  type 1, stamp 4, cookie 16, first Noise message
+ * initiation  type 1, stamp 4, cookie 8, tag 8, first Noise message as a {@link SealedDial}
  * response    type 1, echo 8, stamp 4, second Noise message
- * cookie      type 1, echo 8, cookie 16
+ * cookie      type 1, echo 8, cookie 8
  * refusal     type 1, echo 8, reason 1, oldest version 1
  * no session  type 1
  * transport   type 1, receiver's index 2, counter 4, ciphertext, tag 16
@@ -42,11 +42,12 @@ final class Packets {
   static final byte ROUTING = 24;
 
   static final int ECHO_BYTES = 8;
-  static final int COOKIE_BYTES = 16;
+  static final int COOKIE_BYTES = 8;
 
   static final int INITIATION_STAMP = 1;
   static final int INITIATION_COOKIE = INITIATION_STAMP + Integer.BYTES;
-  static final int INITIATION_NOISE = INITIATION_COOKIE + COOKIE_BYTES;
+  static final int INITIATION_TAG = INITIATION_COOKIE + COOKIE_BYTES;
+  static final int INITIATION_NOISE = INITIATION_TAG + Long.BYTES;
 
   static final int ANSWER_ECHO = 1;
   static final int ANSWER_BODY = ANSWER_ECHO + ECHO_BYTES;
@@ -61,6 +62,7 @@ final class Packets {
   static final byte REASON_REVOKED = 2;
   static final byte REASON_OTHER_VERSION = 3;
   static final byte REASON_NAME_IN_USE = 4;
+  static final byte REASON_SHOW_PASS = 5;
 
   private Packets() {}
 

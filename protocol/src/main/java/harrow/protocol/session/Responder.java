@@ -52,14 +52,24 @@ final class Responder {
   private record Unfinished(long echo, Pieces pieces, long grewUs) {}
 
   private final Endpoint endpoint;
+  private final Dialer dialer;
   private final Gate gate;
+  private final DialTags tags;
+
+  /**
+   * The refusals that strangers draw. With their headers they take a 50th of the thinnest uplink.
+   */
+  private final TokenBucket strangers = new TokenBucket(64, 4);
+
   private final int responseBytes;
   private final SequencedMap<String, Answer> answers = new LinkedHashMap<>();
   private final SequencedMap<Address, Unfinished> unfinished = new LinkedHashMap<>();
 
-  Responder(Endpoint endpoint) {
+  Responder(Endpoint endpoint, Dialer dialer) {
+    this.dialer = dialer;
     this.endpoint = endpoint;
-    this.gate = new Gate(endpoint.authority(), endpoint.entropy);
+    this.gate = new Gate(endpoint.entropy);
+    this.tags = new DialTags(endpoint.authority());
     byte[] response =
         new byte[RESPONSE_NOISE + Noise.RESPONSE_OVERHEAD_BYTES + endpoint.hello(0).size()];
     responseBytes =
@@ -67,8 +77,16 @@ final class Responder {
   }
 
   void receive(long nowUs, Address from, byte[] packet, int length) {
-    if (length < INITIATION_NOISE + Noise.INITIATION_OVERHEAD_BYTES) {
+    if (length < INITIATION_NOISE + SealedDial.LEAST_BYTES) {
       endpoint.counters.count(Counter.PACKETS_MALFORMED);
+      return;
+    }
+    if (!tags.isTagged(packet)) {
+      refuseStranger(nowUs, from, packet, length);
+      return;
+    }
+    if (!tags.mayAnswer(nowUs, packet)) {
+      endpoint.counters.count(Counter.PACKETS_REPLAYED);
       return;
     }
     String key = key(from, packet, length);
@@ -104,9 +122,28 @@ final class Responder {
     }
   }
 
-  /** L1: anybody can replay or forge a dial, but a stranger cannot countersign a cookie (S10). */
+  /**
+   * S3: all that a stranger can draw is a hint for its operator, which takes no public-key work.
+   */
+  private void refuseStranger(long nowUs, Address from, byte[] packet, int length) {
+    byte[] start = SealedDial.clearPartOf(Arrays.copyOfRange(packet, INITIATION_NOISE, length));
+    if (!Hello.statesVersion(start)) {
+      endpoint.counters.count(Counter.PACKETS_MALFORMED);
+      return;
+    }
+    boolean otherVersion = Hello.isOfAnotherVersion(start);
+    endpoint.refuse(from, otherVersion ? Reach.OTHER_VERSION : Reach.OTHER_AUTHORITY);
+    if (strangers.take(nowUs)) {
+      sendRefusal(
+          from,
+          packet,
+          otherVersion ? Packets.REASON_OTHER_VERSION : Packets.REASON_OTHER_AUTHORITY);
+    }
+  }
+
+  /** L1: anybody can replay a dial, but a stranger cannot tag one that returns a cookie (S10). */
   private void checkNamesake(long nowUs, Session offered, byte[] packet) {
-    if (gate.vouchesFor(nowUs, offered.address(), cookieIn(packet))) {
+    if (gate.proves(nowUs, offered.address(), cookieIn(packet))) {
       endpoint.host.namesake(offered);
       if (endpoint.host.hasTwin(offered)) {
         sendRefusal(offered.address(), packet, Packets.REASON_NAME_IN_USE);
@@ -122,6 +159,18 @@ final class Responder {
     boolean bare = length == kind.headerBytes;
     if (!bare && !kind.isPiece(piece, length)) {
       endpoint.counters.count(Counter.PACKETS_MALFORMED);
+      return;
+    }
+    if (!tags.isTagged(piece)) {
+      endpoint.counters.count(Counter.HANDSHAKES_REFUSED);
+      if (strangers.take(nowUs)) {
+        sendRefusal(from, piece, Packets.REASON_OTHER_AUTHORITY);
+      }
+      return;
+    }
+    // The pieces of one repeat share a tag, which is counted when they have been put together.
+    if ((bare || !gate.proves(nowUs, from, cookieIn(piece))) && !tags.mayAnswer(nowUs, piece)) {
+      endpoint.counters.count(Counter.PACKETS_REPLAYED);
       return;
     }
     Unfinished held = unfinished.get(from);
@@ -200,7 +249,7 @@ final class Responder {
   }
 
   private static byte[] cookieIn(byte[] packet) {
-    return Arrays.copyOfRange(packet, INITIATION_COOKIE, INITIATION_NOISE);
+    return Arrays.copyOfRange(packet, INITIATION_COOKIE, Packets.INITIATION_TAG);
   }
 
   /** Returns whether the packet is to be served. */
@@ -217,7 +266,11 @@ final class Responder {
 
   private Optional<Answer> answer(long nowUs, Address from, byte[] packet, int length) {
     Noise.Initiation initiation =
-        Noise.Initiation.parse(Arrays.copyOfRange(packet, INITIATION_NOISE, length)).orElseThrow();
+        endpoint.open(Arrays.copyOfRange(packet, INITIATION_NOISE, length)).orElse(null);
+    if (initiation == null) {
+      onUnreadable(nowUs, from, packet, length);
+      return Optional.empty();
+    }
     Optional<Hello> hello = Hello.parse(initiation.payload());
     if (hello.isEmpty() && Hello.isOfAnotherVersion(initiation.payload())) {
       endpoint.refuse(from, Reach.OTHER_VERSION);
@@ -229,6 +282,10 @@ final class Responder {
       return Optional.empty();
     }
     return switch (endpoint.judge(from, hello.get(), initiation.staticKey())) {
+      case Verdict.Accept _ when hello.get().isPass() && endpoint.hasGrants() -> {
+        dialer.reverse(nowUs, from, length);
+        yield Optional.empty();
+      }
       case Verdict.Accept accept ->
           offer(
               nowUs,
@@ -249,6 +306,17 @@ final class Responder {
     };
   }
 
+  /** S18: unless it was tampered with, it is sealed under the fleet key, which this node lacks. */
+  private void onUnreadable(long nowUs, Address from, byte[] packet, int length) {
+    if (endpoint.fleetKey != null) {
+      endpoint.counters.count(Counter.PACKETS_FORGED);
+    } else if (endpoint.hasGrants()) {
+      dialer.reverse(nowUs, from, length);
+    } else {
+      sendRefusal(from, packet, Packets.REASON_SHOW_PASS);
+    }
+  }
+
   private void sendCookie(long nowUs, Address to, byte[] initiation) {
     send(to, reply(Packets.COOKIE, initiation, ANSWER_BODY, gate.cookie(nowUs, to)));
   }
@@ -260,8 +328,9 @@ final class Responder {
   private Optional<Answer> offer(
       long nowUs, Session.Remote remote, Noise.Initiation initiation, byte[] packet) {
     int index = endpoint.table.reserve();
+    Hello hello = endpoint.hello(index, remote.credential().grants().isEmpty());
     Optional<Noise.Response> response =
-        endpoint.noise.respond(initiation, endpoint.hello(index).encode(0), endpoint.entropy);
+        endpoint.noise.respond(initiation, hello.encode(0), endpoint.entropy);
     if (response.isEmpty()) {
       endpoint.counters.count(Counter.PACKETS_FORGED);
     }

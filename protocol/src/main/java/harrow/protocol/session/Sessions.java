@@ -2,6 +2,7 @@ package harrow.protocol.session;
 
 import harrow.crypto.Credential;
 import harrow.crypto.Entropy;
+import harrow.crypto.FleetKey;
 import harrow.crypto.Identity;
 import harrow.crypto.RunKey;
 import harrow.protocol.api.Address;
@@ -9,6 +10,7 @@ import harrow.protocol.api.Counter;
 import harrow.protocol.api.Counters;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Status;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All of a node's sessions, and the handshakes that make them. It has no timers and repairs no
@@ -101,6 +103,11 @@ public final class Sessions {
       return false;
     }
 
+    /** Whether the node that was last met there has no grants, and so will ask for a pass (S18). */
+    default boolean wantsPass(Address address) {
+      return false;
+    }
+
     boolean revoked(Credential credential);
   }
 
@@ -126,7 +133,7 @@ public final class Sessions {
     }
     endpoint = new Endpoint(identity, runKey, greeting.clone(), entropy, counters, host);
     dialer = new Dialer(endpoint);
-    responder = new Responder(endpoint);
+    responder = new Responder(endpoint, dialer);
   }
 
   /** Handshakes that begin from now on carry this credential, which must be for the same keys. */
@@ -162,6 +169,15 @@ public final class Sessions {
   public void dialBriefly(long nowUs, Address address) {
     knowsPeer = true;
     dialer.dial(nowUs, address, null, true);
+  }
+
+  /** Null if this device has no pass, and no peer has given it the key (S18). */
+  public @Nullable FleetKey fleetKey() {
+    return endpoint.fleetKey;
+  }
+
+  public void learn(FleetKey key) {
+    endpoint.fleetKey = key;
   }
 
   /** Takes any datagram at all, and leaves the array as it was. */

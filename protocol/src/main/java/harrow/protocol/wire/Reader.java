@@ -106,7 +106,11 @@ public final class Reader {
 
   /** Printable ASCII alone, since names and labels end up on terminals and in logs. */
   public String text() {
-    int length = upTo(MAX_TEXT_BYTES);
+    return text(MAX_TEXT_BYTES);
+  }
+
+  public String text(int maxBytes) {
+    int length = upTo(maxBytes);
     require(length <= remaining(), "cut short");
     position += length;
     String text = new String(bytes, position - length, length, StandardCharsets.ISO_8859_1);

@@ -40,11 +40,11 @@ final class Machine extends Node {
   /** Whether its node may send over TCP. The field carries none of that. */
   boolean tcp;
 
+  Identity identity;
   int viewsInstalled;
   int sendsNotStable;
 
   private final Field field;
-  private final Identity identity;
 
   private long clockBehindUs;
   private long asleepSinceUs = NEVER;
@@ -55,7 +55,8 @@ final class Machine extends Node {
     super(field, site, field.newAddress(site));
     this.field = field;
     this.name = name;
-    identity = field.authority.issue(name, List.of(grant), field.entropy);
+    identity =
+        field.authority.issue(name, grant.isEmpty() ? List.of() : List.of(grant), field.entropy);
   }
 
   /** Starts or restarts the node, with what is on the disk. */

@@ -200,7 +200,7 @@ class RelayTest {
   }
 
   private Machine relay() {
-    Machine relay = field.add("relay-" + relays.size(), "cloud");
+    Machine relay = field.add("relay-" + relays.size(), "cloud", "");
     relay.relay = true;
     relays.add(relay.start());
     return relay;

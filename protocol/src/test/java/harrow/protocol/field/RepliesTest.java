@@ -8,9 +8,11 @@ import static harrow.protocol.station.Promised.LEAST_UPLINK_RATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
+import harrow.protocol.session.Dials;
 import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,16 +44,12 @@ class RepliesTest {
     assertThatThereIsRoomAmid(recordedDial(), 1);
   }
 
-  /** Only a further round trip would tell those from a crowd of honest diallers. */
   @Test
-  @OpenBug(id = "B228", failsWith = "bytes a second to the stranger")
   void evenIfItComesFromManyMachines() {
     assertThatThereIsRoomAmid(recordedDial(), 100);
   }
 
-  /** Until the uplink has shown its limit, nothing is rationed. */
   @Test
-  @OpenBug(id = "B228", failsWith = "views since the flood began")
   void norDoesTheStartOfAFloodEndAView() {
     int views = thin.viewsInstalled;
     flood(recordedDial(), 1, MINUTE);
@@ -86,31 +84,42 @@ class RepliesTest {
     assertThatMostAreAnsweredAmidAFloodFrom(machines);
   }
 
+  @Test
+  void allAreAnsweredAmidAStrangersFloodFromAThousand() {
+    flood(_ -> junk(), 1000, 2 * MINUTE);
+    flood(recordedDial(), 1000, 2 * MINUTE);
+
+    assertThat(answeredOfForty()).isEqualTo(40);
+  }
+
   /** Each of those asks as seldom as an honest machine does. */
   @Test
-  @OpenBug(id = "B252", failsWith = "honest requests that were answered")
-  void orAThousand() {
+  @OpenBug(id = "B117", failsWith = "honest requests that were answered")
+  void andMostAmidThatOfARevokedDevice() {
     assertThatMostAreAnsweredAmidAFloodFrom(1000);
   }
 
   private void assertThatMostAreAnsweredAmidAFloodFrom(int machines) {
     flood(bareHeader(), machines, 2 * MINUTE);
+
+    assertThat(answeredOfForty()).as("honest requests that were answered, of 40").isGreaterThan(20);
+  }
+
+  private long answeredOfForty() {
     talk(60);
     List<Address> answered = new ArrayList<>();
     thin.tap = (to, _) -> answered.add(to);
     for (int i = 0; i < 40; i++) {
-      thin.receive(Address.v4(0x0c000001 + i, 7401), bareHeader());
+      thin.receive(Address.v4(0x0c000001 + i, 7401), bareHeader().apply(-1 - i));
       talk(1);
       field.run(137);
     }
 
-    assertThat(answered.stream().filter(to -> to.port() == 7401).count())
-        .as("honest requests that were answered, of 40")
-        .isGreaterThan(20);
+    return answered.stream().filter(to -> to.port() == 7401).count();
   }
 
   /** For longer than congestion is remembered. */
-  private void assertThatThereIsRoomAmid(byte[] packet, int machines) {
+  private void assertThatThereIsRoomAmid(IntFunction<byte[]> packet, int machines) {
     flood(packet, machines, 4 * MINUTE);
     talk(30);
     long[] bytes = {0};
@@ -137,26 +146,32 @@ class RepliesTest {
     }
   }
 
-  private void flood(byte[] packet, int machines, long forUs) {
+  private void flood(IntFunction<byte[]> packets, int machines, long forUs) {
     for (int i = 0; i * 2500L < forUs; i++) {
       Address from = Address.v4(0x0b000001 + i % machines, 7400);
+      byte[] packet = packets.apply(i);
       field.at(field.nowUs() + i * 2500L, () -> thin.receive(from, packet));
     }
   }
 
-  private static byte[] bareHeader() {
+  /** Each has a new tag, which takes the files of a device, if only a revoked one. */
+  private IntFunction<byte[]> bareHeader() {
+    return stamp -> Dials.repeat(field.authority.authority(), junk(), stamp);
+  }
+
+  private static byte[] junk() {
     byte[] junk = new byte[29];
     junk[0] = 5;
     return junk;
   }
 
-  private byte[] recordedDial() {
+  private IntFunction<byte[]> recordedDial() {
     List<byte[]> sent = new ArrayList<>();
     Machine dialler = field.add("dialler", "elsewhere");
     dialler.tap = (_, datagram) -> sent.add(datagram);
     dialler.start(field.add("nobody", "elsewhere"));
     field.run(SECOND);
     dialler.kill();
-    return sent.getFirst();
+    return _ -> sent.getFirst();
   }
 }

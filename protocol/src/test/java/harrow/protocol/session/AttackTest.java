@@ -146,9 +146,9 @@ class AttackTest {
   @Test
   void aTamperedCopyThatArrivesFirstDoesNotBlockTheHandshake() {
     byte[] initiation = ann.dial(0, bob);
-    byte[] tampered = initiation.clone();
-    tampered[Packets.INITIATION_NOISE + Noise.INITIATION_OVERHEAD_BYTES + RunKey.BYTES + 4] ^=
-        1; // The greeting.
+    Noise.Initiation read = Dials.read(eve.identity.authority(), initiation).orElseThrow();
+    read.payload()[RunKey.BYTES + 8] ^= 1; // The greeting.
+    byte[] tampered = initiationOf(read.encode());
 
     assertThat(ann.hear(2, bob, bob.hear(1, ann, tampered).take()).established).isEmpty();
     assertThat(ann.hear(2, bob, bob.hear(1, ann, initiation).take()).established).hasSize(1);
@@ -156,8 +156,9 @@ class AttackTest {
 
   @Test
   void anEphemeralKeyOfLowOrderGetsNoAnswer() {
-    byte[] initiation = ann.dial(0, bob);
-    Arrays.fill(initiation, Packets.INITIATION_NOISE, Packets.INITIATION_NOISE + 32, (byte) 0);
+    Noise.Initiation read = Dials.read(eve.identity.authority(), ann.dial(0, bob)).orElseThrow();
+    Arrays.fill(read.ephemeralKey(), (byte) 0);
+    byte[] initiation = initiationOf(read.encode());
 
     assertThat(bob.hear(1, ann, initiation).outbox).isEmpty();
     assertThat(bob.count(Counter.PACKETS_FORGED)).isEqualTo(1);
@@ -214,11 +215,8 @@ class AttackTest {
     assertThat(bob.established).hasSize(1);
   }
 
-  private static byte[] initiationOf(byte[] message) {
-    return ByteBuffer.allocate(Packets.INITIATION_NOISE + message.length)
-        .put(Packets.INITIATION)
-        .put(Packets.INITIATION_NOISE, message)
-        .array();
+  private byte[] initiationOf(byte[] message) {
+    return Dials.of(eve.identity.authority(), message);
   }
 
   /** The first packet of bob's first session. */
@@ -240,7 +238,6 @@ class AttackTest {
   }
 
   private byte[] evesResponse(byte[] initiation, Device claimed) {
-    byte[] first = Arrays.copyOfRange(initiation, Packets.INITIATION_NOISE, initiation.length);
     byte[] hello =
         new Hello(
                 firstIndexOf(ann),
@@ -250,12 +247,15 @@ class AttackTest {
             .encode(0);
     byte[] second =
         evesNoise()
-            .respond(Noise.Initiation.parse(first).orElseThrow(), hello, Entropy.seeded(9))
+            .respond(
+                Dials.read(eve.identity.authority(), initiation).orElseThrow(),
+                hello,
+                Entropy.seeded(9))
             .orElseThrow()
             .message();
     return ByteBuffer.allocate(Packets.RESPONSE_NOISE + second.length)
         .put(Packets.RESPONSE)
-        .put(first, 0, Packets.ECHO_BYTES)
+        .put(initiation, Packets.INITIATION_NOISE, Packets.ECHO_BYTES)
         .putInt(0)
         .put(second)
         .array();

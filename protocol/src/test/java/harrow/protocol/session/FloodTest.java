@@ -17,6 +17,7 @@ class FloodTest {
   private final Device ann = devices.enrol("ann");
   private final Device bob = devices.enrol("bob");
   private final Device eve = devices.enrol("eve");
+  private int stamps;
 
   @Test
   void threeHundredHonestDialsAtOneInstantNeedNoCookie() {
@@ -39,7 +40,7 @@ class FloodTest {
     long connectedUs = 0;
     for (long nowUs = 0; nowUs < seconds * 1_000_000L; nowUs += 20) {
       initiation[Packets.INITIATION_COOKIE] = (byte) random.nextInt(3);
-      bob.hear(nowUs, Address.v4(random.nextInt(), 1 + random.nextInt(65_535)), initiation);
+      bob.hear(nowUs, Address.v4(random.nextInt(), 1 + random.nextInt(65_535)), tagged(initiation));
       if (!bob.outbox.isEmpty()) {
         byte[] reply = bob.take();
         assertThat(reply.length).isLessThanOrEqualTo(initiation.length);
@@ -66,9 +67,9 @@ class FloodTest {
     int responses = 0;
     for (int port = 1; port <= 2_000; port++) {
       Address from = new Address(eve.address.high(), eve.address.low(), port);
-      byte[] reply = bob.hear(port * 200L, from, eve.dial(0, ann)).take();
+      byte[] reply = bob.hear(port * 200L, from, eve.dial(port, ann)).take();
       if (reply[0] == Packets.COOKIE) {
-        bob.hear(port * 200L, from, eve.hear(0, ann, reply).take());
+        bob.hear(port * 200L, from, eve.hear(port, ann, reply).take());
         reply = bob.outbox.isEmpty() ? reply : bob.take();
       }
       responses += reply[0] == Packets.RESPONSE ? 1 : 0;
@@ -84,15 +85,14 @@ class FloodTest {
   /** The stranger has the other ports of Ann's address, and Ann dials for ten seconds. */
   @Test
   void aStrangerDoesNotUseUpTheShareOfItsNeighbours() {
-    dialAmidAFloodFromTheSameMachine(cookie -> cookie);
+    dialAmidAFloodFromTheSameMachine(recorded -> recorded);
   }
 
   /** It has the authority's public key, so only public-key work tells its dials from the others. */
   @Test
   @OpenBug(id = "B117", failsWith = "behind the same NAT")
   void norDoesARevokedDevice() {
-    dialAmidAFloodFromTheSameMachine(
-        cookie -> Gate.countersign(devices.authority.authority(), cookie));
+    dialAmidAFloodFromTheSameMachine(this::tagged);
   }
 
   private void dialAmidAFloodFromTheSameMachine(UnaryOperator<byte[]> sign) {
@@ -100,12 +100,16 @@ class FloodTest {
     for (int ms = 0; ms < 12_000 && ann.established.isEmpty(); ms++) {
       long nowUs = ms * 1000L;
       Address from = new Address(ann.address.high(), ann.address.low(), 10_000 + ms);
-      byte[] reply = bob.hear(nowUs, from, initiation).take();
-      if (reply[0] == Packets.COOKIE) {
+      Device.Sent reply = bob.hear(nowUs, from, sign.apply(initiation)).outbox.poll();
+      if (reply != null && reply.bytes()[0] == Packets.COOKIE) {
         byte[] proved = initiation.clone();
-        byte[] cookie = sign.apply(Arrays.copyOfRange(reply, Packets.ANSWER_BODY, reply.length));
-        System.arraycopy(cookie, 0, proved, Packets.INITIATION_COOKIE, Packets.COOKIE_BYTES);
-        bob.hear(nowUs, from, proved).outbox.clear();
+        System.arraycopy(
+            reply.bytes(),
+            Packets.ANSWER_BODY,
+            proved,
+            Packets.INITIATION_COOKIE,
+            Packets.COOKIE_BYTES);
+        bob.hear(nowUs, from, sign.apply(proved)).outbox.clear();
       }
       if (ms >= 2000 && ms % 1000 == 0) {
         ann.sessions.dial(nowUs, bob.address);
@@ -126,9 +130,10 @@ class FloodTest {
 
   @Test
   void oneThatIsShorterThanTheHeaderDrawsNothing() {
+    int repeat = 0;
     for (byte type = Packets.RESPONSE; type <= Packets.RESPONSE_PIECE; type++) {
       for (int length = 1; length < Pieces.Kind.INITIATION.headerBytes; length++) {
-        byte[] forged = Arrays.copyOf(bob.hear(0, ann, ann.dial(0, bob)).take(), length);
+        byte[] forged = Arrays.copyOf(bob.hear(0, ann, ann.dial(repeat++, bob)).take(), length);
         forged[0] = type;
 
         assertThat(ann.hear(0, eve, forged).outbox).as("type %d of %d", type, length).isEmpty();
@@ -187,6 +192,10 @@ class FloodTest {
     }
     assertThat(ann.count(Counter.PACKETS_FORGED)).isEqualTo(4);
     assertThat(ann.outbox).hasSize(1);
+  }
+
+  private byte[] tagged(byte[] packet) {
+    return Dials.repeat(eve.identity.authority(), packet, ++stamps);
   }
 
   /** Carries packets both ways until they stop, and proves the session if there is one. */

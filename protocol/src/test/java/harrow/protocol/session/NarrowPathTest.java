@@ -69,7 +69,10 @@ class NarrowPathTest {
     byte[] cookie = bob.hear(0, ann, bare).take();
     byte[] piece = ann.hear(0, bob, cookie).take();
     for (int i = 0; i < 100; i++) {
-      assertThat(bob.hear(0, Address.v4(i, 9), piece).take()[0]).isEqualTo(Packets.COOKIE);
+      assertThat(
+              bob.hear(0, Address.v4(i, 9), Dials.repeat(ann.identity.authority(), piece, i))
+                  .take()[0])
+          .isEqualTo(Packets.COOKIE);
     }
     assertThat(cookie.length).isLessThan(bare.length);
     assertThat(bob.sessions.unfinishedHeld()).isZero();

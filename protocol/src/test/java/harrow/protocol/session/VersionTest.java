@@ -65,8 +65,7 @@ class VersionTest {
   @Test
   void andItsAnswerIsTaken() {
     byte[] dial = bob.dial(0, ann);
-    var initiation =
-        Noise.Initiation.parse(Arrays.copyOfRange(dial, INITIATION_NOISE, dial.length));
+    var initiation = Dials.read(ann.identity.authority(), dial);
     byte[] message =
         annsNoise()
             .respond(initiation.orElseThrow(), laterHello(), Entropy.seeded(9))
@@ -88,10 +87,11 @@ class VersionTest {
   @Test
   void aRangeThatIsNarrowedOnTheWayFailsTheHandshake() {
     Noise.Initiator later = annsNoise().initiate(laterHello(), Entropy.seeded(9));
-    byte[] packet = packetOf(later.message());
-    int newestAt = PAYLOAD + annsHello(7, 9).length - 1;
-    assertThat(packet[newestAt]).isEqualTo((byte) 9);
-    packet[newestAt] = 7;
+    byte[] message = later.message();
+    int newestAt = Noise.INITIATION_OVERHEAD_BYTES + annsHello(7, 9).length - 1;
+    assertThat(message[newestAt]).isEqualTo((byte) 9);
+    message[newestAt] = 7;
+    byte[] packet = packetOf(message);
 
     byte[] response = bob.hear(0, ann, packet).take();
 
@@ -147,13 +147,13 @@ class VersionTest {
         new Noise(ann.identity, ("harrow link " + version).getBytes(US_ASCII))
             .initiate(Arrays.copyOf(hello, 400), Entropy.seeded(9))
             .message();
-    return packetOf(message);
+    return version == Packets.VERSION ? packetOf(message) : Dials.unsealed(message);
   }
 
   private byte[] annsHello(int oldest, int newest) {
     byte[] credential = ann.identity.credential().encodeWithoutDhKey();
     return new Hello(
-            0, new Versions(oldest, newest), ann.runKey.publicKey(), new byte[0], credential)
+            0, new Versions(oldest, newest), ann.runKey.publicKey(), new byte[0], credential, false)
         .encode(0);
   }
 
@@ -173,10 +173,7 @@ class VersionTest {
         .map(Noise.Completion::payload);
   }
 
-  private static byte[] packetOf(byte[] message) {
-    return ByteBuffer.allocate(INITIATION_NOISE + message.length)
-        .put(Packets.INITIATION)
-        .put(INITIATION_NOISE, message)
-        .array();
+  private byte[] packetOf(byte[] message) {
+    return Dials.of(ann.identity.authority(), message);
   }
 }

@@ -18,6 +18,7 @@ import harrow.protocol.frame.NodeFrame.OutageNews;
 import harrow.protocol.frame.NodeFrame.Preamble;
 import harrow.protocol.frame.NodeFrame.Referral;
 import harrow.protocol.frame.NodeFrame.Revoked;
+import harrow.protocol.frame.NodeFrame.SharedKey;
 import harrow.protocol.frame.NodeFrame.SiteName;
 import harrow.protocol.frame.NodeFrame.UplinkNews;
 import harrow.protocol.frame.ReceiptFrame;
@@ -107,6 +108,7 @@ final class Forgeries {
             new Claim(GROUP, itself, true),
             new Referral(GROUP, siege.root().name(), List.of(itself)),
             new Introduction(List.of(itself, siege.root().contact())),
+            new SharedKey(new byte[64]),
             new SiteName(1, true, "!"),
             new UplinkNews(1, 0, 0),
             new OutageNews(1_000_000, 0),
