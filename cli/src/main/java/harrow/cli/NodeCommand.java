@@ -54,6 +54,16 @@ final class NodeCommand implements Callable<Integer> {
               + " reach each other. It joins no group, and also listens on TCP, at 443 too.")
   private boolean relay;
 
+  // Off by default: a cut of an idle link is noticed later, and one that parts only two devices and
+  // not their sites is not noticed until either sends. It takes an idle site from about 100 MB a
+  // day
+  // to under 10. Turn it on where each byte is paid for. See journal/metered-sites.md.
+  @Option(
+      names = "--metered",
+      description =
+          "This site pays for each byte, so keep its idle links quiet. Give it to every node of the site.")
+  private boolean metered;
+
   @Option(
       names = "--site",
       paramLabel = "NAME",
@@ -154,6 +164,7 @@ final class NodeCommand implements Callable<Integer> {
             metrics,
             uplink,
             relay,
+            metered,
             keepChat);
     Settings settings = Settings.check(config == null ? flags : flags.or(ConfigFile.read(config)));
     settings.checkPeerFamilies(log::warn);

@@ -130,7 +130,15 @@ public record Status(
         double rttMs,
         int packetBytes,
         List<String> grants) {
-      this(name, site, address, reach, rttMs, packetBytes, grants, new Way("", false, false, 0));
+      this(
+          name,
+          site,
+          address,
+          reach,
+          rttMs,
+          packetBytes,
+          grants,
+          new Way("", false, false, 0, false));
     }
   }
 
@@ -141,6 +149,8 @@ public record Status(
    * @param tcp whether they leave this node over TCP, because UDP does not get through
    * @param toRelay whether the peer is itself a relay
    * @param bytesPerDay both ways and with IP headers, at the rate of the last few minutes
+   * @param local whether they stay within the site, and so cross no uplink
    */
-  public record Way(String through, boolean tcp, boolean toRelay, long bytesPerDay) {}
+  public record Way(
+      String through, boolean tcp, boolean toRelay, long bytesPerDay, boolean local) {}
 }

@@ -188,7 +188,8 @@ final class Wire {
             text(way, "through"),
             way.path("tcp").asBoolean(),
             way.path("to_relay").asBoolean(),
-            way.path("bytes_per_day").asLong()));
+            way.path("bytes_per_day").asLong(),
+            way.path("local").asBoolean()));
   }
 
   static String text(JsonNode json, String field) {

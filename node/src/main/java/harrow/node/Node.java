@@ -163,7 +163,8 @@ public final class Node {
             settings.signedGroups(),
             unresolved,
             settings.uplink(),
-            settings.relay());
+            settings.relay(),
+            settings.metered());
     Engine engine = new Engine(own, memory, Entropy.system(), world, nowUs);
     Set<String> taken = Set.copyOf(engine.status(nowUs).revoked());
     long lost =

@@ -24,6 +24,7 @@ import harrow.protocol.link.Links;
 import harrow.protocol.link.Probes;
 import harrow.protocol.membership.Group;
 import harrow.protocol.membership.Observer;
+import harrow.protocol.metered.SiteWatch;
 import harrow.protocol.register.CredentialExchange;
 import harrow.protocol.register.Registrar;
 import harrow.protocol.station.Agenda;
@@ -42,6 +43,7 @@ public final class Engine implements Protocol {
    * @param unresolved how many more peers it was given, by names whose addresses are not known yet
    * @param uplink what the operator has declared of the site's uplink, if anything
    * @param relay whether it passes on other devices' datagrams, and joins no group
+   * @param metered whether the operator pays for each byte that crosses the site's uplink
    */
   public record Settings(
       Identity identity,
@@ -51,7 +53,8 @@ public final class Engine implements Protocol {
       List<String> signedGroups,
       int unresolved,
       UplinkRate uplink,
-      boolean relay) {
+      boolean relay,
+      boolean metered) {
     public Settings(
         Identity identity,
         Address listen,
@@ -60,7 +63,7 @@ public final class Engine implements Protocol {
         List<String> signedGroups,
         int unresolved,
         UplinkRate uplink) {
-      this(identity, listen, site, seeds, signedGroups, unresolved, uplink, false);
+      this(identity, listen, site, seeds, signedGroups, unresolved, uplink, false, false);
     }
 
     public Settings(
@@ -83,7 +86,13 @@ public final class Engine implements Protocol {
     }
 
     public Settings asRelay(boolean on) {
-      return new Settings(identity, listen, site, seeds, signedGroups, unresolved, uplink, on);
+      return new Settings(
+          identity, listen, site, seeds, signedGroups, unresolved, uplink, on, metered);
+    }
+
+    public Settings asMetered(boolean on) {
+      return new Settings(
+          identity, listen, site, seeds, signedGroups, unresolved, uplink, relay, on);
     }
   }
 
@@ -137,6 +146,7 @@ public final class Engine implements Protocol {
     Contact contact = new Contact(settings.identity.name(), settings.site, settings.listen);
     station = new Station(settings.identity, contact, entropy, effects, nowUs);
     station.isRelay = settings.relay;
+    station.isMetered = settings.metered;
     persistence = new Persistence(station, settings.seeds, memory);
     List<Address> peers = persistence.peersBut(settings.listen);
     knowsPeers = !peers.isEmpty();
@@ -164,6 +174,7 @@ public final class Engine implements Protocol {
     // The services, in the order in which they are called.
     widening = dispatcher.add(new Widening(station, links));
     dispatcher.add(new Discovery(station, links, directory));
+    dispatcher.add(new SiteWatch(station, links));
     bulk = dispatcher.add(new BulkLinks(station, links, groups::find));
     CredentialExchange credentials = dispatcher.add(new CredentialExchange(station));
     registrar =

@@ -169,9 +169,15 @@ record StatusPage(Status status, boolean all) {
     if (hidden > 0) {
       lines.add(Ink.FAINT.on("and " + hidden + " more: see --all"));
     }
-    long total = status.peers().stream().mapToLong(peer -> peer.way().bytesPerDay()).sum();
+    long total =
+        status.peers().stream()
+            .map(Status.Peer::way)
+            .filter(way -> !way.local())
+            .mapToLong(Status.Way::bytesPerDay)
+            .sum();
     lines.add(
-        Ink.FAINT.on(megabytes(total) + " a day in all, at the rate of the last few minutes"));
+        Ink.FAINT.on(
+            megabytes(total) + " a day over the uplink, at the rate of the last few minutes"));
     return lines;
   }
 

@@ -38,6 +38,9 @@ class RelayIT {
             "\"way\":{\"through\":\"relay-1\",\"tcp\":false,\"to_relay\":false,\"bytes_per_day\":");
     assertThat(field.ana.run("harrow netcheck").out())
         .containsPattern("ben at .*: ok: .*1420 bytes get through;.*the way is through relay-1");
+    assertThat(field.cho.run("harrow status --json").out())
+        .contains("\"ana\"")
+        .doesNotContain("ops");
     assertThat(field.cho.start("harrow sub ops").complaint()).contains("a relay is in no group");
 
     router.run("ip address flush dev eth0; ip address add 192.168.1.31/24 dev eth0");
@@ -93,8 +96,8 @@ class RelayIT {
     for (Laptop laptop : List.of(field.ana, field.ben)) {
       laptop.node =
           laptop.start(
-              "harrow node --credentials keys/%s --group ops --peer %s"
-                  .formatted(laptop.name, RELAY));
+              "harrow node --credentials keys/%s --group ops --peer %s %s"
+                  .formatted(laptop.name, RELAY, laptop == field.ben ? "--metered" : ""));
     }
   }
 

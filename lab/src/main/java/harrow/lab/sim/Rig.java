@@ -53,7 +53,8 @@ public interface Rig {
             List.of(),
             0,
             uplink,
-            boot.node().relay());
+            boot.node().relay(),
+            false);
     return new Engine(
         settings,
         boot.memory(),

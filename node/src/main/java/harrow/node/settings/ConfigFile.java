@@ -53,6 +53,7 @@ public final class ConfigFile {
             text("metrics"),
             text("uplink"),
             flag("relay"),
+            flag("metered"),
             list("keep_chat"));
     for (var entry : table.properties()) {
       if (!known.contains(entry.getKey())) {

@@ -17,6 +17,7 @@ public record Options(
     @Nullable String metrics,
     @Nullable String uplink,
     boolean relay,
+    boolean metered,
     List<String> keepChat) {
 
   /** These, and the other's wherever these are silent. */
@@ -33,6 +34,7 @@ public record Options(
         metrics != null ? metrics : other.metrics,
         uplink != null ? uplink : other.uplink,
         relay || other.relay,
+        metered || other.metered,
         !keepChat.isEmpty() ? keepChat : other.keepChat);
   }
 }

@@ -50,6 +50,7 @@ public record Settings(
     Optional<Address> metrics,
     UplinkRate uplink,
     boolean relay,
+    boolean metered,
     KeptChats keptChats) {
   /** A rate as tc writes it. */
   private static final Pattern RATE =
@@ -97,6 +98,7 @@ public record Settings(
         metrics(options.metrics()),
         uplink(options.uplink()),
         options.relay(),
+        options.metered(),
         KeptChats.parse(options.keepChat()));
   }
 

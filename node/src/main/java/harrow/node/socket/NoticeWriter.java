@@ -271,6 +271,7 @@ public final class NoticeWriter {
     json.writeBooleanField("tcp", peer.way().tcp());
     json.writeBooleanField("to_relay", peer.way().toRelay());
     json.writeNumberField("bytes_per_day", peer.way().bytesPerDay());
+    json.writeBooleanField("local", peer.way().local());
     json.writeEndObject();
     json.writeEndObject();
   }

@@ -50,6 +50,7 @@ class SettingsTest {
             "9740",
             null,
             false,
+            false,
             List.of());
 
     assertThatThrownBy(() -> Settings.check(options)).hasMessageContaining("not an address");
@@ -89,6 +90,7 @@ class SettingsTest {
             List.of(),
             null,
             null,
+            false,
             false,
             List.of()));
   }

@@ -108,9 +108,10 @@ public record Status(
    * @param tcp whether they leave this node over TCP
    * @param toRelay whether the peer is itself a relay
    * @param bytesPerDay both ways and with IP headers, at the rate of the last few minutes
+   * @param local whether they stay within the site, and so cross no uplink
    */
-  public record Way(String through, boolean tcp, boolean toRelay, long bytesPerDay) {
-    public static final Way UNUSED = new Way("", false, false, 0);
+  public record Way(String through, boolean tcp, boolean toRelay, long bytesPerDay, boolean local) {
+    public static final Way UNUSED = new Way("", false, false, 0, false);
   }
 
   /** What is known of the way to a peer. */

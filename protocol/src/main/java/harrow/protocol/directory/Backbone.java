@@ -6,6 +6,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.frame.NodeFrame.Beacon;
 import harrow.protocol.link.Link;
+import harrow.protocol.metered.QuietEdges;
 import harrow.protocol.session.TokenBucket;
 import harrow.protocol.station.Station;
 import java.util.LinkedHashMap;
@@ -33,6 +34,7 @@ final class Backbone {
   private record Grave(long pulse, long dugUs) {}
 
   private final Station station;
+  private final QuietEdges quiet;
   private final Neighbours neighbours;
   private final Reserves reserves;
   private final long me;
@@ -42,6 +44,10 @@ final class Backbone {
   /** V15: a false root may pulse as fast as it likes. Children then hear only the latest. */
   private final TokenBucket relays = new TokenBucket(16, 2);
 
+  /** M3: whether a quiet edge lies on the way to the root, so that no new pulses come. */
+  private boolean standing;
+
+  private long rousedUs = LONG_AGO;
   private boolean mustRelay;
   private @Nullable Link parent;
   private long root;
@@ -54,15 +60,21 @@ final class Backbone {
   private long announcedUs = LONG_AGO;
   private long gossipUs = LONG_AGO;
 
-  Backbone(Station station, Neighbours neighbours, Reserves reserves) {
+  Backbone(Station station, QuietEdges quiet, Neighbours neighbours, Reserves reserves) {
     this.station = station;
+    this.quiet = quiet;
     this.neighbours = neighbours;
     this.reserves = reserves;
-    long drawn = station.entropy.nextLong();
-    // D11: a relay cannot read claims, so it is the root only of other relays.
-    me = station.isRelay ? Long.MAX_VALUE - (drawn >>> Integer.SIZE) : drawn;
+    me = draw(station);
     root = me;
     pulsedUs = station.nowUs();
+  }
+
+  /** A relay cannot read claims (D11), so it comes last. Before it come those who pay for them. */
+  private static long draw(Station station) {
+    long drawn = station.entropy.nextLong();
+    long last = Long.MAX_VALUE - (drawn >>> Integer.SIZE);
+    return station.isRelay ? last : station.isMetered ? last - (1L << Integer.SIZE) : drawn;
   }
 
   void onBeacon(Link from, Beacon beacon) {
@@ -73,13 +85,30 @@ final class Backbone {
       children.remove(from);
     }
     boolean newer = beacon.root() == root && beacon.pulse() > pulse && root != me;
-    if (newer && from == parent) {
-      takePulse(beacon.pulse());
+    boolean sameRoot = beacon.root() == root;
+    quiet.onBeacon(from, beacon.toParent(), sameRoot);
+    if (from != parent && (!sameRoot || beacon.toParent())) {
+      rouse();
+    }
+    if (from == parent && (newer || (sameRoot && beacon.standing() && !beacon.toParent()))) {
+      standing = beacon.standing();
+      takePulse(Math.max(pulse, beacon.pulse()));
+    } else if (from == parent && standing && beacon.root() > root) {
+      buryRoot();
+      onBeacon(from, beacon);
     } else if (beacon.root() < root ? !isBuried(beacon) : newer && isStale()) {
       adopt(from, beacon);
     } else if (beacon.root() > root
         || (beacon.root() == root && beacon.pulse() < pulse && !beacon.toParent())) {
       tell(from);
+    }
+  }
+
+  /** M3: another backbone may have buried this root, and only a new pulse would raise it. */
+  private void rouse() {
+    if (standing && parent != null && station.nowUs() - rousedUs >= GOSSIP_US) {
+      rousedUs = station.nowUs();
+      tell(parent);
     }
   }
 
@@ -95,9 +124,12 @@ final class Backbone {
     moved = true;
     if (beacon.root() != root) {
       mustAnnounce = true;
+      quiet.onUnrest();
     }
     root = beacon.root();
+    standing = false;
     children.remove(from);
+    quiet.onReset(from);
     takePulse(beacon.pulse());
     tell(from);
     if (former != null && former != from && !former.isDown()) {
@@ -116,7 +148,11 @@ final class Backbone {
   private void relayPulse() {
     if (mustRelay && relays.take(station.nowUs())) {
       mustRelay = false;
-      children.forEach(this::tell);
+      for (Link child : children) {
+        if (quiet.takesPulse(child)) {
+          tell(child);
+        }
+      }
     } else if (mustRelay) {
       station.agenda.wakeAt(station.nowUs() + ANNOUNCE_GAP_US);
     }
@@ -128,15 +164,17 @@ final class Backbone {
 
   void onReset(Link link) {
     children.remove(link);
+    quiet.onReset(link);
     if (link == parent) {
       // Anyone with a newer pulse will do, the same peer included.
       parent = null;
+      standing = false;
       pulsedUs = Math.min(pulsedUs, station.nowUs() - STALE_US);
     }
   }
 
   void onAnswer(Link link) {
-    if (neighbours.contains(link) || reserves.contains(link)) {
+    if ((neighbours.contains(link) || reserves.contains(link)) && !needsNoGossip(link)) {
       tell(link);
     }
   }
@@ -148,7 +186,12 @@ final class Backbone {
 
   /** Returns whether the way to the root has changed since the last poll. */
   boolean poll() {
-    if (root == me) {
+    quiet.poll();
+    if (parent != null && parent.isMetered() && quiet.isThere(parent) && standing) {
+      if (station.agenda.due(pulsedUs + PULSE_US)) {
+        takePulse(pulse);
+      }
+    } else if (root == me) {
       if (station.agenda.due(pulsedUs + PULSE_US)) {
         takePulse(++myPulse);
       }
@@ -156,6 +199,7 @@ final class Backbone {
       buryRoot();
     } else if (!solicited && station.agenda.due(pulsedUs + STALE_US)) {
       solicited = true;
+      quiet.onUnrest();
       mustAnnounce = true;
     }
     relayPulse();
@@ -168,7 +212,7 @@ final class Backbone {
     boolean unsettled = root == me || solicited || station.nowUs() - announcedUs < GOSSIP_US;
     if (station.agenda.due(gossipUs + (unsettled ? GOSSIP_US / 4 : 2 * GOSSIP_US))) {
       gossipUs = station.nowUs();
-      neighbours.tryNext(this::tell);
+      neighbours.tryNext(this::needsNoGossip, this::gossip);
       reserves.tryNext();
     }
     boolean changed = moved;
@@ -176,7 +220,20 @@ final class Backbone {
     return changed;
   }
 
+  /** A parent or a child has nothing to learn while pulses come. */
+  private boolean needsNoGossip(Link link) {
+    return quiet.agrees(link)
+        || (!solicited && !link.isSilent() && (link == parent || children.contains(link)));
+  }
+
+  private void gossip(Link link) {
+    quiet.onGossip(link);
+    tell(link);
+  }
+
   private void buryRoot() {
+    standing = false;
+    quiet.onUnrest();
     graves.putLast(root, new Grave(pulse, station.nowUs()));
     if (graves.size() > DEAD_ROOTS_REMEMBERED) {
       graves.pollFirstEntry();
@@ -193,7 +250,8 @@ final class Backbone {
   }
 
   private void tell(Link link) {
-    new Beacon(root, pulse, link == parent).sendTo(link);
+    boolean stands = children.contains(link) && !isStale() && (standing || quiet.isQuiet(link));
+    new Beacon(root, pulse, link == parent, stands).sendTo(link);
   }
 
   long root() {

@@ -12,6 +12,8 @@ import harrow.protocol.frame.NodeFrame.Referral;
 import harrow.protocol.frame.NodeFrame.SharedKey;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.metered.QuietEdges;
+import harrow.protocol.metered.StandingClaims;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Promised;
@@ -23,6 +25,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +48,9 @@ public final class Directory {
    * and one that names a twin, so that none can circle while the backbone changes.
    */
   private record Heard(
-      Contact claimant, long rank, @Nullable Link from, @Nullable Link forTwin, long atUs) {
+      Contact claimant, long rank, @Nullable Link from, @Nullable Link forTwin, long expiresUs) {
     Heard after(boolean twin) {
-      return new Heard(claimant, rank, twin ? from : null, twin ? null : forTwin, atUs);
+      return new Heard(claimant, rank, twin ? from : null, twin ? null : forTwin, expiresUs);
     }
   }
 
@@ -70,6 +73,7 @@ public final class Directory {
   private final Backbone backbone;
   private final Knocker knocker;
   private final Pseudonyms pseudonyms;
+  private final StandingClaims standing = new StandingClaims();
   private final BiConsumer<String, Contact> introduce;
   private final BiConsumer<String, Contact> noteClaim;
   private final LinkedHashMap<String, List<Heard>> claims = new LinkedHashMap<>();
@@ -99,7 +103,7 @@ public final class Directory {
     neighbours = new Neighbours(station, links, seeds, peers);
     introductions = new Introductions(station, links);
     reserves = new Reserves(station, links);
-    backbone = new Backbone(station, neighbours, reserves);
+    backbone = new Backbone(station, new QuietEdges(station, links), neighbours, reserves);
     knocker = new Knocker(station, links, neighbours, backbone, knewPeers);
     pseudonyms = new Pseudonyms(station, links);
   }
@@ -179,23 +183,15 @@ public final class Directory {
             Rank.of(claim.group(), claim.claimant()),
             from,
             from,
-            station.nowUs()));
+            station.nowUs() + (claim.standing() ? StandingClaims.LIFE_US : CLAIM_LIFE_US)));
     if (namesake != null) {
       onReferral(null, new Referral(claim.group(), name, List.of(namesake)));
     }
     Link parent = backbone.parent();
     // A first claim stops at the first rival, which spreads the load of a cold start.
     if (parent != null && parent != from && (claim.insist() || rivals.isEmpty())) {
-      // Claims fall due together and in one order, so a full link would drop the same ones each
-      // time.
-      Claim onward =
-          (from == null ? claim : claim.passedBy(from))
-              .naming(pseudonyms.nameFor(parent, claim.group()));
-      if (from == null && !parent.isFlooded()) {
-        onward.sendTo(parent);
-      } else {
-        onward.passOnTo(parent, onward.way(), claim.group(), name);
-      }
+      (parent.isMetered() ? standing.thin(station.nowUs(), claim) : Optional.of(claim))
+          .ifPresent(onward -> passUp(from, onward, parent));
     } else if (!rivals.isEmpty()) {
       onReferral(null, new Referral(claim.group(), name, rivals));
       if (claim.insist()) {
@@ -205,6 +201,18 @@ public final class Directory {
                 rivals, Comparator.comparingLong(rival -> Rank.of(claim.group(), rival)));
         onReferral(null, new Referral(claim.group(), best.name(), List.of(claim.claimant())));
       }
+    }
+  }
+
+  private void passUp(@Nullable Link from, Claim claim, Link parent) {
+    Claim onward =
+        (from == null ? claim : claim.passedBy(from))
+            .naming(pseudonyms.nameFor(parent, claim.group()));
+    // Claims fall due together and in one order, so a full link would drop the same ones each time.
+    if (from == null && !parent.isFlooded()) {
+      onward.sendTo(parent);
+    } else {
+      onward.passOnTo(parent, onward.way(), claim.group(), claim.claimant().name());
     }
   }
 
@@ -337,6 +345,7 @@ public final class Directory {
   }
 
   private void claimAfresh() {
+    standing.forget();
     for (Schedule schedule : mine.values()) {
       schedule.nextUs = Math.min(schedule.nextUs, station.nowUs());
       schedule.gapUs = Math.min(schedule.gapUs, 2 * FIRST_CLAIM_GAP_US);
@@ -355,6 +364,6 @@ public final class Directory {
   }
 
   private boolean isExpired(Heard heard) {
-    return station.nowUs() - heard.atUs > CLAIM_LIFE_US;
+    return station.nowUs() > heard.expiresUs;
   }
 }

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The few, lasting peers of the directory: those given, those remembered, those who call (D1). */
 final class Neighbours {
@@ -238,21 +239,25 @@ final class Neighbours {
    * Visits or probes the next address in turn; after the last, visits any peer that is up. It can
    * wait, so it does while the uplink is busy.
    */
-  void tryNext(Consumer<Link> visit) {
+  void tryNext(Predicate<Link> skip, Consumer<Link> visit) {
     if (!links.budget().hasSpare()) {
       return;
     }
     turn = (turn + 1) % (addresses.size() + 1);
     if (turn == addresses.size()) {
       List<Link> lively = links.all().stream().filter(Link::isLively).toList();
-      if (!lively.isEmpty()) {
-        visit.accept(lively.get(station.pick(lively.size())));
+      if (!lively.isEmpty()
+          && lively.get(station.pick(lively.size())) instanceof Link link
+          && !skip.test(link)) {
+        visit.accept(link);
       }
       return;
     }
     links.checkAlias(addresses.get(turn));
     Link link = links.at(addresses.get(turn));
-    if (link != null && link.isLively()) {
+    if (link != null && skip.test(link)) {
+      return;
+    } else if (link != null && link.isLively()) {
       visit.accept(link);
     } else {
       links.probe(addresses.get(turn));

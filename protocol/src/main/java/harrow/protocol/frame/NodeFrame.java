@@ -15,7 +15,8 @@ public sealed interface NodeFrame extends Frame {
   static List<Kind> kinds() {
     return List.of(
         new Kind(0, Preamble.class, in -> new Preamble(in.address(), in.blob())),
-        new Kind(1, Beacon.class, in -> new Beacon(in.id(), in.number(), in.flag())),
+        new Kind(
+            1, Beacon.class, in -> new Beacon(in.id(), in.number(), in.upTo(Beacon.MAX_FLAGS))),
         new Kind(2, Claim.class, Claim::read),
         new Kind(
             3,
@@ -46,7 +47,12 @@ public sealed interface NodeFrame extends Frame {
             9,
             Introduction.class,
             in -> new Introduction(in.list(Introduction.MAX_OTHERS, Contact::read))),
-        new Kind(10, SharedKey.class, in -> new SharedKey(in.blob())));
+        new Kind(10, SharedKey.class, in -> new SharedKey(in.blob())),
+        new Kind(11, Sentry.class, in -> new Sentry(Contact.read(in))),
+        new Kind(
+            12, WatchSites.class, in -> new WatchSites(in.list(WatchSites.MOST, Contact::read))),
+        new Kind(
+            13, InReach.class, in -> new InReach(in.text(), in.list(InReach.MOST, Reader::text))));
   }
 
   /** Sends it in place of any of its kind that has not left, so a flood is not passed on (V15). */
@@ -113,11 +119,28 @@ public sealed interface NodeFrame extends Frame {
     }
   }
 
-  /** The backbone's root as I know it, its latest pulse, and whether you are my way to it. */
-  record Beacon(long root, long pulse, boolean toParent) implements NodeFrame {
+  /**
+   * The backbone's root as I know it, its latest pulse, and whether you are my way to it.
+   *
+   * @param standing to a child: no new pulses come this way, and I will say if the root is lost
+   *     (M3)
+   */
+  record Beacon(long root, long pulse, boolean toParent, boolean standing) implements NodeFrame {
+    private static final int TO_PARENT = 1;
+    private static final int STANDING = 2;
+    private static final int MAX_FLAGS = TO_PARENT | STANDING;
+
+    public Beacon(long root, long pulse, boolean toParent) {
+      this(root, pulse, toParent, false);
+    }
+
+    private Beacon(long root, long pulse, int flags) {
+      this(root, pulse, (flags & TO_PARENT) != 0, (flags & STANDING) != 0);
+    }
+
     @Override
     public void write(Writer out) {
-      out.id(root).number(pulse).flag(toParent);
+      out.id(root).number(pulse).number((toParent ? TO_PARENT : 0) | (standing ? STANDING : 0));
     }
   }
 
@@ -139,6 +162,36 @@ public sealed interface NodeFrame extends Frame {
     @Override
     public void write(Writer out) {
       out.blob(encoded);
+    }
+  }
+
+  /** This node watches other sites for mine (M2). */
+  record Sentry(Contact sentry) implements NodeFrame {
+    @Override
+    public void write(Writer out) {
+      sentry.write(out);
+    }
+  }
+
+  /** To my site's sentry: watch me, and these sentries of other sites (M2). */
+  record WatchSites(List<Contact> sentries) implements NodeFrame {
+    /** Links to further sites do not lie dormant. */
+    public static final int MOST = 256;
+
+    @Override
+    public void write(Writer out) {
+      out.list(sentries, Contact::write);
+    }
+  }
+
+  /** That sentry is within my reach, or is me, and these are within its own (M2). */
+  record InReach(String sentry, List<String> names) implements NodeFrame {
+    /** Links to further devices do not lie dormant. */
+    public static final int MOST = 256;
+
+    @Override
+    public void write(Writer out) {
+      out.text(sentry).list(names, (name, w) -> w.text(name));
     }
   }
 
@@ -180,12 +233,15 @@ public sealed interface NodeFrame extends Frame {
    * Up the backbone: this node heads a tree of that group. One that insists goes all the way.
    *
    * @param way a mark for each node that it came through before its sender, the latest first (V15)
+   * @param standing whether it will not be repeated for an hour (M4)
    */
-  record Claim(String group, Contact claimant, boolean insist, List<Integer> way)
+  record Claim(String group, Contact claimant, boolean insist, List<Integer> way, boolean standing)
       implements NodeFrame {
     /** A relay is told a pseudonym, which is longer than any name (D11). */
     static final int MAX_GROUP_BYTES = 120;
 
+    private static final int INSIST = 1;
+    private static final int STANDING = 2;
     private static final int MAX_WAY = 6;
     private static final int MAX_MARK = (1 << 14) - 1;
 
@@ -194,13 +250,21 @@ public sealed interface NodeFrame extends Frame {
       this(group, claimant, insist, List.of());
     }
 
+    public Claim(String group, Contact claimant, boolean insist, List<Integer> way) {
+      this(group, claimant, insist, way, false);
+    }
+
+    public Claim asStanding() {
+      return new Claim(group, claimant, insist, way, true);
+    }
+
     public Claim passedBy(Link from) {
       Stream<Integer> longer = Stream.concat(Stream.of(markOf(from)), way.stream());
-      return new Claim(group, claimant, insist, longer.limit(MAX_WAY).toList());
+      return new Claim(group, claimant, insist, longer.limit(MAX_WAY).toList(), standing);
     }
 
     public Claim naming(String other) {
-      return new Claim(other, claimant, insist, way);
+      return new Claim(other, claimant, insist, way, standing);
     }
 
     public static int markOf(Link link) {
@@ -210,15 +274,16 @@ public sealed interface NodeFrame extends Frame {
     @Override
     public void write(Writer out) {
       claimant.write(out.text(group));
-      out.flag(insist).list(way, (mark, w) -> w.number(mark));
+      out.number((insist ? INSIST : 0) | (standing ? STANDING : 0))
+          .list(way, (mark, w) -> w.number(mark));
     }
 
     static Claim read(Reader in) {
-      return new Claim(
-          in.text(MAX_GROUP_BYTES),
-          Contact.read(in),
-          in.flag(),
-          in.list(MAX_WAY, r -> r.upTo(MAX_MARK)));
+      String group = in.text(MAX_GROUP_BYTES);
+      Contact claimant = Contact.read(in);
+      int flags = in.upTo(INSIST | STANDING);
+      List<Integer> way = in.list(MAX_WAY, r -> r.upTo(MAX_MARK));
+      return new Claim(group, claimant, (flags & INSIST) != 0, way, (flags & STANDING) != 0);
     }
   }
 

@@ -26,8 +26,13 @@ final class BeatInterval {
   /** A link is in use for so long after its last message or roll call. */
   private static final long IN_USE_US = 30 * SECOND;
 
-  /** Any more often, and two idle nodes would cost over 200 bytes a second. */
+  /** The beats of two near nodes then take 180 bytes a second. */
   private static final long NEAR_US = 2 * Budget.HEADER_BYTES * SECOND / 180;
+
+  /**
+   * With the backbone's pulses (D2), any more would take two idle nodes over 200 bytes a second.
+   */
+  private static final long NEAR_IDLE_US = 800 * MS;
 
   /**
    * What a split's deadline leaves for a beat on a network without delay. The rest is for the fade,
@@ -62,14 +67,19 @@ final class BeatInterval {
     usedUs = nowUs;
   }
 
+  long unusedForUs(long nowUs) {
+    return nowUs - usedUs;
+  }
+
   /** What the deadline allows in a tree whose longest round trip is that. */
   static long longestUs(long spanUs) {
     return Math.max(QUIET_US, LONGEST_US - ROUND_TRIPS_TO_RECOVER * spanUs);
   }
 
   /** On a local network a probe is answered at once, so quicker beats would gain little. */
-  static long nearUs(long spanUs) {
-    return Math.min(NEAR_US, longestUs(spanUs));
+  long nearUs(long nowUs, long spanUs) {
+    boolean idle = nowUs - usedUs > IN_USE_US && trafficGapUs > QUIET_US - QUIET_US / 16;
+    return Math.min(idle ? NEAR_IDLE_US : NEAR_US, longestUs(spanUs));
   }
 
   /** For one of so many far links that have lately sent, where the thinner uplink has that rate. */

@@ -305,7 +305,30 @@ public final class Link implements Channel {
 
   /** Whether it has answered lately, and nothing is known against it. */
   public boolean isLively() {
-    return reachability.hasAnsweredLately(agenda.nowUs()) && !isSuspect();
+    return (reachability.hasAnsweredLately(agenda.nowUs()) || watch.isDormant()) && !isSuspect();
+  }
+
+  /** M1: whether either end pays for each of its bytes. */
+  public boolean isMetered() {
+    return watch.metered && isFar();
+  }
+
+  /**
+   * M2: says whether other links show that the peer is within reach, so that this may be dormant.
+   */
+  public void setVouchedFor(boolean vouched) {
+    if (watch.vouchedFor != vouched) {
+      watch.vouchedFor = vouched;
+      links.activate(this);
+      if (!vouched && isWatched()) {
+        probe();
+      }
+    }
+  }
+
+  /** Whether it is watched, the peer owes nothing, and its route has not just changed. */
+  public boolean isSteady() {
+    return isWatched() && isLively() && !watch.isOverdue() && !route.hasJustMoved();
   }
 
   @Override

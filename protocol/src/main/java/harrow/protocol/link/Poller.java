@@ -117,7 +117,14 @@ final class Poller {
     if (detecting) {
       prober.askIfDue();
     }
+    if (watch.isDormant()
+        && !watch.heartbeat.isKnown()
+        && watch.heartbeat.dueUs() <= agenda.nowUs()) {
+      // M2: a longer interval needs an echo, and a dormant peer sends none unasked.
+      prober.probe();
+    }
     if (agenda.due(sender.acknowledgeAtUs())
+        || (watch.isDormant() && link.hasSession() && link.route.needsKeepalive())
         || (link.hasSession() && watch.heartbeat.dueUs() <= agenda.nowUs())) {
       sender.sendAcknowledgement(sessions.current(), link.stream());
     }

@@ -104,6 +104,11 @@ public final class Relays {
     return relays.stream().anyMatch(Relay::isUp);
   }
 
+  /** Whether that is one of this node's relays, which it keeps in touch with anyway. */
+  public boolean contains(Link link) {
+    return numberOf(link) >= 0;
+  }
+
   public void poll() {
     for (int i = 0; i < relays.size(); i++) {
       Relay relay = relays.get(i);

@@ -36,6 +36,14 @@ final class Route {
   /** Loss seldom takes so many probes in a row and spares the challenges that went beside them. */
   private static final int HOLLOW_ROUNDS = 3;
 
+  /** As in WireGuard. A NAT may forget a mapping after 30 s. */
+  private static final long KEEPALIVE_US = 25 * SECOND;
+
+  /**
+   * An idle link that is metered stops looking for a direct way so long after it took its route.
+   */
+  private static final long PUNCHING_US = 60 * SECOND;
+
   final Meter meter;
 
   private final Routes routes;
@@ -46,6 +54,7 @@ final class Route {
   private Address address;
   private long heldDownUntilUs = LONG_AGO;
   private long movedUs = LONG_AGO;
+  private long takenUs = LONG_AGO;
 
   /** When the peer was last seen to send from the address in use. */
   private long heardUs = LONG_AGO;
@@ -113,6 +122,13 @@ final class Route {
     }
   }
 
+  /** M2: whether this node's NAT may soon forget the way, unless something is sent along it. */
+  boolean needsKeepalive() {
+    return address.isDirect()
+        && station.contact().isBehindNat()
+        && station.agenda.due(link.watch.heartbeat.sentUs() + KEEPALIVE_US);
+  }
+
   /** W7: keeps the NATs on the way to a relay open. */
   void keepAlive() {
     challenge(candidate(address), true);
@@ -133,7 +149,10 @@ final class Route {
   /** W5: both ends send to each other's addresses at once, which punches holes in their NATs. */
   private void upgradeIfDue() {
     long nowUs = station.nowUs();
-    if (!address.isDirect() && nowUs >= heldDownUntilUs && upgrades.take(nowUs)) {
+    if (!address.isDirect()
+        && nowUs >= heldDownUntilUs
+        && !(address.isRelayed() && link.watch.isThrifty() && nowUs - takenUs > PUNCHING_US)
+        && upgrades.take(nowUs)) {
       challenge(candidate(address), true);
       link.peer.forEachAddress(this::consider);
       challengeDirectly();
@@ -267,7 +286,7 @@ final class Route {
 
   private void take(Address next) {
     address = next;
-    heardUs = station.nowUs();
+    heardUs = takenUs = station.nowUs();
     hollowRounds = 0;
     upgrades.reset();
     candidates.forEach(candidate -> candidate.wins = 0);

@@ -109,7 +109,8 @@ final class Routes {
         relay == null ? "" : relay.name(),
         (relay == null ? route : relay.route.address()).isTcp(),
         link.peer.isRelay(),
-        link.route.meter.bytesPerDay(station.nowUs()));
+        link.route.meter.bytesPerDay(station.nowUs()),
+        !link.isFar());
   }
 
   /** What a datagram of that length takes of the network, when it goes or comes that way. */

@@ -68,6 +68,7 @@ final class SessionHost implements Sessions.Host {
     Link link = peers.to(contact);
     session.attachment(link);
     link.peer.greeting = greeting;
+    link.watch.metered = station.isMetered || greeting.metered();
     if (!route.isRelayed()) {
       links.bind(contact.address(), link);
     }

@@ -35,6 +35,13 @@ final class Watch {
   private final BeatInterval interval = new BeatInterval();
 
   /**
+   * Whether either end's site is metered (M1), and whether the sites' sentries vouch for it (M2).
+   */
+  boolean metered;
+
+  boolean vouchedFor;
+
+  /**
    * By how much the peer's packets have come later than it promised, beyond what lost ones explain.
    */
   private final Peak peerStalls = new Peak(Uplink.STALL_MEMORY_US);
@@ -221,7 +228,21 @@ final class Watch {
 
   /** Whether the peer promises beats, and about as often as our own trees need. */
   private boolean peerBeats() {
-    return peerBeatUs <= Math.max(BeatInterval.longestUs(spanUs), 3 * path.gapUs()) * 9 / 8;
+    return peerBeatUs <= Math.max(idleUs(), 3 * path.gapUs()) * 9 / 8;
+  }
+
+  private long idleUs() {
+    long longestUs = BeatInterval.longestUs(spanUs);
+    return metered && path.isFar() ? MeteredBeats.idleUs(longestUs, vouchedFor) : longestUs;
+  }
+
+  /** M1: whether it is metered and not in use. */
+  boolean isThrifty() {
+    return metered && path.isFar() && interval.unusedForUs(agenda.nowUs()) > MeteredBeats.IN_USE_US;
+  }
+
+  boolean isDormant() {
+    return vouchedFor && on;
   }
 
   /** Each change must be told and echoed, so small ones are not made. */
@@ -230,7 +251,8 @@ final class Watch {
     long wantedUs =
         path.isFar()
             ? interval.farUs(agenda.nowUs(), spanUs, rate, uplink.busyLinks(), peerBeatUs)
-            : BeatInterval.nearUs(spanUs);
+            : interval.nearUs(agenda.nowUs(), spanUs);
+    wantedUs = isThrifty() ? idleUs() : wantedUs;
     wantedUs =
         Math.max(
             wantedUs, Math.max(3 * path.gapUs(), TICK_US + Pressure.restUs(agenda.pressure())));

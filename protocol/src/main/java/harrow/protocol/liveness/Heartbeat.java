@@ -50,6 +50,10 @@ public final class Heartbeat {
     }
   }
 
+  public long sentUs() {
+    return sentUs;
+  }
+
   public long promisedUs() {
     return promisedUs;
   }

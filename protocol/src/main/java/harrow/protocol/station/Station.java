@@ -58,6 +58,9 @@ public final class Station {
   /** Whether this node is a relay (W6). It is set before the links are made. */
   public boolean isRelay;
 
+  /** Whether the operator pays for each byte that crosses the uplink (M1). It is set likewise. */
+  public boolean isMetered;
+
   private final String label;
   private Contact contact;
   private boolean hasLeftAddress;

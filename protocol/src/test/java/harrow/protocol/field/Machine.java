@@ -37,6 +37,9 @@ final class Machine extends Node {
   /** Whether its node is started as a relay. */
   boolean relay;
 
+  /** Whether its node is told that its site is metered. */
+  boolean metered;
+
   /** Whether its node may send over TCP. The field carries none of that. */
   boolean tcp;
 
@@ -65,7 +68,7 @@ final class Machine extends Node {
         Stream.of(peers).map(peer -> isHousemate(peer) ? peer.loopback() : peer.address()).toList();
     var settings =
         new Engine.Settings(identity, Address.v4(0, 7400), site, seeds, List.of(), unresolved);
-    boot(settings.asRelay(relay), Entropy.seeded(field.entropy.nextLong()));
+    boot(settings.asRelay(relay).asMetered(metered), Entropy.seeded(field.entropy.nextLong()));
     wakeIn(0);
     return this;
   }

@@ -13,14 +13,17 @@ import harrow.protocol.frame.LoadFrame;
 import harrow.protocol.frame.NodeFrame.Beacon;
 import harrow.protocol.frame.NodeFrame.Claim;
 import harrow.protocol.frame.NodeFrame.Compare;
+import harrow.protocol.frame.NodeFrame.InReach;
 import harrow.protocol.frame.NodeFrame.Introduction;
 import harrow.protocol.frame.NodeFrame.OutageNews;
 import harrow.protocol.frame.NodeFrame.Preamble;
 import harrow.protocol.frame.NodeFrame.Referral;
 import harrow.protocol.frame.NodeFrame.Revoked;
+import harrow.protocol.frame.NodeFrame.Sentry;
 import harrow.protocol.frame.NodeFrame.SharedKey;
 import harrow.protocol.frame.NodeFrame.SiteName;
 import harrow.protocol.frame.NodeFrame.UplinkNews;
+import harrow.protocol.frame.NodeFrame.WatchSites;
 import harrow.protocol.frame.ReceiptFrame;
 import harrow.protocol.frame.ReceiptFrame.Ack;
 import harrow.protocol.frame.RegisterFrame;
@@ -109,6 +112,9 @@ final class Forgeries {
             new Referral(GROUP, siege.root().name(), List.of(itself)),
             new Introduction(List.of(itself, siege.root().contact())),
             new SharedKey(new byte[64]),
+            new Sentry(itself),
+            new WatchSites(List.of(itself)),
+            new InReach(itself.name(), List.of(siege.root().name())),
             new SiteName(1, true, "!"),
             new UplinkNews(1, 0, 0),
             new OutageNews(1_000_000, 0),
