@@ -53,7 +53,7 @@ class CaTest {
 
     succeed("sign ~/ca --groups medics --out ~/signed ~/carried");
     assertThat(home.resolve("signed/cleo").toFile().list())
-        .containsExactlyInAnyOrder("credential", "authority", "peers");
+        .containsExactlyInAnyOrder("credential", "authority", "pass", "peers");
     for (String file : List.of("credential", "authority")) {
       Files.copy(home.resolve("signed/cleo/" + file), home.resolve("device/cleo/" + file));
     }
