@@ -8,6 +8,8 @@ import { recall, save } from "./saved.js";
 
 export class Groups {
   #picked = recall("group");
+  /** Whether that was picked only because the node was in no group yet, as when it starts. */
+  #provisional = false;
   #naming = false;
   #offered = "";
   #wanted = byId("wanted", HTMLInputElement);
@@ -54,8 +56,9 @@ export class Groups {
     const names = [
       ...new Set([...rooms.keys(), ...this.#outbox.lines.map((line) => line.group)]),
     ].sort();
-    if (link === "live" && !names.includes(this.#picked)) {
+    if (link === "live" && (this.#provisional || !names.includes(this.#picked))) {
       this.#picked = names.find((name) => !this.#isOutside(name)) ?? names[0] ?? this.#picked;
+      this.#provisional = this.#isOutside(this.#picked);
     }
     const group = names.includes(this.#picked) ? this.#picked : "";
     redraw(this.#nav, [names, hello?.mayName], () => [
@@ -116,6 +119,7 @@ export class Groups {
 
   /** @param {string} group */
   #pick(group) {
+    this.#provisional = false;
     this.#picked = group;
     this.#naming = false;
     save("group", group);
