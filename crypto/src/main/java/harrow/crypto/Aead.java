@@ -1,6 +1,5 @@
 package harrow.crypto;
 
-import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Aead {
   public static final int TAG_BYTES = 16;
 
-  private final ByteBuffer nonce = ByteBuffer.allocate(Integer.BYTES + Long.BYTES);
+  private final byte[] nonce = new byte[Integer.BYTES + Long.BYTES];
   private final long origin;
   private Suite.@Nullable Gcm gcm;
 
@@ -87,6 +86,9 @@ public final class Aead {
   }
 
   private byte[] nonce(int lane, long counter) {
-    return nonce.putInt(0, lane).putLong(Integer.BYTES, counter).array();
+    Hash.putInt(nonce, 0, lane);
+    Hash.putInt(nonce, Integer.BYTES, (int) (counter >>> Integer.SIZE));
+    Hash.putInt(nonce, 2 * Integer.BYTES, (int) counter);
+    return nonce;
   }
 }

@@ -18,11 +18,23 @@ public final class CryptoMeter {
 
   static final ScopedValue<CryptoMeter> CURRENT = ScopedValue.newInstance();
 
+  /** Spares a real node the search for a binding, which would come with every hash and tag. */
+  private static volatile boolean anyMade;
+
   private final CurveCache cache;
   private final long[] counts = new long[Operation.values().length];
 
   public CryptoMeter(CurveCache cache) {
     this.cache = cache;
+    noteMade();
+  }
+
+  private static void noteMade() {
+    anyMade = true;
+  }
+
+  static boolean isRunning() {
+    return anyMade && CURRENT.isBound();
   }
 
   public void run(Runnable code) {
@@ -35,7 +47,7 @@ public final class CryptoMeter {
   }
 
   static void noteIfRunning(Operation operation) {
-    if (CURRENT.isBound()) {
+    if (isRunning()) {
       CURRENT.get().note(operation);
     }
   }

@@ -33,10 +33,16 @@ public final class Hash {
 
   /** Returns where the part ends. */
   private static int append(byte[] part, byte[] framed, int at) {
-    for (int shift = Integer.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
-      framed[at++] = (byte) (part.length >>> shift);
-    }
-    System.arraycopy(part, 0, framed, at, part.length);
-    return at + part.length;
+    putInt(framed, at, part.length);
+    System.arraycopy(part, 0, framed, at + Integer.BYTES, part.length);
+    return at + Integer.BYTES + part.length;
+  }
+
+  /** Most significant byte first. A ByteBuffer takes five calls for it under the quick compiler. */
+  static void putInt(byte[] bytes, int at, int value) {
+    bytes[at] = (byte) (value >>> 24);
+    bytes[at + 1] = (byte) (value >>> 16);
+    bytes[at + 2] = (byte) (value >>> 8);
+    bytes[at + 3] = (byte) value;
   }
 }

@@ -13,7 +13,7 @@ record MeteredSuite(Suite suite) implements Suite {
 
   @Override
   public byte[] sha256(byte[] message) {
-    return CURRENT.isBound() ? CurveCache.sha256(message) : suite.sha256(message);
+    return CryptoMeter.isRunning() ? CurveCache.sha256(message) : suite.sha256(message);
   }
 
   @Override
@@ -23,14 +23,14 @@ record MeteredSuite(Suite suite) implements Suite {
 
   @Override
   public byte[] x25519Base(byte[] scalar) {
-    return CURRENT.isBound()
+    return CryptoMeter.isRunning()
         ? CURRENT.get().note(Operation.EXCHANGE).x25519Base(suite, scalar)
         : suite.x25519Base(scalar);
   }
 
   @Override
   public boolean x25519(byte[] scalar, byte[] point, byte[] shared) {
-    return CURRENT.isBound()
+    return CryptoMeter.isRunning()
         ? CURRENT.get().note(Operation.EXCHANGE).x25519(suite, scalar, point, shared)
         : suite.x25519(scalar, point, shared);
   }
@@ -48,7 +48,7 @@ record MeteredSuite(Suite suite) implements Suite {
 
   @Override
   public boolean ed25519Verify(byte[] publicKey, byte[] message, byte[] signature) {
-    return CURRENT.isBound()
+    return CryptoMeter.isRunning()
         ? CURRENT
             .get()
             .note(Operation.VERIFICATION)

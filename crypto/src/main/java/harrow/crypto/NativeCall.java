@@ -1,9 +1,7 @@
 package harrow.crypto;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 
 /**
  * Calls to short C functions, with their buffers in this thread's scratch memory, which is wiped on
@@ -18,23 +16,30 @@ final class NativeCall implements AutoCloseable {
   private static final byte[] ZEROS = new byte[4096];
   private static final ThreadLocal<NativeCall> CURRENT = ThreadLocal.withInitial(NativeCall::new);
 
-  private MemorySegment scratch = Arena.ofAuto().allocate(ZEROS.length);
+  /** A node's own thread is the first to come here, and is spared the ThreadLocal's lookup. */
+  private static final long FIRST_THREAD = Thread.currentThread().threadId();
+
+  private static final NativeCall FIRST = new NativeCall();
+
+  /** Under the quick compiler, a buffer copies with far less ceremony than a segment. */
+  private ByteBuffer scratch = ByteBuffer.allocateDirect(ZEROS.length);
 
   /** Its copy on the heap. Each copy across is a call into the JVM, so they are few and whole. */
   private byte[] stage = new byte[ZEROS.length];
 
-  private long base = scratch.address();
+  private long base = MemorySegment.ofBuffer(scratch).address();
   private int used;
+  private boolean holdsSecrets;
 
   private NativeCall() {}
 
   /** Calls do not nest. */
   static NativeCall begin(long messageBytes) {
-    NativeCall call = CURRENT.get();
+    NativeCall call = Thread.currentThread().threadId() == FIRST_THREAD ? FIRST : CURRENT.get();
     if (messageBytes + FIXED_BYTES > call.stage.length) {
       call.stage = new byte[Math.toIntExact(2 * (messageBytes + FIXED_BYTES))];
-      call.scratch = Arena.ofAuto().allocate(call.stage.length);
-      call.base = call.scratch.address();
+      call.scratch = ByteBuffer.allocateDirect(call.stage.length);
+      call.base = MemorySegment.ofBuffer(call.scratch).address();
     }
     return call;
   }
@@ -65,7 +70,7 @@ final class NativeCall implements AutoCloseable {
   }
 
   void get(long address, byte[] bytes, int offset, int length) {
-    MemorySegment.copy(scratch, JAVA_BYTE, address - base, bytes, offset, length);
+    scratch.get((int) (address - base), bytes, offset, length);
   }
 
   int invoke(MemorySegment function) {
@@ -87,14 +92,23 @@ final class NativeCall implements AutoCloseable {
       long g,
       long h,
       long i) {
-    MemorySegment.copy(stage, 0, scratch, JAVA_BYTE, 0, used);
+    scratch.put(0, stage, 0, used);
+    holdsSecrets = true;
     return Downcall.invoke(function, a, b, c, d, e, f, g, h, i);
+  }
+
+  /** The function has overwritten every secret that it was given, so only the heap needs wiping. */
+  void onSecretsOverwritten() {
+    holdsSecrets = false;
   }
 
   @Override
   public void close() {
     wipe(stage, used);
-    MemorySegment.copy(stage, 0, scratch, JAVA_BYTE, 0, used);
+    if (holdsSecrets) {
+      scratch.put(0, stage, 0, used);
+      holdsSecrets = false;
+    }
     used = 0;
   }
 

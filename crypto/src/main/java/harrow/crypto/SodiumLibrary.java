@@ -27,11 +27,19 @@ final class SodiumLibrary {
       return Optional.empty();
     }
     Optional<SymbolLookup> library =
-        architecture.equals("amd64") ? bundled("/linux64/libsodium.so") : Optional.empty();
+        architecture.equals("amd64")
+            ? unpacked().or(() -> bundled("/linux64/libsodium.so"))
+            : Optional.empty();
     for (int i = 0; library.isEmpty() && i < SYSTEM_NAMES.size(); i++) {
       library = open(SYSTEM_NAMES.get(i));
     }
     return library;
+  }
+
+  /** The image's copy of the bundled one. A machine's nodes share its pages, and keep them warm. */
+  private static Optional<SymbolLookup> unpacked() {
+    return Optional.ofNullable(System.getProperty("harrow.native"))
+        .flatMap(directory -> open(directory + "/libsodium.so"));
   }
 
   /** Through a file that exists only in memory: nothing to race for, and nothing left by a kill. */

@@ -165,6 +165,7 @@ final class SodiumSuite implements Suite {
         require(
             call.invoke(
                 encrypt, text, NULL, text, len, header, adLen, NULL, call.put(nonce), address));
+        call.onSecretsOverwritten();
         call.get(text, out, outOff, len + TAG_BYTES);
       } finally {
         Reference.reachabilityFence(key);
