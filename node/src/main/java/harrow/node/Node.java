@@ -8,6 +8,7 @@ import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.crypto.Revocation;
 import harrow.node.clients.Switchboard;
+import harrow.node.drill.Compilers;
 import harrow.node.drill.Drill;
 import harrow.node.metrics.MetricsServer;
 import harrow.node.settings.Settings;
@@ -226,11 +227,15 @@ public final class Node {
     return reached.join();
   }
 
-  /** The launcher asks for it where there are cores to spare. */
+  /**
+   * It comes before any join, since a cold member slows all its groups. The launcher asks for it
+   * where there are cores to spare.
+   */
   private static void warmUp() {
     if (Boolean.getBoolean("harrow.drill")) {
       Log lost = new Log(new PrintStream(OutputStream.nullOutputStream(), true, UTF_8));
-      Thread.ofPlatform().name("drill").daemon().start(() -> Drill.run(lost::record));
+      Drill.run(lost::record);
+      Compilers.awaitIdle();
     }
   }
 
