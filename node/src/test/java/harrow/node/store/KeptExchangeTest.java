@@ -55,6 +55,16 @@ class KeptExchangeTest extends KeptCamp {
   }
 
   @Test
+  void aShortMessageCostsUnderSixteenBytesBesidesItsPayload() {
+    List<String> orders = sendMany(ana, "order ", 1000);
+    camp.link(ana, bo);
+    camp.settle();
+
+    assertThat(told(bo)).isEqualTo(orders);
+    assertThat(camp.takeTraffic()).isLessThan(1000 * 216);
+  }
+
+  @Test
   void comparingCostsInProportionToWhatDiffers() {
     for (int run = 0; run < 200; run++) {
       ana.reboot();

@@ -5,6 +5,7 @@ import static harrow.protocol.wire.MalformedException.require;
 import harrow.crypto.Credential;
 import harrow.crypto.Hash;
 import harrow.crypto.Identity;
+import harrow.protocol.api.Payload;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 
@@ -23,6 +24,9 @@ public record Post(
   private static final String LABEL = "harrow kept message";
   private static final int LINKED = 1;
   private static final int SIGNED = 2;
+
+  /** A message that continues another has no link, and uses that bit for this. */
+  private static final int TEXT = 1;
 
   /** The hash that is signed, and that the next message links to. */
   public byte[] hash(Digest feed) {
@@ -64,6 +68,43 @@ public record Post(
     if (withSignature) {
       out.raw(signature);
     }
+  }
+
+  /** Whether it differs from that one, the last of its feed, in little but its payload. */
+  public boolean continues(Post last) {
+    return seq == last.seq + 1
+        && previousUs == last.timeUs
+        && timeUs >= last.timeUs
+        && body.keepS() == last.body.keepS()
+        && body.key().isEmpty()
+        && body.file() == null;
+  }
+
+  /**
+   * Writes only what does not follow from the message that it {@linkplain #continues continues}.
+   */
+  public void writeAsNext(Writer out, boolean withSignature) {
+    out.number((body.payload().text() ? TEXT : 0) | (withSignature ? SIGNED : 0));
+    out.number(timeUs - previousUs).number(timeUs - sentUs);
+    out.raw(withSignature ? signature : new byte[0]).raw(body.payload().bytes());
+  }
+
+  /** Reads, up to the end, the message that continues this one. It checks no signature. */
+  public Post readNext(Reader in, Digest itsLink) {
+    int form = in.upTo(TEXT | SIGNED);
+    long nextUs = timeUs + in.number();
+    long nextSentUs = nextUs - in.number();
+    byte[] nextSignature = in.raw((form & SIGNED) != 0 ? FeedHeader.SIGNATURE_BYTES : 0);
+    require(
+        seq < Spans.MAX_SEQ
+            && nextUs >= timeUs
+            && nextUs <= FeedHeader.MAX_TIME_US
+            && nextSentUs >= 0
+            && in.remaining() <= Payload.MAX_BYTES,
+        "not a kept message");
+    Payload payload = new Payload(in.raw(in.remaining()), (form & TEXT) != 0);
+    Body nextBody = new Body(payload, body.keepS(), "", null);
+    return new Post(seq + 1, nextUs, timeUs, nextSentUs, nextBody, itsLink, nextSignature);
   }
 
   /** It checks no signature. A message that was written without its link is given that one. */

@@ -22,6 +22,9 @@ final class FeedIntake {
   /** Runs grow a little where holders join theirs up. Beyond this, the reply is not honest. */
   private static final int MAX_RUN_BYTES = 16 * FeedReply.RUN_BYTES;
 
+  /** What a message counts besides its bytes in the reply, so that empty ones are bounded too. */
+  private static final int POST_BYTES = 32;
+
   /** What a part of the reply has come to. */
   enum Effect {
     NONE,
@@ -103,7 +106,8 @@ final class FeedIntake {
         : Effect.NONE;
   }
 
-  Effect onPost(Query.Follow query, Reader in) {
+  /** A message that {@code continues} the last one is written as its difference from it. */
+  Effect onPost(Query.Follow query, Reader in, boolean continues) {
     Posts posts = kept.posts();
     if (current == null || !(posts.feeds.find(current) instanceof Feed feed)) {
       return Effect.NONE;
@@ -111,13 +115,18 @@ final class FeedIntake {
     int bytes = in.remaining();
     long leftUs = in.upTo(Integer.MAX_VALUE) * Reply.LIFE_STEP_US;
     Digest link = run.isEmpty() ? Digest.NONE : run.getLast().post.linkForNext(feed.id);
-    Post post = Post.read(in, feed.header, link);
+    require(!continues || !run.isEmpty(), "nothing to continue");
+    Post post =
+        continues ? run.getLast().post.readNext(in, link) : Post.read(in, feed.header, link);
+    if (continues) {
+      leftUs = Math.min(run.getLast().leftUs + leftUs, post.body().keepS() * SECOND);
+    }
     if (!post.link().equals(link)) {
       endRun();
     }
     run.add(new Unproved(post, leftUs));
     if (!post.isSigned()) {
-      runBytes += bytes;
+      runBytes += bytes + POST_BYTES;
       require(
           runBytes <= MAX_RUN_BYTES && feed.header.kind() != FeedHeader.Kind.KEYED, "no signature");
       return Effect.NONE;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FeedReply {
   /** A run of messages shares one signature up to this size, which is also what a cut can waste. */
-  static final int RUN_BYTES = 4 << 10;
+  static final int RUN_BYTES = 8 << 10;
 
   private final Reply reply;
   private final Posts posts;
@@ -34,6 +34,7 @@ final class FeedReply {
   /** It is written once it is known whether the next message can prove it. */
   private @Nullable HeldPost pending;
 
+  private @Nullable HeldPost written;
   private int runBytes;
 
   FeedReply(Reply reply, Posts posts, String asker, Map<Digest, Spans> comingLive) {
@@ -133,15 +134,30 @@ final class FeedReply {
                       && runBytes + held.row().bytes().length + next.row().bytes().length
                           < RUN_BYTES));
       if (provedByNext || post.isSigned()) {
-        Writer out =
-            new Writer(held.row().bytes().length)
-                .u8(Reply.POST)
-                .number(Math.ceilDiv(held.row().dueUs() - nowUs, Reply.LIFE_STEP_US));
-        post.write(out, held.feed().header, runBytes == 0, !provedByNext);
-        reply.part(out);
+        write(held, !provedByNext);
       }
       runBytes = provedByNext ? runBytes + held.row().bytes().length : 0;
     }
     pending = runBytes > 0 || !reply.isFull() ? next : null;
+  }
+
+  private void write(HeldPost held, boolean withSignature) {
+    Writer out = new Writer(held.row().bytes().length);
+    if (runBytes > 0
+        && written instanceof HeldPost last
+        && held.post().continues(last.post())
+        && stepsLeft(held) >= stepsLeft(last)) {
+      out.u8(Reply.NEXT_POST).number(stepsLeft(held) - stepsLeft(last));
+      held.post().writeAsNext(out, withSignature);
+    } else {
+      out.u8(Reply.POST).number(stepsLeft(held));
+      held.post().write(out, held.feed().header, runBytes == 0, withSignature);
+    }
+    reply.part(out);
+    written = held;
+  }
+
+  private long stepsLeft(HeldPost held) {
+    return Math.ceilDiv(held.row().dueUs() - nowUs, Reply.LIFE_STEP_US);
   }
 }

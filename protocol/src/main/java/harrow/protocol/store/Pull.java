@@ -185,7 +185,8 @@ final class Pull {
       case Reply.HEADER ->
           note(intake.onHeader(asFollow(query), authors.get(in.upTo(authors.size() - 1)), in));
       case Reply.FEED -> note(intake.onFeed(asFollow(query), in));
-      case Reply.POST -> note(intake.onPost(asFollow(query), in));
+      case Reply.POST -> note(intake.onPost(asFollow(query), in, false));
+      case Reply.NEXT_POST -> note(intake.onPost(asFollow(query), in, true));
       case Reply.DONE -> onDone(query, in.number());
       // A later build may add parts.
       default -> {}

@@ -35,6 +35,9 @@ final class Reply {
 
   static final int POST = 6;
 
+  /** A message that is written as its difference from the one before it in a run. */
+  static final int NEXT_POST = 7;
+
   /** A kept message's time left is rounded up to this. */
   static final long LIFE_STEP_US = 100 * MS;
 
