@@ -49,9 +49,13 @@ final class Jvm {
 
   /** What the node pays now for work that would take a warm one this long. */
   long charge(long warmUs) {
-    long extraUs = Math.min(surchargeUs, Math.round(warmUs * (costs.coldFactor() - 1)));
+    long extraUs = surchargeOn(warmUs);
     surchargeUs -= extraUs;
     return warmUs + extraUs;
+  }
+
+  long surchargeOn(long warmUs) {
+    return Math.min(surchargeUs, Math.round(warmUs * (costs.coldFactor() - 1)));
   }
 
   /** Returns how much of the time it used. */

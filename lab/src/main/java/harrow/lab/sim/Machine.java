@@ -127,6 +127,11 @@ final class Machine {
     return Math.round(workUs * core.slowness);
   }
 
+  /** How long the node now takes for what it would do in that time if it were warm. */
+  long coldTimeForUs(long warmUs) {
+    return warmUs + jvm.surchargeOn(warmUs);
+  }
+
   /** Takes the core for work that a warm node does in that time, and returns when it is done. */
   long spend(long nowUs, long warmUs) {
     core.reach(nowUs);

@@ -16,6 +16,9 @@ sealed interface Pacing permits InstantPacing, PaidPacing {
 
   void transmit(Address to, byte[] datagram, int length);
 
+  /** The process has ended, and sends nothing more. */
+  default void kill() {}
+
   /** The cycle under way has delivered a message. */
   default void delivered() {}
 

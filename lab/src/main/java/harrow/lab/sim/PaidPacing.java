@@ -39,6 +39,7 @@ final class PaidPacing implements Pacing {
   private Phase phase = Phase.ASLEEP;
   private Rest rest = Rest.NONE;
   private long deafUntilUs;
+  private boolean killed;
 
   // These describe the latest cycle.
   private long beganUs;
@@ -48,6 +49,12 @@ final class PaidPacing implements Pacing {
   private double earlierCryptoUs;
   private long workUs;
   private long paidUs;
+  private boolean transmitted;
+  private long departedUs;
+  private long earlierTakenUs;
+
+  /** How many times as long as its processor time it is forecast to take, or 0 on a warm core. */
+  private double coldStretch;
 
   PaidPacing(CoreCosts costs, Machine machine, Shard shard, Exit exit) {
     this.costs = costs;
@@ -76,13 +83,39 @@ final class PaidPacing implements Pacing {
 
   @Override
   public void transmit(Address to, byte[] datagram, int length) {
-    if (departures.isEmpty()) {
+    if (!transmitted) {
+      transmitted = true;
       // A client gets its deliveries before they are acknowledged.
-      departures.add(new Departure(workSoFarUs(), exit::flushClient));
+      depart(exit::flushClient);
     }
     plainWorkUs += costs.sendUs() + bytesUs(length);
     byte[] copy = Arrays.copyOf(datagram, length);
-    departures.add(new Departure(workSoFarUs(), () -> exit.send(to, copy, length)));
+    depart(() -> exit.send(to, copy, length));
+  }
+
+  /**
+   * A real node reads the clock as it sends, and so knows how late a packet leaves. Here that must
+   * be told before the turns have been taken. On a cold core they take many times as long as the
+   * work, so there the time is forecast from the last cycle, and the packet keeps to the forecast.
+   */
+  private void depart(Runnable send) {
+    if (coldStretch == 0) {
+      departures.add(new Departure(workSoFarUs(), send));
+    } else {
+      departedUs = beganUs + elapsedUs();
+      shard.at(
+          departedUs,
+          () -> {
+            if (!killed) {
+              send.run();
+            }
+          });
+    }
+  }
+
+  @Override
+  public void kill() {
+    killed = true;
   }
 
   @Override
@@ -92,7 +125,8 @@ final class PaidPacing implements Pacing {
 
   @Override
   public long elapsedUs() {
-    return machine.timeForUs(workSoFarUs());
+    long warmUs = machine.timeForUs(workSoFarUs());
+    return coldStretch == 0 ? warmUs : Math.round(coldStretch * machine.coldTimeForUs(warmUs));
   }
 
   @Override
@@ -103,6 +137,10 @@ final class PaidPacing implements Pacing {
   private void begin(Life life, long nowUs) {
     beganUs = nowUs;
     paidUs = 0;
+    transmitted = false;
+    earlierTakenUs = machine.takenUs();
+    int cold = machine.core.cold();
+    coldStretch = cold == 0 ? 0 : Math.max(coldStretch, 1 + cold);
     earlierCryptoUs = shardsCryptoUs();
     plainWorkUs = costs.wakeUs() + life.socket.requests.size() * costs.deliveryUs();
     flooded = life.waiting() > FLOOD_DATAGRAMS;
@@ -126,7 +164,11 @@ final class PaidPacing implements Pacing {
     }
     paidUs += sliceUs;
     phase = paidUs < workUs ? Phase.WORKING : Phase.ENDING;
-    return nowUs + tookUs;
+    if (coldStretch > 0) {
+      coldStretch =
+          (double) (nowUs + tookUs - beganUs) / Math.max(1, machine.takenUs() - earlierTakenUs);
+    }
+    return phase == Phase.ENDING ? Math.max(nowUs + tookUs, departedUs) : nowUs + tookUs;
   }
 
   private long end(Life life, long nowUs) {

@@ -165,6 +165,7 @@ final class SimNode {
 
   void kill() {
     storeDisk.close();
+    pacing.kill();
     life = null;
     starting = false;
     machine.killed(shard.nowUs());

@@ -11,6 +11,7 @@ import harrow.crypto.Secret;
 import harrow.lab.plan.Plan;
 import harrow.lab.report.Report;
 import harrow.lab.scenario.ScenarioParser;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,6 +57,28 @@ class CoreCostsTest {
     assertThat(heard).hasSize(100);
     assertThat(heard.getLast().atUs() - heard.getFirst().atUs()).isBetween(49_500L, 49_600L);
     assertThat(longestCycleUs(0)).isBetween(50_000L, 50_100L);
+  }
+
+  @Test
+  void onAColdCoreANodeKnowsHowLateEachPacketLeaves() {
+    List<Long> lagsUs = new ArrayList<>();
+    nodes
+        .getFirst()
+        .at(
+            1,
+            effects -> {
+              for (int i = 0; i < 20; i++) {
+                effects.transmit(Addresses.of(41), new byte[500], 500);
+                lagsUs.add(effects.lagUs(1_000_000));
+              }
+            });
+    run(
+        "nodes = 4, jvm_compile_ms = 2000, jvm_cold_factor = 3, jvm_cold_ms = 100, core = {send_us = 1000}");
+
+    List<Instrument.Heard> heard = nodes.get(41).heard;
+    // Each costs three times the price, and the node has a fifth of the core.
+    assertThat(lagsUs.getLast() - lagsUs.getFirst()).isBetween(285_000L, 290_000L);
+    assertThat(heard.getLast().atUs() - heard.getFirst().atUs()).isBetween(284_000L, 291_000L);
   }
 
   @Test
