@@ -10,6 +10,7 @@ import harrow.protocol.link.Links;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.membership.Group;
 import harrow.protocol.station.Contact;
+import harrow.protocol.station.Starvation;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -97,7 +98,9 @@ final class Groups {
 
   /** Each group in turn has the first call on what is scarce. */
   void takeTurns() {
-    if (station.checks.refill() || station.clientsWereFull || links.budget().room() <= 0) {
+    if (station.checks.refill(Starvation.isShownBy(station.agenda.pressure()))
+        || station.clientsWereFull
+        || links.budget().room() <= 0) {
       station.clientsWereFull = false;
       Collections.rotate(groups, 1);
     } else if (station.linksWereFull && groups.size() > 1) {

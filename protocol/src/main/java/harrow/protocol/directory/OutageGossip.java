@@ -58,7 +58,7 @@ public final class OutageGossip {
     long knownUs = Math.max(Promised.FADE_US, told.allowanceUs(nowUs));
     if (health.worstOutage().allowanceUs(nowUs) > knownUs + CHANGE_US) {
       told = health.worstOutage();
-      links.nearbyBut(source).forEach(news()::postTo);
+      links.gossipersBut(source).forEach(news()::postTo);
     }
   }
 

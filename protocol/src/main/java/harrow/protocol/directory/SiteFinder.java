@@ -74,7 +74,7 @@ public final class SiteFinder {
     }
     SiteName before = mine();
     boolean agreed = theirs.term() == term && theirs.name().equals(before.name());
-    if (!agreed && !from.hasAnswered(station.nowUs())) {
+    if (!agreed && !from.hasJustAnswered()) {
       // An idle link may have been near long ago. The peer's reply shows whether it still is.
       before.postTo(from);
       return;

@@ -115,7 +115,7 @@ public final class UplinkGossip {
 
   private void flood(@Nullable Link source) {
     toldUs = station.nowUs();
-    links.nearbyBut(source).forEach(register()::postTo);
+    links.gossipersBut(source).forEach(register()::postTo);
   }
 
   private UplinkNews register() {

@@ -61,6 +61,9 @@ record Header(
   private static final int BEAT = 2;
   private static final int EXPECTED = 4;
 
+  /** The third bit of the pressure, for which the flags have no room. */
+  private static final int STARVED = 8;
+
   /** That of the express lane takes no room until the lane is used. */
   record Receipts(Receipt control, Receipt messages, Receipt express) {}
 
@@ -134,10 +137,11 @@ record Header(
             | (sizeHeard > 0 ? SIZE : 0)
             | (means.rate > 0 ? UPLINK : 0)
             | (receipts != null ? RECEIPTS : 0)
-            | means.pressure << PRESSURE_SHIFT);
+            | (means.pressure & 3) << PRESSURE_SHIFT);
     boolean express = receipts != null && !receipts.express.equals(Receipt.EMPTY);
     out.number(
-            epoch << 3
+            epoch << 4
+                | (means.pressure > 3 ? STARVED : 0)
                 | (means.expected > 0 ? EXPECTED : 0)
                 | (beatUs != NONE ? BEAT : 0)
                 | (express ? EXPRESS : 0))
@@ -179,7 +183,7 @@ record Header(
     boolean uplink = (flags & UPLINK) != 0;
     Means means =
         new Means(
-            flags >> PRESSURE_SHIFT,
+            flags >> PRESSURE_SHIFT | ((head & STARVED) != 0 ? 4 : 0),
             uplink ? in.roughly() : 0,
             uplink ? in.roughly() : 0,
             (head & EXPECTED) != 0 ? in.roughly() : 0);
@@ -191,7 +195,7 @@ record Header(
     return new Header(
         (flags & PROBE) != 0,
         (flags & PADDED) != 0,
-        head >> 3,
+        head >> 4,
         stamp,
         echo,
         held & UNKNOWN_HOLD,

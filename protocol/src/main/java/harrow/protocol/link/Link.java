@@ -9,6 +9,8 @@ import harrow.protocol.api.Status;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
+import harrow.protocol.station.Promised;
+import harrow.protocol.station.Starvation;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -246,6 +248,21 @@ public final class Link implements Channel {
   /** Whether a probe asked for at that time or later was answered, so that both directions work. */
   public boolean hasAnswered(long sinceUs) {
     return reachability.hasAnswered(sinceUs);
+  }
+
+  /** The same for the present, as nearly as two ends that may be starved can show it (L20). */
+  public boolean hasJustAnswered() {
+    return hasAnswered(agenda.nowUs() - (hasStarvedEnd() ? Promised.DEEPEST_QUEUE_US : 0));
+  }
+
+  /** How short of processor time the peer last said that it was (L14). */
+  public int peerPressure() {
+    return path.peerPressure();
+  }
+
+  /** L20: whether this node or the peer should be spared all that can wait. */
+  public boolean hasStarvedEnd() {
+    return Starvation.isShownBy(Math.max(agenda.pressure(), path.peerPressure()));
   }
 
   /**

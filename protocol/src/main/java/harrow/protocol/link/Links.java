@@ -352,6 +352,13 @@ public final class Links {
     return all().stream().filter(link -> link != source && isNearby(link)).toList();
   }
 
+  /** Those for news that can be done without. A starved node has it only by its trees (L20). */
+  public List<Link> gossipersBut(@Nullable Link source) {
+    return nearbyBut(source).stream()
+        .filter(link -> link.isWatched() || !link.hasStarvedEnd())
+        .toList();
+  }
+
   /** How far apart a far link keeps its small packets just now, or 0 if the uplink has room. */
   public long gapUs() {
     return uplink.gapUs();

@@ -12,6 +12,7 @@ import harrow.protocol.path.PathEstimator;
 import harrow.protocol.path.PathMtu;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
+import harrow.protocol.station.Starvation;
 
 /**
  * Reads the peer's headers (L2): keeps its clock to echo, and passes what they show of delay, loss
@@ -47,6 +48,7 @@ final class Path implements Outbound.Fates {
   private boolean near;
   private boolean labelled;
   private int quickWanted = 1;
+  private int slowInARow;
 
   private int peerStamp = Header.NONE;
   private long peerStampUs = LONG_AGO;
@@ -155,6 +157,7 @@ final class Path implements Outbound.Fates {
       estimator.onTransit(nowUs, transitUs);
     }
     long sampleUs = nowUs - sentUs - (long) header.held() * Header.STAMP_UNIT_US;
+    slowInARow = nowUs - resumedUs < Uplink.STALL_MEMORY_US ? 0 : slowInARow;
     if (!timed) {
       // A starved node must go on measuring. It takes off what it knows of its own lateness. The
       // rest may be its own too, and so is no sign of a queue.
@@ -200,7 +203,11 @@ final class Path implements Outbound.Fates {
     int quickNeeded = peerPressure() > 0 ? 1 : QUICK_IN_A_ROW;
     quickWanted =
         sampleUs < NEAR_US ? Math.clamp(quickWanted - 1, 0, quickNeeded - 1) : QUICK_IN_A_ROW;
-    near = labelled ? near : quickWanted == 0 || (near && estimator.minRttUs() < 2 * NEAR_US);
+    // Two starved nodes delay each other as steadily as a longer route would.
+    boolean slow = sampleUs >= 2 * NEAR_US && !Starvation.isShownBy(peerPressure());
+    slowInARow = slow ? Math.min(slowInARow + 1, QUICK_IN_A_ROW) : 0;
+    boolean stays = estimator.minRttUs() < 2 * NEAR_US || slowInARow < QUICK_IN_A_ROW;
+    near = labelled ? near : quickWanted == 0 || (near && stays);
     if (measuresUplink()) {
       uplink.onRoundTrip(estimator.longRttUs());
     }
@@ -338,6 +345,14 @@ final class Path implements Outbound.Fates {
 
   boolean measuresUplink() {
     return isFar() && !bystander;
+  }
+
+  /**
+   * L20: how many bytes of messages may be in flight. A starved peer reads its socket in order, so
+   * whatever it is sent beyond a few packets only keeps its roll calls waiting.
+   */
+  int messageWindow() {
+    return Math.min(window.bytes(), Starvation.windowBytes(peerPressure()));
   }
 
   int peerPressure() {

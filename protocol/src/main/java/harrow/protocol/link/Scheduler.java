@@ -2,6 +2,7 @@ package harrow.protocol.link;
 
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Counters;
+import harrow.protocol.api.Effects;
 import harrow.protocol.congestion.Budget;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
@@ -15,16 +16,28 @@ import java.util.List;
  * have a share apart (L15).
  */
 final class Scheduler {
+  /**
+   * L20: one poll sends messages for no longer than this. A parent that sent all it had would come
+   * back to ever more, and meanwhile answer neither a probe nor a roll call.
+   */
+  private static final long SLICE_US = 3 * Agenda.TICK_US;
+
+  /** The slice begins after so many packets, so that most polls never read the clock for it. */
+  private static final int UNTIMED_PACKETS = 32;
+
   private final Agenda agenda;
+  private final Effects effects;
   private final Counters counters;
   private final Uplink uplink;
   private final Budget budget;
   private final List<Link> waiting = new ArrayList<>();
   private final List<Link> bystanders = new ArrayList<>();
+  private final List<Link> preempted = new ArrayList<>();
   private long turns;
 
   Scheduler(Station station, Uplink uplink) {
     agenda = station.agenda;
+    effects = station.effects;
     counters = station.counters;
     this.uplink = uplink;
     budget = uplink.budget;
@@ -38,6 +51,8 @@ final class Scheduler {
   void send(List<Link> due, boolean all) {
     int busy = 0;
     int silent = 0;
+    int sent = 0;
+    long sliceEndUs = Agenda.NEVER;
     for (int i = 0; i < due.size(); i++) {
       Link link = due.get(i);
       agenda.beginTurn();
@@ -50,6 +65,15 @@ final class Scheduler {
         if (link.isFar() && (budget.controller.isLimited() || startsSlowly(link))) {
           (link.isBystander() ? bystanders : waiting).add(link);
           break;
+        }
+        if (++sent >= UNTIMED_PACKETS && link.poller.need().compareTo(Sender.Need.MESSAGES) >= 0) {
+          long lagUs = effects.lagUs(agenda.nowUs());
+          sliceEndUs = Math.min(sliceEndUs, lagUs + SLICE_US);
+          if (lagUs > sliceEndUs) {
+            preempted.add(link);
+            agenda.due(agenda.nowUs() + 1);
+            break;
+          }
         }
         link.poller.sendNext();
       }
@@ -64,10 +88,10 @@ final class Scheduler {
       serveOneOf(waiting);
     }
     while (!bystanders.isEmpty() && agenda.due(uplink.bystanders.openAtUs())) {
-      long sent = counters.get(Counter.BYTES_SENT);
+      long before = counters.get(Counter.BYTES_SENT);
       serveOneOf(bystanders);
       uplink.bystanders.spend(
-          agenda.nowUs(), counters.get(Counter.BYTES_SENT) - sent + Budget.HEADER_BYTES);
+          agenda.nowUs(), counters.get(Counter.BYTES_SENT) - before + Budget.HEADER_BYTES);
     }
     long queuedBytes = 0;
     for (int i = 0; i < waiting.size(); i++) {
@@ -79,9 +103,11 @@ final class Scheduler {
     }
   }
 
-  /** The links that still wait for the budget take part in the next poll. */
+  /** The links that still wait for the budget or for time are the first in the next poll. */
   void keepRefusedIn(ActiveLinks active) {
-    if (!waiting.isEmpty() || !bystanders.isEmpty()) {
+    if (!waiting.isEmpty() || !bystanders.isEmpty() || !preempted.isEmpty()) {
+      preempted.forEach(active::touch);
+      preempted.clear();
       waiting.forEach(active::touch);
       bystanders.forEach(active::touch);
       waiting.clear();

@@ -10,8 +10,8 @@ import harrow.protocol.congestion.Budget;
 import harrow.protocol.congestion.UplinkController;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
-import harrow.protocol.station.Pressure;
 import harrow.protocol.station.Promised;
+import harrow.protocol.station.Starvation;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
@@ -75,7 +75,7 @@ final class Sender {
   void acknowledgeSoon(boolean gap) {
     acknowledging = true;
     long delayUs =
-        Math.max(Watch.ACK_DELAY_US + Pressure.restUs(path.peerPressure()), path.gapUs());
+        Math.max(Watch.ACK_DELAY_US + Starvation.cycleUs(path.peerPressure()), path.gapUs());
     acknowledgeAtUs =
         Math.min(acknowledgeAtUs, gap ? packetUs + path.gapUs() : agenda.nowUs() + delayUs);
   }
@@ -107,7 +107,7 @@ final class Sender {
     boolean deferred = stream.hasDeferredReady(window);
     if (!control
         && !deferred
-        && !stream.messagesOut.isReady(window)
+        && !stream.messagesOut.isReady(path.messageWindow())
         && stream.unreliable.isEmpty()) {
       return hasCopies(stream) && agenda.due(packetUs + TICK_US) ? Need.COPIES : Need.NOTHING;
     }
@@ -154,8 +154,8 @@ final class Sender {
   private boolean isGathering(Stream stream) {
     return path.peerPressure() > 0
         && stream.messagesOut.queuedBytes() < path.mtu.bytes()
-        && chunksUs < agenda.nowUs()
-        && !agenda.due(chunksUs + Pressure.gatherUs(path.peerPressure()));
+        && (chunksUs < agenda.nowUs() || Starvation.isShownBy(path.peerPressure()))
+        && !agenda.due(chunksUs + Starvation.gatherUs(path.peerPressure()));
   }
 
   /**
@@ -211,7 +211,9 @@ final class Sender {
   private boolean sendPacket(Session session, Stream stream) {
     boolean overdue = watch.isOverdue();
     // Should the path have narrowed, these are the packets that must get through.
-    boolean careful = overdue || stream.hasRepairs();
+    // A starved peer is late anyway, and small packets would make it later.
+    boolean careful =
+        (overdue && !Starvation.isShownBy(path.peerPressure())) || stream.hasRepairs();
     int limit =
         careful ? Promised.LEAST_DATAGRAM_BYTES : Math.min(path.mtu.bytes(), suitableBytes());
     releaseNotes(stream);
@@ -258,7 +260,7 @@ final class Sender {
   }
 
   private void fill(Stream stream, Outbound lane, int limit) {
-    while (lane.isReady(path.window.bytes())) {
+    while (lane.isReady(lane == stream.messagesOut ? path.messageWindow() : path.window.bytes())) {
       boolean repair = lane.hasRepairs();
       boolean paced = startsSlowly(stream.isHurried());
       Outbound.Sent sent = repair ? lane.nextRepair(room(limit)) : lane.nextNew(room(limit));
@@ -296,6 +298,9 @@ final class Sender {
         || sent.urgency == Urgency.ROUTINE
         || sent.urgency == Urgency.BULK
         || !uplink.isLossy(agenda.nowUs())) {
+      return false;
+    }
+    if (Starvation.isShownBy(Math.max(agenda.pressure(), path.peerPressure()))) {
       return false;
     }
     boolean uncongested = path.gapUs() <= Watch.ACK_DELAY_US && path.window.isCalm(agenda.nowUs());

@@ -10,8 +10,8 @@ import harrow.protocol.liveness.NetworkHealth;
 import harrow.protocol.liveness.Peak;
 import harrow.protocol.path.PathEstimator;
 import harrow.protocol.station.Agenda;
-import harrow.protocol.station.Pressure;
 import harrow.protocol.station.Promised;
+import harrow.protocol.station.Starvation;
 
 /** Sets the terms of a link's {@link FailureDetector} from its path and from who needs it (L6). */
 final class Watch {
@@ -116,6 +116,11 @@ final class Watch {
           cameUs,
           Math.min(cameUs - heardUs - (skipped + 1L) * peerBeatUs, Promised.DEEPEST_QUEUE_US));
     }
+    if (Starvation.isShownBy(header.means().pressure())) {
+      // Its next cycle has all that came during this one to deal with, and may be far longer.
+      peerStalls.add(
+          cameUs, Math.min(3 * Starvation.cycleUs(path.peerPressure()), Promised.FADE_US));
+    }
     heardUs = on ? cameUs : LONG_AGO;
     if (header.beatUs() != Header.NONE && skipped >= 0) {
       peerBeatUs = header.beatUs();
@@ -175,7 +180,7 @@ final class Watch {
   private FailureDetector.Terms terms(boolean inFlight) {
     long nowUs = agenda.nowUs();
     PathEstimator estimator = path.estimator();
-    long restUs = Pressure.restUs(Math.max(agenda.pressure(), path.peerPressure()));
+    long restUs = Starvation.restUs(Math.max(agenda.pressure(), path.peerPressure()));
     // A busy link meets any queue as soon as the others do.
     long queueUs = path.isFar() && peerBeatUs > BeatInterval.BUSY_US ? uplink.queuesUs(nowUs) : 0;
     long longRttUs = patienceFor(estimator.longRttUs());
@@ -188,8 +193,11 @@ final class Watch {
       // So many packets show their gaps directly.
       jitterUs = Math.min(jitterUs, peerStalls.us(nowUs) + PathEstimator.JITTER_US);
     }
-    long timeoutUs = longRttUs + 2 * (TICK_US + restUs);
-    long ackDelayUs = Math.max(ACK_DELAY_US + restUs, path.gapUs());
+    long starvedUs =
+        Starvation.cycleUs(path.peerPressure()) - Starvation.restUs(path.peerPressure());
+    long timeoutUs = longRttUs + 2 * (TICK_US + restUs) + starvedUs;
+    long cycleUs = Starvation.cycleUs(Math.max(agenda.pressure(), path.peerPressure()));
+    long ackDelayUs = Math.max(ACK_DELAY_US + cycleUs, path.gapUs());
     long stallUs = Math.max(uplink.ownStalls.us(nowUs), peerStalls.us(nowUs));
     long delayUs = Math.max(Promised.FADE_US + unmeasuredUs, STALL_GROWTH * stallUs);
     long toleranceUs =
@@ -255,7 +263,10 @@ final class Watch {
     wantedUs = isThrifty() ? idleUs() : wantedUs;
     wantedUs =
         Math.max(
-            wantedUs, Math.max(3 * path.gapUs(), TICK_US + Pressure.restUs(agenda.pressure())));
+            wantedUs, Math.max(3 * path.gapUs(), TICK_US + Starvation.cycleUs(agenda.pressure())));
+    if (Starvation.isShownBy(path.peerPressure())) {
+      wantedUs = Math.max(wantedUs, TICK_US + Starvation.cycleUs(path.peerPressure()));
+    }
     long promisedUs = heartbeat.promisedUs();
     if (wantedUs < promisedUs || wantedUs > promisedUs + promisedUs / 8) {
       heartbeat.promise(Header.roundBeatUs(wantedUs));

@@ -69,6 +69,7 @@ final class Seat implements Rekey.Host {
   private final MemberCap cap;
 
   private @Nullable Member me;
+  private boolean provisional;
   private boolean leaving;
 
   Seat(
@@ -373,9 +374,16 @@ final class Seat implements Rekey.Host {
     credentials.poll();
   }
 
-  /** Until a view lists it, a member's rank follows what it learns of its site (T1). */
+  /**
+   * Until a view lists it, a member's rank follows what it learns of its site (T1). Its former
+   * ranks linger in greetings, and a whole view must not hang itself from a root that is not there.
+   */
   private void rankAsJoiner() {
-    tree.rerank(Rank.behind(overlay.uplinkClass(), Rank.of(group, station.contact())), true);
+    long rank = Rank.behind(overlay.uplinkClass(), Rank.of(group, station.contact()));
+    long root = tree.place().root();
+    boolean outranksAView = !Rank.isProvisional(root) && rank < root;
+    provisional = !station.knowsItsSite() || (provisional && !outranksAView);
+    tree.rerank(provisional ? Rank.provisional(rank) : rank, true);
   }
 
   /** V19: a parent that is not in the view may never call, nor let anybody else. */

@@ -2,6 +2,7 @@ package harrow.protocol.overlay;
 
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.link.Link;
+import harrow.protocol.station.Starvation;
 import java.util.Comparator;
 import java.util.List;
 
@@ -18,12 +19,14 @@ record Offer(Link link, Place place, boolean invites, long atUs) {
 
   /**
    * The best first, for a member of that rank. A better member of its own site comes before all
-   * else, so that a site needs one far link. Then the better root wins, and then the shorter path.
-   * One that is unsure of its place counts as a root itself, which it may be about to become.
+   * else, so that a site needs one far link. Then the better root wins, the less starved node, and
+   * the shorter path. One that is unsure of its place counts as a root itself, which it may be
+   * about to become.
    */
   static Comparator<Offer> orderFor(long rank) {
     return Comparator.<Offer, Boolean>comparing(offer -> offer.link.isFar() || offer.rank() > rank)
         .thenComparingLong(Offer::root)
+        .thenComparingInt(offer -> Starvation.levelOf(offer.link.peerPressure()))
         .thenComparingInt(offer -> offer.place.sure() ? offer.place.path().size() : 1)
         .thenComparingLong(Offer::rank);
   }

@@ -15,6 +15,7 @@ import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.RelayLoad;
+import harrow.protocol.station.Starvation;
 import harrow.protocol.station.Station;
 import java.util.List;
 import java.util.Map;
@@ -133,7 +134,7 @@ public final class Offloader {
     SortedMap<Member, Tree.Child> movable = movable();
     List<Member> willing =
         movable.entrySet().stream()
-            .filter(each -> each.getValue().busyPercent <= RelayLoad.ROOMY_PERCENT)
+            .filter(each -> hasRoom(each.getValue()))
             .map(Map.Entry::getKey)
             .toList();
     Delegation delegation = new Delegation(movable.size(), willing);
@@ -148,6 +149,15 @@ public final class Offloader {
       station.counters.add(Counter.CHILDREN_REDIRECTED, moved);
       station.effects.offloaded(tree.group(), station.load.busyPercent(), movable.size(), moved);
     }
+  }
+
+  /** In a site that has just started all are busy, but some have far shorter cycles than others. */
+  private boolean hasRoom(Tree.Child child) {
+    int own = station.agenda.pressure();
+    return child.busyPercent <= RelayLoad.ROOMY_PERCENT
+        || (child.busyPercent < 100
+            && Starvation.isShownBy(own)
+            && 4 * Starvation.cycleUs(child.link.peerPressure()) <= Starvation.cycleUs(own));
   }
 
   private SortedMap<Member, Tree.Child> movable() {

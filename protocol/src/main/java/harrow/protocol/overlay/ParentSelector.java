@@ -12,6 +12,7 @@ import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Shape;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
+import harrow.protocol.station.Starvation;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -310,12 +311,18 @@ public final class ParentSelector {
       if (redirection.expire(agenda.nowUs())) {
         aimAt(shape.parent());
       }
+      if (Starvation.isShownBy(agenda.pressure())
+          && !parent.link.isCongested()
+          && !(ideal != null && redirection.leadsTo(ideal))) {
+        // L20: in a site that has just started, all these handshakes would fall on its cold head.
+        return;
+      }
       preferNeighbour(shape);
       // Hung from its own subtree, a member would report that subtree's old needs as news.
       if (ideal != null
           && !ideal.name().equals(parent.link.name())
           && !tree.mayHaveBelow(view, shape.placeOf(ideal.name()))) {
-        approach(ideal);
+        approach(ideal, parent.link);
       }
       dialStandbys(shape);
     }
@@ -356,13 +363,15 @@ public final class ParentSelector {
         && place.root() == tree.place().root();
   }
 
-  private void approach(Member member) {
+  private void approach(Member member, Link parent) {
     Link link = links.to(member.contact());
     // Another run of that name is not in this view, and would take us for a joiner.
     boolean proved = link.mayJoin(tree.group()) && link.run() == member.origin().run();
     if (approaching && link.hasAnswered(triedIdealUs) && proved) {
       approaching = false;
-      tree.attach(Offer.ofRank(link, member.rank(), agenda.nowUs()));
+      if (redirection.leadsTo(member) || !isBetterOffWith(parent, link)) {
+        tree.attach(Offer.ofRank(link, member.rank(), agenda.nowUs()));
+      }
     } else if (agenda.due(triedIdealUs + retryUs)) {
       approaching = true;
       retryUs = Math.min(MAX_RETRY_US, 2 * retryUs);
@@ -371,6 +380,13 @@ public final class ParentSelector {
       link.probe();
       agenda.soon();
     }
+  }
+
+  /** L20: a starved parent would only have to send us on again. */
+  private static boolean isBetterOffWith(Link parent, Link ideal) {
+    return Starvation.isShownBy(ideal.peerPressure())
+        && ideal.peerPressure() > parent.peerPressure()
+        && !parent.isCongested();
   }
 
   /** Left until a fault, everyone's handshakes would come at once and crowd out the roll call. */

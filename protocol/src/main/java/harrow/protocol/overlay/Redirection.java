@@ -32,6 +32,10 @@ final class Redirection {
     return over;
   }
 
+  boolean leadsTo(Member member) {
+    return member.name().equals(delegate);
+  }
+
   /** The ideal parent in that shape, or null at the root. */
   @Nullable Member parentIn(Shape shape) {
     return delegate == null ? shape.parent() : shape.parentOr(delegate);

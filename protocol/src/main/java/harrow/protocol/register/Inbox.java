@@ -65,6 +65,9 @@ final class Inbox {
           each.remove();
           taken.accept(next.device());
           station.checks.spend();
+          if (!station.leisure.take()) {
+            return;
+          }
           if (station.checks.isSpent() && each.hasNext()) {
             station.agenda.wakeAt(station.nowUs() + Agenda.TICK_US);
             return;

@@ -342,7 +342,7 @@ final class Neighbour {
       return 0;
     }
     if (!link.isFar()) {
-      return Updates.MOST;
+      return link.hasStarvedEnd() ? Math.min(Updates.MOST, owedOfAbsent.size()) : Updates.MOST;
     }
 
     Share share =

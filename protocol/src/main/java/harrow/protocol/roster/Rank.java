@@ -12,7 +12,10 @@ import harrow.protocol.station.Contact;
  */
 public final class Rank {
   private static final int NODE_BITS = 39;
-  private static final int SITE_BITS = 22;
+  private static final int SITE_BITS = 21;
+
+  /** Above the two bits of the uplink's class. */
+  private static final long PROVISIONAL = 1L << (NODE_BITS + SITE_BITS + 2);
 
   private Rank() {}
 
@@ -26,6 +29,15 @@ public final class Rank {
   public static long behind(UplinkClass uplink, long rank) {
     int hashBits = SITE_BITS + NODE_BITS;
     return (long) uplink.code() << hashBits | (rank & ((1L << hashBits) - 1));
+  }
+
+  /** For a joiner that may yet find itself in another site. Any view's members outrank it. */
+  public static long provisional(long rank) {
+    return rank | PROVISIONAL;
+  }
+
+  public static boolean isProvisional(long rank) {
+    return rank == provisional(rank);
   }
 
   /** A node's rank within any site. */

@@ -40,6 +40,7 @@ public final class Agenda {
 
   final Load load;
   private final Pressure pressure;
+  private final Starvation starvation;
   private long nowUs;
   private boolean polling;
   private LongSupplier slipUs = () -> 0;
@@ -63,6 +64,7 @@ public final class Agenda {
     askedUs = nowUs;
     load = new Load(nowUs);
     pressure = new Pressure(load);
+    starvation = new Starvation(load);
   }
 
   public long nowUs() {
@@ -79,9 +81,9 @@ public final class Agenda {
     return pausedUs;
   }
 
-  /** From 0 to {@link Pressure#MAX_LEVEL} (L14). */
+  /** From 0 to {@link Pressure#MAX_LEVEL} (L14), or more while it is starved (L20). */
   public int pressure() {
-    return pressure.level();
+    return starvation.pressureOr(pressure.level());
   }
 
   /** The same while the machine is short of processor time, and otherwise 0. */
@@ -222,6 +224,7 @@ public final class Agenda {
     }
     polling = true;
     pressure.onPoll(nowUs);
+    starvation.onPoll();
     nextPollUs = spendToken(nextPollUs, pressure.intervalUs());
     nextRetryUs = spendToken(nextRetryUs, TICK_US);
     askedUs = NEVER;

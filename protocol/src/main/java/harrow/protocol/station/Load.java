@@ -36,6 +36,8 @@ public final class Load {
   private double wasteShare;
   private double delayUs;
 
+  private double cycleUs;
+
   Load(long nowUs) {
     spanStartUs = countedUntilUs = nowUs;
   }
@@ -69,6 +71,16 @@ public final class Load {
     return delayUs;
   }
 
+  /** How long it worked or waited for each poll of the last span. */
+  double cycleUs() {
+    return cycleUs;
+  }
+
+  /** When that span ended. */
+  long measuredUs() {
+    return spanStartUs;
+  }
+
   /** The node had been running for so long at that time. */
   void onWork(long untilUs, long forUs) {
     workUs += uncounted(untilUs, forUs);
@@ -81,7 +93,7 @@ public final class Load {
 
   /**
    * No time counts twice, and one pause counts for no more than a span. One that soon follows
-   * another counts in full, since a starved node has nothing but pauses.
+   * another, or a busy time, counts in full, since a starved node has nothing but pauses.
    */
   private long uncounted(long untilUs, long forUs) {
     long newUs = Math.min(forUs, untilUs - countedUntilUs);
@@ -92,7 +104,7 @@ public final class Load {
     if (newUs <= SPAN_US) {
       return newUs;
     }
-    boolean again = untilUs - newUs - stalledUs < MEMORY_US;
+    boolean again = untilUs - newUs - stalledUs < MEMORY_US || busyShare > 0.5;
     stalledUs = untilUs;
     return again ? newUs : SPAN_US;
   }
@@ -111,6 +123,7 @@ public final class Load {
     wasteShare =
         average(wasteShare, Math.min(1, (double) workUs / spanUs) * (1 - fullness), spanUs);
     delayUs = average(delayUs, Math.min(MAX_DELAY_US, (double) waitUs / polls), spanUs);
+    cycleUs = (double) (workUs + waitUs) / polls;
     spanStartUs = nowUs;
     workUs = waitUs = packets = bytes = polls = 0;
     return true;

@@ -5,6 +5,9 @@ package harrow.protocol.station;
  * of it at once would leave its links unanswered meanwhile, and be taken for dead.
  */
 public final class Quota {
+  /** A starved node has about an eighth of a core, or less. */
+  private static final int STARVED_PARTS = 8;
+
   private final int size;
   private long left;
 
@@ -23,9 +26,9 @@ public final class Quota {
   }
 
   /** Returns whether it had run out. */
-  public boolean refill() {
+  public boolean refill(boolean starved) {
     boolean spent = left == 0;
-    left = size;
+    left = starved ? size / STARVED_PARTS : size;
     return spent;
   }
 }

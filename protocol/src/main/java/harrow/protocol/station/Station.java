@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What all parts of one node share: who it is, what time it is, and its ways to the world. */
 public final class Station {
+  /** A handshake, a probe and an exchange of names take this many cycles at the two ends (D5). */
+  private static final int ELECTION_CYCLES = 8;
+
   /** As the node started. What it signs for a group goes by {@link #identityIn}. */
   public final Identity identity;
 
@@ -36,6 +39,7 @@ public final class Station {
   public final PairKeys pairKeys = new PairKeys(this);
   public final SigningBudget signing;
   public final RelayLoad relayLoad;
+  public final Leisure leisure;
 
   /** For checking signatures and making pair keys: about half a tick of one core. */
   public final Quota checks = new Quota(128);
@@ -63,6 +67,7 @@ public final class Station {
 
   private final String label;
   private Contact contact;
+  private long renamedUs = Agenda.LONG_AGO;
   private boolean hasLeftAddress;
   private @Nullable Address loopback;
   private int joins;
@@ -79,6 +84,7 @@ public final class Station {
     agenda = new Agenda(nowUs);
     load = agenda.load;
     relayLoad = new RelayLoad(load);
+    leisure = new Leisure(agenda);
     signing = new SigningBudget(agenda);
     revocations = new Revocations(identity.authority());
     credentials = new Credentials(identity);
@@ -107,8 +113,15 @@ public final class Station {
     return label;
   }
 
+  /** Whether it has a label, or its site's name has stood for longer than an election takes. */
+  public boolean knowsItsSite() {
+    long electionUs = ELECTION_CYCLES * Starvation.cycleUs(agenda.pressure());
+    return !label.isEmpty() || nowUs() - renamedUs >= electionUs;
+  }
+
   /** A node without a label has found that it belongs to that site. */
   public void foundIn(String site) {
+    renamedUs = nowUs();
     contact =
         new Contact(
             contact.name(), site, contact.address(), contact.local(), contact.twoNetworks());

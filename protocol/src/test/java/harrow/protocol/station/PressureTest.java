@@ -116,6 +116,17 @@ class PressureTest {
     assertThat(agenda.beginPoll()).isTrue();
   }
 
+  @Test
+  void aNodeWhoseCyclesAreLongSaysHowLongAndForgetsThatWithinTwoSeconds() {
+    workUs = 150 * MS;
+    pollsIn(2 * SECOND, 0);
+    assertThat(Starvation.cycleUs(agenda.pressure())).isEqualTo(180 * MS);
+
+    workUs = 0;
+    pollsIn(2 * SECOND, 0);
+    assertThat(Starvation.isShownBy(agenda.pressure())).isFalse();
+  }
+
   private long pollsIn(long forUs, long lateUs) {
     long polls = 0;
     for (long endUs = agenda.nowUs() + forUs; agenda.nowUs() < endUs; polls++) {

@@ -1,0 +1,50 @@
+package harrow.protocol.link;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.station.Pressure;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import org.junit.jupiter.api.Test;
+
+/** L20: what a path makes of a peer that says it is starved. */
+class StarvedPeerTest {
+  private static final int MOST_STARVED = Pressure.MAX_LEVEL + 3;
+
+  private final Path path = new Path(new Uplink(0));
+  private long nowUs = 10 * SECOND;
+
+  @Test
+  void itIsSentTwoPacketsOfMessagesAtATimeUntilItRecovers() {
+    echo(1, MS, MOST_STARVED);
+    assertThat(path.messageWindow()).isEqualTo(3 << 10);
+
+    echo(1, MS, Pressure.MAX_LEVEL);
+    assertThat(path.messageWindow()).isEqualTo(path.window.bytes());
+  }
+
+  @Test
+  void itsSteadyDelayDoesNotPutItInAnotherSite() {
+    echo(5, MS, 0);
+    echo(20, 200 * MS, MOST_STARVED);
+    assertThat(path.isFar()).isFalse();
+
+    echo(20, 200 * MS, 0);
+    assertThat(path.isFar()).isTrue();
+  }
+
+  private void echo(int times, long oneWayUs, int pressure) {
+    for (int i = 0; i < times; i++) {
+      int echo = Header.stampAt(nowUs);
+      int stamp = Header.stampAt(nowUs + oneWayUs);
+      Header.Means means = new Header.Means(pressure, 0, 0, 0);
+      Writer out = new Writer(64);
+      new Header(false, false, 0, stamp, echo, 0, 0, 0, 0, Header.NONE, means, null).write(out);
+      nowUs += 2 * oneWayUs;
+      path.onHeader(nowUs, Header.read(new Reader(out.toBytes())), false, LONG_AGO, 0);
+    }
+  }
+}
