@@ -65,6 +65,7 @@ public final class Offloader {
   }
 
   void reshape(long newView, Roster newRoster) {
+    station.relayLoad.onView(station.nowUs());
     view = newView;
     roster = newRoster;
     sampledUs = station.nowUs();
@@ -88,9 +89,11 @@ public final class Offloader {
       shed();
     }
     RelayLoad load = station.relayLoad;
+    boolean lasting = load.isOverloadedForLong(nowUs);
     if (load.isAmongHeaviest(nowUs, relayed)
+        && lasting
         && relayed >= LEAST_PACKETS
-        && (tree.children().size() > FEW ? load.isOverloaded() : load.isSaturated())
+        && (tree.children().size() > FEW || load.isSaturated())
         && nowUs - askedUs > SETTLING_US + 3 * tree.spanUs()
         && tree.isSure()
         && tree.place().path().size() < MAX_DEPTH) {

@@ -16,7 +16,12 @@ public final class RelayLoad {
   /** Longer than any busy group goes between two measurements. */
   private static final long MEMORY_US = SECOND / 2;
 
+  private static final long LASTING_US = SECOND;
+
   private final Load load;
+  private long viewUs = LONG_AGO;
+  private long askedUs = LONG_AGO;
+  private long easyUs;
   private double heaviest;
   private long heaviestUs = LONG_AGO;
 
@@ -26,6 +31,23 @@ public final class RelayLoad {
 
   public boolean isOverloaded() {
     return load.busyPercent() >= OVERLOADED_PERCENT;
+  }
+
+  /** A view has been installed in one of the node's groups. */
+  public void onView(long nowUs) {
+    viewUs = nowUs;
+  }
+
+  /**
+   * Whether the overload is one that moving children would help. A split or a heal fills every
+   * machine for a moment, and moves would only add to that. Parents ask several times a second.
+   */
+  public boolean isOverloadedForLong(long nowUs) {
+    if (!isOverloaded() || nowUs - askedUs > 2 * LASTING_US) {
+      easyUs = nowUs;
+    }
+    askedUs = nowUs;
+    return nowUs - easyUs >= LASTING_US && nowUs - viewUs >= 2 * LASTING_US;
   }
 
   public boolean isSaturated() {

@@ -21,7 +21,7 @@ class OffloaderTest {
 
   @Test
   void anOverloadedParentKeepsTheSquareRootOfItsChildren() {
-    root.overload(SECOND);
+    root.overload(2 * SECOND);
     camp.chat(3 * SECOND);
     assertThat(root.children()).isEqualTo(camp.nodes.subList(1, 4));
     assertThat(root.children()).allSatisfy(each -> assertThat(each.children()).hasSize(2));
@@ -43,8 +43,8 @@ class OffloaderTest {
 
   @Test
   void aBusyChildIsGivenNone() {
-    camp.nodes.get(1).overload(2 * SECOND);
-    root.overload(SECOND);
+    camp.nodes.get(1).overload(3 * SECOND);
+    root.overload(2 * SECOND);
     camp.chat(3 * SECOND);
     assertThat(root.children()).isEqualTo(camp.nodes.subList(1, 5));
     assertThat(camp.nodes.get(1).children()).isEmpty();
@@ -58,6 +58,23 @@ class OffloaderTest {
   }
 
   @Test
+  void norForABurst() {
+    root.overload(SECOND);
+    camp.chat(3 * SECOND);
+
+    assertThat(root.children()).hasSize(9);
+  }
+
+  @Test
+  void norForOneThatGoesWithAChangeOfView() {
+    camp.nodes.getLast().kill();
+    root.overload(2 * SECOND);
+    camp.chat(5 * SECOND);
+
+    assertThat(root.children()).hasSize(8);
+  }
+
+  @Test
   void norInAGroupThatIsQuiet() {
     root.overload(3 * SECOND);
     camp.network.run(3 * SECOND);
@@ -66,7 +83,7 @@ class OffloaderTest {
 
   @Test
   void childrenStayAwayThroughAChangeOfViewAndComeBackWithinTwoMinutes() {
-    root.overload(SECOND);
+    root.overload(2 * SECOND);
     camp.chat(3 * SECOND);
     List<Camp.Node> delegates = root.children();
     camp.nodes.getLast().kill();
@@ -79,7 +96,7 @@ class OffloaderTest {
 
   @Test
   void theLossOfADelegateCostsOneViewAndNoOtherMember() {
-    root.overload(SECOND);
+    root.overload(2 * SECOND);
     camp.chat(3 * SECOND);
     int views = root.views;
     assertThat(camp.nodes.get(2).children()).hasSize(2);
