@@ -435,7 +435,7 @@ public final class Engine implements Protocol {
   private Status statusOf(long nowUs, List<Group> shown) {
     moveTo(nowUs);
     return new StatusReport(station, links, groups, directory, probes, persistence)
-        .gather(shown, settings.seeds, dispatcher.revocations.informed());
+        .gather(shown, dispatcher.revocations.informed());
   }
 
   private void moveTo(long nowUs) {

@@ -1,7 +1,6 @@
 package harrow.protocol;
 
 import harrow.crypto.Credential;
-import harrow.protocol.api.Address;
 import harrow.protocol.api.Status;
 import harrow.protocol.congestion.UplinkController;
 import harrow.protocol.directory.Directory;
@@ -25,7 +24,7 @@ record StatusReport(
     Probes probes,
     Persistence persistence) {
   /** The informed are the peers that are known to have this node's revocations. */
-  Status gather(List<Group> shown, List<Address> seeds, List<String> informed) {
+  Status gather(List<Group> shown, List<String> informed) {
     UplinkController uplink = links.budget().controller;
     return new Status(
         new Status.Site(station.contact().site(), (long) uplink.capacity(), uplink.isLimited()),
@@ -34,7 +33,7 @@ record StatusReport(
                 links.status().stream().filter(peer -> !hasMoved(peer) && !isSpare(peer)),
                 probes.aliases().stream())
             .toList(),
-        directory.given(seeds),
+        directory.given(),
         station.twins.names(station.nowUs()),
         station.revocations.names(),
         station.revocations.generations(),

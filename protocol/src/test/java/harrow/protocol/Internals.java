@@ -5,6 +5,7 @@ import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Entropy;
 import harrow.crypto.Revocation;
 import harrow.protocol.api.Address;
+import harrow.protocol.directory.Directory;
 import harrow.protocol.keytree.Fold;
 import harrow.protocol.keytree.ViewKey;
 import harrow.protocol.link.Links;
@@ -95,7 +96,8 @@ public final class Internals {
 
   /** Its directory knows of these peers alone. */
   public void setDirectoryPeers(List<Address> peers) {
-    write(read(engine, "directory", "neighbours"), "addresses", peers);
+    ((List<?>) read(engine, "directory", "neighbours", "entries")).clear();
+    peers.forEach(peer -> ((Directory) read(engine, "directory")).seek(List.of(peer)));
   }
 
   public void setContact(Contact contact) {

@@ -101,6 +101,7 @@ final class Trials {
         file("quiet-radio", 1, UPLINK_KBIT_S.atMost(50)),
         file("busy-root", 1, WAIT_P99.atMost(1000)),
         file("blinking-dishes-small", 1, CATCH_UP_MAX.atMost(30_000)),
+        file("behind-nats", 0.1, WAIT_P99.atMost(1500)),
         file("first-split", 1),
         file("satellite", 1),
         file("rough-links", 1),

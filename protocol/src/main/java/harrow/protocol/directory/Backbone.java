@@ -4,13 +4,17 @@ import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.api.Address;
+import harrow.protocol.directory.Neighbours.Entry;
 import harrow.protocol.frame.NodeFrame.Beacon;
 import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
 import harrow.protocol.metered.QuietEdges;
 import harrow.protocol.session.TokenBucket;
 import harrow.protocol.station.Station;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +40,7 @@ final class Backbone {
   private final Station station;
   private final QuietEdges quiet;
   private final Neighbours neighbours;
-  private final Reserves reserves;
+  private final Links links;
   private final long me;
   private final Set<Link> children = new LinkedHashSet<>();
   private final LinkedHashMap<Long, Grave> graves = new LinkedHashMap<>();
@@ -48,6 +52,7 @@ final class Backbone {
   private boolean standing;
 
   private long rousedUs = LONG_AGO;
+  private int turn;
   private boolean mustRelay;
   private @Nullable Link parent;
   private long root;
@@ -60,11 +65,11 @@ final class Backbone {
   private long announcedUs = LONG_AGO;
   private long gossipUs = LONG_AGO;
 
-  Backbone(Station station, QuietEdges quiet, Neighbours neighbours, Reserves reserves) {
+  Backbone(Station station, Links links, Neighbours neighbours) {
     this.station = station;
-    this.quiet = quiet;
+    quiet = new QuietEdges(station, links);
     this.neighbours = neighbours;
-    this.reserves = reserves;
+    this.links = links;
     me = draw(station);
     root = me;
     pulsedUs = station.nowUs();
@@ -78,7 +83,7 @@ final class Backbone {
   }
 
   void onBeacon(Link from, Beacon beacon) {
-    neighbours.heardFrom(from);
+    neighbours.onBeacon(from);
     if (beacon.toParent()) {
       children.add(from);
     } else {
@@ -174,14 +179,14 @@ final class Backbone {
   }
 
   void onAnswer(Link link) {
-    if ((neighbours.contains(link) || reserves.contains(link)) && !needsNoGossip(link)) {
-      tell(link);
+    if (!needsNoGossip(link) && neighbours.contains(link)) {
+      gossipTo(link);
     }
   }
 
   /** Any frame will do, since its stream begins with our revocations (R1). */
   void onRevocation() {
-    reserves.forEachOfTheRevoked(this::tell);
+    neighbours.reservesOf(Link::isRevoked).map(links::to).distinct().toList().forEach(this::tell);
   }
 
   /** Returns whether the way to the root has changed since the last poll. */
@@ -207,13 +212,19 @@ final class Backbone {
       mustAnnounce = false;
       announcedUs = station.nowUs();
       // Far neighbours hear in their turn: a root is lost just when the uplinks have most to do.
-      neighbours.forEachNear(this::tell);
+      neighbours
+          .where(entry -> entry.introducer == null)
+          .map(neighbours::linkOf)
+          .filter(link -> link != null && Links.isNearby(link))
+          .distinct()
+          .toList()
+          .forEach(this::tell);
     }
-    boolean unsettled = root == me || solicited || station.nowUs() - announcedUs < GOSSIP_US;
-    if (station.agenda.due(gossipUs + (unsettled ? GOSSIP_US / 4 : 2 * GOSSIP_US))) {
+    if (station.agenda.due(gossipUs + (isSettled() ? 2 * GOSSIP_US : GOSSIP_US / 4))) {
       gossipUs = station.nowUs();
-      neighbours.tryNext(this::needsNoGossip, this::gossip);
-      reserves.tryNext();
+      if (links.budget().hasSpare()) {
+        gossip();
+      }
     }
     boolean changed = moved;
     moved = false;
@@ -226,9 +237,35 @@ final class Backbone {
         || (!solicited && !link.isSilent() && (link == parent || children.contains(link)));
   }
 
-  private void gossip(Link link) {
-    quiet.onGossip(link);
-    tell(link);
+  boolean isSettled() {
+    return root != me && !solicited && station.nowUs() - announcedUs >= GOSSIP_US;
+  }
+
+  /** Tells each lasting neighbour the root in turn, and after the last, any peer that is up. */
+  private void gossip() {
+    List<Entry> lasting = neighbours.where(Entry::isLasting).toList();
+    turn = (turn + 1) % (lasting.size() + 1);
+    if (turn == lasting.size()) {
+      List<Link> lively = links.all().stream().filter(Link::isLively).toList();
+      if (!lively.isEmpty()) {
+        gossipTo(lively.get(station.pick(lively.size())));
+      }
+      return;
+    }
+    Address address = lasting.get(turn).address;
+    links.checkAlias(address);
+    if (links.at(address) instanceof Link link && (link.isLively() || needsNoGossip(link))) {
+      gossipTo(link);
+    } else {
+      links.probe(address);
+    }
+  }
+
+  private void gossipTo(Link link) {
+    if (!needsNoGossip(link)) {
+      quiet.onGossip(link);
+      tell(link);
+    }
   }
 
   private void buryRoot() {

@@ -12,7 +12,6 @@ import harrow.protocol.frame.NodeFrame.Referral;
 import harrow.protocol.frame.NodeFrame.SharedKey;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
-import harrow.protocol.metered.QuietEdges;
 import harrow.protocol.metered.StandingClaims;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.station.Contact;
@@ -69,7 +68,7 @@ public final class Directory {
   private final Links links;
   private final Neighbours neighbours;
   private final Introductions introductions;
-  private final Reserves reserves;
+  private final Seeker seeker;
   private final Backbone backbone;
   private final Knocker knocker;
   private final Pseudonyms pseudonyms;
@@ -102,8 +101,8 @@ public final class Directory {
     claimedAt = station.contact().address();
     neighbours = new Neighbours(station, links, seeds, peers);
     introductions = new Introductions(station, links);
-    reserves = new Reserves(station, links);
-    backbone = new Backbone(station, new QuietEdges(station, links), neighbours, reserves);
+    seeker = new Seeker(station, links, neighbours);
+    backbone = new Backbone(station, links, neighbours);
     knocker = new Knocker(station, links, neighbours, backbone, knewPeers);
     pseudonyms = new Pseudonyms(station, links);
   }
@@ -279,7 +278,7 @@ public final class Directory {
     if (introduction.others().isEmpty()) {
       introductions.include(from);
     } else {
-      reserves.onIntroduction(from, introduction);
+      neighbours.onIntroduction(from, introduction.others());
     }
   }
 
@@ -297,8 +296,8 @@ public final class Directory {
   }
 
   /** Where the seeds and the names that are sought lead now. */
-  public List<Address> given(List<Address> seeds) {
-    return neighbours.given(seeds);
+  public List<Address> given() {
+    return neighbours.where(Neighbours.Entry::isGiven).map(entry -> entry.address).toList();
   }
 
   /** Whether nobody has been met there, and a node answers at another address of the same name. */
@@ -312,7 +311,7 @@ public final class Directory {
 
   /** Of nodes that this one has been told of, and may never have met. */
   public Stream<Contact> reserves() {
-    return reserves.contacts();
+    return neighbours.reservesOf(_ -> true);
   }
 
   public void onReset(Link link) {
@@ -329,14 +328,14 @@ public final class Directory {
   public void onAnswer(Link link) {
     pseudonyms.onAnswer(link);
     backbone.onAnswer(link);
-    if (neighbours.isGiven(link)) {
+    if (neighbours.isLasting(link)) {
       links.relays().adopt(link);
       introductions.ask(link);
     }
   }
 
   public void poll() {
-    neighbours.poll();
+    seeker.poll(backbone.isSettled());
     introductions.poll();
     if (backbone.poll() || hasMoved()) {
       claimAfresh();

@@ -63,8 +63,8 @@ public final class Knocker {
       return;
     }
     lookedUs = station.nowUs();
-    if ((neighbours.hasNoneGiven() && !station.isRelay)
-        || neighbours.hasUnreached()
+    if ((neighbours.where(Neighbours.Entry::isGiven).findAny().isEmpty() && !station.isRelay)
+        || neighbours.sought().stream().anyMatch(Neighbours.Entry::isLasting)
         || (knewPeers && links.all().isEmpty())
         || links.all().stream().anyMatch(Knocker::isMissed)) {
       for (LocalNetwork network : station.effects.localNetworks()) {
@@ -89,7 +89,8 @@ public final class Knocker {
         && root != backbone.root()
         && knock.getLong() == tag(root, from)
         && dials.take(station.nowUs())) {
-      neighbours.callBack(from);
+      neighbours.add(Neighbours.Source.KNOCKED, from);
+      links.probe(from);
     }
   }
 

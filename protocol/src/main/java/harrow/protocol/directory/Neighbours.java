@@ -1,266 +1,211 @@
 package harrow.protocol.directory;
 
-import static harrow.protocol.station.Agenda.LONG_AGO;
-import static harrow.protocol.station.Agenda.NEVER;
-import static harrow.protocol.station.Agenda.SECOND;
-
 import harrow.protocol.api.Address;
+import harrow.protocol.frame.NodeFrame.Introduction;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The few, lasting peers of the directory: those given, those remembered, those who call (D1). */
+/**
+ * The directory's one table of peers, which every source feeds (D1). {@link Seeker} probes them.
+ */
 final class Neighbours {
-  /** Overflow forgets the caller heard from longest ago. */
-  private static final int MAX_CALLERS = 16;
+  /** How the node came to know of a peer. Beyond the most of a source, its oldest is forgotten. */
+  enum Source {
+    GIVEN(Integer.MAX_VALUE),
+    REMEMBERED(Integer.MAX_VALUE),
+    /** A name that was given has led there since the start. */
+    RESOLVED(8),
+    KNOCKED(4),
+    CALLED(16),
+    /** It has introduced others, which go when it does (D7). */
+    INTRODUCER(32),
+    /**
+     * The first four that an introducer named and the latest four. It cannot take the first back.
+     */
+    RESERVE(2 * Introduction.MAX_OTHERS);
 
-  /** Of the addresses that names have resolved to since the start. Overflow forgets the oldest. */
-  private static final int MAX_ADDED = 8;
+    private final int most;
 
-  /** More than are called back in the time of a handshake. Overflow forgets the oldest. */
-  private static final int MAX_KNOCKERS = 4;
+    Source(int most) {
+      this.most = most;
+    }
+  }
 
-  private static final long FIRST_RETRY_US = SECOND;
-  private static final long LAST_RETRY_US = 4 * SECOND;
+  /** A peer that is known by its address alone, or by its contact. */
+  static final class Entry {
+    final Source source;
+    final Address address;
+    final @Nullable Contact contact;
+    final @Nullable Link introducer;
 
-  /** The rest of a heal's time is for the directory, the greeting and the merge. */
-  private static final long UNMET_ROUND_US = 4 * SECOND;
+    /** If a name has led to this address, all of that name's. */
+    List<Address> siblings = List.of();
 
-  /** By then two dials over UDP have had time to be answered. */
-  private static final long TCP_AFTER_US = 3 * SECOND;
+    /** Whether its introducer was silent at the last look. */
+    boolean standsIn;
 
-  /** While a relay answers, TCP is tried only this often. */
-  private static final long TCP_AT_LEISURE_US = 60 * SECOND;
+    long addedUs;
+
+    private Entry(
+        Source source, Address address, @Nullable Contact contact, @Nullable Link introducer) {
+      this.source = source;
+      this.address = address;
+      this.contact = contact;
+      this.introducer = introducer;
+    }
+
+    /** Whether the operator has named it. */
+    boolean isGiven() {
+      return source == Source.GIVEN || !siblings.isEmpty();
+    }
+
+    /** Whether it is wanted for as long as the node runs. */
+    boolean isLasting() {
+      return source.compareTo(Source.RESOLVED) <= 0;
+    }
+  }
 
   private final Station station;
   private final Links links;
-  private final List<Address> seeds;
-  private final List<Address> addresses;
-
-  /** For each of those that a name has led to, all of that name's. */
-  private final Map<Address, List<Address>> siblings = new HashMap<>();
-
-  private final LinkedHashSet<Link> callers = new LinkedHashSet<>();
-  private int atStart;
-  private final ArrayDeque<Address> knockers = new ArrayDeque<>();
-  private long dialUs;
-  private long retryUs = FIRST_RETRY_US;
-  private int turn;
-  private long localUs = LONG_AGO;
-  private int localTurn;
-  private long unmetUs = LONG_AGO;
-  private int unmetTurn;
-  private long tcpUs;
-  private int tcpTurn;
+  private final List<Entry> entries = new ArrayList<>();
 
   Neighbours(Station station, Links links, List<Address> seeds, List<Address> addresses) {
-    this.seeds = seeds;
     this.station = station;
     this.links = links;
-    this.addresses = new ArrayList<>(addresses);
-    atStart = addresses.size();
-    dialUs = station.nowUs();
-    tcpUs = station.effects.hasTcp() ? dialUs + TCP_AFTER_US : NEVER;
+    addresses.forEach(each -> add(seeds.contains(each) ? Source.GIVEN : Source.REMEMBERED, each));
   }
 
-  /** Dials every address a few times at start-up. After that each waits for its turn. */
-  void poll() {
-    if (station.agenda.due(dialUs)) {
-      for (Address address : addresses) {
-        if (links.at(address) == null) {
-          links.probe(address);
-        }
+  Entry add(Source source, Address address) {
+    return add(new Entry(source, address, null, null));
+  }
+
+  private Entry add(Entry entry) {
+    entries.add(entry);
+    entry.addedUs = station.nowUs();
+    boolean reserve = entry.source == Source.RESERVE;
+    List<Entry> alike =
+        where(each ->
+                each.source == entry.source && (!reserve || each.introducer == entry.introducer))
+            .toList();
+    if (alike.size() > entry.source.most) {
+      Entry oldest = alike.get(reserve ? Introduction.MAX_OTHERS : 0);
+      entries.removeIf(each ->
+          each == oldest
+              || (oldest.source == Source.INTRODUCER && each.introducer == oldest.introducer));
+    }
+    return entry;
+  }
+
+  /** Makes that peer the newest of its source. */
+  private void renew(Source source, Link link, @Nullable Link introducer) {
+    entries.removeIf(each -> each.source == source && linkOf(each) == link);
+    add(new Entry(source, link.contact().address(), link.contact(), introducer));
+  }
+
+  void onBeacon(Link from) {
+    if (!isLasting(from)) {
+      renew(Source.CALLED, from, null);
+    }
+  }
+
+  void onIntroduction(Link from, List<Contact> others) {
+    renew(Source.INTRODUCER, from, from);
+    for (Contact other : others) {
+      if (where(each -> each.introducer == from).noneMatch(each -> other.equals(each.contact))) {
+        add(new Entry(Source.RESERVE, other.address(), other, from));
       }
-      dialUs = retryUs > LAST_RETRY_US ? NEVER : station.nowUs() + retryUs;
-      retryUs *= 2;
-      station.agenda.wakeAt(dialUs);
-    }
-    if (station.nowUs() - localUs >= FIRST_RETRY_US) {
-      localUs = station.nowUs();
-      tryNextLocal();
-    }
-    if (dialUs == NEVER && station.nowUs() >= unmetUs) {
-      tryNextUnmet();
-    }
-    if (station.nowUs() >= tcpUs) {
-      tryNextOverTcp();
-    }
-  }
-
-  /**
-   * W8: a public peer that has never answered may be a relay, and UDP may be blocked. If another
-   * answers that is no relay, it is not.
-   */
-  private void tryNextOverTcp() {
-    List<Address> far =
-        addresses.stream()
-            .filter(address -> seeds.contains(address) || siblings.containsKey(address))
-            .filter(address -> address.isPublic() && !station.isOnLocalNetwork(address))
-            .toList();
-    List<Address> unmet =
-        far.stream().filter(address -> links.at(address) == null && isUnreached(address)).toList();
-    boolean pressing = !unmet.isEmpty() && far.stream().noneMatch(this::answers);
-    tcpUs = station.nowUs() + (pressing ? UNMET_ROUND_US / unmet.size() : TCP_AT_LEISURE_US);
-    if (pressing || (!unmet.isEmpty() && links.relays().isAnyUp())) {
-      links.dialOverTcp(unmet.get(tcpTurn++ % unmet.size()));
-    }
-  }
-
-  /** A far peer that has never answered may be the only way to a side that misses nobody (T10). */
-  private void tryNextUnmet() {
-    List<Address> unmet =
-        addresses.stream()
-            .filter(address -> links.at(address) == null && isUnreached(address))
-            .filter(address -> !station.isOnLocalNetwork(address))
-            .toList();
-    unmetUs = station.nowUs() + UNMET_ROUND_US / Math.max(1, unmet.size());
-    if (!unmet.isEmpty() && links.mayCanvass()) {
-      unmetTurn = (unmetTurn + 1) % unmet.size();
-      links.probe(unmet.get(unmetTurn));
-      station.agenda.wakeAt(unmetUs);
-    }
-  }
-
-  /** A peer on this machine's own network costs the uplink nothing, so it is tried more often. */
-  private void tryNextLocal() {
-    List<Address> unreached =
-        addresses.stream().filter(station::isOnLocalNetwork).filter(this::isUnreached).toList();
-    if (!unreached.isEmpty()) {
-      localTurn = (localTurn + 1) % unreached.size();
-      links.probe(unreached.get(localTurn));
     }
   }
 
   /** Takes a name's addresses as given, and returns whether a node is known to answer at any. */
   boolean seek(List<Address> peer) {
     for (Address address : peer) {
-      siblings.put(address, peer);
-      if (!addresses.contains(address)) {
-        addresses.add(address);
-        if (addresses.size() > atStart + MAX_ADDED) {
-          siblings.remove(addresses.remove(atStart));
-        }
+      Entry entry = lastingAt(address).findAny().orElse(null);
+      if (entry == null) {
+        entry = add(Source.RESOLVED, address);
         links.probe(address);
-        tcpUs = tcpUs == NEVER ? NEVER : Math.min(tcpUs, station.nowUs() + TCP_AFTER_US);
       }
+      entry.siblings = peer;
     }
     return peer.stream().anyMatch(this::answers);
   }
 
   /** One that answers stays a neighbour, since it may be the only way to the node that is there. */
   void forget(Address former) {
-    int place = addresses.indexOf(former);
-    siblings.remove(former);
-    if (place >= 0 && !answers(former)) {
-      addresses.remove(place);
-      atStart -= place < atStart ? 1 : 0;
+    lastingAt(former).forEach(entry -> entry.siblings = List.of());
+    if (!answers(former) && entries.removeAll(lastingAt(former).toList())) {
       links.forgetUnproved(former);
     }
   }
 
-  List<Address> given(List<Address> seeds) {
-    return addresses.stream()
-        .filter(each -> seeds.contains(each) || siblings.containsKey(each))
-        .toList();
+  Stream<Entry> where(Predicate<Entry> test) {
+    return entries.stream().filter(test);
   }
 
+  private Stream<Entry> lastingAt(Address address) {
+    return where(entry -> entry.isLasting() && entry.address.equals(address));
+  }
+
+  @Nullable Link linkOf(Entry entry) {
+    return entry.contact == null ? links.at(entry.address) : links.find(entry.contact.name());
+  }
+
+  /** Whether that peer is in the table. A reserve counts only while its introducer is silent. */
+  boolean contains(Link link) {
+    return where(entry -> entry.introducer == null || entry.standsIn)
+        .anyMatch(entry -> linkOf(entry) == link);
+  }
+
+  boolean isLasting(Link link) {
+    return where(Entry::isLasting).anyMatch(entry -> linkOf(entry) == link);
+  }
+
+  /** Takes a new look at the introducers, and returns those that are wanted and do not answer. */
+  List<Entry> sought() {
+    entries.forEach(
+        entry -> entry.standsIn = entry.introducer != null && entry.introducer.isSilent());
+    return where(this::isSought).toList();
+  }
+
+  private boolean isSought(Entry entry) {
+    if (entry.introducer == null) {
+      Address address = entry.address;
+      return entry.isLasting() && !station.isAt(address) && !answers(address) && !isSpare(address);
+    }
+    return entry.standsIn
+        && mayTry(entry)
+        && !(linkOf(entry) instanceof Link link && link.isLively());
+  }
+
+  /** Any enrolled device can introduce whom it likes. */
+  private boolean mayTry(Entry entry) {
+    return entry.contact != null
+        && !entry.contact.name().equals(station.contact().name())
+        && links.hasRoomFor(entry.contact)
+        && !(linkOf(entry) instanceof Link link && link.isRevoked());
+  }
+
+  /** The reserves of those introducers. */
+  Stream<Contact> reservesOf(Predicate<Link> introducers) {
+    return where(entry ->
+            entry.source == Source.RESERVE && introducers.test(entry.introducer) && mayTry(entry))
+        .map(entry -> entry.contact);
+  }
+
+  /** Whether nobody has been met there, and a node answers at another address of the same name. */
   boolean isSpare(Address address) {
     return links.at(address) == null
-        && siblings.getOrDefault(address, List.of()).stream().anyMatch(this::answers);
+        && lastingAt(address).flatMap(entry -> entry.siblings.stream()).anyMatch(this::answers);
   }
 
-  /** D9: a node of another backbone has knocked from there. */
-  void callBack(Address address) {
-    knockers.add(address);
-    if (knockers.size() > MAX_KNOCKERS) {
-      knockers.remove();
-    }
-    links.probe(address);
-  }
-
-  boolean hasNoneGiven() {
-    return seeds.isEmpty() && siblings.isEmpty();
-  }
-
-  boolean hasUnreached() {
-    return addresses.stream().anyMatch(this::isUnreached);
-  }
-
-  private boolean isUnreached(Address address) {
-    return !station.isAt(address) && !answers(address) && !isSpare(address);
-  }
-
-  private boolean answers(Address address) {
+  boolean answers(Address address) {
     return links.at(address) instanceof Link link && !link.isSilent();
-  }
-
-  void heardFrom(Link link) {
-    if (!isGiven(link)) {
-      callers.addLast(link);
-      if (callers.size() > MAX_CALLERS) {
-        callers.removeFirst();
-      }
-    }
-  }
-
-  boolean contains(Link link) {
-    return callers.contains(link) || isGiven(link) || knockers.contains(link.contact().address());
-  }
-
-  boolean isGiven(Link link) {
-    return addresses.stream().anyMatch(address -> links.at(address) == link);
-  }
-
-  /** Visits those on the local network that are not known to be down. */
-  void forEachNear(Consumer<Link> visit) {
-    List<Link> all = new ArrayList<>(callers);
-    for (Address address : addresses) {
-      Link link = links.at(address);
-      if (link != null) {
-        all.add(link);
-      }
-    }
-    for (Link link : all) {
-      if (Links.isNearby(link)) {
-        visit.accept(link);
-      }
-    }
-  }
-
-  /**
-   * Visits or probes the next address in turn; after the last, visits any peer that is up. It can
-   * wait, so it does while the uplink is busy.
-   */
-  void tryNext(Predicate<Link> skip, Consumer<Link> visit) {
-    if (!links.budget().hasSpare()) {
-      return;
-    }
-    turn = (turn + 1) % (addresses.size() + 1);
-    if (turn == addresses.size()) {
-      List<Link> lively = links.all().stream().filter(Link::isLively).toList();
-      if (!lively.isEmpty()
-          && lively.get(station.pick(lively.size())) instanceof Link link
-          && !skip.test(link)) {
-        visit.accept(link);
-      }
-      return;
-    }
-    links.checkAlias(addresses.get(turn));
-    Link link = links.at(addresses.get(turn));
-    if (link != null && skip.test(link)) {
-      return;
-    } else if (link != null && link.isLively()) {
-      visit.accept(link);
-    } else {
-      links.probe(addresses.get(turn));
-    }
   }
 }
