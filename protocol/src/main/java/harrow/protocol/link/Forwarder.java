@@ -5,8 +5,7 @@ import harrow.protocol.link.RoutePacket.Relayed;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Station;
-import java.util.HashMap;
-import java.util.Map;
+import java.nio.ByteBuffer;
 
 /**
  * What a relay does (W6): passes a datagram from one device that has a session with it to another.
@@ -21,17 +20,9 @@ final class Forwarder {
 
   private static final long BURST_US = Agenda.SECOND / 4;
 
-  /** A token bucket. */
-  private static final class Account {
-    long paidUntilUs = Agenda.LONG_AGO;
-  }
-
   private final Station station;
   private final PeerTable peers;
   private final Routes routes;
-
-  /** The authority bounds their number. */
-  private final Map<Link, Account> accounts = new HashMap<>();
 
   Forwarder(Station station, PeerTable peers, Routes routes) {
     this.station = station;
@@ -39,12 +30,15 @@ final class Forwarder {
     this.routes = routes;
   }
 
-  void forward(Link from, Relayed packet) {
-    if (charge(from, packet.datagram().length)
-        && peers.device(packet.device()) instanceof Link to
+  /** Takes an encoded {@link Relayed}, and changes it in place, since copies cost a relay much. */
+  void forward(Link from, byte[] packet, int length) {
+    ByteBuffer fields = ByteBuffer.wrap(packet);
+    if (charge(from, length - Relayed.HEADER_BYTES)
+        && peers.device(fields.getLong(Relayed.DEVICE_AT)) instanceof Link to
         && to.sessions.current() instanceof Session session) {
       station.counters.count(Counter.PACKETS_FORWARDED);
-      routes.forward(to, session, new Relayed(from.peer.device(), packet.datagram()));
+      fields.putLong(Relayed.DEVICE_AT, from.peer.device());
+      routes.forward(to, session, packet, length);
       if (session.worn()) {
         to.probe();
       }
@@ -53,12 +47,12 @@ final class Forwarder {
     }
   }
 
+  /** A token bucket. */
   private boolean charge(Link sender, int bytes) {
-    Account account = accounts.computeIfAbsent(sender, _ -> new Account());
     long costUs = Math.max(bytes, LEAST_BYTES) * Agenda.SECOND / RATE;
-    long paidUs = Math.max(account.paidUntilUs, station.nowUs()) + costUs;
+    long paidUs = Math.max(sender.forwardedUntilUs, station.nowUs()) + costUs;
     boolean allowed = paidUs - station.nowUs() <= BURST_US;
-    account.paidUntilUs = allowed ? paidUs : account.paidUntilUs;
+    sender.forwardedUntilUs = allowed ? paidUs : sender.forwardedUntilUs;
     return allowed;
   }
 }

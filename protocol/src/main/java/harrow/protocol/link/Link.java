@@ -64,6 +64,9 @@ public final class Link implements Channel {
   /** When it last had a turn at the uplink. */
   long turn;
 
+  /** At a relay, up to when the peer has used its share (W6). */
+  long forwardedUntilUs = LONG_AGO;
+
   Link(Links links, Contact contact) {
     this.links = links;
     agenda = links.station.agenda;

@@ -20,7 +20,7 @@ public sealed interface RoutePacket {
     return switch (in.u8()) {
       case 0 -> new Challenge(in.id(), in.flag(), in.list(Challenge.MAX_OFFERS, Reader::address));
       case 1 -> new Response(in.id());
-      case 2 -> new Relayed(in.id(), in.raw(in.remaining()));
+      case Relayed.KIND -> new Relayed(in.id(), in.raw(in.remaining()));
       default -> null;
     };
   }
@@ -54,8 +54,16 @@ public sealed interface RoutePacket {
    * @param device on the way to the relay its receiver, and on the way from there its sender
    */
   record Relayed(long device, byte[] datagram) implements RoutePacket {
+    private static final int KIND = 2;
+    static final int DEVICE_AT = 1;
+    static final int HEADER_BYTES = DEVICE_AT + Long.BYTES;
+
     /** What a datagram grows by on its way through a relay. */
-    public static final int OVERHEAD_BYTES = Session.OVERHEAD_BYTES + 1 + Long.BYTES;
+    public static final int OVERHEAD_BYTES = Session.OVERHEAD_BYTES + HEADER_BYTES;
+
+    static boolean isOne(byte[] encoded, int length) {
+      return length >= HEADER_BYTES && encoded[0] == KIND;
+    }
 
     /** The number by which relays know the device of that name. */
     public static long deviceOf(String name) {
@@ -64,7 +72,7 @@ public sealed interface RoutePacket {
 
     @Override
     public void write(Writer out) {
-      out.u8(2).id(device).raw(datagram);
+      out.u8(KIND).id(device).raw(datagram);
     }
   }
 }

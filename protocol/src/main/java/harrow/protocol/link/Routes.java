@@ -60,8 +60,8 @@ final class Routes {
   }
 
   /** The two ends pace what a relay passes on, so its own budget has no say. */
-  void forward(Link link, Session session, Relayed packet) {
-    emit(link, session.address(), sealed, seal(session, packet), false);
+  void forward(Link link, Session session, byte[] packet, int length) {
+    emit(link, session.address(), sealed, session.sealRouting(packet, length, sealed), false);
   }
 
   /** L10: or a stranger could spend the whole budget, though its junk crossed no uplink. */

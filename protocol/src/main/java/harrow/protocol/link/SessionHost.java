@@ -98,6 +98,12 @@ final class SessionHost implements Sessions.Host {
     if (!(session.attachment() instanceof Link link)) {
       return;
     }
+    if (station.isRelay && RoutePacket.Relayed.isOne(plain, length)) {
+      link.sessions.heard(station.nowUs(), session);
+      arrived(session, from, length + Session.OVERHEAD_BYTES);
+      routes.forwarder.forward(link, plain, length);
+      return;
+    }
     RoutePacket packet;
     try {
       packet = RoutePacket.read(new Reader(plain, 0, length));
@@ -105,7 +111,7 @@ final class SessionHost implements Sessions.Host {
       station.counters.count(Counter.FRAMES_REJECTED);
       return;
     }
-    if (station.isRelay || !(packet instanceof RoutePacket.Relayed)) {
+    if (!(packet instanceof RoutePacket.Relayed)) {
       link.route.meter.add(routes.wireBytes(from, length + Session.OVERHEAD_BYTES));
     }
     link.sessions.heard(station.nowUs(), session);
@@ -117,18 +123,14 @@ final class SessionHost implements Sessions.Host {
     }
   }
 
-  /** W6: only a relay passes datagrams on, and a node takes them only from its own relays. */
+  /** W6: a node takes relayed datagrams only from its own relays. */
   private void onRelayed(Link link, Address from, RoutePacket.Relayed packet) {
     int relay = routes.relays.numberOf(link);
-    if (from.isRelayed() || (relay < 0 && !station.isRelay)) {
+    if (from.isRelayed() || relay < 0) {
       station.counters.count(Counter.FRAMES_REJECTED);
       return;
     }
     link.route.onPacket(from);
-    if (station.isRelay) {
-      routes.forwarder.forward(link, packet);
-      return;
-    }
     Address sender = Address.relayed(relay, packet.device());
     if (routes.halves.join(sender, packet.datagram()) instanceof byte[] datagram) {
       links.sessions.receive(station.nowUs(), sender, datagram, datagram.length);
