@@ -52,6 +52,9 @@ final class Gaps {
   /** The names of the members that are in neither of the other two lists. */
   private static List<String> devices(
       List<String> members, List<String> present, List<String> excused) {
+    if (members.equals(present)) {
+      return List.of();
+    }
     Set<String> accounted = new HashSet<>(present);
     accounted.addAll(excused);
     return members.stream()

@@ -133,6 +133,7 @@ public final class Tree {
   private boolean searching;
   private boolean rerouted;
   private long route;
+  private int childChanges;
 
   /** What the last poll had to say of the view. */
   private Lead told;
@@ -228,7 +229,13 @@ public final class Tree {
   }
 
   public boolean removeChild(Link link) {
+    childChanges++;
     return children.remove(child(link));
+  }
+
+  /** Rises whenever a child may have come or gone. */
+  public int childChanges() {
+    return childChanges;
   }
 
   /** Forgets a parent or backup that is gone. A backup takes its parent's place. */

@@ -75,6 +75,10 @@ final class Corroboration {
     return !register.isCorroborated && roster.size() > 2;
   }
 
+  boolean isIdle() {
+    return !isLacking() && owed.isEmpty();
+  }
+
   /**
    * Returns whether the list has just been corroborated.
    *

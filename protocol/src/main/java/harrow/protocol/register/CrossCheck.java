@@ -133,8 +133,12 @@ final class CrossCheck {
         .anyMatch(witness -> witness.answer == Answer.COMING || witness.answer == Answer.WHOLE);
   }
 
+  boolean isIdle() {
+    return witnesses.isEmpty() && owed.isEmpty();
+  }
+
   void poll(boolean isCalm, List<String> absent) {
-    if (witnesses.isEmpty() && owed.isEmpty()) {
+    if (isIdle()) {
       return;
     }
     uplinkIsThin |=

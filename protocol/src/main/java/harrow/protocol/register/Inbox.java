@@ -89,6 +89,10 @@ final class Inbox {
             && waiting.keySet().stream().anyMatch(device -> roster.indexOf(device) < 0));
   }
 
+  boolean isEmpty() {
+    return waiting.isEmpty() && !overflowed;
+  }
+
   /** Whether it has dropped some, and now has room for them. It says so once. */
   boolean takeOverflow() {
     boolean due = overflowed && waiting.isEmpty();

@@ -244,6 +244,17 @@ final class Neighbour {
     return link.isCongested() && !isSmall() ? Share.TRICKLE : Share.IDLE;
   }
 
+  /** Whether a poll could do anything for it, though nothing new had come. */
+  boolean hasWork() {
+    return mustOpen
+        || unanswered != null
+        || wanted != null
+        || !owedOfAbsent.isEmpty()
+        || !owedOfPresent.isEmpty()
+        || !inbox.isEmpty()
+        || link.isFlooded();
+  }
+
   boolean isDone() {
     return isCompared && saidDone && !inbox.mayConcernAbsent(roster);
   }

@@ -139,9 +139,15 @@ final class Register {
   }
 
   private List<Member> witness(List<Member> members, int mostUnproved) {
+    List<Member> news = new ArrayList<>(members);
+    news.removeIf(this::isKnownAsListed);
+    if (news.isEmpty()) {
+      return List.of();
+    }
+
     long room = mostUnproved - sighted.values().stream().filter(this::isUnproved).count();
     List<Member> postponed = new ArrayList<>();
-    for (Member member : members) {
+    for (Member member : news) {
       if (sightingOf(member) instanceof Sighting sighting && !isRevoked(sighting.credential())) {
         if (station.credentials.find(sighting.credential()) != null
             || (sighting.isJoin() && room-- > 0)) {
@@ -154,6 +160,19 @@ final class Register {
     return postponed;
   }
 
+  /** Whether the latest word on that device is the join that it is listed with. */
+  private boolean isKnownAsListed(Member member) {
+    Registration held = signed.get(member.name());
+    if (sighted.get(member.name()) instanceof Sighting seen) {
+      return (held == null || held.isJoin())
+          && seen.serial() == member.serial()
+          && seen.credential().equals(member.credential());
+    }
+    return held != null
+        && held.serial() == member.serial()
+        && held.credential().generation() == member.generation();
+  }
+
   /** Null if it would add nothing. A listing is unsigned, so it can never end a belonging. */
   private @Nullable Sighting sightingOf(Member member) {
     Registration held = signed.get(member.name());
@@ -161,12 +180,7 @@ final class Register {
     if (!Registration.isJoin(member.serial())) {
       return held == null && !seenBefore ? Sighting.of(member.credential(), 0) : null;
     }
-    if (held != null
-        && !seenBefore
-        && held.serial() == member.serial()
-        && held.credential().generation() == member.generation()) {
-      return null;
-    }
+
     if (seenBefore && station.credentials.find(member.credential()) == null) {
       return null;
     }

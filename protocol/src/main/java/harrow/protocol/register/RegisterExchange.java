@@ -1,5 +1,8 @@
 package harrow.protocol.register;
 
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.SECOND;
+
 import harrow.protocol.api.Status;
 import harrow.protocol.frame.RegisterFrame;
 import harrow.protocol.link.Link;
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * in the tree (G5), and says who is missing from the view (G6).
  */
 public final class RegisterExchange {
+  /** Its own address and its disputes are looked over this often, if nothing else happens. */
+  private static final long REST_US = SECOND;
+
   private final Station station;
   private final Registrar registrar;
   private final Tree tree;
@@ -52,6 +58,11 @@ public final class RegisterExchange {
    */
   private boolean isBehind;
 
+  // What the last poll went by, and until when another with the same would find nothing to do.
+  private boolean wasCalm;
+  private int childChanges;
+  private long restsUntilUs = LONG_AGO;
+
   private final SharedViews shared = new SharedViews();
 
   public RegisterExchange(Station station, Registrar registrar, String group, Tree tree) {
@@ -83,8 +94,7 @@ public final class RegisterExchange {
    */
   public void onDecided(Roster decided, Roster installed, List<Member> movers) {
     List<Member> witnesses = installed.id() == roster.id() ? movers : List.of();
-    shared.onDecided(
-        roster, witnesses, register.absentFrom(roster).hasUnsigned(), station.credentials);
+    shared.onDecided(roster, witnesses, absentFrom(roster).hasUnsigned(), station.credentials);
     roster = decided;
     crossCheck.onView(decided);
     disputes.onListed(decided);
@@ -96,6 +106,7 @@ public final class RegisterExchange {
   }
 
   public void receive(Link from, RegisterFrame frame) {
+    restsUntilUs = LONG_AGO;
     if (tree.edge(from) != null || tree.child(from) != null) {
       Neighbour neighbour = neighbour(from);
       switch (frame) {
@@ -120,6 +131,7 @@ public final class RegisterExchange {
   }
 
   public void onReset(Link link) {
+    restsUntilUs = LONG_AGO;
     crossCheck.forget(link);
     corroboration.forget(link);
     if (neighbours.remove(link) instanceof Neighbour lost) {
@@ -129,19 +141,52 @@ public final class RegisterExchange {
 
   /** Returns whether those who are absent may have changed. */
   public boolean poll(boolean isCalm) {
+    if (station.nowUs() < restsUntilUs && isCalm == wasCalm && isUpToDate() && !hasTreeChanged()) {
+      return false;
+    }
+
+    boolean changed = exchange(isCalm);
+    wasCalm = isCalm;
+    restsUntilUs = changed || !isIdle() ? LONG_AGO : station.nowUs() + REST_US;
+    return changed;
+  }
+
+  private boolean hasTreeChanged() {
+    return parent != tree.parent()
+        || backup != tree.backup()
+        || childChanges != tree.childChanges();
+  }
+
+  private boolean isIdle() {
+    return !isBehind
+        && crossCheck.isIdle()
+        && corroboration.isIdle()
+        && !anyNeighbour(Neighbour::hasWork);
+  }
+
+  private boolean anyNeighbour(Predicate<Neighbour> test) {
+    for (Neighbour each : neighbours.values()) {
+      if (test.test(each)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean exchange(boolean isCalm) {
     followTree();
     neighbours.values().forEach(each -> each.absorb(isCalm));
     registrar.exchange.flush();
     own.review();
     boolean changed = refresh();
     disputes.poll();
-    if (!hasCaughtUp && neighbours.values().stream().noneMatch(Neighbour::mayKnowMore)) {
+    if (!hasCaughtUp && !anyNeighbour(Neighbour::mayKnowMore)) {
       hasCaughtUp =
           neighbours.values().stream()
               .anyMatch(each -> each.isDone() && roster.indexOf(each.link.name()) >= 0);
       changed |= hasCaughtUp;
     }
-    isBehind = !hasCaughtUp || neighbours.values().stream().anyMatch(Neighbour::mayKnowMore);
+    isBehind = !hasCaughtUp || anyNeighbour(Neighbour::mayKnowMore);
     tell(isCalm);
     if (isCalm && !isBehind) {
       crossCheck.chooseWitnesses(neighbours.keySet());
@@ -193,6 +238,7 @@ public final class RegisterExchange {
     }
     parent = tree.parent();
     backup = tree.backup();
+    childChanges = tree.childChanges();
   }
 
   private boolean refresh() {
@@ -211,15 +257,23 @@ public final class RegisterExchange {
     return true;
   }
 
+  private Register.Absent absentFrom(Roster view) {
+    return view.equals(roster) && isUpToDate() ? absent : register.absentFrom(view);
+  }
+
+  private boolean isUpToDate() {
+    return versionSeen == register.version() && arrivalsSeen == station.credentials.arrivals();
+  }
+
   /** Who belongs, and is not in that view. */
   public Status.Absence absenceFrom(Roster view) {
-    Register.Absent now = register.absentFrom(view);
+    Register.Absent now = absentFrom(view);
     boolean complete =
         hasCaughtUp
             && !now.hasUnnamed()
             && !crossCheck.mayKnowMore()
             && !corroboration.isLacking()
-            && neighbours.values().stream().noneMatch(Neighbour::mayKnowMore);
+            && !anyNeighbour(Neighbour::mayKnowMore);
     List<String> passing =
         view.members().stream()
             .filter(each -> !Registration.isJoin(each.serial()) && !register.belongs(each.name()))

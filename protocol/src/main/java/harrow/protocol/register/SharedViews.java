@@ -18,12 +18,20 @@ final class SharedViews {
   void onDecided(Roster old, List<Member> witnesses, boolean missedBySighting, Credentials held) {
     if (!missedBySighting) {
       // Invented members are left out, since nothing else bounds the memory that they take here.
-      first =
-          Roster.of(
-              old.members().stream().filter(each -> held.find(each.credential()) != null).toList());
+      first = provedOf(old, held);
       stayed = first.everyone();
     }
     stayed.and(first.placesOf(witnesses));
+  }
+
+  private Roster provedOf(Roster view, Credentials held) {
+    BitSet proved = view.placesOfSame(first);
+    for (int place = proved.nextClearBit(0);
+        place < view.size();
+        place = proved.nextClearBit(place + 1)) {
+      proved.set(place, held.find(view.get(place).credential()) != null);
+    }
+    return proved.cardinality() == view.size() ? view : Roster.of(view.select(proved));
   }
 
   boolean include(String member) {

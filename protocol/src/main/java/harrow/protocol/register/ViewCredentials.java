@@ -10,6 +10,7 @@ import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -62,6 +63,7 @@ public final class ViewCredentials {
 
   /** A view has been decided. The branches say through which child each name has answered. */
   public void onDecided(Roster decided, Supplier<Map<String, Channel>> branches) {
+    BitSet held = lacks.isEmpty() ? decided.placesOfSame(roster) : new BitSet();
     roster = decided;
     // An audit has had its chance. Otherwise the count goes on, as a liar may invent a new name.
     if (areOverdue() || lacks.stream().anyMatch(lack -> holds(lack.member))) {
@@ -70,9 +72,10 @@ public final class ViewCredentials {
     lacks.clear();
     Map<String, Channel> branchOf = null;
     Member head = roster.get(0);
-    for (Member member : roster.members()) {
+    for (int place = 0; place < roster.size(); place++) {
+      Member member = roster.get(place);
       head = Rank.sameSite(head.rank(), member.rank()) ? head : member;
-      if (!holds(member)) {
+      if (!held.get(place) && !holds(member)) {
         branchOf = branchOf == null ? branches.get() : branchOf;
         lacks.add(
             new Lack(

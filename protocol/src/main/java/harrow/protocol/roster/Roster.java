@@ -47,14 +47,12 @@ public final class Roster {
 
   /** About the memory that they take together (O9). Most members are the same objects in each. */
   public static long weightOf(Collection<Roster> rosters, Collection<Member> others) {
-    Set<Member> distinct = Collections.newSetFromMap(new IdentityHashMap<>());
-    distinct.addAll(others);
-    long places = others.size();
-    for (Roster roster : Set.copyOf(rosters)) {
-      distinct.addAll(roster.members);
-      places += roster.size();
-    }
-    return Member.weightOf(distinct) + places * PLACE_BYTES;
+    List<Roster> distinct = rosters.stream().distinct().toList();
+    int places = others.size() + distinct.stream().mapToInt(Roster::size).sum();
+    Set<Member> members = Collections.newSetFromMap(new IdentityHashMap<>(places / 2));
+    members.addAll(others);
+    distinct.forEach(roster -> members.addAll(roster.members));
+    return Member.weightOf(members) + (long) places * PLACE_BYTES;
   }
 
   public int size() {
@@ -105,6 +103,21 @@ public final class Roster {
       if (index >= 0) {
         places.set(index);
         next = index + 1;
+      }
+    }
+    return places;
+  }
+
+  /** The places of those members of another roster that are listed here just as they are there. */
+  public BitSet placesOfSame(Roster other) {
+    BitSet places = new BitSet(size());
+    int place = 0;
+    for (Member member : other.members) {
+      while (place < size() && get(place).compareTo(member) < 0) {
+        place++;
+      }
+      if (place < size() && get(place).equals(member)) {
+        places.set(place++);
       }
     }
     return places;
