@@ -64,6 +64,8 @@ We guessed that its window limited it, and were wrong. It ran with the options o
 
 It now has both options, and the old window. What they add to its memory was not measured. Both options moved `pub` only from 46 to 52, within the range that it has without them, so commands keep theirs.
 Nothing moved the rate with 20 in flight, which is 11 against Mosquitto's 43. There each round waits about 1.8 ms for three nodes to hold it, where Mosquitto answers from its own memory.
+To match it, a round would have to take 0.5 ms. On two cores the three nodes took 58% of the processor time, the publisher's bridge 27% and the subscriber's 15%.
+A profile of the former, of only 90 samples, showed no method above a tenth, so the bridge was left as it is. An earlier PUBACK would be untrue.
 
 ## Against Corosync
 

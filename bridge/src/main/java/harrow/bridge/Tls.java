@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.stream.Collectors;
 
 /** A server's certificate and key, for TLS 1.2 and 1.3. */
 public final class Tls {
@@ -73,7 +74,9 @@ public final class Tls {
     return context.newHandler(channel.alloc());
   }
 
+  /** RFC 7468 allows spaces at the end of a line, which a paste often adds, and Netty does not. */
   private static InputStream stream(String pem) {
-    return new ByteArrayInputStream(pem.getBytes(UTF_8));
+    String stripped = pem.lines().map(String::strip).collect(Collectors.joining("\n"));
+    return new ByteArrayInputStream(stripped.getBytes(UTF_8));
   }
 }

@@ -76,6 +76,10 @@ public final class Identity {
    * @throws IllegalArgumentException with a reason for a person, unless that widens the latest
    */
   public Identity widenedBy(Credential next) {
+    if (credential.grants().isEmpty()) {
+      // Its peers have shown it only their passes, so it could not tell who may join what.
+      throw new IllegalArgumentException("a node that started with no grants needs a restart");
+    }
     if (!next.widens(latest())) {
       throw new IllegalArgumentException(
           "that credential was not made by `harrow ca grant` from the one in use, so it needs a restart");

@@ -19,6 +19,7 @@ class BridgeServiceIT {
       Laptop ana = field.ana;
       ana.run("harrow ca init ca && harrow ca issue ca --groups ops --out keys ana");
       ana.run(CERTIFICATE.formatted("tls") + "; " + CERTIFICATE.formatted("next"));
+      ana.run("sed -i 's/$/ /' next.key next.crt");
       ana.run("printf 'gauge:river\\nthief:stolen\\n' > users");
       String command = "exec harrow mqtt --password-file users --tls-cert tls.crt --tls-key ";
       assertThat(ana.start(command + "next.key").complaint())

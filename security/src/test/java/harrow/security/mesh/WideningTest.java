@@ -76,6 +76,15 @@ class WideningTest {
         .noneMatch(peer -> peer.grants().contains(BOATS));
   }
 
+  @Test
+  void aNodeThatHadNoGrantsIsToldToRestart() {
+    Host bare = mesh.start(mesh.enrol("bare"), "");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> widen(bare))
+        .withMessageContaining("restart");
+  }
+
   private Host widen(Host host) {
     host.engine().widen(mesh.nowUs(), mesh.ca.widen(host.identity().credential(), List.of(BOATS)));
     return host;
