@@ -12,9 +12,11 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /** The suite on any JVM: the JDK's hash and cipher, and Bouncy Castle's faster curves. */
 final class JavaSuite implements Suite {
+  static final String NAME = "java";
+
   @Override
   public String name() {
-    return "java";
+    return NAME;
   }
 
   @Override

@@ -14,7 +14,7 @@ public final class Suites {
 
   /** Whether Java's is in use although nobody asked for it. */
   public static boolean isFallback() {
-    return Suite.ACTIVE instanceof JavaSuite && !isJavaAskedFor();
+    return active().equals(JavaSuite.NAME) && !isJavaAskedFor();
   }
 
   private static boolean isJavaAskedFor() {
