@@ -60,8 +60,15 @@ public final class Desugar {
       for (Path file : classesIn(jar.getPath("picocli"))) {
         Files.write(file, withStackMaps(Files.readAllBytes(file)));
       }
+      List<ClassModel> ours = new ArrayList<>();
       for (Path file : classesIn(jar.getPath("harrow"))) {
-        for (var made : rewrite(Files.readAllBytes(file)).entrySet()) {
+        ours.add(FILES.parse(file));
+      }
+      ConcreteFields fields = new ConcreteFields(ours);
+      for (ClassModel model : ours) {
+        byte[] bytes = FILES.transformClass(model, fields.transform(model));
+        Files.write(jar.getPath(model.thisClass().asInternalName() + ".class"), bytes);
+        for (var made : rewrite(bytes).entrySet()) {
           Files.write(jar.getPath(made.getKey() + ".class"), made.getValue());
         }
       }
