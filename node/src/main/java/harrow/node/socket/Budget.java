@@ -60,7 +60,7 @@ final class Budget {
 
   /** How much may be queued for a client that holds this much already. */
   long allowance(long ownBytes) {
-    return Math.max(MIN_ALLOWANCE_BYTES, (SHARED_BYTES - (usedBytes - ownBytes)) / 2);
+    return Math.max(MIN_ALLOWANCE_BYTES, (SHARED_BYTES - (usedBytes - ownBytes)) >> 1);
   }
 
   /** Returns whether there was that much to lend. */

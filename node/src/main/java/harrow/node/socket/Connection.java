@@ -6,6 +6,7 @@ import harrow.node.clients.Session;
 import harrow.node.clients.Switchboard;
 import harrow.protocol.api.Result;
 import java.io.IOException;
+import java.nio.channels.ByteChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
@@ -43,6 +44,7 @@ final class Connection implements Outlet, Lines.Sink {
   private static final int LARGEST_SOCKET_BYTES = 4 * SOCKET_BYTES;
 
   private final SocketChannel channel;
+  private final ByteChannel stream;
   private final SelectionKey key;
   private final Switchboard switchboard;
   private final Lines lines;
@@ -78,6 +80,7 @@ final class Connection implements Outlet, Lines.Sink {
       Page page)
       throws IOException {
     this.channel = channel;
+    stream = NativeChannel.over(channel, page.stage);
     this.switchboard = switchboard;
     key = channel.configureBlocking(false).register(selector, SelectionKey.OP_READ, this);
     lines = new Lines(budget, this);
@@ -141,7 +144,7 @@ final class Connection implements Outlet, Lines.Sink {
       long beforeBytes;
       do {
         beforeBytes = servedBytes;
-        if (key.isReadable() && isListening() && !lines.read(channel)) {
+        if (key.isReadable() && isListening() && !lines.read(stream)) {
           inputEnded = true;
           closeByUs = nowUs + LINGER_US;
         }
@@ -190,7 +193,7 @@ final class Connection implements Outlet, Lines.Sink {
   private void drain() {
     long beforeBytes = outbox.bytes();
     try {
-      readOn |= outbox.drainTo(channel) && owedBytes > 0;
+      readOn |= outbox.drainTo(stream) && owedBytes > 0;
     } catch (IOException _) {
       broken = true;
     }
@@ -215,7 +218,7 @@ final class Connection implements Outlet, Lines.Sink {
       long beforeBytes;
       do {
         beforeBytes = servedBytes;
-        inputEnded = inputEnded || (!lines.isWaiting() && !lines.read(channel));
+        inputEnded = inputEnded || (!lines.isWaiting() && !lines.read(stream));
         lines.serve(() -> hasRoom() && !session.awaitsDisk());
       } while (servedBytes > beforeBytes && servedBytes < untilBytes);
     } catch (IOException _) {

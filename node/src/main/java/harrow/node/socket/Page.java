@@ -31,6 +31,7 @@ final class Page {
     }
   }
 
+  final NativeChannel.Stage stage = new NativeChannel.Stage();
   private final Text text = new Text();
   private final NoticeWriter writer;
   private final int[] starts = new int[MAX_LINES + 1];
@@ -58,6 +59,9 @@ final class Page {
 
   /** How many lines have ended by that offset. */
   int linesBefore(int offset) {
+    if (offset == text.size) {
+      return lines;
+    }
     int found = Arrays.binarySearch(starts, 0, lines + 1, offset);
     return found >= 0 ? found : -found - 2;
   }

@@ -2,14 +2,14 @@ package harrow.node.udp;
 
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.nio.channels.DatagramChannel;
+import java.nio.channels.SelectableChannel;
 import java.util.Optional;
 import java.util.Set;
 
 /**
  * The socket interface of 64-bit, little-endian Linux: its constants, and offsets in its structs.
  */
-final class Linux {
+public final class Linux {
   static final char AF_INET = 2;
   static final char AF_INET6 = 10;
   static final int MSG_DONTWAIT = 0x40;
@@ -52,7 +52,7 @@ final class Linux {
   private Linux() {}
 
   /** Empty on other systems, and unless this JVM exports sun.nio.ch, which alone knows it. */
-  static Optional<Integer> descriptorOf(DatagramChannel channel) {
+  public static Optional<Integer> descriptorOf(SelectableChannel channel) {
     if (!System.getProperty("os.name").equals("Linux")
         || !Set.of("amd64", "aarch64").contains(System.getProperty("os.arch"))
         || !Linux.class.getModule().isNativeAccessEnabled()) {
@@ -66,7 +66,7 @@ final class Linux {
     }
   }
 
-  static MemorySegment function(String name) {
+  public static MemorySegment function(String name) {
     return Linker.nativeLinker().defaultLookup().findOrThrow(name);
   }
 }
