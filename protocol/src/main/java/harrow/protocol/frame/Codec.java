@@ -4,9 +4,7 @@ import harrow.protocol.api.Invariant;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Codec {
   private static final @Nullable Kind[] BY_TYPE = new Kind[256];
-  private static final Map<Class<?>, Integer> TYPES = new HashMap<>();
+  private static final @Nullable Class<?>[] CLASSES = new Class<?>[BY_TYPE.length];
 
   static {
     family(0x00, 0x0f, StreamFrame.kinds());
@@ -42,7 +40,7 @@ public final class Codec {
       int type = first + kind.number();
       Invariant.check(type <= last && BY_TYPE[type] == null, "each kind has a type of its own");
       BY_TYPE[type] = kind;
-      TYPES.put(kind.type(), type);
+      CLASSES[type] = kind.type();
     }
   }
 
@@ -55,8 +53,14 @@ public final class Codec {
     return out.toBytes();
   }
 
+  /** The frequent kinds have the lowest types, so this search beats a hash table. */
   static int typeOf(Class<? extends Frame> kind) {
-    return Invariant.present(TYPES.get(kind), "every kind is listed by its family");
+    for (int type = 0; type < CLASSES.length; type++) {
+      if (CLASSES[type] == kind) {
+        return type;
+      }
+    }
+    throw new IllegalStateException(kind + " is not listed by its family");
   }
 
   /** Whether this build knows the kind of the frame, which stays unread. */

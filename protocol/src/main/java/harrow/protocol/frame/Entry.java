@@ -64,8 +64,8 @@ public record Entry(int sender, Priority priority, long counter, byte[] sealed) 
 
   public static int weightOf(List<Entry> entries) {
     int sum = 0;
-    for (Entry entry : entries) {
-      sum += entry.weight();
+    for (int i = entries.size() - 1; i >= 0; i--) {
+      sum += entries.get(i).weight();
     }
     return sum;
   }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param planes bit k of a member's count is its bit in plane k; they are shared and never changed
  */
 public record Signers(List<BitSet> planes) {
-  public static final Signers NOBODY = new Signers(List.of());
+  public static final Signers NOBODY = new Signers(new ArrayList<>());
 
   /**
    * Only eight moves at once, one above another, could make a count overflow. The sum then fails.
@@ -25,7 +25,8 @@ public record Signers(List<BitSet> planes) {
   private static final int PLANE_OVERHEAD_BYTES = 40;
 
   public static Signers of(BitSet places) {
-    return new Signers(List.of(places));
+    // While all planes are in one class of list, no call to them goes through an interface table.
+    return new Signers(new ArrayList<>(List.of(places)));
   }
 
   public static Signers of(int place) {
@@ -110,7 +111,10 @@ public record Signers(List<BitSet> planes) {
   }
 
   void write(Writer out) {
-    out.list(planes, (plane, w) -> w.bits(plane));
+    out.number(planes.size());
+    for (int k = 0; k < planes.size(); k++) {
+      out.bits(planes.get(k));
+    }
   }
 
   static Signers read(Reader in) {

@@ -26,6 +26,9 @@ final class Inbound {
   private long expected;
   private int heldBytes;
 
+  /** Every packet bears it, and that of an idle lane never changes. */
+  private @Nullable Receipt receipt = Receipt.EMPTY;
+
   Inbound(boolean inOrder) {
     this.inOrder = inOrder;
   }
@@ -40,6 +43,7 @@ final class Inbound {
       return;
     }
     heldBytes += chunk.length() + HELD_OVERHEAD_BYTES;
+    receipt = null;
     // Nearly every chunk is the next one, with none beyond it.
     boolean alone = ahead == 0 && beyond.isEmpty();
     if (!alone) {
@@ -73,16 +77,21 @@ final class Inbound {
     if (first < 0) {
       return;
     }
-    Writer frame = new Writer((int) (last - first + 1) * Chunk.MAX_BYTES);
+    Chunk[] run = new Chunk[(int) (last - first + 1)];
+    int length = 0;
+    for (int i = 0; i < run.length; i++) {
+      run[i] = requireNonNull(pieces.remove(first + i));
+      length += run[i].length();
+    }
+    require(length <= Link.MAX_FRAME_BYTES, "frame too long");
+    Writer frame = new Writer(length);
     long after = 0;
-    for (long each = first; each <= last; each++) {
-      Chunk piece = requireNonNull(pieces.remove(each));
+    for (Chunk piece : run) {
       frame.raw(piece.array());
       after = Math.max(after, piece.after());
     }
-    require(frame.size() <= Link.MAX_FRAME_BYTES, "frame too long");
     heldBytes -= (int) (last - first) * HELD_OVERHEAD_BYTES;
-    wholes.add(new Whole(frame.toBytes(), after));
+    wholes.add(new Whole(frame.finish(), after));
   }
 
   private long endFrom(long number, int step) {
@@ -100,7 +109,7 @@ final class Inbound {
 
   /** The next whole frame, unless it must wait for more of the lane before than that. */
   byte @Nullable [] nextFrame(long delivered) {
-    if (wholes.isEmpty() || wholes.element().after > delivered) {
+    if (!hasWholeFrames() || wholes.element().after > delivered) {
       return null;
     }
     byte[] frame = wholes.remove().frame;
@@ -110,7 +119,7 @@ final class Inbound {
   }
 
   boolean hasWholeFrames() {
-    return !wholes.isEmpty();
+    return heldBytes > 0 && !wholes.isEmpty();
   }
 
   int heldBytes() {
@@ -126,7 +135,10 @@ final class Inbound {
   }
 
   Receipt receipt() {
-    return Receipt.of(expected, beyond);
+    if (receipt == null) {
+      receipt = Receipt.of(expected, beyond);
+    }
+    return receipt;
   }
 
   boolean isUnused() {

@@ -56,9 +56,14 @@ final class Outbound {
   private final ArrayDeque<Queued> queue = new ArrayDeque<>(2);
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>(2);
   private final ArrayDeque<Sent> repairs = new ArrayDeque<>(0);
+
+  /** How many chunks wait to be sent again. The queue also holds some that have since arrived. */
+  private int lostChunks;
+
   private int takenOfFirst;
   private long queuedBytes;
   private long addedBytes;
+  private long acknowledged;
   private long nextNumber;
   private long endNumber;
   private int inFlightBytes;
@@ -101,7 +106,7 @@ final class Outbound {
     if (hasRepairs()) {
       return inFlightBytes - departedBytes < windowBytes || inFlight.element().lost;
     }
-    return inFlightBytes < windowBytes && !queue.isEmpty() && inFlight.size() < MAX_IN_FLIGHT;
+    return inFlightBytes < windowBytes && queuedBytes > 0 && inFlight.size() < MAX_IN_FLIGHT;
   }
 
   /** Whether a frame that was added now would be begun at once. */
@@ -110,10 +115,7 @@ final class Outbound {
   }
 
   boolean hasRepairs() {
-    while (!repairs.isEmpty() && !repairs.element().lost) {
-      repairs.remove();
-    }
-    return !repairs.isEmpty();
+    return lostChunks > 0;
   }
 
   /** The next chunk that was lost, if it fits. */
@@ -123,8 +125,16 @@ final class Outbound {
     }
     Sent sent = repairs.remove();
     sent.lost = false;
+    lostChunks--;
     inFlightBytes += sent.chunk.length();
+    dropArrivedRepairs();
     return sent;
+  }
+
+  private void dropArrivedRepairs() {
+    while (!repairs.isEmpty() && !repairs.element().lost) {
+      repairs.remove();
+    }
   }
 
   /** The next new chunk, if one fits. */
@@ -172,7 +182,7 @@ final class Outbound {
   /** Takes the peer's word on what it holds. What it lacks is lost if sent before that time. */
   void acknowledge(Receipt receipt, long lostBeforeUs, Fates fates) {
     departedBytes = 0;
-    if (inFlight.isEmpty()) {
+    if (acknowledged == nextNumber) {
       return;
     }
     long unheardFrom = receipt.expected() + receipt.beyond().length();
@@ -183,13 +193,18 @@ final class Outbound {
       } else if (!sent.held && receipt.holds(sent.chunk.number())) {
         inFlightBytes -= sent.lost ? 0 : sent.chunk.length();
         sent.held = true;
-        sent.lost = false;
+        if (sent.lost) {
+          sent.lost = false;
+          lostChunks--;
+          dropArrivedRepairs();
+        }
         fates.onArrived(sent);
       } else if (sent.isOpen()
           && sent.sentUs < lostBeforeUs
           && receipt.lacks(sent.chunk.number())) {
         inFlightBytes -= sent.chunk.length();
         sent.lost = true;
+        lostChunks++;
         repairs.add(sent);
         fates.onLost(sent);
       } else if (sent.isOpen() && sent.sentUs < lostBeforeUs) {
@@ -198,6 +213,7 @@ final class Outbound {
     }
     while (!inFlight.isEmpty() && inFlight.element().held) {
       inFlight.remove();
+      acknowledged++;
     }
     Invariant.check(
         inFlight.isEmpty() ? inFlightBytes == 0 : inFlightBytes >= 0,
@@ -225,7 +241,7 @@ final class Outbound {
 
   /** How many chunks from the first the peer is known to hold. */
   long acknowledged() {
-    return nextNumber - inFlight.size();
+    return acknowledged;
   }
 
   int inFlightBytes() {
@@ -257,7 +273,7 @@ final class Outbound {
   }
 
   boolean isIdle() {
-    return queue.isEmpty() && inFlight.isEmpty();
+    return queuedBytes == 0 && acknowledged == nextNumber;
   }
 
   boolean isUnused() {

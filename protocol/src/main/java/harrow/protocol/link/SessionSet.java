@@ -30,6 +30,10 @@ final class SessionSet {
   private final Peer peer;
   private final ArrayDeque<Session> open = new ArrayDeque<>(MAX_SESSIONS + 1);
   private final ArrayDeque<Long> retired = new ArrayDeque<>(0);
+
+  /** The last of those that are open. */
+  private @Nullable Session current;
+
   private long heardUs = LONG_AGO;
   private long dialledUs = LONG_AGO;
   private long ignoredSinceUs = NEVER;
@@ -46,7 +50,8 @@ final class SessionSet {
 
   /** The session to send in is the one last heard in, since the peer certainly has that one. */
   void heard(long nowUs, Session session) {
-    if (open.peekLast() != session) {
+    if (current != session) {
+      current = session;
       open.remove(session);
       open.add(session);
       if (open.size() > MAX_SESSIONS) {
@@ -145,7 +150,7 @@ final class SessionSet {
   }
 
   @Nullable Session current() {
-    return open.peekLast();
+    return current;
   }
 
   long heardUs() {
@@ -155,5 +160,6 @@ final class SessionSet {
   void close() {
     open.forEach(sessions::close);
     open.clear();
+    current = null;
   }
 }

@@ -30,7 +30,7 @@ final class Gaps {
       List<Entry> former = early.put(first, entries);
       weight += weightOf(entries) - (former == null ? 0 : weightOf(former));
     }
-    while (!early.isEmpty() && early.firstKey() <= log.end() + 1) {
+    while (weight > 0 && early.firstKey() <= log.end() + 1) {
       Map.Entry<Long, List<Entry>> next = early.pollFirstEntry();
       weight -= weightOf(next.getValue());
       log.extend(next.getKey(), next.getValue());

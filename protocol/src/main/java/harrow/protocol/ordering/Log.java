@@ -17,6 +17,7 @@ public final class Log {
 
   private final ArrayList<Entry> entries = new ArrayList<>();
   private long dropped;
+  private long end;
   private long weight;
   private long carried;
   private long acknowledged;
@@ -25,11 +26,12 @@ public final class Log {
   /** A log whose first entry will follow that position. */
   public Log(long after) {
     dropped = after;
+    end = after;
     acknowledged = after;
   }
 
   public long end() {
-    return dropped + entries.size();
+    return end;
   }
 
   /** The position before the first that is held. */
@@ -69,6 +71,7 @@ public final class Log {
     }
     weight += entry.weight();
     carried += entry.weight();
+    end++;
     return entries.add(entry);
   }
 
@@ -91,15 +94,12 @@ public final class Log {
   }
 
   List<Entry> batch(long after, long upTo, int maxWeight) {
-    return batchOf(entries.subList((int) (after - dropped), (int) (upTo - dropped)), maxWeight);
-  }
-
-  private static List<Entry> batchOf(List<Entry> entries, int maxWeight) {
-    int count = 0;
-    for (int batched = 0; count < entries.size() && batched < maxWeight; count++) {
-      batched += entries.get(count).weight();
+    int from = (int) (after - dropped);
+    int to = from;
+    for (int batched = 0; to < upTo - dropped && batched < maxWeight; to++) {
+      batched += entries.get(to).weight();
     }
-    return entries.subList(0, count);
+    return entries.subList(from, to);
   }
 
   /**

@@ -34,6 +34,10 @@ final class Pieces {
 
   /** The whole payload. Throws if that is too long, or the entry does not follow its beginning. */
   byte[] finish(Entry entry, boolean continued, byte[] last) {
+    if (!continued && weight == 0) {
+      require(last.length <= Payload.MAX_STORED_BYTES, "payload too long");
+      return last;
+    }
     Beginning whole = extend(entry, continued, last);
     if (!continued) {
       return last;

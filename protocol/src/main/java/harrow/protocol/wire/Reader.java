@@ -54,10 +54,12 @@ public final class Reader {
   }
 
   public long fixed(int width) {
+    require(width <= remaining(), "cut short");
     long value = 0;
-    for (int i = 0; i < width; i++) {
-      value = value << 8 | u8();
+    for (int at = position; at < position + width; at++) {
+      value = value << 8 | (bytes[at] & 0xff);
     }
+    position += width;
     return value;
   }
 
@@ -91,8 +93,10 @@ public final class Reader {
 
   public byte[] raw(int length) {
     require(length <= remaining(), "cut short");
+    byte[] copy = new byte[length];
+    System.arraycopy(bytes, position, copy, 0, length);
     position += length;
-    return Arrays.copyOfRange(bytes, position - length, position);
+    return copy;
   }
 
   /** A copy of all that is left, which stays unread. */

@@ -112,6 +112,11 @@ public final class Writer {
     return Arrays.copyOf(bytes, size);
   }
 
+  /** The same from a writer that is done with, which needs no copy if it is just full. */
+  public byte[] finish() {
+    return size == bytes.length ? bytes : toBytes();
+  }
+
   public Writer clear() {
     size = 0;
     return this;
@@ -119,7 +124,11 @@ public final class Writer {
 
   private void reserve(int more) {
     if (size + more > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+      grow(more);
     }
+  }
+
+  private void grow(int more) {
+    bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
   }
 }
