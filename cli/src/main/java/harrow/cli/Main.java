@@ -13,6 +13,7 @@ import harrow.cli.talk.MqttCommand;
 import harrow.cli.talk.PubCommand;
 import harrow.cli.talk.ReceiptsCommand;
 import harrow.cli.talk.SubCommand;
+import harrow.cli.training.NodeClasses;
 import harrow.cli.web.WebCommand;
 import harrow.protocol.api.Protocol;
 import java.util.List;
@@ -61,6 +62,9 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    if (Boolean.getBoolean(NodeClasses.RECORDED)) {
+      NodeClasses.loadAll();
+    }
     StandardOutput output = StandardOutput.install();
     int status = commandLine(args).execute(args);
     Optional<String> failure = output.failure();

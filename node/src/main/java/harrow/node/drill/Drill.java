@@ -8,6 +8,7 @@ import harrow.crypto.Identity;
 import harrow.protocol.Engine;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
+import harrow.protocol.congestion.UplinkRate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,10 +24,17 @@ import java.util.function.Predicate;
 public final class Drill {
   private static final int SITES = 3;
   private static final int NODES = 2 * SITES;
-  private static final List<String> GROUPS = List.of("red", "green", "blue");
+
+  /** With so many, what a root does once for each view is done often enough to be compiled. */
+  private static final List<String> GROUPS =
+      List.of("red", "green", "blue", "black", "white", "grey");
 
   private static final long STEP_US = 5 * MS;
   private static final long MESSAGE_GAP_US = 6 * STEP_US;
+  private static final long STATUS_GAP_US = 20 * STEP_US;
+
+  /** Only ample uplinks take the shortcuts (A10). */
+  private static final UplinkRate UPLINK = UplinkRate.declared(1e6);
 
   /** Messages flow for this long between faults, so that links are watched as busy ones are. */
   private static final long CALM_US = 300 * MS;
@@ -50,12 +58,13 @@ public final class Drill {
       Identity identity = ca.issue("recruit." + i, List.of("*"), entropy);
       List<Address> seeds = List.of(addressOf(0), addressOf((i + 1) % NODES));
       settings.add(
-          new Engine.Settings(identity, addressOf(i), "site-" + i % SITES, seeds, List.of()));
+          new Engine.Settings(
+              identity, addressOf(i), "site-" + i % SITES, seeds, List.of(), 0, UPLINK));
       recruits.add(enlist(i));
     }
   }
 
-  /** Takes about half a second. Returns whether every fault and heal led to its views. */
+  /** Takes most of a second. Returns whether every fault and heal led to its views. */
   public static boolean run(Consumer<Event> log) {
     return new Drill(log).play();
   }
@@ -100,6 +109,9 @@ public final class Drill {
     if (nowUs % MESSAGE_GAP_US == 0) {
       recruits.get(sent / GROUPS.size() % NODES).send(nowUs, GROUPS.get(sent % GROUPS.size()));
       sent++;
+    }
+    if (nowUs % STATUS_GAP_US == 0) {
+      recruits.get(sent % NODES).askForStatus(nowUs);
     }
     for (Recruit recruit : recruits) {
       recruit.advance(nowUs);

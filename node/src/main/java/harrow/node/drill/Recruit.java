@@ -81,9 +81,18 @@ final class Recruit implements Outlet {
   }
 
   void send(long nowUs, String group) {
-    byte[] line =
-        ("{\"op\":\"send\",\"group\":\"" + group + "\",\"ref\":\"r\",\"data\":\"" + DATA + "\"}")
-            .getBytes(UTF_8);
+    request(
+        nowUs,
+        "{\"op\":\"send\",\"group\":\"" + group + "\",\"ref\":\"r\",\"data\":\"" + DATA + "\"}");
+  }
+
+  /** Programs that watch a node ask for it most in a fault. */
+  void askForStatus(long nowUs) {
+    request(nowUs, "{\"op\":\"status\",\"groups\":false}");
+  }
+
+  private void request(long nowUs, String json) {
+    byte[] line = json.getBytes(UTF_8);
     try {
       board.handle(nowUs, session, RequestParser.parse(line, 0, line.length));
     } catch (BadRequest e) {
