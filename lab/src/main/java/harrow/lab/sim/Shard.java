@@ -41,6 +41,7 @@ final class Shard {
   private final List<Task> imports = new ArrayList<>();
   private final Map<Integer, Core> cores = new HashMap<>();
   private long added;
+  private int tasksRun;
   private long nowUs;
 
   Shard(CurveCache curves) {
@@ -105,11 +106,18 @@ final class Shard {
     nowUs = endUs;
   }
 
+  /** In the last window in which it had any. */
+  int tasksRun() {
+    return tasksRun;
+  }
+
   private void runTasksBefore(long endUs) {
+    tasksRun = 0;
     while (hasWorkBefore(endUs)) {
       Task task = agenda.remove();
       nowUs = task.atUs;
       task.run();
+      tasksRun++;
     }
   }
 }

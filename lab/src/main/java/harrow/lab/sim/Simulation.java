@@ -6,10 +6,13 @@ import harrow.lab.direct.Director;
 import harrow.lab.plan.Plan;
 import harrow.lab.record.Recording;
 import harrow.lab.report.Measurements;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Comparator;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Runs a plan on simulated time, window by window. A seed gives the same history on any number of
@@ -121,13 +124,21 @@ public final class Simulation {
 
   private void window(long endUs) {
     if (pool.getParallelism() > 1) {
-      List<ForkJoinTask<?>> busy = new ArrayList<>();
-      for (Shard shard : stage.shards) {
-        if (shard.hasWorkBefore(endUs)) {
-          busy.add(ForkJoinTask.adapt(() -> shard.runUntil(endUs)));
-        }
-      }
-      ForkJoinTask.invokeAll(busy);
+      // The longest go first, so that all threads finish at about the same time.
+      Queue<Shard> busy =
+          stage.shards.stream()
+              .filter(shard -> shard.hasWorkBefore(endUs))
+              .sorted(Comparator.comparingInt(Shard::tasksRun).reversed())
+              .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
+      Runnable work =
+          () -> {
+            while (busy.poll() instanceof Shard shard) {
+              shard.runUntil(endUs);
+            }
+          };
+      int threads = Math.min(pool.getParallelism(), busy.size());
+      ForkJoinTask.invokeAll(
+          Stream.generate(() -> ForkJoinTask.adapt(work)).limit(threads).toList());
     }
     // After the threads, this only moves the idle shards' clocks.
     stage.shards.forEach(shard -> shard.runUntil(endUs));
