@@ -7,6 +7,7 @@ import harrow.protocol.api.Status;
 import harrow.protocol.session.Session;
 import harrow.protocol.session.Sessions;
 import harrow.protocol.station.Contact;
+import harrow.protocol.station.Starvation;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
@@ -135,6 +136,11 @@ final class SessionHost implements Sessions.Host {
     if (routes.halves.join(sender, packet.datagram()) instanceof byte[] datagram) {
       links.sessions.receive(station.nowUs(), sender, datagram, datagram.length);
     }
+  }
+
+  @Override
+  public boolean isStarved() {
+    return Starvation.isShownBy(station.agenda.pressure());
   }
 
   @Override

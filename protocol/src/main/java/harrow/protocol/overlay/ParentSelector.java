@@ -36,6 +36,9 @@ public final class ParentSelector {
   /** How many of those whom a search would try first are dialled beforehand. */
   private static final int STANDBYS = 2;
 
+  /** One of them is the root, so the members of a large group take turns, this far apart. */
+  private static final long DIAL_GAP_US = Promised.FADE_US / 5;
+
   /**
    * A neighbour that answers within this time is preferred to a sure way. A later move would be to
    * a member that may have answered the roll call meanwhile.
@@ -71,7 +74,7 @@ public final class ParentSelector {
     aimAt(redirection.parentIn(newShape));
     search = null;
     ruledOut.clear();
-    standbysUs = agenda.nowUs() + Promised.SPLIT_US / 2;
+    standbysUs = agenda.nowUs() + Promised.SPLIT_US / 2 + newShape.likelierHeads() * DIAL_GAP_US;
   }
 
   /** T13: the parent is overloaded, and that member is to take its place. */

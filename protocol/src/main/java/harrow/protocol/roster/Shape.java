@@ -23,6 +23,9 @@ public final class Shape {
    */
   private static final int MAX_MEAN_FAN = MAX_FAN * 2 / 3;
 
+  /** A head that shares a machine with three others may be lost with them. */
+  private static final int DEPUTIES = 4;
+
   private final Roster roster;
   private final int me;
 
@@ -92,6 +95,18 @@ public final class Shape {
   /** The members that outrank this one, the best first. */
   public List<Member> betters() {
     return roster.members().subList(0, me);
+  }
+
+  /**
+   * About how many members are likelier than this one to have to find another site by themselves.
+   * It is none for the first few of each site.
+   */
+  public int likelierHeads() {
+    int inSite = 0;
+    while (inSite < me && Rank.sameSite(roster.get(me - inSite - 1).rank(), me().rank())) {
+      inSite++;
+    }
+    return inSite <= DEPUTIES ? 0 : (inSite - DEPUTIES) * bySite(roster.members()).size();
   }
 
   /** Its place in the roster, or -1. */

@@ -23,6 +23,9 @@ final class Gate {
   static final int EACH_HOST_PER_SECOND = 100;
   static final int COOKIES_PER_SECOND = 10_000;
 
+  /** So many take a third of the time of a node that has a tenth of a slow core. */
+  static final int STARVED_PER_SECOND = 32;
+
   private static final long EPOCH_US = 60_000_000;
   private static final int HOST_BITS = 6;
 
@@ -30,6 +33,7 @@ final class Gate {
   private final long hostSalt;
   private final TokenBucket unproven = new TokenBucket(BURST, UNPROVEN_PER_SECOND);
   private final TokenBucket proven = new TokenBucket(BURST, PROVEN_PER_SECOND);
+  private final TokenBucket starved = new TokenBucket(STARVED_PER_SECOND, STARVED_PER_SECOND);
   private final Lottery cookies;
   private final TokenBucket[] hosts = new TokenBucket[1 << HOST_BITS];
 
@@ -67,6 +71,11 @@ final class Gate {
       return askForCookie(nowUs);
     }
     return !first || host(from).take(nowUs) ? Decision.SERVE : Decision.DROP;
+  }
+
+  /** L20: whether a starved node can serve one more, and still answer the peers that it has. */
+  boolean hasTimeFor(long nowUs) {
+    return starved.take(nowUs);
   }
 
   Decision askForCookie(long nowUs) {

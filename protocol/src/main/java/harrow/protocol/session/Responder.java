@@ -245,7 +245,9 @@ final class Responder {
         endpoint.table.full()
             ? Gate.Decision.DROP
             : gate.admit(nowUs, from, cookieIn(packet), responseBytes > length);
-    return obey(nowUs, from, packet, decision);
+    boolean shed =
+        decision == Gate.Decision.SERVE && endpoint.host.isStarved() && !gate.hasTimeFor(nowUs);
+    return obey(nowUs, from, packet, shed ? Gate.Decision.DROP : decision);
   }
 
   private static byte[] cookieIn(byte[] packet) {

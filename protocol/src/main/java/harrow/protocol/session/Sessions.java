@@ -64,6 +64,11 @@ public final class Sessions {
     /** A packet that was seen before has come from the session's own address. It can be forged. */
     default void duplicated(Session session) {}
 
+    /** L20: whether the node is too short of processor time for a burst of handshakes. */
+    default boolean isStarved() {
+      return false;
+    }
+
     /** Whether thousands may hold a session with an earlier run of this node (S17). */
     default boolean servesMany() {
       return false;

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +31,13 @@ class ShapeTest {
   void everyoneButTheBestHangsFromABetter() {
     assertThat(parents).hasSize(roster.size() - 1).doesNotContainKey(roster.get(0));
     parents.forEach((child, parent) -> assertThat(parent).isLessThan(child));
+  }
+
+  @Test
+  void onlyTheFirstFiveOfEachSiteDialTheirStandbysAtOnce() {
+    assertThat(IntStream.range(0, roster.size()))
+        .filteredOn(place -> new Shape(roster, place).likelierHeads() == 0)
+        .hasSize(Math.min(roster.size(), 5 * sites));
   }
 
   @Test

@@ -22,6 +22,8 @@ import java.util.Set;
 final class Device implements Sessions.Host {
   record Sent(Address to, byte[] bytes) {}
 
+  boolean starved;
+
   final Identity identity;
   final RunKey runKey;
   final Address address;
@@ -102,6 +104,11 @@ final class Device implements Sessions.Host {
   @Override
   public void refused(Address address, Status.Reach why) {
     refusals.add(why);
+  }
+
+  @Override
+  public boolean isStarved() {
+    return starved;
   }
 
   @Override

@@ -20,6 +20,20 @@ class FloodTest {
   private int stamps;
 
   @Test
+  void aStarvedNodeAnswersOnlyAFewDialsAtOnce() {
+    bob.starved = true;
+    for (int i = 0; i < 100; i++) {
+      Device member = devices.enrol("member-" + i);
+      bob.hear(0, member, member.dial(0, bob));
+    }
+    assertThat(bob.count(Counter.HANDSHAKES_SHED)).isEqualTo(100 - 32);
+
+    bob.outbox.clear();
+    ann.connect(100_000, bob);
+    assertThat(bob.established).hasSize(1);
+  }
+
+  @Test
   void threeHundredHonestDialsAtOneInstantNeedNoCookie() {
     for (int i = 0; i < 300; i++) {
       devices.enrol("member-" + i).connect(0, bob);
