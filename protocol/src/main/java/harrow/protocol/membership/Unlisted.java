@@ -18,6 +18,7 @@ import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Station;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,8 @@ final class Unlisted {
 
   private record Device(String name, int generation) {}
 
+  private record Family(long view, int childChanges, BitSet departed) {}
+
   private static final class Marks {
     int count;
     long latestRun;
@@ -63,6 +66,9 @@ final class Unlisted {
 
   /** In the order of their latest marks. Time clears none, or a slow attack would go unseen. */
   private final LinkedHashMap<Device, Marks> devices = new LinkedHashMap<>();
+
+  /** How things stood when every child was last found to be a member. */
+  private @Nullable Family allMembers;
 
   Unlisted(Station station, String group, Tree tree, Views views, Farewells farewells) {
     this.station = station;
@@ -97,10 +103,16 @@ final class Unlisted {
     if (parent != null && !parent.isOnTrial(station.nowUs())) {
       mark(parent.link);
     }
-    for (Tree.Child child : tree.children()) {
-      mark(child.link);
-    }
+    markChildren();
     devices.forEach(this::recordIfOverdue);
+  }
+
+  private void markChildren() {
+    Family now = new Family(views.id(), tree.childChanges(), views.departed());
+    if (!now.equals(allMembers)) {
+      tree.children().forEach(child -> mark(child.link));
+      allMembers = devices.isEmpty() ? now : null;
+    }
   }
 
   private void recordIfOverdue(Device device, Marks marks) {

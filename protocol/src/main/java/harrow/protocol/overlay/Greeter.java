@@ -35,6 +35,12 @@ public final class Greeter {
   /** A node that has lately claimed to head the group, and is neither listed nor among the lost. */
   private @Nullable String rival;
 
+  /**
+   * Only while there is a rival. Most far peers are simply not in the group, and asking them all
+   * would load a thin uplink.
+   */
+  private boolean looksFar;
+
   private long rivalUs;
   private long forgotUs = Agenda.LONG_AGO;
   private long roundUs;
@@ -77,20 +83,19 @@ public final class Greeter {
     }
     Set<Link> earlier = noticed;
     noticed = new HashSet<>();
+    boolean skippedFar = !looksFar;
+    looksFar = rival != null;
     for (Link link : links.all()) {
-      if (isStranger(link, roster)) {
-        if (earlier.contains(link) && (!link.isFar() || mayUseUplink())) {
+      if ((looksFar || !link.isFar()) && isStranger(link, roster)) {
+        if (link.isFar()
+            ? (skippedFar || earlier.contains(link)) && links.budget().hasSpare()
+            : earlier.contains(link)) {
           offers.greet(link);
         } else {
           noticed.add(link);
         }
       }
     }
-  }
-
-  /** Most far peers are simply not in the group, and asking them all would load a thin uplink. */
-  private boolean mayUseUplink() {
-    return rival != null && links.budget().hasSpare();
   }
 
   private boolean isStranger(Link link, Roster roster) {

@@ -38,6 +38,11 @@ final class Neighbour {
   /** A list of so many fingerprints is shorter than a roll call's answer. */
   private static final int SMALL_REGISTER = 16;
 
+  /**
+   * Each frame costs a neighbour a turn of its group, so those of members who are present gather.
+   */
+  private static final long NEAR_GAP_US = 2 * Agenda.SECOND;
+
   final Link link;
   private final Station station;
   private final Register register;
@@ -353,7 +358,10 @@ final class Neighbour {
       return 0;
     }
     if (!link.isFar()) {
-      return link.hasStarvedEnd() ? Math.min(Updates.MOST, owedOfAbsent.size()) : Updates.MOST;
+      boolean waits =
+          link.hasStarvedEnd()
+              || (owed < Updates.MOST && !isSmall() && !station.agenda.due(sentUs + NEAR_GAP_US));
+      return waits ? Math.min(Updates.MOST, owedOfAbsent.size()) : Updates.MOST;
     }
 
     Share share =

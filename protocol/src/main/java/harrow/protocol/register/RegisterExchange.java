@@ -74,7 +74,16 @@ public final class RegisterExchange {
     crossCheck = registrar.crossCheck(group);
     corroboration = new Corroboration(station, register);
     disputes = registrar.disputes(group);
-    register.listen(device -> neighbours.values().forEach(each -> each.owe(device)));
+    register.listen(this::onChanged);
+  }
+
+  private void onChanged(String device) {
+    restsUntilUs = LONG_AGO;
+    neighbours.values().forEach(each -> each.owe(device));
+    if (versionSeen == register.version() - 1 && roster.indexOf(device) >= 0) {
+      // It is in the view, so those who are absent are the same.
+      versionSeen++;
+    }
   }
 
   /** The membership is over. */
