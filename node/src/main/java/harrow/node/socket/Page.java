@@ -14,6 +14,7 @@ final class Page {
   /** A ByteArrayOutputStream without its lock, which every line would take. */
   private static final class Text extends OutputStream {
     byte[] bytes = new byte[1024];
+    ByteBuffer wrapper = ByteBuffer.wrap(bytes);
     int size;
 
     @Override
@@ -25,6 +26,7 @@ final class Page {
     public void write(byte[] more, int offset, int length) {
       if (size + length > bytes.length) {
         bytes = Arrays.copyOf(bytes, Math.max(size + length, 2 * bytes.length));
+        wrapper = ByteBuffer.wrap(bytes);
       }
       System.arraycopy(more, offset, bytes, size, length);
       size += length;
@@ -54,7 +56,7 @@ final class Page {
   }
 
   ByteBuffer text() {
-    return ByteBuffer.wrap(text.bytes, 0, text.size);
+    return text.wrapper.clear().limit(text.size);
   }
 
   /** How many lines have ended by that offset. */

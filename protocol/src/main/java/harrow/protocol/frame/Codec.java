@@ -45,7 +45,9 @@ public final class Codec {
   }
 
   public static byte[] encode(Frame frame) {
-    Writer out = new Writer(expectedBytes(frame)).u8(typeOf(frame.getClass()));
+    // Through an interface, the quick compiler makes getClass a native call.
+    Object any = frame;
+    Writer out = new Writer(expectedBytes(frame)).u8(typeOf(any.getClass()));
     if (frame instanceof Frame.ForGroup named) {
       out.text(named.group());
     }
@@ -54,7 +56,7 @@ public final class Codec {
   }
 
   /** The frequent kinds have the lowest types, so this search beats a hash table. */
-  static int typeOf(Class<? extends Frame> kind) {
+  static int typeOf(Class<?> kind) {
     for (int type = 0; type < CLASSES.length; type++) {
       if (CLASSES[type] == kind) {
         return type;

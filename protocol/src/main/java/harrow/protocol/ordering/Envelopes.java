@@ -109,7 +109,7 @@ final class Envelopes {
   private Entry seal(Priority priority, Writer plain) {
     int lane = Entry.lane(me, priority);
     long counter = key.nextCounter(lane);
-    return new Entry(me, priority, counter, key.seal(lane, plain.toBytes()));
+    return new Entry(me, priority, counter, key.seal(lane, plain.finish()));
   }
 
   /** It takes a counter, so that it is repeated and numbered as a message is (O2). */

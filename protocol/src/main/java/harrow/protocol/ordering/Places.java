@@ -5,15 +5,22 @@ import harrow.protocol.link.Channel;
 import harrow.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Finds peers in one view's roster. Every frame asks, and mostly of the peer that was last found.
- */
+/** Finds peers in one view's roster. Every frame asks, and mostly of the same few neighbours. */
 final class Places {
+  /** A power of two, and about as many as a parent has children. */
+  private static final int SLOTS = 32;
+
+  private record Found(Credential proved, long run, int place) {
+    @SuppressWarnings("ReferenceEquality")
+    boolean isOf(Credential other, long otherRun) {
+      return proved == other && run == otherRun;
+    }
+  }
+
   private final Roster roster;
 
-  private @Nullable Credential lastProved;
-  private long lastRun;
-  private int lastPlace;
+  /** A direct-mapped cache, by the peer's run. */
+  private final @Nullable Found[] recent = new Found[SLOTS];
 
   Places(Roster roster) {
     this.roster = roster;
@@ -25,17 +32,14 @@ final class Places {
       return roster.indexOf(link.name());
     }
 
-    if (!isLast(proved, link.run())) {
-      lastProved = proved;
-      lastRun = link.run();
-      int place = roster.indexOf(proved.name());
-      lastPlace = place >= 0 && roster.get(place).isProvedBy(proved, lastRun) ? place : -1;
+    long run = link.run();
+    int slot = (int) run & (SLOTS - 1);
+    if (recent[slot] instanceof Found found && found.isOf(proved, run)) {
+      return found.place;
     }
-    return lastPlace;
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private boolean isLast(Credential proved, long run) {
-    return proved == lastProved && run == lastRun;
+    int named = roster.indexOf(proved.name());
+    int place = named >= 0 && roster.get(named).isProvedBy(proved, run) ? named : -1;
+    recent[slot] = new Found(proved, run, place);
+    return place;
   }
 }

@@ -184,7 +184,9 @@ final class Spreader {
       }
       behind |= follower.sent < end;
     }
-    frames.clear();
+    if (!frames.isEmpty()) {
+      frames.clear();
+    }
     while (behind && findLevel()) {
       spreadToLevel();
     }
@@ -274,7 +276,10 @@ final class Spreader {
     int bytes = frame.length + PACKET_BYTES;
     long backlogUs = links.budget().backlogUs();
     if (backlogUs + level.size() * Broadcast.timeUs(bytes, rate) < Broadcast.HANDLING_US) {
-      level.stream().filter(this::isHungry).toList().forEach(each -> send(each, batch, frame));
+      level.removeIf(each -> !isHungry(each));
+      for (Follower each : level) {
+        send(each, batch, frame);
+      }
       return;
     }
     forgiveCouriers();

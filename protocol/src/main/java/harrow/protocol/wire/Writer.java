@@ -41,7 +41,7 @@ public final class Writer {
 
   /** A number that is not negative, seven bits to a byte. */
   public Writer number(long value) {
-    reserve(10);
+    reserve((value & ~0x7fL) == 0 ? 1 : 10);
     long rest = value;
     for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
       bytes[size++] = (byte) (rest | 0x80);
