@@ -77,6 +77,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [A drill at the start](warm-start.md)
 - [Native cryptography](native-crypto.md)
 - [Where a node's processor time goes](processor-time.md)
+- [What a wake-up, a packet and a start cost](node-cost.md)
 
 ### The lab and the tests
 
