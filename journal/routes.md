@@ -49,7 +49,9 @@ Neither had the cause that was guessed. Failing draws:
 
 In `nat-late-heal` a node that moved took its site's name along, so two sites had one. Mending that changed nothing by itself. The renaming changed a lost member's rank, and the other side's root hung itself from that member for its old rank, let go, and did so again every round trip.
 
-A day later, with all else that had changed, `nat-late-heal` failed 0 of 30 draws, `nat-unsettled` 2 and `nat-crawl` 6. So the courier was not the only cause of B301.
+A day later, with all else that had changed, `nat-late-heal` failed 0 of 30 draws, `nat-unsettled` 2 and `nat-crawl` 6. 
+With couriers turned off the crawl went, and with less jitter it stayed. A node that its own network sees first gives its NAT's address as a second network's, and so had not counted as behind a NAT.
+A parent now gives no courier a child with two addresses, unless there is a relay. `nat-crawl` then failed 0 of 16, and its mean p99 fell from 7.9 s to 2.1.
 
 ## B61, B62 and B93
 

@@ -146,7 +146,9 @@ record Diagnosis(
                 StatusPage.millis(peer.rttMs()),
                 peer.packetBytes(),
                 Findings.mayCarryMore(peer) ? " (larger ones were lost, or not tried)" : "",
-                String.join(" ", peer.grants()),
+                peer.grants().isEmpty()
+                    ? "no group of this node's"
+                    : String.join(" ", peer.grants()),
                 StatusPage.way(peer.way()),
                 StatusPage.megabytes(peer.way().bytesPerDay()),
                 peer.way().tcp() ? "; UDP is blocked, and would be quicker" : ""));

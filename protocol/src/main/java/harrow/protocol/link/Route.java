@@ -8,6 +8,7 @@ import harrow.protocol.api.Counter;
 import harrow.protocol.link.RoutePacket.Challenge;
 import harrow.protocol.link.RoutePacket.Response;
 import harrow.protocol.session.Session;
+import harrow.protocol.station.Contact;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
@@ -122,10 +123,15 @@ final class Route {
     }
   }
 
-  /** M2: whether this node's NAT may soon forget the way, unless something is sent along it. */
+  /**
+   * M2: whether a NAT or firewall before this node may soon forget the way, unless something is
+   * sent along it.
+   */
   boolean needsKeepalive() {
+    Contact own = station.contact();
+    boolean inTheOpen = own.address().isV4() && own.address().isPublic() && !own.mayBeBehindNat();
     return address.isDirect()
-        && station.contact().isBehindNat()
+        && !inTheOpen
         && station.agenda.due(link.watch.heartbeat.sentUs() + KEEPALIVE_US);
   }
 

@@ -28,8 +28,10 @@ final class Broadcast {
    * @param readyUs how soon it could begin to pass the batch on
    * @param rate the bytes a second of its uplink
    * @param unreachable the places that it cannot pass anything on to
+   * @param hidden whether no courier could dial it, since it is behind a NAT and there is no relay
    */
-  record Child(int place, boolean hasRoom, long readyUs, double rate, BitSet unreachable) {}
+  record Child(
+      int place, boolean hasRoom, long readyUs, double rate, BitSet unreachable, boolean hidden) {}
 
   /** A child that the parent sends to, and those that it passes the batch on to. */
   static final class Share {
@@ -54,8 +56,10 @@ final class Broadcast {
    */
   static List<Share> plan(List<Child> children, int bytes, long backlogUs, double rate) {
     List<Child> byMerit = new ArrayList<>(children);
+    byMerit.removeIf(child -> child.hidden && !child.hasRoom);
     byMerit.sort(
         Comparator.comparing((Child child) -> !child.hasRoom)
+            .thenComparing(child -> !child.hidden)
             .thenComparingLong(
                 child -> child.readyUs + (children.size() - 1) * timeUs(bytes, child.rate)));
     List<Share> shares = new ArrayList<>();
@@ -66,7 +70,7 @@ final class Broadcast {
       long quickestUs = Long.MAX_VALUE;
       for (Share share : shares) {
         long doneUs = share.doneUs + timeUs(bytes, share.courier.rate);
-        if (doneUs < quickestUs && !share.courier.unreachable.get(worst.place)) {
+        if (doneUs < quickestUs && !worst.hidden && !share.courier.unreachable.get(worst.place)) {
           quickest = share;
           quickestUs = doneUs;
         }

@@ -52,9 +52,7 @@ final class Courier {
     onward.clear(me);
     for (int place = onward.nextSetBit(0); place >= 0; place = onward.nextSetBit(place + 1)) {
       Link link = used.computeIfAbsent(place, at -> linkTo(roster.get(at)));
-      // A dial seldom gets through a NAT, so no batch waits for one. The retries will tell.
-      boolean unlikely = !link.hasSession() && roster.get(place).contact().isBehindNat();
-      if (link.isBacklogged() || link.isDown() || unlikely) {
+      if (link.isBacklogged() || link.isDown()) {
         fail(place);
       } else if (!unreachable.get(place)) {
         link.send(frame, Urgency.MESSAGES);

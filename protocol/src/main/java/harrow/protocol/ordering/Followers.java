@@ -129,6 +129,10 @@ public final class Followers {
     return false;
   }
 
+  boolean mayBeBehindNat(Follower follower) {
+    return roster.get(follower.place).contact().mayBeBehindNat();
+  }
+
   List<Follower> all() {
     return followers;
   }

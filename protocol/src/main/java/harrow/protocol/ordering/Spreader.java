@@ -307,7 +307,8 @@ final class Spreader {
         isHungry(follower),
         hopUs + busyUs,
         follower.link.peerRate(),
-        follower.unreachable);
+        follower.unreachable,
+        followers.mayBeBehindNat(follower) && !links.relays().isAnyUp());
   }
 
   private byte[] entrust(Follower courier, Broadcast.Share share, long after, List<Entry> batch) {

@@ -33,8 +33,9 @@ public record Contact(
     return local == null || twoNetworks ? address : local;
   }
 
-  public boolean isBehindNat() {
-    return local != null && !twoNetworks;
+  /** A node that its own network saw first gives its NAT's address as that of a second network. */
+  public boolean mayBeBehindNat() {
+    return local != null;
   }
 
   public void write(Writer out) {

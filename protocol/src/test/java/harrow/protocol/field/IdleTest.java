@@ -152,6 +152,8 @@ class IdleTest {
         machine.outside = Address.v4(0xcb007101 + i / 4, 30_000 + 1000 * i);
         machine.onlyDials = true;
         machine.symmetricNat = nat == Nat.BOTH;
+      } else {
+        machine.moveTo(Address.v4((i < 4 ? 0xc0000201 : 0xc6336401) + i, 7400));
       }
       if (hub == null) {
         hub = machine.start();
