@@ -8,6 +8,7 @@ import harrow.protocol.api.Event;
 import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.FeedHeader;
 import harrow.protocol.kept.LivePost;
+import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Spans;
 import harrow.protocol.store.Kept;
 import harrow.protocol.store.RecentlyLive;
@@ -33,6 +34,7 @@ final class GroupKept {
   private record Asker(Session session, String ref) {}
 
   final KeptSends sends;
+  final QueuedLive queued;
   private final StoreDesk desk;
   private final String group;
   private final Inbox inbox;
@@ -54,6 +56,7 @@ final class GroupKept {
     this.group = group;
     sends = new KeptSends(desk, group, this);
     inbox = new Inbox(desk, group);
+    queued = new QueuedLive(desk, group);
     carrier = new Carrier(desk, group);
   }
 
@@ -119,7 +122,9 @@ final class GroupKept {
         replica -> replica.kept().onLive(author, live, place, heard))) {
       miss(live, heard);
     } else if (heard) {
-      inbox.onHeardLive(live.id(author.name()));
+      MessageId id = live.id(author.name());
+      inbox.onHeardLive(id);
+      queued.add(id);
     }
     // Another member could send it again under its author's name, and only the first copy is news.
     boolean proved = isFirstCopy(feed, live.post().seq()) && !isRevoked.test(author);
@@ -192,7 +197,9 @@ final class GroupKept {
         Math.min(
             sends.dueUs(nowUs),
             carrier.advance(nowUs, summary.soleHolder(), desk.tenure(group) != null));
-    if (summary.hasUnread()) {
+    if (!queued.isEmpty()) {
+      nextUs = Math.min(nextUs, nowUs + PageFeed.LOOK_US);
+    } else if (summary.hasUnread()) {
       nextUs = Math.min(nextUs, inbox.advance(nowUs));
     }
     inquiries.values().removeIf(Inquiry::isOver);

@@ -78,9 +78,13 @@ final class SqlitePosts implements PostStorage {
   }
 
   @Override
-  public void markRead(long feed, long seq) {
+  public void mark(long feed, long seq, boolean unread) {
     database.update(
-        "UPDATE posts INDEXED BY posts_by_feed SET unread = 0 " + ONE, feed, seq, group);
+        "UPDATE posts INDEXED BY posts_by_feed SET unread = ? " + ONE,
+        unread ? 1 : 0,
+        feed,
+        seq,
+        group);
   }
 
   @Override

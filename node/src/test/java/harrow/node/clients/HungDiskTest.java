@@ -16,6 +16,7 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.store.Draft;
 import harrow.protocol.store.Limits;
+import harrow.protocol.store.PostReader;
 import harrow.protocol.store.Replicas;
 import harrow.protocol.store.Will;
 import java.nio.file.Path;
@@ -122,6 +123,28 @@ class HungDiskTest {
     assertThat(bo.all(Notice.Message.class)).hasSize(copies);
     assertThat(ana.await(Notice.Outcome.class).result().getClass().getSimpleName())
         .isEqualTo(result);
+  }
+
+  @Test
+  void aLiveMessageIsUnreadOnTheDiskUntilItHasLeftTheNode() {
+    hangs = false;
+    ana.backlogBytes = 1;
+    ask(
+        new KeptRequest.Keep(
+            new Request.Send(GROUP, "order", new Payload(new byte[1], false)), 60, "", null));
+    pair.runFor(9 * SECOND);
+    assertThat(ana.all(Notice.Message.class)).hasSize(1);
+    assertThat(unreadOnDisk()).as("what a restart would tell").hasSize(1);
+
+    ana.heard.clear();
+    ana.backlogBytes = 0;
+    pair.runFor(SECOND);
+    assertThat(unreadOnDisk()).isEmpty();
+    assertThat(ana.heard).as("repeats").isEmpty();
+  }
+
+  private List<PostReader.Entry> unreadOnDisk() {
+    return replicas.of(GROUP).kept().reader().unread(null, Long.MAX_VALUE).entries();
   }
 
   @Test

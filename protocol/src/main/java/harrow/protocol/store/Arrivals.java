@@ -52,6 +52,12 @@ final class Arrivals {
     return last;
   }
 
+  /** Some that have their numbers have turned out to be unread. */
+  void onUnread() {
+    lastUnread = last;
+    changed = true;
+  }
+
   long last() {
     return last;
   }

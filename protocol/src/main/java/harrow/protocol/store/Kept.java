@@ -153,7 +153,7 @@ public final class Kept {
     if (feed != null && feed.had.contains(post.seq())) {
       feed.inFlight.remove(post.seq());
       if (wasHeard) {
-        posts().rows.markRead(feed.key(), post.seq());
+        posts().rows.mark(feed.key(), post.seq(), false);
       }
       posts().order.stir(feed);
     } else if (feed == null

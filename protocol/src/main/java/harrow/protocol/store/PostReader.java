@@ -92,6 +92,18 @@ public final class PostReader {
     posts.arrivals.markRead(upTo);
   }
 
+  /** Says of some live messages whether they have yet to reach a client. */
+  public void mark(List<MessageId> ids, boolean unread) {
+    for (MessageId id : ids) {
+      if (posts.feeds.find(id) instanceof Feed feed) {
+        posts.rows.mark(feed.key(), id.seq(), unread);
+      }
+    }
+    if (unread) {
+      posts.arrivals.onUnread();
+    }
+  }
+
   private Page<Cursor> byArrival(
       long after, boolean unreadOnly, boolean unreadGapsOnly, long maxBytes) {
     Collector page = new Collector(maxBytes, true, unreadOnly);

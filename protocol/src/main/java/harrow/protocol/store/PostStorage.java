@@ -38,7 +38,7 @@ public interface PostStorage {
   /** Gives a waiting message its arrival. */
   void place(long feed, long seq, long arrival);
 
-  void markRead(long feed, long seq);
+  void mark(long feed, long seq, boolean unread);
 
   long lastArrival();
 
