@@ -12,10 +12,21 @@ public final class SigningBudget {
   /** A check takes 55 µs, so these take 1% of a core. */
   private static final double CHECKS_A_SECOND = 180;
 
-  /** The time constant of the averages. A burst is signed as far as this long would pay for. */
-  private static final double MEMORY_US = SECOND / 2.0;
+  /** The time constants of the averages. A burst is signed as far as this long would pay for. */
+  private static final double GROUP_MEMORY_US = SECOND / 2.0;
 
-  private static final double ALLOWANCE = CHECKS_A_SECOND * MEMORY_US / SECOND;
+  private static final double NODE_MEMORY_US = SECOND / 6.0;
+
+  /** Traffic that was well over its limit has only paused, as at a split, if it is back so soon. */
+  private static final long PAUSE_US = Promised.SPLIT_US / 2;
+
+  private static final double WELL_OVER = 1.5;
+
+  /** Messages bunch on their way, so a receiver allows this many times what their senders do. */
+  private static final int BUNCHING = 2;
+
+  /** However many groups there are, each may break a silence with so many messages. */
+  private static final int LEAST_BURST = 3;
 
   /**
    * On a congested path a signature's bytes cost more than its check: they add a quarter to a small
@@ -29,20 +40,36 @@ public final class SigningBudget {
 
   /** A count of messages that decays exponentially. */
   private static final class Average {
+    final double memoryUs;
     double count;
     long atUs = LONG_AGO;
+    long wellOverUs = LONG_AGO;
+
+    Average(double memoryUs) {
+      this.memoryUs = memoryUs;
+    }
 
     double at(long nowUs) {
       if (nowUs - atUs >= Agenda.MS) {
-        count *= StrictMath.exp((atUs - nowUs) / MEMORY_US);
+        count *= StrictMath.exp((atUs - nowUs) / memoryUs);
         atUs = nowUs;
       }
       return count;
     }
+
+    /** What it comes to at so many a second. */
+    double levelOf(double rate) {
+      return rate * memoryUs / SECOND;
+    }
+
+    void add(long nowUs, double mostRate) {
+      count = at(nowUs) + 1;
+      wellOverUs = count > WELL_OVER * levelOf(mostRate) + 1 ? nowUs : wellOverUs;
+    }
   }
 
   private final Agenda agenda;
-  private final Average ofNode = new Average();
+  private final Average ofNode = new Average(NODE_MEMORY_US);
   private int groups = 1;
   private long congestedUs = LONG_AGO;
 
@@ -65,7 +92,8 @@ public final class SigningBudget {
 
   /** One group's traffic. */
   public final class Meter {
-    private final Average ofGroup = new Average();
+    private final Average ofGroup = new Average(GROUP_MEMORY_US);
+    private long beganUs = LONG_AGO;
 
     private long countedUs = LONG_AGO;
     private boolean followsSilence;
@@ -74,29 +102,43 @@ public final class SigningBudget {
     public void count() {
       followsSilence = agenda.nowUs() - countedUs >= SILENCE_US;
       countedUs = agenda.nowUs();
-      ofNode.count = ofNode.at(agenda.nowUs()) + 1;
-      ofGroup.count = ofGroup.at(agenda.nowUs()) + 1;
+      beganUs = followsSilence ? countedUs : beganUs;
+      ofNode.add(countedUs, CHECKS_A_SECOND);
+      ofGroup.add(countedUs, CHECKS_A_SECOND / groups);
     }
 
     public boolean affordsSigning() {
-      return isWithin(ALLOWANCE)
+      long pausedUs = agenda.nowUs() - PAUSE_US;
+      boolean quiet =
+          followsSilence
+              || (ofNode.wellOverUs < pausedUs && nodeIsWithin(CHECKS_A_SECOND))
+              || (ofGroup.wellOverUs < pausedUs && isWithinShareOf(CHECKS_A_SECOND));
+      return quiet
           && (agenda.nowUs() - congestedUs >= CONGESTION_US || followsSilence || isMinor());
     }
 
     /** The signatures of all such groups together add a few percent to the traffic at most. */
     private boolean isMinor() {
-      return ofGroup.at(agenda.nowUs()) * 4 * Math.max(4, groups) <= ofNode.at(agenda.nowUs());
+      return ofGroup.at(agenda.nowUs()) * 4 * Math.max(4, groups)
+          <= ofNode.at(agenda.nowUs()) * GROUP_MEMORY_US / NODE_MEMORY_US;
     }
 
-    /** Messages bunch on their way, so a receiver allows twice what their senders do. */
     public boolean affordsChecking() {
-      return isWithin(2 * ALLOWANCE);
+      return followsSilence
+          || nodeIsWithin(BUNCHING * CHECKS_A_SECOND)
+          || isWithinShareOf(BUNCHING * CHECKS_A_SECOND);
     }
 
-    private boolean isWithin(double allowance) {
-      return ofNode.at(agenda.nowUs()) <= allowance
-          || ofGroup.at(agenda.nowUs()) <= allowance / groups
-          || followsSilence;
+    private boolean nodeIsWithin(double rate) {
+      return ofNode.at(agenda.nowUs()) <= ofNode.levelOf(rate);
+    }
+
+    /** All groups may break their silences at once, so at first they share the room for a burst. */
+    private boolean isWithinShareOf(double rate) {
+      double level = ofGroup.levelOf(rate / groups);
+      double earned =
+          Math.max(LEAST_BURST, level / groups) + level * (agenda.nowUs() - beganUs) / SECOND;
+      return ofGroup.at(agenda.nowUs()) <= Math.min(level, earned);
     }
   }
 }
