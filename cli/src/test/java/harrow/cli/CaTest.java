@@ -239,7 +239,7 @@ class CaTest {
   @Test
   void aGrantWidensACredentialButNeverARevokedOne() throws IOException {
     Identity before = identity("keys/ana");
-    succeed("grant ~/ca --groups boats ~/keys/ana");
+    assertThat(succeed("grant ~/ca --groups boats ~/keys/ana")).contains("the name `credential`");
     assertThat(succeed("grant ~/ca --groups boats ~/keys/ana")).contains("already");
     assertThat(
             before

@@ -123,6 +123,16 @@ class WordsIT {
   }
 
   @Test
+  void theOnlyHolderIsNamedSinceThisDeviceWouldMeanThePhone() throws Exception {
+    startKeeping();
+    node.install("'ana/1'", "'ben','cho'");
+    node.receipts = "'stored':['ana'],'waiting':['ben','cho'],";
+    phone.say("hold");
+    node.end(node.keep("ana.1", 3_600_000), "'result':'stable'");
+    phone.row("hold", "So far saved only on ana", "Still owed to ben and cho.");
+  }
+
+  @Test
   void aLineKeptForSomeIsNotSaidToBeWithAll() throws Exception {
     startKeeping();
     node.install("'ana/1','ben/1'", "'cho'");

@@ -72,7 +72,9 @@ final class GrantCommand implements Callable<Integer> {
       open.saveIssued(err);
       CredentialFiles.replaceCredential(file, wider);
       say.println(wider.name() + " may now join " + String.join(", ", wider.grants()));
-      say.println("put " + file + " beside its device.key, and run `harrow reload` there");
+      say.println(
+          "put %s beside its device.key, under the name `%s`, and run `harrow reload` there"
+              .formatted(file, CredentialFiles.CREDENTIAL));
     }
     return 0;
   }

@@ -47,7 +47,9 @@ record StatusPage(Status status, boolean all) {
     lines.add(
         Ink.FAINT.on(
             "authority %s, may join %s"
-                .formatted(Words.key(status.authority()), String.join(" ", status.grants()))));
+                .formatted(
+                    Words.key(status.authority()),
+                    status.grants().isEmpty() ? "no group" : String.join(" ", status.grants()))));
     lines.add("");
     lines.addAll(groups());
     lines.addAll(stores());
@@ -85,7 +87,10 @@ record StatusPage(Status status, boolean all) {
 
   private List<String> groups() {
     if (status.groups().isEmpty()) {
-      return List.of("In no group. Join one with `harrow chat GROUP` or `harrow sub GROUP`.");
+      return List.of(
+          status.grants().isEmpty()
+              ? "In no group."
+              : "In no group. Join one with `harrow chat GROUP` or `harrow sub GROUP`.");
     }
     List<List<String>> rows = new ArrayList<>();
     rows.add(heading("GROUP", "STATE", "KEY", "WHO CAN HEAR YOU"));

@@ -125,6 +125,12 @@ class NetcheckTest {
     assertThat(verdicts()).containsExactly("ben twin", "dee indirect");
   }
 
+  @Test
+  void noEmptyListOfGrantsIsShown() {
+    assertThat(new StatusPage(status, false).lines())
+        .anyMatch(it -> it.contains("may join no group"));
+  }
+
   private List<Diagnosis> diagnoses() {
     Findings findings = new Findings(Target.known(status));
     findings.note(peers);

@@ -75,7 +75,7 @@ export function reach({ fate, kept, tally, file }, model) {
   if (stored.count <= 1) {
     return live?.tone === "plain"
       ? live
-      : { tone: "warn", text: "So far saved only on this device", detail: waiting };
+      : { tone: "warn", text: `So far saved only on ${model.hello?.node}`, detail: waiting };
   }
   return {
     tone: "warn",
@@ -103,7 +103,7 @@ function settled({ stored, owed, expired }, fate, model) {
     const detail = "The node knew of nobody to keep it for.";
     return fate
       ? { ...outcome(fate, model), detail }
-      : { tone: "bad", text: "Saved only on this device", detail };
+      : { tone: "bad", text: `Saved only on ${model.hello?.node}`, detail };
   }
   const detail = `It is with ${list(stored)}.`;
   if (!fate || !("reached" in fate)) {
