@@ -93,7 +93,7 @@ public sealed interface RegisterFrame extends Frame.ForGroup {
 
   /**
    * To a neighbour: once this hash is that of your view and of whom you miss, send me a signature
-   * on it, your own or another member's (G11).
+   * on it, your own or another member's (G12).
    */
   record Attest(String group, long list, boolean byAnother) implements RegisterFrame {
     @Override

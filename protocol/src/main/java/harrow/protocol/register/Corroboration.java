@@ -18,7 +18,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a node from taking one neighbour's word for who is missing (G11). That neighbour must bring
+ * Keeps a node from taking one neighbour's word for who is missing (G12). That neighbour must bring
  * another member's signature on the same list, so the node needs no second link. Each collection
  * has an entry for each neighbour at most.
  */

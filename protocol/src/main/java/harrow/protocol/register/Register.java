@@ -64,7 +64,7 @@ final class Register {
   private byte @Nullable [] digest;
   private long version;
 
-  /** Whether, in this run, two other members have agreed on who is missing (G11). */
+  /** Whether, in this run, two other members have agreed on who is missing (G12). */
   boolean isCorroborated;
 
   Register(Station station, String group) {
