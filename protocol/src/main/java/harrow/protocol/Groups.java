@@ -157,6 +157,7 @@ final class Groups {
       changing |= group.isChanging();
       directory.stand(group.name(), group.isRoot() && station.isBriefed());
     }
+    station.isChangingViews = changing;
     return changing;
   }
 

@@ -7,7 +7,7 @@ import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.List;
 
-/** Frames that a tree's neighbours exchange only when something is full (T13, T14, O18). */
+/** Frames that a tree's neighbours exchange only when something is full (T1, T13, T14, O18). */
 public sealed interface LoadFrame extends Frame.ForGroup {
   static List<Kind> kinds() {
     return List.of(
@@ -16,7 +16,8 @@ public sealed interface LoadFrame extends Frame.ForGroup {
         new Kind(2, Redirect.class, in -> new Redirect(in.text(), in.id(), readPlace(in))),
         new Kind(3, Behind.class, in -> new Behind(in.text(), in.id(), in.number())),
         new Kind(4, HeldBack.class, in -> HeldBack.read(in.text(), in)),
-        new Kind(5, Full.class, in -> new Full(in.text())));
+        new Kind(5, Full.class, in -> new Full(in.text())),
+        new Kind(6, TakeRoot.class, in -> new TakeRoot(in.text())));
   }
 
   private static int readPlace(Reader in) {
@@ -76,4 +77,9 @@ public sealed interface LoadFrame extends Frame.ForGroup {
 
   /** Down the tree: it holds more members than a view can list, so its newcomers must wait. */
   record Full(String group) implements LoadFrame {}
+
+  /**
+   * From a root to a head, and on through its site: my uplink is thin, so you should outrank me.
+   */
+  record TakeRoot(String group) implements LoadFrame {}
 }

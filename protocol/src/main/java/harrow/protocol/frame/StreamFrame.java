@@ -58,15 +58,28 @@ public sealed interface StreamFrame extends Frame
    *
    * @param first the position of the first of them
    * @param stable how many every member has acknowledged, or -1 until all have installed the view
+   * @param limit roughly the weight that all senders together may have unnumbered (O8), or 0 if the
+   *     frame does not say
    */
-  record Ordered(long view, long first, long stable, List<Entry> entries) implements StreamFrame {
+  record Ordered(long view, long first, long stable, long limit, List<Entry> entries)
+      implements StreamFrame {
+    /** The limit keeps only the four leading bits that the wire carries. */
+    public Ordered {
+      limit = Math.clamp(limit, 0, Integer.MAX_VALUE);
+      limit -= limit % Math.max(1, Long.highestOneBit(limit) >> 3);
+    }
+
+    public Ordered(long view, long first, long stable, List<Entry> entries) {
+      this(view, first, stable, 0, entries);
+    }
+
     @Override
     public void write(Writer out) {
-      out.id(view).number(first).number(stable + 1).list(entries, Entry::write);
+      out.id(view).number(first).number(stable + 1).roughly(limit).list(entries, Entry::write);
     }
 
     static Ordered read(Reader in) {
-      return new Ordered(in.id(), in.number(), in.number() - 1, Entry.readAll(in));
+      return new Ordered(in.id(), in.number(), in.number() - 1, in.roughly(), Entry.readAll(in));
     }
   }
 

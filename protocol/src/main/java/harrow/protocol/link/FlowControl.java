@@ -31,9 +31,6 @@ final class FlowControl {
   private final Path path;
   private final Sender sender;
 
-  /** The views whose messages were on their way while the link was full. */
-  private final Latest<Long> fillers = new Latest<>();
-
   private long overrunUs = LONG_AGO;
   private long claimedUs = LONG_AGO;
 
@@ -88,16 +85,6 @@ final class FlowControl {
         uplink.claimedUs = claimedUs;
       }
     }
-  }
-
-  void onCarrying(@Nullable String group, long view) {
-    if (link.isFar() && room(group, false) == 0 && uplink.budget.room() > 0) {
-      fillers.note(view, agenda.nowUs());
-    }
-  }
-
-  boolean isCrowdedFor(long view) {
-    return agenda.nowUs() - fillers.apartFromUs(view) < CLAIM_US;
   }
 
   boolean isClaimed() {

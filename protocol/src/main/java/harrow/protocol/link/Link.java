@@ -157,16 +157,6 @@ public final class Link implements Channel {
     flow.claimRoom(links.actingFor);
   }
 
-  /** O8: that view's messages are on their way to the peer. This link may be what they wait for. */
-  public void onCarrying(long view) {
-    flow.onCarrying(links.actingFor, view);
-  }
-
-  /** Whether it is full while another view's messages are on their way too. */
-  public boolean isCrowdedFor(long view) {
-    return flow.isCrowdedFor(view);
-  }
-
   /** Whether the bulk of every group must leave the room that there is to such a claim. */
   public boolean isClaimed() {
     return flow.isClaimed();
@@ -402,6 +392,11 @@ public final class Link implements Channel {
 
   public boolean isMeasured() {
     return path.estimator().isMeasured();
+  }
+
+  /** Whether the peer says that its uplink has shown a limit. */
+  public boolean isPeerLimited() {
+    return path.peerGapUs() > 0;
   }
 
   /** The bytes a second that the peer's uplink is known to carry. */

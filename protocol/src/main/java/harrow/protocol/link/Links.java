@@ -359,6 +359,11 @@ public final class Links {
         .toList();
   }
 
+  /** Whether a roll call has crossed the uplink so lately that its deadline is still to come. */
+  public boolean carriesRollCall() {
+    return !uplink.isCalm(station.nowUs());
+  }
+
   /** How far apart a far link keeps its small packets just now, or 0 if the uplink has room. */
   public long gapUs() {
     return uplink.gapUs();

@@ -2,9 +2,11 @@ package harrow.protocol.link;
 
 import harrow.protocol.station.Promised;
 import java.util.ArrayDeque;
-import java.util.Iterator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,9 @@ final class Stream {
   private static final int FLOODED_BYTES = 512 << 10;
 
   private static final int SMALL_REPLY_BYTES = 2 << 10;
+
+  /** Beyond this many keys of notes, which have had their turn is forgotten. */
+  private static final int MAX_SERVED = 1024;
 
   final long epoch;
   final Outbound expressOut = new Outbound(Lane.EXPRESS);
@@ -40,7 +45,10 @@ final class Stream {
   private final Fragments fragments = new Fragments();
 
   /** Small frames that wait for a packet, each of which a later one of its key replaces. */
-  private final Map<Long, Supplier<byte[]>> notes = new LinkedHashMap<>();
+  private final SequencedMap<Long, Supplier<byte[]>> notes = new LinkedHashMap<>();
+
+  /** The keys that have had a turn since notes began to wait for theirs, or null if none wait. */
+  private @Nullable Set<Long> served;
 
   private long notesTurnBytes;
   private boolean hadPreamble;
@@ -103,8 +111,13 @@ final class Stream {
     }
   }
 
+  /** As in FQ-CoDel, the note of a quiet group does not wait for a whole round of the busy ones. */
   void post(long key, Supplier<byte[]> note) {
-    notes.put(key, note);
+    if (served != null && !served.contains(key) && !notes.containsKey(key)) {
+      notes.putFirst(key, note);
+    } else {
+      notes.put(key, note);
+    }
   }
 
   boolean hasNotes() {
@@ -122,10 +135,17 @@ final class Stream {
    */
   long releaseNotes(long enoughBytes) {
     long before = messagesOut.addedBytes();
-    Iterator<Supplier<byte[]>> oldestFirst = notes.values().iterator();
-    while (oldestFirst.hasNext() && messagesOut.addedBytes() - before < enoughBytes) {
-      messagesOut.addFirst(oldestFirst.next().get(), controlOut.endNumber());
-      oldestFirst.remove();
+    while (hasNotes() && messagesOut.addedBytes() - before < enoughBytes) {
+      Map.Entry<Long, Supplier<byte[]>> first = notes.pollFirstEntry();
+      messagesOut.addFirst(first.getValue().get(), controlOut.endNumber());
+      if (served != null) {
+        served.add(first.getKey());
+      }
+    }
+    if (!hasNotes()) {
+      served = null;
+    } else if (served == null || served.size() > MAX_SERVED) {
+      served = new HashSet<>();
     }
     long bytes = messagesOut.addedBytes() - before;
     notesTurnBytes = Math.max(notesTurnBytes, messagesOut.takenBytes() + 2 * bytes);

@@ -185,7 +185,10 @@ public final class Group {
 
   public void withdraw(long client) {
     passUs = LONG_AGO;
-    outbox.withdraw(client);
+    long sealed = station.counters.get(Counter.MESSAGES_SENT);
+    views.sealAnew();
+    outbox.withdraw(client, views.open());
+    observeSealsSince(sealed);
   }
 
   public void throttle(boolean on) {

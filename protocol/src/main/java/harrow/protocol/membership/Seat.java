@@ -139,6 +139,9 @@ final class Seat implements Rekey.Host {
     }
     unlisted.onFrame(from, frame);
     cap.onFrame(from, frame);
+    if (frame instanceof RollCallFrame.Call call) {
+      overlay.handover.onCall(call.cause());
+    }
     switch (frame) {
       case TreeFrame treeFrame -> receiver.receive(from, treeFrame);
       case LoadFrame loadFrame -> onLoadFrame(from, loadFrame);
@@ -163,6 +166,7 @@ final class Seat implements Rekey.Host {
     switch (frame) {
       case LoadFrame.AskLoad _ -> overlay.offloader.onAsked(from);
       case LoadFrame.Busy busy -> overlay.offloader.onBusy(from, busy.percent());
+      case LoadFrame.TakeRoot _ -> overlay.handover.onNominated(from);
       case LoadFrame.Full _ -> cap.onFull(from);
       case LoadFrame.Redirect redirect
           when tree.isParent(from)
@@ -325,7 +329,7 @@ final class Seat implements Rekey.Host {
       rankAsJoiner();
       overlay.greeter.greetNeighbours();
     }
-    if (!rekey.isUnderWay() && tree.outranksItsRoot() && tree.parentLink() instanceof Link parent) {
+    if (!rekey.isUnderWay() && mayTakeOver(view) && tree.parentLink() instanceof Link parent) {
       overlay.letGo(parent);
     }
     reviewParent();
@@ -339,6 +343,7 @@ final class Seat implements Rekey.Host {
       overlay.offers.reportGuests();
     }
     overlay.scout.poll();
+    overlay.handover.poll();
     if (views.open() instanceof View open) {
       overlay.greeter.poll(open.roster());
       overlay.rivals.poll(open.roster());
@@ -372,6 +377,12 @@ final class Seat implements Rekey.Host {
     }
     unlisted.poll();
     credentials.poll();
+  }
+
+  /** T4. A nominee is in no hurry, and lets the view that has raised its rank reach everybody. */
+  private boolean mayTakeOver(@Nullable View view) {
+    return tree.outranksItsRoot()
+        && (view == null || view.isSettled() || !overlay.handover.isNominated());
   }
 
   /**

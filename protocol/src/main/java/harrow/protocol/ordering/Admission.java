@@ -1,141 +1,163 @@
 package harrow.protocol.ordering;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
-import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.MS;
 
+import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
+import harrow.protocol.api.Send;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 import java.util.EnumMap;
 import java.util.Map;
 
 /**
- * Admission control at the source (O8), by a delay-based window as in TCP Vegas. A sender times how
- * long its messages take to be numbered. While they are late, each one that is numbered earns it
- * room for about one more, so the group takes messages in as fast as they become stable and no
- * faster. Overload then waits at its source, where it can still be refused.
+ * One sender's share of its group's {@link Limit}, which is its window of messages that are sealed
+ * and not yet numbered (O8). Overload thus waits at its source, where it can still be refused.
  *
- * <p>The sequencer numbers higher priorities first, so each priority sees a delay of its own. What
- * has been learned outlasts a view.
+ * <p>Some of the limit is shared equally, and more by who sent the latest entries. Every member
+ * sees those, so the shares add up without anybody handing them out. A share may be less than a
+ * message, and its sender then pauses between messages, as in Swift. What has been learned outlasts
+ * a view.
  */
 public final class Admission {
-  /**
-   * With many senders even one bulk message each is too much, so a sender of bulk rests for this
-   * many times its lateness. The other priorities never rest.
-   */
-  private static final int RESTS = 3;
+  /** A send that may be held for long has up to this many times the share of one that may not. */
+  private static final double MOST_PATIENCE = 16;
 
-  /** A few packets' worth. Less would cost more in headers than it saves in queues. */
-  private static final int LEAST_WINDOW = 4 * Promised.LEAST_DATAGRAM_BYTES;
+  /** So much of the limit is shared equally, among sends without patience. */
+  private static final double EQUAL_PART = 1 / 8.0;
 
-  /** Lateness is forgotten after this long without a further message. */
-  private static final long MEMORY_US = Promised.HEAL_US;
+  /** So much is shared by use. It is a round trip's part of the shortest horizon. */
+  private static final double EARNED_PART = 1 / 3.0;
 
-  /**
-   * The latest message to be numbered.
-   *
-   * @param lateSinceUs when the first of the present run of late ones was numbered
-   */
-  private record Sample(long delayUs, long atUs, long lateSinceUs) {
-    boolean isLate() {
-      return lateSinceUs != NEVER;
-    }
+  /** The last of this sender's messages to be numbered. */
+  private record Sample(int weight, long delayUs, long atUs) {}
 
-    /**
-     * As in CoDel, a burst or a stall is no overload: what was sent after it must be late too. Only
-     * then is a send refused before its hold has run out.
-     */
-    boolean isOverloaded() {
-      return atUs - delayUs > lateSinceUs;
-    }
-  }
+  private static final Sample NONE = new Sample(0, 0, LONG_AGO);
 
-  private static final Sample NONE = new Sample(0, LONG_AGO, NEVER);
+  /** It is measured only while this member is the sequencer. */
+  final Limit limit;
 
   private final Agenda agenda;
   private final Map<Priority, Sample> latest = new EnumMap<>(Priority.class);
-  private long targetUs = Promised.FADE_US;
+  private long onTimeUs = Promised.FADE_US;
+  private long told = Limit.NONE;
+  private int members = 1;
+
+  /** The weight of the group's latest entries, and of this sender's among them. */
+  private double recent;
+
+  private double own;
 
   public Admission(Agenda agenda) {
     this.agenda = agenda;
+    limit = new Limit(agenda);
   }
 
   /** A message is on time if it takes a round trip, another for a repair, and a fade. */
   void setRoundTrip(long roundTripUs) {
-    targetUs = Promised.FADE_US + 2 * roundTripUs;
+    onTimeUs = Promised.FADE_US + 2 * roundTripUs;
   }
 
-  void onNumbered(Priority priority, long delayUs) {
-    // Bulk is given no benefit of the doubt.
-    long firstUs = priority == Priority.BULK ? LONG_AGO : agenda.nowUs();
-    long lateSinceUs =
-        delayUs > targetUs ? Math.min(firstUs, sampleOf(priority).lateSinceUs) : NEVER;
-    latest.put(priority, new Sample(delayUs, agenda.nowUs(), lateSinceUs));
+  /** Returns whether this member was alone until now. */
+  boolean setMembers(int count) {
+    boolean alone = members == 1;
+    members = count;
+    return alone;
+  }
+
+  /** The sequencer's word. */
+  void onLimit(long weight) {
+    told = Math.clamp(weight, Limit.LEAST_WEIGHT / 4, Limit.NONE);
+  }
+
+  long told() {
+    return told;
+  }
+
+  /** The path may have narrowed. Until the sequencer says, there is about a packet for each. */
+  void doubt() {
+    told = Math.min(told, Payload.MAX_BYTES + (long) members * Promised.LEAST_DATAGRAM_BYTES);
+  }
+
+  /** An entry of that weight has been delivered. */
+  void onEntry(int weight, boolean isOwn) {
+    recent += weight;
+    own += isOwn ? weight : 0;
+    double remembered = 2.0 * Math.min(told, Sequencer.MAX_UNSTABLE_WEIGHT);
+    if (recent > remembered) {
+      own *= remembered / recent;
+      recent = remembered;
+    }
+  }
+
+  void onNumbered(Priority priority, int weight, long delayUs) {
+    latest.put(priority, new Sample(weight, delayUs, agenda.nowUs()));
   }
 
   /**
    * Whether the last message was numbered late, or one has been waiting too long since that time.
    */
   boolean isLate(Priority priority, long waitingSinceUs) {
-    return sampleOf(priority).isLate() || agenda.nowUs() - waitingSinceUs > targetUs;
+    return Math.max(sampleOf(priority).delayUs, agenda.nowUs() - waitingSinceUs) > onTimeUs;
   }
 
   /**
-   * Whether a message may go out now.
+   * Whether that send may be sealed now.
    *
-   * @param waitingSinceUs when the sender's oldest message that is not yet numbered went out
-   * @param unnumbered the weight of those
-   * @param unstable the weight of those that are numbered and not yet stable
+   * @param waitingSinceUs when the oldest unnumbered message of its priority was sealed
+   * @param ahead the weight of this sender's messages that will be numbered before it
    */
-  boolean admits(Priority priority, long waitingSinceUs, int unnumbered, int unstable) {
-    if (agenda.nowUs() - waitingSinceUs > 2 * targetUs) {
-      return false;
+  boolean admits(Send send, long waitingSinceUs, int ahead) {
+    double window = windowFor(send);
+    if (send.holdMs() < Promised.FADE_US / MS && !isLate(send.priority(), waitingSinceUs)) {
+      // It cannot wait for a share to be earned, and nothing shows that the group is full.
+      window = Math.max(window, told * EARNED_PART);
     }
-    Sample sample = sampleOf(priority);
-    long earned = 2L * unstable * targetUs / Math.max(targetUs, sample.delayUs);
-    if (priority != Priority.BULK) {
-      // It takes a whole delay to tell a stall from overload. All that is held must not go
-      // meanwhile.
-      return !isLate(priority, waitingSinceUs) || unnumbered <= LEAST_WINDOW + earned;
+    if (ahead > 0) {
+      // The limit knows nothing of a way up that has stalled.
+      return ahead < window && agenda.nowUs() - waitingSinceUs <= 2 * onTimeUs * patienceOf(send);
     }
-    return unnumbered > 0
-        ? unnumbered <= bulkWindow(sample) + earned
-        : agenda.due(sample.atUs + restUs(sample));
+    return agenda.due(pausedUntilUs(send.priority(), window));
+  }
+
+  private long pausedUntilUs(Priority priority, double window) {
+    Sample last = sampleOf(priority);
+    return last.atUs
+        + Math.clamp((long) (last.delayUs * (last.weight / window - 1)), 0, Promised.SPLIT_US);
   }
 
   /**
-   * Bulk starts with one message, so that a flood of it is still small when it is first found late.
-   * From then on its window is in proportion to the time that its messages had to spare.
+   * Whether that send would not go out in time, behind so much that is held already. As in CoDel, a
+   * burst is no overload, so sends must have been held since some time ago. And the overload may
+   * soon be over, so no wait is foretold beyond the life of a sample.
    */
-  private long bulkWindow(Sample sample) {
-    return sample.equals(NONE)
-        ? 0
-        : LEAST_WINDOW * Math.max(0, targetUs - sample.delayUs) / targetUs;
+  boolean foretellsExpiry(Send send, int held, long heldSinceUs) {
+    Sample last = sampleOf(send.priority());
+    double waitUs =
+        Math.min(
+            last.delayUs * (held / windowFor(send)), last.atUs + Promised.HEAL_US - agenda.nowUs());
+    return agenda.nowUs() - heldSinceUs > onTimeUs && waitUs / MS > send.holdMs();
   }
 
-  /**
-   * How long a send is likely to be held behind so many windows' worth, if its priority is
-   * overloaded.
-   */
-  long expectedWaitUs(Priority priority, int windows) {
-    Sample sample = sampleOf(priority);
-    if (!sample.isOverloaded()) {
-      return 0;
-    }
-    long waitUs =
-        Math.max(0, sample.atUs + restUs(sample) - agenda.nowUs()) + windows * sample.delayUs;
-    // The overload may be over already, so a sample foretells nothing beyond its own life.
-    return Math.min(waitUs, sample.atUs + MEMORY_US - agenda.nowUs());
+  private double windowFor(Send send) {
+    double share = EQUAL_PART / members + EARNED_PART * own / Math.max(1, recent);
+    double window = told * share * patienceOf(send);
+    return send.priority() == Priority.URGENT ? Math.max(window, Limit.LEAST_WEIGHT) : window;
   }
 
-  private long restUs(Sample sample) {
-    return sample.lateSinceUs == LONG_AGO
-        ? Math.clamp(RESTS * (sample.delayUs - targetUs), 0, sample.delayUs)
-        : 0;
+  /** Under overload it is the perishable sends that give way, whoever sends them. */
+  private static double patienceOf(Send send) {
+    double splits = (double) send.holdMs() * MS / Promised.SPLIT_US;
+    return switch (send.priority()) {
+      case URGENT -> MOST_PATIENCE;
+      case NORMAL -> Math.clamp(splits * splits, 1, MOST_PATIENCE);
+      case BULK -> 1;
+    };
   }
 
   private Sample sampleOf(Priority priority) {
     Sample sample = latest.getOrDefault(priority, NONE);
-    return agenda.nowUs() - sample.atUs < MEMORY_US ? sample : NONE;
+    return agenda.nowUs() - sample.atUs < Promised.HEAL_US ? sample : NONE;
   }
 }

@@ -1,12 +1,45 @@
 package harrow.protocol.ordering;
 
+import harrow.protocol.congestion.UplinkRate;
 import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.station.Promised;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the links to a view's children say of how fast its messages should be numbered (O8, O14).
  */
-record Backpressure(Spreader spreader, Followers followers) {
+record Backpressure(Links links, Spreader spreader, Followers followers) {
+  /** A slow processor shows on no link, so where that may be the limit only this is presumed. */
+  private static final double CAUTIOUS_RATE = 2 * Promised.LEAST_UPLINK_RATE;
+
+  /** The path of a view that is all in one site. Its limit grows in a few local round trips. */
+  static Limit.Path localPath(long roundTripUs) {
+    return new Limit.Path(roundTripUs, CAUTIOUS_RATE, CAUTIOUS_RATE, true, false);
+  }
+
+  /**
+   * What the links to the children show of a view that is in several sites.
+   *
+   * @param behind whether this member has yet to deliver what it has numbered
+   */
+  Limit.Path path(long roundTripUs, boolean pressed, boolean behind) {
+    double rate = links.budget().knownRate();
+    for (Follower follower : followers.all()) {
+      rate = follower.link.isFar() ? Math.min(rate, follower.link.peerRate()) : rate;
+    }
+    double share = rate / Math.max(1, links.groupCount());
+    double presumed = behind ? Math.min(share, CAUTIOUS_RATE) : share;
+    boolean ample = new UplinkRate(2 * rate, UplinkRate.Source.MEASURED).isAmple();
+    // A node that is short of processor time sees queues that are not in the network.
+    return new Limit.Path(
+        roundTripUs,
+        rate,
+        presumed,
+        ample,
+        !pressed && (isCongested() || (!ample && followers.anyLink(Link::isPeerLimited))));
+  }
+
   boolean isCongested() {
     return followers.anyLink(Link::isCongested);
   }
@@ -19,6 +52,10 @@ record Backpressure(Spreader spreader, Followers followers) {
   /** Whether bulk must leave the room that there is to something that ranks above it. */
   boolean isClaimed() {
     return followers.anyLink(Link::isClaimed);
+  }
+
+  boolean carriesRollCall() {
+    return links.carriesRollCall();
   }
 
   void claimRoom() {

@@ -17,6 +17,7 @@ final class Delivery {
   private final Station station;
   private final String group;
   private final Objections objections;
+  private final Admission admission;
   private final View.Parts view;
   private final BitSet dissenters = new BitSet();
   private long delivered;
@@ -26,6 +27,7 @@ final class Delivery {
     station = context.station();
     group = context.group();
     objections = context.objections();
+    admission = context.admission();
     this.view = view;
   }
 
@@ -61,6 +63,7 @@ final class Delivery {
       // A false sequencer can number ours where all must skip it, and then it has not come back.
       own &= open(entry, own);
     }
+    admission.onEntry(entry.weight(), own);
     if (own) {
       view.pending().ordered(entry, delivered, seq);
     }

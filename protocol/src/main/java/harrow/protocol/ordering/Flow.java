@@ -2,14 +2,16 @@ package harrow.protocol.ordering;
 
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.TreeFrame.Pace;
 import harrow.protocol.link.Link;
+import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.stability.Stability;
+import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,15 +20,6 @@ import org.jspecify.annotations.Nullable;
  * O10). It decides how soon they move, and never what is delivered.
  */
 final class Flow {
-  /** What became of the view before this one (O8). */
-  private enum Precedent {
-    SETTLED,
-    /** It never reached everybody, but one that it did not reach is gone, which explains that. */
-    CUT_SHORT,
-    /** It never reached everybody, and all of those are still here. */
-    TOO_SLOW
-  }
-
   private final Station station;
   private final long view;
   private final Roster roster;
@@ -35,19 +28,26 @@ final class Flow {
   private final Followers followers;
   private final boolean isSequencer;
   private final long bornUs;
+  private final Admission admission;
+  private final Limit limit;
+  private final RateSampler sampler;
   private final Spreader spreader;
   private final Courier courier;
   private final Backpressure backpressure;
   private final Upward upward = new Upward();
   private final Standstill standstill = new Standstill();
 
-  /** Those below this member that were ever known to have installed the view. */
-  private final BitSet reached = new BitSet();
-
   /** Null at all members but one, and there too once it has answered a call. */
   private @Nullable Sequencer numbering;
 
-  private Precedent precedent = Precedent.SETTLED;
+  /** When nothing last waited here for a number. */
+  private long emptiedUs;
+
+  /** Whether this view's own limit is known, and not only that of the view before. */
+  private boolean hasWord;
+
+  private boolean followsUnsettled;
+  private long roundTripUs;
   private boolean shedding;
   private boolean submitted;
   private boolean congestedAbove;
@@ -64,25 +64,54 @@ final class Flow {
     isSequencer = numbers;
     bornUs = station.nowUs();
     spreader = new Spreader(station.agenda, context.links(), view, log, followers);
-    backpressure = new Backpressure(spreader, followers);
+    backpressure = new Backpressure(context.links(), spreader, followers);
     courier = new Courier(station.agenda, context.links(), view, roster, parts.me());
-    numbering = numbers ? new Sequencer(log, roster.size(), bornUs) : null;
+    numbering = numbers ? new Sequencer(log, roster.size()) : null;
+    admission = context.admission();
+    limit = admission.limit;
+    sampler = new RateSampler(log, limit);
+    emptiedUs = bornUs;
+    if (admission.setMembers(roster.size()) && !isLocal()) {
+      admission.doubt();
+    }
   }
 
-  /** Starts out at the pace that the view before this one kept up, unless it has newcomers. */
-  void follow(Flow old) {
-    BitSet stayed = old.roster.placesOf(roster.members());
-    BitSet accounted = (BitSet) stayed.clone();
-    accounted.or(old.reached);
-    precedent =
-        old.stability.isSettled()
-            ? Precedent.SETTLED
-            : accounted.cardinality() == old.roster.size()
-                ? Precedent.TOO_SLOW
-                : Precedent.CUT_SHORT;
-    if (numbering != null && stayed.cardinality() == roster.size()) {
-      numbering.assume(
+  /** The view has been installed, after that one. */
+  void begin(Flow old, boolean hasNewSites) {
+    followsUnsettled = !old.stability.isSettled();
+    if (numbering != null) {
+      limit.setPath(path());
+      limit.onNewView();
+      // A member that has only now become the sequencer has measured nothing but this.
+      limit.onCarried(
           old.log.carried() * (double) SECOND / Math.max(SECOND, station.nowUs() - old.bornUs));
+      if (hasNewSites) {
+        limit.onNewSite();
+      }
+    }
+    if (hasNewSites && !hasWord && !isLocal()) {
+      admission.doubt();
+    }
+  }
+
+  private Limit.Path path() {
+    boolean behind = stability.subtree().acknowledgedByMe() < log.end() && stability.isSettled();
+    return isLocal()
+        ? Backpressure.localPath(roundTripUs)
+        : backpressure.path(roundTripUs, station.agenda.pressure() > 0, behind);
+  }
+
+  /** Ranks put each site's members side by side (T1). */
+  private boolean isLocal() {
+    return Rank.sameSite(roster.get(0).rank(), roster.get(roster.size() - 1).rank())
+        && !followers.anyLink(Link::isFar);
+  }
+
+  /** The sequencer's limit has come, or 0 in place of it. */
+  void onLimit(long weight) {
+    if (weight > 0) {
+      hasWord = true;
+      admission.onLimit(weight);
     }
   }
 
@@ -91,6 +120,9 @@ final class Flow {
     submitted = true;
     if (numbering != null) {
       numbering.submit(entry);
+      if (entry.priority() == Priority.URGENT && !entry.isMarker()) {
+        limit.onUrgent();
+      }
     } else if (!isSequencer) {
       upward.add(entry);
     }
@@ -126,36 +158,49 @@ final class Flow {
   }
 
   /** Numbers what there is room for, and returns whether this member is still the one to do so. */
-  boolean number(long roundTripUs) {
+  boolean number(long spanUs) {
     if (numbering == null) {
       return false;
     }
     // O9: what is numbered cannot be shed, and a member that has no room for it ends the view.
     long appetite = Math.min(spreader.appetite(), station.backlogs.lendable() - log.weight());
-    if (!stability.isSettled()
-        && (precedent == Precedent.TOO_SLOW
-            || (precedent == Precedent.CUT_SHORT && spreader.isUplinkFull()))) {
-      // O8: a second view in a row may fail to reach everybody, and its flush should then be short.
-      appetite = Math.min(appetite, Log.BATCH_WEIGHT - log.carried());
-    }
+    roundTripUs = spanUs;
     log.onAcknowledged(followers.acknowledgedByAll());
-    numbering.setCongested(backpressure.isCongested());
+    limit.setPath(path());
+    sampler.poll(station.nowUs());
+    appetite = Math.min(appetite, limit.pacedRoom());
+    if ((followsUnsettled && !stability.isSettled())
+        || (station.isChangingViews && backpressure.carriesRollCall())) {
+      long unacknowledged = log.carried() - log.acknowledgedWeight();
+      appetite = Math.min(appetite, limit.weightBesideKeys() - unacknowledged);
+    }
     boolean yields = !numbering.hasMoreThanBulk() && backpressure.isClaimed();
-    if (numbering.poll(station.nowUs(), roundTripUs, yields ? 0 : appetite)) {
+    long before = log.carried();
+    if (!numbering.poll(limit.weight(), limit.bulkWeight(), yields ? 0 : appetite)) {
+      emptiedUs = station.nowUs();
+    } else {
       station.agenda.soon();
+      if (station.nowUs() - emptiedUs > Promised.FADE_US + 2 * roundTripUs) {
+        limit.onStandingQueue();
+      }
       if (yields) {
         standstill.onSlowed(station.nowUs());
       } else if (numbering.hasMoreThanBulk()) {
         backpressure.claimRoom();
       }
     }
+    if (log.carried() > before) {
+      limit.onNumbered(log.carried() - before);
+      sampler.onNumbered(station.nowUs());
+    }
+    onLimit(limit.forSenders(numbering.waitingWeight()));
     return true;
   }
 
   /** Feeds the children. */
   void spread(boolean hurried) {
     courier.poll();
-    if (spreader.feed(spreadUpTo, stability.stable(), hurried)) {
+    if (spreader.feed(spreadUpTo, stability.stable(), hasWord ? admission.told() : 0, hurried)) {
       onSlowed();
     }
   }
@@ -175,13 +220,6 @@ final class Flow {
 
   void onReset(Link link) {
     courier.onReset(link);
-  }
-
-  /** Remembers whom a view that has yet to settle has reached. */
-  void noteReach() {
-    if (!stability.isSettled()) {
-      reached.or(followers.covered());
-    }
   }
 
   void setCongestedAbove(boolean on) {

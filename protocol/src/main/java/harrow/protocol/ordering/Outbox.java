@@ -2,6 +2,7 @@ package harrow.protocol.ordering;
 
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
+import static java.util.Objects.requireNonNullElse;
 
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Priority;
@@ -13,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +30,9 @@ public final class Outbox {
 
   private static final int OVERHEAD_BYTES = 128;
   private static final long MAX_HOLD_MS = Integer.MAX_VALUE;
+
+  /** So many of the oldest are looked at, which keeps a refusal cheap however many are held. */
+  private static final int MAX_DISPLACEMENT = 64;
 
   /** Why a send cannot go out yet. */
   private enum Obstacle {
@@ -62,11 +67,24 @@ public final class Outbox {
     final Set<Obstacle> obstacles = EnumSet.noneOf(Obstacle.class);
     long firstExpiryUs = NEVER;
     long view;
+    int weight;
+
+    /** When it was last empty. */
+    long sinceUs;
+
+    /** Whether these are the last sends of a client that is going. */
+    boolean overdraws;
+
+    /** The most patient of those that are first in their clients' order and wait for the limit. */
+    @Nullable Send keptOut;
   }
 
   private final Station station;
   private final String group;
   private final Map<Priority, Line> lines = new EnumMap<>(Priority.class);
+
+  /** False if nothing is held, which spares most polls a look at the lines. */
+  private boolean mayHold;
 
   public Outbox(Station station, String group) {
     this.station = station;
@@ -78,7 +96,7 @@ public final class Outbox {
     Line line = lines.computeIfAbsent(send.priority(), _ -> new Line());
     if (send.payload().bytes().length > send.payload().maxBytes()) {
       refuse(send, "the payload is larger than 64 KiB");
-    } else if (heldAhead(send) > MAX_HELD_WEIGHT) {
+    } else if (heldAhead(send) > mostHeld(line, open)) {
       refuse(send, "too many sends are held already; wait for their outcomes");
     } else {
       if (open != null
@@ -88,8 +106,15 @@ public final class Outbox {
         poll(open);
       }
       long untilUs = station.nowUs() + Math.min(send.holdMs(), MAX_HOLD_MS) * MS;
+      line.sinceUs = line.held.isEmpty() ? station.nowUs() : line.sinceUs;
       place(line, new Held(send, untilUs), open, true);
     }
+  }
+
+  /** What only the limit keeps here may use the memory that it would have had once sealed. */
+  private static int mostHeld(Line line, @Nullable View open) {
+    boolean limited = line.obstacles.contains(Obstacle.OVERLOAD);
+    return MAX_HELD_WEIGHT + (open != null && limited ? open.pending().spareMemory() : 0);
   }
 
   private int heldAhead(Send send) {
@@ -104,12 +129,16 @@ public final class Outbox {
 
   /** The highest priority has the first call on whatever room there is. */
   public void poll(@Nullable View open) {
+    if (!mayHold) {
+      return;
+    }
     lines.forEach((priority, line) -> {
       if (!line.held.isEmpty()
           && (mayGo(line, priority, open) || station.agenda.due(line.firstExpiryUs))) {
         line.clients.clear();
         line.obstacles.clear();
-
+        line.keptOut = null;
+        line.weight = 0;
         line.firstExpiryUs = NEVER;
         line.view = open == null ? 0 : open.id();
         for (int count = line.held.size(); count > 0; count--) {
@@ -118,6 +147,7 @@ public final class Outbox {
         station.agenda.soon();
       }
     });
+    mayHold = size() > 0;
   }
 
   private boolean mayGo(Line line, Priority priority, @Nullable View open) {
@@ -130,7 +160,9 @@ public final class Outbox {
         line.obstacles.stream()
             .allMatch(each -> each == Obstacle.MEMBERS || each == Obstacle.ORDER);
     return open.id() != line.view
-        || (!onlyForMembers && open.pending().hasRoom(priority) && isAdmitted(priority, open));
+        || (!onlyForMembers
+            && open.pending().hasRoom(priority)
+            && isAdmitted(requireNonNullElse(line.keptOut, line.held.element().send), open));
   }
 
   private void place(Line line, Held entry, @Nullable View open, boolean fresh) {
@@ -153,11 +185,18 @@ public final class Outbox {
     } else if (fresh
         && obstacle == Obstacle.OVERLOAD
         && open != null
-        && station.nowUs() + open.pending().expectedWaitUs(send.priority(), line.held.size())
-            > entry.untilUs) {
+        && open.pending().wouldExpire(send, line.weight, line.sinceUs)
+        && !displaceOldest(line, send)) {
       refuse(send, obstacle.words + ", and this could not have gone out within hold_ms");
     } else {
+      if (obstacle == Obstacle.OVERLOAD
+          && !line.clients.containsKey(send.client())
+          && (line.keptOut == null || send.holdMs() > line.keptOut.holdMs())) {
+        line.keptOut = send;
+      }
+      mayHold = true;
       line.held.add(entry);
+      line.weight += entry.weight();
       line.clients.merge(send.client(), entry.weight(), Integer::sum);
       line.obstacles.add(obstacle);
 
@@ -173,12 +212,33 @@ public final class Outbox {
             .allMatch(member -> readers.include(member.name(), member.belongs()));
   }
 
+  /**
+   * O8: one send must be refused. If it were always the newest, each that did go out would have
+   * waited all of its time. So the oldest gives way, if it is the same client's and no more
+   * patient.
+   */
+  private boolean displaceOldest(Line line, Send newest) {
+    Iterator<Held> oldestFirst = line.held.iterator();
+    for (int i = 0; i < MAX_DISPLACEMENT && oldestFirst.hasNext(); i++) {
+      Held old = oldestFirst.next();
+      if (old.send.client() == newest.client() && old.send.holdMs() <= newest.holdMs()) {
+        oldestFirst.remove();
+        line.keptOut = null;
+        line.weight -= old.weight();
+        line.clients.merge(newest.client(), -old.weight(), Integer::sum);
+        refuse(old.send, Obstacle.OVERLOAD.words + ", and a later send took its place");
+        return true;
+      }
+    }
+    return false;
+  }
+
   private @Nullable Obstacle obstacleTo(Send send, Line line, View open) {
     if (!open.admitsSend()) {
       return Obstacle.DEPARTURE;
     } else if (open.roster().size() < send.minMembers()) {
       return Obstacle.MEMBERS;
-    } else if (!isAdmitted(send.priority(), open)) {
+    } else if (!isAdmitted(send, open) && !(line.overdraws && open.pending().mayOverdraw())) {
       return Obstacle.OVERLOAD;
     } else if (!open.pending().hasRoom(send.priority())) {
       return Obstacle.WINDOW;
@@ -191,20 +251,18 @@ public final class Outbox {
   }
 
   /** Each priority sees its own delay, but none is let in while a higher one is kept out. */
-  private boolean isAdmitted(Priority priority, View open) {
+  private boolean isAdmitted(Send send, View open) {
     for (Map.Entry<Priority, Line> higher : lines.entrySet()) {
       Set<Obstacle> obstacles = higher.getValue().obstacles;
-      if (higher.getKey().compareTo(priority) < 0
-          && (obstacles.contains(Obstacle.OVERLOAD)
-              || obstacles.contains(Obstacle.WINDOW)
-              || !open.pending().isAdmitted(higher.getKey()))) {
+      if (higher.getKey().compareTo(send.priority()) < 0
+          && (obstacles.contains(Obstacle.OVERLOAD) || obstacles.contains(Obstacle.WINDOW))) {
         return false;
       }
     }
-    return open.pending().isAdmitted(priority);
+    return open.pending().admits(send);
   }
 
-  public void withdraw(long client) {
+  public void withdraw(long client, @Nullable View open) {
     for (Line line : lines.values()) {
       if (line.clients.remove(client) != null) {
         List<Held> own = line.held.stream().filter(entry -> entry.send.client() == client).toList();
@@ -212,10 +270,18 @@ public final class Outbox {
 
         // The next poll works out afresh what holds the others.
         line.firstExpiryUs = station.nowUs();
-        own.forEach(entry -> refuse(entry.send, "this client left the group first"));
+        sendLast(own, open);
       }
     }
     lines.values().removeIf(line -> line.held.isEmpty());
+  }
+
+  /** A client may send a short burst and hang up. The limit alone keeps none of that back. */
+  private void sendLast(List<Held> last, @Nullable View open) {
+    Line rest = new Line();
+    rest.overdraws = true;
+    last.forEach(entry -> place(rest, entry, open, false));
+    rest.held.forEach(entry -> refuse(entry.send, "this client left the group first"));
   }
 
   public void refuseAll(String reason) {

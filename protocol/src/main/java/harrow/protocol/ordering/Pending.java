@@ -99,14 +99,24 @@ public final class Pending {
             && weight - unorderedWeight < Sequencer.MAX_UNSTABLE_WEIGHT);
   }
 
+  /** How much more memory would allow, if the limit did. */
+  int spareMemory() {
+    return Math.max(0, Math.min(MAX_WINDOW - weight, window - unorderedWeight));
+  }
+
   private Lane lane(Priority priority) {
     return lanes.computeIfAbsent(priority, _ -> new Lane());
   }
 
-  /** Whether admission lets one more out. */
-  boolean isAdmitted(Priority priority) {
-    Lane lane = lane(priority);
-    return admission.admits(priority, lane.sinceUs(), lane.weight, weight - unorderedWeight);
+  /** Whether this sender's share of the limit lets that send out. */
+  boolean admits(Send send) {
+    int ahead =
+        switch (send.priority()) {
+          case URGENT -> lane(Priority.URGENT).weight;
+          case NORMAL -> unorderedWeight - lane(Priority.BULK).weight;
+          case BULK -> unorderedWeight;
+        };
+    return admission.admits(send, lane(send.priority()).sinceUs(), ahead);
   }
 
   /** Whether the group is behind with our messages of that priority. */
@@ -131,9 +141,14 @@ public final class Pending {
     unorderedWeight += entry.weight();
   }
 
-  /** How long a send is likely to be held by overload, behind so many others. */
-  long expectedWaitUs(Priority priority, int ahead) {
-    return admission.expectedWaitUs(priority, ahead / Math.max(1, messages));
+  /** Whether a send would expire behind others of that weight, which have been held since then. */
+  boolean wouldExpire(Send send, int held, long heldSinceUs) {
+    return admission.foretellsExpiry(send, held, heldSinceUs);
+  }
+
+  /** Whether the last sends of a client that is going may exceed this sender's share. */
+  boolean mayOverdraw() {
+    return unorderedWeight < MIN_WINDOW;
   }
 
   /** A marker or an objection is repeated until it is numbered, and has no outcome. */
@@ -157,7 +172,7 @@ public final class Pending {
     lane.progressUs = station.nowUs();
     lane.weight -= entry.weight();
     if (first.send != null || entry.isMarker()) {
-      admission.onNumbered(entry.priority(), station.nowUs() - first.sentUs);
+      admission.onNumbered(entry.priority(), entry.weight(), station.nowUs() - first.sentUs);
     }
     unorderedWeight -= entry.weight();
     if (entry.isMarker()) {
@@ -172,6 +187,9 @@ public final class Pending {
    * O2: submits again what has not been numbered, in every lane or only in those that are stuck.
    */
   void repeat(boolean all, Consumer<Entry> submit) {
+    if (!hasUnordered()) {
+      return;
+    }
     for (Lane lane : lanes.values()) {
       if (all || isStuck(lane)) {
         lane.unordered.forEach(message -> submit.accept(message.entry));

@@ -1,13 +1,10 @@
 package harrow.protocol.ordering;
 
-import static harrow.protocol.station.Agenda.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
-import harrow.protocol.station.Agenda;
-import harrow.protocol.station.Promised;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -15,21 +12,12 @@ import java.util.Iterator;
 import java.util.Map;
 
 /**
- * Numbers a view's messages, no faster than the slowest member takes them (O2, O8). Whatever is
- * numbered must reach everyone before the next view, so the backlog is bounded in time: a bound in
- * bytes would be too small for a fast network or take a thin one minutes to flush.
+ * Numbers a view's messages, as far as the {@link Limit} allows (O2, O8).
  *
  * <p>Messages that wait here are numbered by priority, and each lane's by their counters. The lanes
  * of one priority take turns.
  */
 final class Sequencer {
-  /** Longer than a verdict takes, so that a cut alone does not stop the numbering. */
-  private static final long BACKLOG_US = 3 * Promised.FADE_US;
-
-  /** It takes two round trips for a message to become stable, and as many again allow for loss. */
-  private static final int BACKLOG_ROUND_TRIPS = 4;
-
-  static final int MIN_BACKLOG_WEIGHT = 24 << 10;
   private static final int MAX_BACKLOG_WEIGHT = 4 << 20;
 
   /** The last message to be numbered may overshoot the backlog. */
@@ -57,19 +45,16 @@ final class Sequencer {
   private final Map<Priority, ArrayDeque<Integer>> turns = new EnumMap<>(Priority.class);
 
   private final Map<Priority, Integer> weights = new EnumMap<>(Priority.class);
-  private final Rate stableRate;
   private long fittedUpTo;
-  private long emptiedUs;
-  private long urgentUs = Agenda.LONG_AGO;
   private int streak;
-  private boolean congested;
 
-  Sequencer(Log log, int members, long nowUs) {
+  /** What the lane at the front has been given in its turn so far. */
+  private int turnWeight;
+
+  Sequencer(Log log, int members) {
     this.log = log;
     lastInLine = new long[members * Entry.LANES_EACH];
     lastNumbered = new long[members * Entry.LANES_EACH];
-    stableRate = new Rate(nowUs);
-    emptiedUs = nowUs;
   }
 
   static int reserve(Entry entry) {
@@ -106,21 +91,17 @@ final class Sequencer {
     return false;
   }
 
-  /** Numbers what there is room and appetite for, and returns whether more is waiting. */
-  boolean poll(long nowUs, long roundTripUs, long appetite) {
-    stableRate.reach(
-        nowUs, log.acknowledgedWeight(), log.carried(), !congested && hasMoreThanBulk());
-    long backlogUs = backlogUs(nowUs, roundTripUs);
-    double room = room(backlogUs, MIN_BACKLOG_WEIGHT);
-    // The flushes of all groups share a link, and bulk is not worth a late key.
-    long shortUs = Math.min(backlogUs, Promised.FADE_US + BACKLOG_ROUND_TRIPS * roundTripUs);
-    double bulkRoom =
-        stableRate.isStale(nowUs)
-            ? Log.BATCH_WEIGHT
-            : room(congested ? shortUs : backlogUs, Log.BATCH_WEIGHT);
+  /**
+   * Numbers what there is room for, and returns whether more is waiting.
+   *
+   * @param limit the weight that may be unacknowledged
+   * @param bulkLimit the same, if bulk is to be numbered
+   * @param appetite the weight that the links take now
+   */
+  boolean poll(long limit, long bulkLimit, long appetite) {
     long before = log.carried();
     for (ArrayDeque<Integer> lanes : turns.values()) {
-      double most = lanes == turns.get(Priority.BULK) ? bulkRoom : room;
+      long most = lanes == turns.get(Priority.BULK) ? bulkLimit : limit;
       while (!lanes.isEmpty()) {
         boolean fits =
             log.carried() - before < appetite
@@ -133,40 +114,23 @@ final class Sequencer {
         Entry next = requireNonNull(waiting.remove(new Id(lane, ++lastNumbered[lane])));
         weights.merge(next.priority(), -next.weight(), Integer::sum);
         log.append(next);
-        urgentUs = next.priority() == Priority.URGENT ? nowUs : urgentUs;
         fittedUpTo = fits ? log.carried() : fittedUpTo;
         boolean more = lastNumbered[lane] < lastInLine[lane];
         streak = Envelopes.seemsUnfinished(next) ? (streak + 1) % MOST_PIECES : 0;
-        if (more && streak > 0) {
+        turnWeight += next.weight();
+        if (more && (streak > 0 || turnWeight < Log.BATCH_WEIGHT)) {
           // Every member must keep the beginnings of messages, so there should be few at a time.
+          // And a turn is a batch, or a busy sender would get no more than each sender of a flood.
           lanes.addFirst(lane);
-        } else if (more) {
-          lanes.addLast(lane);
+        } else {
+          turnWeight = 0;
+          if (more) {
+            lanes.addLast(lane);
+          }
         }
       }
     }
-    emptiedUs = nowUs;
     return false;
-  }
-
-  /**
-   * Under a lasting flood the backlog stands in the network's queues, ahead of urgent messages.
-   * While there are any it is halved, as far as the time that stability takes without a queue
-   * allows. Not otherwise: on a lossy path that costs the flood much of its pace.
-   */
-  private long backlogUs(long nowUs, long roundTripUs) {
-    long fullUs = BACKLOG_US + BACKLOG_ROUND_TRIPS * roundTripUs;
-    long leanUs = Math.clamp(2 * stableRate.shortestSampleUs(), fullUs / 2, fullUs);
-    return nowUs - emptiedUs > leanUs && nowUs - urgentUs < Promised.HEAL_US ? leanUs : fullUs;
-  }
-
-  private double room(long backlogUs, int leastWeight) {
-    return Math.clamp(stableRate.perSecond() * backlogUs / SECOND, leastWeight, MAX_BACKLOG_WEIGHT);
-  }
-
-  /** Whether the way to some far child has lately shown congestion. */
-  void setCongested(boolean on) {
-    congested = on;
   }
 
   /** A few urgent messages need not wait for the others to make room. */
@@ -192,10 +156,5 @@ final class Sequencer {
       sum += weight;
     }
     return sum;
-  }
-
-  /** A new view starts at the pace of the old. */
-  void assume(double weightPerSecond) {
-    stableRate.assume(weightPerSecond);
   }
 }

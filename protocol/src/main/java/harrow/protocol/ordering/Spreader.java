@@ -35,6 +35,9 @@ final class Spreader {
 
   private static final int MIN_BATCH_WEIGHT = 400;
 
+  /** Of what a child has yet to be sent, no more than this is weighed in a poll. */
+  private static final int LOOKAHEAD_WEIGHT = 24 << 10;
+
   /** Should a courier fail and not say so, this long without any progress is the evidence. */
   private static final long STALLED_US = Promised.SPLIT_US / 2;
 
@@ -54,6 +57,7 @@ final class Spreader {
   private final Followers followers;
   private final List<Follower> level = new ArrayList<>();
   private long stable;
+  private long limit;
   private long end;
   private boolean hurried;
   private long spreadUs = Agenda.LONG_AGO;
@@ -120,13 +124,8 @@ final class Spreader {
       return Long.MAX_VALUE;
     }
     int unsent = weightAfter(follower.sent);
-    // The flushes of all groups share the way to that child, so each cannot have a lead of its own.
-    int lead =
-        follower.link.isCrowdedFor(view)
-            ? Math.max(0, Log.BATCH_WEIGHT - weightAfter(follower.acknowledged()))
-            : Sequencer.MIN_BACKLOG_WEIGHT;
-    follower.outrun = unsent > 0 && (follower.outrun || unsent >= lead);
-    return (long) roomFor(follower) + lead - unsent;
+    follower.outrun = unsent > 0 && (follower.outrun || unsent >= Log.BATCH_WEIGHT);
+    return (long) roomFor(follower) + Log.BATCH_WEIGHT - unsent;
   }
 
   /**
@@ -152,10 +151,9 @@ final class Spreader {
     return link.longRttUs() > link.minRttUs() + Promised.LONGEST_RTT_US + Promised.FADE_US;
   }
 
-  /** It counts no further than the longest lead. */
   private int weightAfter(long position) {
     long after = Math.clamp(position, log.start(), log.end());
-    return Entry.weightOf(log.batch(after, log.end(), Sequencer.MIN_BACKLOG_WEIGHT));
+    return Entry.weightOf(log.batch(after, log.end(), LOOKAHEAD_WEIGHT));
   }
 
   boolean isUplinkLimited() {
@@ -167,7 +165,8 @@ final class Spreader {
   }
 
   /** Sends each child what it lacks up to that position, and returns whether more is waiting. */
-  boolean feed(long upTo, long stableNow, boolean hurriedNow) {
+  boolean feed(long upTo, long stableNow, long limitNow, boolean hurriedNow) {
+    limit = limitNow;
     hurried = hurriedNow;
     end = Math.min(upTo, log.end());
     stable = stableNow;
@@ -200,9 +199,6 @@ final class Spreader {
       if (follower.acknowledged() < follower.sent) {
         follower.link.expect();
       }
-      if (follower.acknowledged() < end) {
-        follower.link.onCarrying(view);
-      }
     }
     return behind;
   }
@@ -212,7 +208,7 @@ final class Spreader {
     return follower.sent < end
         && follower.link.isFar()
         && !follower.link.isSuspect()
-        && log.batch(follower.sent, end, Sequencer.MIN_BACKLOG_WEIGHT).stream()
+        && log.batch(follower.sent, end, LOOKAHEAD_WEIGHT).stream()
             .anyMatch(entry -> entry.priority() != Priority.BULK);
   }
 
@@ -324,7 +320,7 @@ final class Spreader {
     courier.errands.add(new Follower.Errand(after, after + batch.size(), onward));
     courier.busyUntilUs =
         agenda.nowUs() + share.doneUs - courier.link.minRttUs() / 2 - Broadcast.HANDLING_US;
-    return Codec.encode(new Shared(new Ordered(view, after + 1, stable, batch), places));
+    return Codec.encode(new Shared(new Ordered(view, after + 1, stable, limit, batch), places));
   }
 
   private Follower followerAt(int place) {
@@ -332,7 +328,7 @@ final class Spreader {
   }
 
   private byte[] encode(long after, List<Entry> batch) {
-    return Codec.encode(new Ordered(view, after + 1, stable, batch));
+    return Codec.encode(new Ordered(view, after + 1, stable, limit, batch));
   }
 
   private void send(Follower follower, List<Entry> batch, byte[] frame) {
@@ -350,7 +346,7 @@ final class Spreader {
     long since = log.weight() == 0 ? follower.emptiedFreed : follower.toldFreed;
     boolean untrimmed = log.freed() - since > TRIM_WEIGHT;
     if (follower.toldStable < (untrimmed ? stable : Math.min(stable, 0))) {
-      new Ordered(view, 0, stable, List.of()).postTo(follower.link);
+      new Ordered(view, 0, stable, limit, List.of()).postTo(follower.link);
       noteTold(follower);
     }
   }

@@ -196,6 +196,9 @@ public final class View {
   }
 
   private void take(StreamFrame.Ordered run, boolean fromParent) {
+    if (!isSequencer() && stage != Stage.RETIRED && (fromParent || run.first() > log.end())) {
+      flow.onLimit(run.limit());
+    }
     if (!isSequencer() && !run.entries().isEmpty()) {
       trim();
       dropped |= !gaps.add(run.first(), run.entries());
@@ -345,7 +348,6 @@ public final class View {
   }
 
   private void settle() {
-    flow.noteReach();
     deliver();
     if (stage == Stage.DELIVERING) {
       stability.settle();
@@ -404,8 +406,7 @@ public final class View {
 
   /** Takes over what the view before this one has learned of the network. */
   public void follow(View old) {
-    stability.follow(old.stability, roster.placesOf(old.roster.members()));
-    flow.follow(old.flow);
+    flow.begin(old.flow, stability.follow(old.stability, roster.placesOf(old.roster.members())));
   }
 
   /**

@@ -14,6 +14,7 @@ public final class Overlay {
   public final Offers offers;
   public final ParentSelector selector;
   public final Offloader offloader;
+  public final RootHandover handover;
   public final Muster muster;
   public final Scout scout;
   public final Greeter greeter;
@@ -29,6 +30,7 @@ public final class Overlay {
     this.offers = offers;
     selector = new ParentSelector(station.agenda, links, tree, offers);
     offloader = new Offloader(station, links, tree);
+    handover = new RootHandover(station, links, tree);
     muster = new Muster(station.agenda, links, tree, offers, selector);
     scout = new Scout(station, links, tree, offers);
     greeter = new Greeter(station.agenda, links, tree, offers, scout);
@@ -46,7 +48,9 @@ public final class Overlay {
 
   /** The class by which this member should rank from its next view on (T1). */
   public UplinkClass uplinkClass() {
-    return UplinkClass.of(links.budget().uplinkLimit());
+    return handover.isNominated()
+        ? UplinkClass.NOMINATED
+        : UplinkClass.of(links.budget().uplinkLimit());
   }
 
   /** T4: we cannot hang from there. The greeting lets it hang from us instead. */

@@ -14,6 +14,8 @@ public final class Member implements Comparable<Member> {
   /** The highest serial number of a registration. It is odd, so a join can follow every leave. */
   public static final int MAX_SERIAL = (1 << 27) - 1;
 
+  private static final UplinkClass[] CLASSES = UplinkClass.values();
+
   private static final int OVERHEAD_BYTES = 288;
 
   private final Contact contact;
@@ -79,7 +81,7 @@ public final class Member implements Comparable<Member> {
     encoded =
         out.number(generation)
             .fixed(credentialId, Credential.SHORT_ID_BYTES)
-            .number(8L * serial + 2L * uplink.code() + (wantsSignatures ? 1 : 0))
+            .number(2L * CLASSES.length * serial + 2L * uplink.code() + (wantsSignatures ? 1 : 0))
             .toBytes();
   }
 
@@ -88,15 +90,15 @@ public final class Member implements Comparable<Member> {
     Incarnation origin = Incarnation.read(in);
     int generation = in.upTo(Integer.MAX_VALUE);
     long credentialId = in.fixed(Credential.SHORT_ID_BYTES);
-    int packed = in.upTo(8 * MAX_SERIAL + 7);
+    int packed = in.upTo(2 * CLASSES.length * (MAX_SERIAL + 1) - 1);
     return new Member(
         Rank.of(group, contact),
         contact,
         origin,
         generation,
         credentialId,
-        packed / 8,
-        UplinkClass.values()[packed / 2 % 4],
+        packed / 2 / CLASSES.length,
+        CLASSES[packed / 2 % CLASSES.length],
         packed % 2 == 1);
   }
 

@@ -13,31 +13,41 @@ import harrow.protocol.station.Contact;
 public final class Rank {
   private static final int NODE_BITS = 39;
   private static final int SITE_BITS = 21;
+  private static final int HASH_BITS = SITE_BITS + NODE_BITS;
 
-  /** Above the two bits of the uplink's class. */
-  private static final long PROVISIONAL = 1L << (NODE_BITS + SITE_BITS + 2);
+  /**
+   * The three bits above those hold the uplink's class, or from this value on a provisional one.
+   */
+  private static final int PROVISIONAL = UplinkClass.values().length;
 
   private Rank() {}
 
-  /** The node's rank if its uplink is ample, which is the best that it can have. */
+  /**
+   * The node's rank if its uplink is ample, which is the best that it can have unless a root
+   * nominates it.
+   */
   public static long of(String group, Contact contact) {
     long site = mix(mix(0, group), contact.site()) >>> (Long.SIZE - SITE_BITS);
-    return site << NODE_BITS | ofNode(contact.name());
+    return behind(UplinkClass.AMPLE, site << NODE_BITS | ofNode(contact.name()));
   }
 
   /** The same node's rank behind an uplink of that class. */
   public static long behind(UplinkClass uplink, long rank) {
-    int hashBits = SITE_BITS + NODE_BITS;
-    return (long) uplink.code() << hashBits | (rank & ((1L << hashBits) - 1));
+    return withClass(uplink.code(), rank);
+  }
+
+  private static long withClass(long code, long rank) {
+    return code << HASH_BITS | (rank & ((1L << HASH_BITS) - 1));
   }
 
   /** For a joiner that may yet find itself in another site. Any view's members outrank it. */
   public static long provisional(long rank) {
-    return rank | PROVISIONAL;
+    long code = PROVISIONAL + (rank >>> HASH_BITS) - UplinkClass.AMPLE.code();
+    return withClass(Math.clamp(code, PROVISIONAL, 7), rank);
   }
 
   public static boolean isProvisional(long rank) {
-    return rank == provisional(rank);
+    return rank >>> HASH_BITS >= PROVISIONAL;
   }
 
   /** A node's rank within any site. */

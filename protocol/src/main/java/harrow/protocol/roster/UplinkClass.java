@@ -5,6 +5,8 @@ package harrow.protocol.roster;
  * classes are a factor of four apart, so that uplinks which are much alike share the roots.
  */
 public enum UplinkClass {
+  /** A root that has found its own uplink thin has asked this site to take over. */
+  NOMINATED(4000),
   /** A site is also here until its uplink is known to carry less. */
   AMPLE(4000),
   MODEST(1000),
@@ -19,7 +21,7 @@ public enum UplinkClass {
 
   public static UplinkClass of(double bytesPerSecond) {
     for (UplinkClass each : values()) {
-      if (bytesPerSecond >= each.leastRate) {
+      if (each != NOMINATED && bytesPerSecond >= each.leastRate) {
         return each;
       }
     }
@@ -28,10 +30,10 @@ public enum UplinkClass {
 
   /** The bytes a second to reckon with. An ample uplink has no known limit. */
   public double rate() {
-    return this == AMPLE ? Double.POSITIVE_INFINITY : leastRate;
+    return compareTo(AMPLE) <= 0 ? Double.POSITIVE_INFINITY : leastRate;
   }
 
-  /** Two bits, for a rank and for the wire. */
+  /** Three bits, for a rank and for the wire. */
   @SuppressWarnings("EnumOrdinal")
   int code() {
     return ordinal();

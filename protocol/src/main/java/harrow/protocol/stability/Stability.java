@@ -72,12 +72,16 @@ public final class Stability {
     siteSender = new SiteSender(scope, sites, subtree, history.tags(), collector);
   }
 
-  /** Takes over from the view before. Those are the members of this one that it listed too. */
-  public void follow(Stability old, BitSet stayers) {
-    slack.follow(
-        old.slack,
+  /**
+   * Takes over from the view before. Those are the members of this one that it listed too. Returns
+   * whether any site is new.
+   */
+  public boolean follow(Stability old, BitSet stayers) {
+    boolean hasNewSites =
         IntStream.range(0, sites.count())
-            .anyMatch(site -> !sites.members(site).intersects(stayers)));
+            .anyMatch(site -> !sites.members(site).intersects(stayers));
+    slack.follow(old.slack, hasNewSites);
+    return hasNewSites;
   }
 
   /**

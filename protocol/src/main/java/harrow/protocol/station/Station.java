@@ -53,6 +53,9 @@ public final class Station {
   /** The same for room on a link. */
   public boolean linksWereFull;
 
+  /** Whether any of the node's groups is without an open view. */
+  public boolean isChangingViews;
+
   /** Since when it has been able to look for its groups, or never while it waits (R6). */
   public long briefedUs;
 

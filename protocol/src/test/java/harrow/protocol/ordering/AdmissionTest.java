@@ -1,33 +1,82 @@
 package harrow.protocol.ordering;
 
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
+import harrow.protocol.api.Send;
 import harrow.protocol.station.Agenda;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * B170: a bulk message was starved by a flood, which is over. Six more are held behind its rest.
- */
+/** O8: one of a hundred members shares a limit of 80 kB. */
 class AdmissionTest {
-  private static final long DEFAULT_HOLD_US = 30 * SECOND;
+  private static final Send PERISHABLE = send(Priority.NORMAL, 2000);
+  private static final Send PATIENT = send(Priority.NORMAL, 30_000);
 
-  private final Admission admission = new Admission(new Agenda(0));
+  private final Agenda agenda = new Agenda(0);
+  private final Admission admission = new Admission(agenda);
 
-  @Test
-  void aRestThatWillBeForgottenRefusesNoPlainSend() {
-    admission.onNumbered(Priority.BULK, 20 * SECOND);
-
-    assertThat(admission.expectedWaitUs(Priority.BULK, 6)).isLessThan(DEFAULT_HOLD_US);
+  @BeforeEach
+  void hearTheLimit() {
+    admission.setMembers(100);
+    admission.onLimit(80_000);
   }
 
   @Test
-  void norDoesAShorterOne() {
-    admission.onNumbered(Priority.BULK, 8 * SECOND);
+  void aFloodIsHeldBackBeforeAnyOfItIsLate() {
+    assertThat(admission.admits(PERISHABLE, NEVER, 0)).isTrue();
+    assertThat(admission.admits(PERISHABLE, 0, 400)).isFalse();
+    assertThat(admission.admits(PATIENT, 0, 400)).isTrue();
+    assertThat(admission.admits(PATIENT, 0, 2000)).isFalse();
+    assertThat(admission.admits(send(Priority.URGENT, 0), 0, 2000)).isTrue();
+  }
 
-    assertThat(admission.expectedWaitUs(Priority.BULK, 6))
-        .as("the wait that is expected")
-        .isLessThan(DEFAULT_HOLD_US);
+  @Test
+  void aSenderThatHasTheGroupToItselfEarnsAThirdOfTheLimit() {
+    admission.onEntry(400, true);
+
+    assertThat(admission.admits(PERISHABLE, 0, 26_000)).isTrue();
+    assertThat(admission.admits(PERISHABLE, 0, 27_000)).isFalse();
+  }
+
+  /** Its share is 100 bytes, so one message of 400 must last it four times its delay. */
+  @Test
+  void aShareOfLessThanAMessageMakesItsSenderPause() {
+    admission.onNumbered(Priority.NORMAL, 400, SECOND);
+
+    agenda.moveTo(2900 * MS);
+    assertThat(admission.admits(PERISHABLE, NEVER, 0)).isFalse();
+    assertThat(admission.admits(PATIENT, NEVER, 0)).isTrue();
+    agenda.moveTo(3100 * MS);
+    assertThat(admission.admits(PERISHABLE, NEVER, 0)).isTrue();
+  }
+
+  @Test
+  void withoutALimitItSealsNoMoreOnceTheOldestIsLongOverdue() {
+    admission.onLimit(Limit.NONE);
+
+    assertThat(admission.admits(PERISHABLE, -900 * MS, 500_000)).isTrue();
+    assertThat(admission.admits(PERISHABLE, -1100 * MS, 500_000)).isFalse();
+  }
+
+  /** B170: a bulk message was starved by a flood, which is over. More are held behind it. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 20})
+  void aDelayThatWillBeForgottenRefusesNoPlainSend(int seconds) {
+    admission.onNumbered(Priority.BULK, 4000, seconds * SECOND);
+
+    assertThat(admission.foretellsExpiry(send(Priority.BULK, 30_000), 24_000, LONG_AGO)).isFalse();
+    assertThat(admission.foretellsExpiry(send(Priority.BULK, 5000), 24_000, LONG_AGO)).isTrue();
+  }
+
+  private static Send send(Priority priority, long holdMs) {
+    return new Send(1, 1, new Payload(new byte[0], false), holdMs, 0, priority, "");
   }
 }

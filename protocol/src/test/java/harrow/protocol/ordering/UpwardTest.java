@@ -96,12 +96,11 @@ class UpwardTest {
     family.network.run(5 * SECOND);
     assertThat(upward.weight()).isZero();
     Log log = new Log(0);
-    Sequencer sequencer = new Sequencer(log, 2, 0);
-    sequencer.assume(Integer.MAX_VALUE);
+    Sequencer sequencer = new Sequencer(log, 2);
     heard().stream()
         .filter(entry -> entry.sender() == MOVER)
         .forEach(entry -> sequencer.submit(entry));
-    sequencer.poll(0, 0, Long.MAX_VALUE);
+    sequencer.poll(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
     return log.end();
   }
 

@@ -133,6 +133,7 @@ final class Forgeries {
             new Report(GROUP, view, 0, all, all, new BitSet(), 1, Need.FROZEN),
             new Twin(GROUP, "ana", 1, 2, 0),
             new LoadFrame.AskLoad(GROUP),
+            new LoadFrame.TakeRoot(GROUP),
             new LoadFrame.Busy(GROUP, 0),
             new LoadFrame.Redirect(GROUP, view, 1),
             new LoadFrame.Behind(GROUP, view, 1),

@@ -40,7 +40,7 @@ class FlushBeforeBulkTest {
     }
   }
 
-  /** About three seeds in four have a late key. */
+  /** About one key in five is late. */
   @Test
   @OpenBug(id = "B193", failsWith = "groups without a key")
   void soItIsAfterANormalBurstInEachGroup() {

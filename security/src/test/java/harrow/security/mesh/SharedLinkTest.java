@@ -76,7 +76,6 @@ class SharedLinkTest {
   }
 
   @Test
-  @OpenBug(id = "B68", failsWith = "outcomes of a perishable burst")
   void whatCannotGoOutWithinItsHoldIsRefused() {
     String group = join(hq, hq).getFirst();
     for (int i = 0; i < 150; i++) {
@@ -86,6 +85,44 @@ class SharedLinkTest {
     link.runFor(10 * SECOND);
 
     assertThat(valley.results().size()).as("outcomes of a perishable burst").isEqualTo(150);
+  }
+
+  /** Five times as much is offered as the link carries, and each report may be held for 5 s. */
+  @Test
+  void ofALastingFloodTheFreshestAreCarried() {
+    String group = join(hq, hq).getFirst();
+    for (int i = 0; i < 800; i++) {
+      if (i == 700) {
+        valley.forgetEvents();
+      }
+      Payload report = new Payload(new byte[2000], false);
+      valley.engine().send(mesh.nowUs(), group, new Send(i, 1, report, 5000, 0));
+      link.runFor(25 * MS);
+    }
+
+    assertThat(valley.all(Event.Outcome.class))
+        .filteredOn(outcome -> outcome.result() instanceof Result.Stable)
+        .map(Event.Outcome::token)
+        .as("those that were stable in the last 2.5 s, none of them 4 s older than that")
+        .hasSizeGreaterThan(12)
+        .allMatch(each -> each > 700 - 160);
+  }
+
+  @Test
+  void aClientMaySendAShortBurstAndHangUp() {
+    String group = join(hq, hq).getFirst();
+    for (int i = 0; i < 50; i++) {
+      send(hq, group, Priority.NORMAL, 4000);
+    }
+    link.runFor(5 * SECOND);
+    for (int i = 0; i < 200; i++) {
+      send(valley, group, Priority.NORMAL, 20);
+    }
+
+    valley.engine().withdraw(mesh.nowUs(), group, 1);
+    link.runFor(20 * SECOND);
+
+    assertThat(valley.results()).hasSize(200).allMatch(Result.Stable.class::isInstance);
   }
 
   @Test

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 /** B94: the path is fast, and has carried nothing yet. */
 class SlowStartCostTest {
   @Test
-  @OpenBug(id = "B94", failsWith = "sends that were refused")
   void aStreamThatBeginsAtOnceIsCarried() {
     Mesh mesh = new Mesh(1, 300 * MS);
     Host sender = mesh.sites(2, 1, 20 * SECOND).getLast();

@@ -49,26 +49,9 @@ class TroubledViewsTest {
     assertThat(root.all(Event.Rekeying.class)).isEmpty();
   }
 
-  @Test
-  void aSecondViewInARowNumbersLittleUntilAllHaveIt() {
-    silenceTheLaggardsReports();
-    for (int view = 0; view < 2; view++) {
-      hosts.removeLast().leave(GROUP);
-      mesh.awaitView(10 * SECOND, hosts);
-    }
-    root.forgetEvents();
-
-    for (int i = 0; i < 20; i++) {
-      root.send(GROUP, "x".repeat(1000));
-    }
-    mesh.runFor(SECOND);
-
-    assertThat(root.heard()).hasSizeBetween(1, 3);
-  }
-
   /** B175: under churn every view lists somebody who has just died. */
   @Test
-  void butNotIfTheFirstOnlyLackedAMemberThatIsGone() {
+  void aSecondViewInARowIsAtFullPaceOnAnAmpleNetwork() {
     Set<String> silent = Set.of(laggard.name(), hosts.get(2).name());
     new Implant(root)
         .tamper((from, frame) ->

@@ -1,0 +1,189 @@
+package harrow.protocol.ordering;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Promised;
+
+/**
+ * The admission limit (O8): the weight that a group's narrowest path carries within a bounded time,
+ * which is called the horizon. The sequencer leaves no more than this unacknowledged, and tells it
+ * to the senders, who share it ({@link Admission}).
+ *
+ * <p>It is a delay-based window, as in FAST TCP. The rate is measured from the numbering to the
+ * last member's acknowledgement, so it includes every link, processor and other group on the way.
+ * While that takes less than the horizon the limit grows, and otherwise it shrinks. What has been
+ * learned outlasts a view.
+ */
+final class Limit {
+  /** What senders are told while the network is ample and nothing waits for it. */
+  static final long NONE = 1L << 30;
+
+  /** One piece of a long message, which takes the thinnest uplink half a second. */
+  static final int LEAST_WEIGHT = Envelopes.PIECE_BYTES;
+
+  /** A rate is believed for this long, since others may then have come to share the path. */
+  private static final long MEMORY_US = Promised.HEAL_US;
+
+  /** On a congested path the numbering is paced at this much of the rate, so that it can grow. */
+  private static final double PACING_GAIN = 4 / 3.0;
+
+  private static final long BURST_US = Promised.FADE_US / 2;
+
+  /** Senders are told half of the limit when one part in this many of it waits for a number. */
+  private static final int QUEUE_PARTS = 4;
+
+  /**
+   * What the sequencer's own links show.
+   *
+   * @param rate the bytes a second of the narrowest uplink among its own and its children's
+   * @param presumed how much of that this group may count on before it has measured anything
+   * @param ample whether all those uplinks are known to be wide
+   * @param congested whether one has lately been full
+   */
+  record Path(long roundTripUs, double rate, double presumed, boolean ample, boolean congested) {
+    static final Path UNKNOWN = new Path(0, Promised.LEAST_UPLINK_RATE, 0, false, false);
+  }
+
+  private final Agenda agenda;
+  private Path path = Path.UNKNOWN;
+  private double measured;
+  private long measuredUs = LONG_AGO;
+  private long lateUs = LONG_AGO;
+  private long queuedUs = LONG_AGO;
+  private long urgentUs = LONG_AGO;
+  private long paidUpUs = LONG_AGO;
+
+  Limit(Agenda agenda) {
+    this.agenda = agenda;
+  }
+
+  void setPath(Path latest) {
+    path = latest;
+  }
+
+  /**
+   * An entry took that long to be acknowledged by all, who meanwhile kept up that rate. If the
+   * limit was not in full use they might have kept up more, so it falls only in proportion to the
+   * delay.
+   *
+   * @param allowed the rate that was allowed when the entry was numbered
+   */
+  void onSample(double weightPerSecond, long delayUs, double allowed) {
+    if (delayUs > horizonUs()) {
+      measured = Math.max(weightPerSecond, allowed * horizonUs() / delayUs);
+      measuredUs = lateUs = agenda.nowUs();
+    } else {
+      // Many groups may be starting on one thin path, and each has seen it empty.
+      onCarried(
+          path.ample
+              ? weightPerSecond
+              : Math.min(weightPerSecond, 2.0 * weightAt(allowed) * SECOND / horizonUs()));
+    }
+  }
+
+  /** The group has kept up that rate, on time. */
+  void onCarried(double weightPerSecond) {
+    if (weightPerSecond >= measured || !isRecent(measuredUs)) {
+      measured = weightPerSecond;
+      measuredUs = agenda.nowUs();
+    }
+  }
+
+  /** Entries have been waiting for a number for longer than a burst or a fade explains. */
+  void onStandingQueue() {
+    queuedUs = agenda.nowUs();
+  }
+
+  void onUrgent() {
+    urgentUs = agenda.nowUs();
+  }
+
+  /** Nothing is measured while views follow each other quickly, so that time does not count. */
+  void onNewView() {
+    measuredUs = isRecent(measuredUs) ? agenda.nowUs() : measuredUs;
+  }
+
+  /** A site has come that has no part in what was measured. */
+  void onNewSite() {
+    measured = Math.min(measured, path.rate);
+  }
+
+  /** The weight a second that the limit stands for. */
+  double rate() {
+    return rateOr(path.presumed);
+  }
+
+  /** How much may be numbered and not yet acknowledged by all. */
+  long weight() {
+    return weightAt(rate());
+  }
+
+  /**
+   * The same for bulk, which is not worth a late key and so goes by what is measured alone, over a
+   * short horizon.
+   */
+  long bulkWeight() {
+    return 1
+        + (long)
+            (rateOr(0) * Math.min(horizonUs(), Promised.FADE_US + 4 * path.roundTripUs) / SECOND);
+  }
+
+  /** The same while keys are on their way, for which a congested path must be kept clear. */
+  long weightBesideKeys() {
+    return path.congested ? weight() / 4 : weight();
+  }
+
+  /**
+   * What the senders are to share, while so much of theirs waits here. That delays no key, so until
+   * the network has been found wanting they are given the benefit of the doubt.
+   */
+  long forSenders(long unnumbered) {
+    boolean wanting = isRecent(lateUs) || isRecent(queuedUs);
+    long weight = wanting ? weight() : weightAt(rateOr(path.rate));
+    if (wanting || path.congested) {
+      return Math.max(1, weight * weight / (weight + QUEUE_PARTS * unnumbered));
+    }
+    return path.ample ? NONE : weight;
+  }
+
+  /** How much may be numbered just now. Acknowledgements come in lumps, and a burst would queue. */
+  long pacedRoom() {
+    long freeUs = BURST_US - Math.max(0, paidUpUs - agenda.nowUs());
+    return path.congested ? (long) (PACING_GAIN * freeUs * weight() / horizonUs()) : NONE;
+  }
+
+  void onNumbered(long weight) {
+    if (path.congested) {
+      paidUpUs =
+          Math.max(paidUpUs, agenda.nowUs())
+              + (long) (weight * horizonUs() / (PACING_GAIN * weight()));
+    }
+  }
+
+  /** Until an entry has been late, the path is presumed to carry at least that. */
+  private double rateOr(double presumed) {
+    return Math.max(isRecent(measuredUs) ? measured : 0, isRecent(lateUs) ? 0 : presumed);
+  }
+
+  private long weightAt(double rate) {
+    return Math.min(NONE, LEAST_WEIGHT + (long) (rate * horizonUs() / SECOND));
+  }
+
+  /**
+   * It takes up to two round trips for an entry to be acknowledged, and as many again allow for
+   * loss. The rest is longer than a verdict takes, so that a cut alone stops no numbering. On a
+   * congested path that would all be queue, ahead of the keys, while repairs take longer. If there
+   * are urgent messages to wait in that queue, repairs are left to cost the others some pace.
+   */
+  private long horizonUs() {
+    return path.congested
+        ? Promised.FADE_US + (isRecent(urgentUs) ? 3 : 5) * path.roundTripUs
+        : 3 * Promised.FADE_US + 4 * path.roundTripUs;
+  }
+
+  private boolean isRecent(long thenUs) {
+    return agenda.nowUs() - thenUs < MEMORY_US;
+  }
+}

@@ -1,0 +1,114 @@
+package harrow.protocol.ordering;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.frame.Entry;
+import harrow.protocol.station.Agenda;
+import org.junit.jupiter.api.Test;
+
+/** O8: how far the numbering runs ahead of an endless flood, on a path of 600 ms. */
+class LimitTest {
+  private static final Entry KILOBYTE = new Entry(0, 1, new byte[952]);
+  private static final Limit.Path CALM = new Limit.Path(600 * MS, 8000, 8000, false, false);
+  private static final Limit.Path CONGESTED = new Limit.Path(600 * MS, 8000, 8000, false, true);
+  private static final Limit.Path AMPLE = new Limit.Path(600 * MS, 1_000_000, 100_000, true, false);
+
+  private final Agenda agenda = new Agenda(0);
+  private final Log log = new Log(0);
+  private final Limit limit = new Limit(agenda);
+  private final RateSampler sampler = new RateSampler(log, limit);
+
+  /** All that was numbered takes 7 s to be acknowledged, and most of it is in the last moment. */
+  @Test
+  void acknowledgementsThatComeInALumpAreNotTakenForSpeed() {
+    limit.setPath(CALM);
+    poll(0, 0);
+    poll(SECOND, 1);
+    long first = log.weight();
+    long end = log.end();
+
+    poll(6900 * MS, 2);
+    poll(7 * SECOND, end);
+
+    assertThat(limit.weight()).isLessThan(first);
+  }
+
+  /** The network carries 20 messages a second, and each takes a second at least to be stable. */
+  @Test
+  void aLastingFloodIsNumberedLittleAheadOfUrgentMessages() {
+    limit.setPath(CONGESTED);
+    long[] ends = new long[600];
+    long stable = 0;
+    long most = 0;
+    for (int tenth = 0; tenth < ends.length; tenth++) {
+      stable = Math.min(stable + 2, tenth < 10 ? 0 : ends[tenth - 10]);
+      limit.onUrgent();
+      poll(tenth * 100 * MS, stable);
+      ends[tenth] = log.end();
+      most = Math.max(most, log.end() - stable);
+    }
+
+    assertThat(most).as("messages ahead of what is stable").isLessThan(60);
+    assertThat(stable).isGreaterThan(1100);
+  }
+
+  @Test
+  void littleIsNumberedBesideKeysOnlyOnACongestedPath() {
+    limit.setPath(CONGESTED);
+    assertThat(limit.weightBesideKeys()).as("about a second of the path").isLessThan(8500);
+
+    limit.setPath(CALM);
+    assertThat(limit.weightBesideKeys()).isEqualTo(limit.weight());
+  }
+
+  @Test
+  void aNewSiteOnAnAmpleNetworkCostsNoSlowStart() {
+    limit.setPath(AMPLE);
+    limit.onCarried(500_000);
+
+    limit.onNewSite();
+
+    assertThat(limit.rate()).isEqualTo(500_000);
+    assertThat(limit.pacedRoom()).isEqualTo(Limit.NONE);
+    assertThat(limit.forSenders(1_000_000)).isEqualTo(Limit.NONE);
+  }
+
+  @Test
+  void aRateOutlastsHalfAMinuteOfChurn() {
+    limit.setPath(CONGESTED);
+    limit.onCarried(20_000);
+
+    for (int seconds = 3; seconds <= 30; seconds += 3) {
+      agenda.moveTo(seconds * SECOND);
+      limit.onNewView();
+      limit.onCarried(2000);
+    }
+
+    assertThat(limit.rate()).isEqualTo(20_000);
+  }
+
+  @Test
+  void oneLateMessageOfAQuietGroupIsNoMeasureOfThePath() {
+    limit.setPath(AMPLE);
+
+    limit.onSample(100, 7800 * MS, limit.rate());
+
+    assertThat(limit.rate()).isEqualTo(50_000);
+  }
+
+  private void poll(long nowUs, long stable) {
+    agenda.moveTo(nowUs);
+    log.dropUpTo(stable);
+    sampler.poll(nowUs);
+    long before = log.carried();
+    while (log.weight() < limit.weight() && limit.pacedRoom() > 0) {
+      log.append(KILOBYTE);
+      limit.onNumbered(KILOBYTE.weight());
+    }
+    if (log.carried() > before) {
+      sampler.onNumbered(nowUs);
+    }
+  }
+}
