@@ -25,8 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class Corroboration {
   private static final String LABEL = "harrow absent from view";
 
+  /** A request and its answer, with the packets that carry them. */
+  private static final int EXCHANGE_BYTES = 250;
+
   private final Station station;
   private final Register register;
+  private final Pacer pacer;
 
   /** The requests that wait for this node's list to be the one that they name. */
   private final Map<Link, Attest> owed = new LinkedHashMap<>();
@@ -41,7 +45,8 @@ final class Corroboration {
   private byte @Nullable [] statement;
   private long list;
 
-  Corroboration(Station station, Register register) {
+  Corroboration(Station station, Register register, Pacer pacer) {
+    this.pacer = pacer;
     this.station = station;
     this.register = register;
   }
@@ -104,9 +109,13 @@ final class Corroboration {
   }
 
   private boolean isAttested(Link through, byte[] signed, boolean isCalm) {
-    if ((isCalm || !through.isFar()) && !through.equals(consulted)) {
+    if (!through.equals(consulted)
+        && (!through.isFar() || (isCalm && pacer.allows(through, Pacer.Share.MODEST)))) {
       consulted = through;
       new Attest(register.group, list, true).sendTo(through);
+      if (through.isFar()) {
+        pacer.onSent(through, EXCHANGE_BYTES);
+      }
     }
     if (!(answers.get(through) instanceof Attestation answer)) {
       return false;

@@ -72,7 +72,7 @@ public final class RegisterExchange {
     own = registrar.open(group);
     register = own.register;
     crossCheck = registrar.crossCheck(group);
-    corroboration = new Corroboration(station, register);
+    corroboration = new Corroboration(station, register, registrar.pacer);
     disputes = registrar.disputes(group);
     register.listen(this::onChanged);
   }
