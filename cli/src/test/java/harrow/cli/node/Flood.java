@@ -1,5 +1,6 @@
 package harrow.cli.node;
 
+import harrow.crypto.Authority;
 import harrow.protocol.api.Protocol;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -20,6 +21,7 @@ final class Flood {
   static final int PER_SECOND = 50_000;
   private static final int FROM_EACH_ADDRESS = 25;
   private static final int ADDRESSES_OPEN = 500;
+  private static final int TAG_AT = 13;
   private static final int NOISE_AT = 21;
 
   private record Source(DatagramChannel channel, long sentBytes) {}
@@ -29,6 +31,7 @@ final class Flood {
   private final ArrayDeque<Source> sources = new ArrayDeque<>();
   private final InetSocketAddress target;
   private final byte[] initiation;
+  private final Authority authority;
 
   long packets;
   long addresses;
@@ -36,8 +39,12 @@ final class Flood {
   long answeredBytes;
   long addressesAmplified;
 
-  /** The initiation is a real one, as anyone on the path could record. */
-  Flood(InetSocketAddress target, byte[] initiation) {
+  /**
+   * The initiation is a real one, as anyone on the path could record. A revoked device has the
+   * authority too.
+   */
+  Flood(InetSocketAddress target, byte[] initiation, Authority authority) {
+    this.authority = authority;
     this.target = target;
     this.initiation = initiation;
   }
@@ -65,7 +72,7 @@ final class Flood {
     byte[] ip = ByteBuffer.allocate(4).putInt(0x7f010000 + 2 * (int) addresses++).array();
     DatagramChannel channel = DatagramChannel.open(StandardProtocolFamily.INET);
     channel.bind(new InetSocketAddress(InetAddress.getByAddress(ip), 0)).configureBlocking(false);
-    int kind = random.nextInt(6);
+    int kind = random.nextInt(7);
     long bytes = 0;
     for (int i = 0; i < FROM_EACH_ADDRESS; i++) {
       bytes += channel.send(ByteBuffer.wrap(packet(kind)), target);
@@ -78,9 +85,10 @@ final class Flood {
   private byte[] packet(int kind) {
     return switch (kind) {
       case 0 -> initiation;
-      case 1, 2 -> withNewEphemeral(initiation.length);
+      case 1, 2 -> tagged(withNewEphemeral(initiation.length));
+      case 6 -> withNewEphemeral(initiation.length);
       // Cut short, which strips the padding that pays for the response.
-      case 3 -> withNewEphemeral(initiation.length - 1 - random.nextInt(220));
+      case 3 -> tagged(withNewEphemeral(initiation.length - 1 - random.nextInt(220)));
       default -> {
         byte[] junk = new byte[1 + random.nextInt(kind == 4 ? 64 : Protocol.MAX_DATAGRAM_BYTES)];
         random.nextBytes(junk);
@@ -93,6 +101,15 @@ final class Flood {
   private byte[] withNewEphemeral(int length) {
     byte[] packet = Arrays.copyOf(initiation, length);
     ByteBuffer.wrap(packet).putLong(NOISE_AT, random.nextLong());
+    return packet;
+  }
+
+  /** S10: the tag covers the stamp, the cookie and the echo. */
+  private byte[] tagged(byte[] packet) {
+    ByteBuffer covered = ByteBuffer.allocate(TAG_AT - 1 + Long.BYTES);
+    covered.put(packet, 1, TAG_AT - 1).put(packet, NOISE_AT, Long.BYTES);
+    System.arraycopy(
+        authority.tag("harrow dial tag", covered.array()), 0, packet, TAG_AT, Long.BYTES);
     return packet;
   }
 

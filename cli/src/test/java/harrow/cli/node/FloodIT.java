@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import harrow.cli.node.Machine.Device;
+import harrow.crypto.CredentialFiles;
 import harrow.node.udp.Addresses;
 import java.io.IOException;
 import java.net.DatagramPacket;
@@ -34,7 +35,11 @@ class FloodIT {
     Device victim = machine.device("victim").start();
     Device bo = machine.device("bo").with("peer", victim.listen).start();
     Device cy = machine.device("cy").with("peer", victim.listen).start();
-    Flood flood = new Flood(Addresses.toSocket(Addresses.parse(victim.listen)), recordInitiation());
+    Flood flood =
+        new Flood(
+            Addresses.toSocket(Addresses.parse(victim.listen)),
+            recordInitiation(),
+            CredentialFiles.loadAuthority(victim.home));
     try (Line atVictim = victim.connect().join();
         Line atBo = bo.connect().join();
         Line _ = cy.connect().join()) {

@@ -13,7 +13,7 @@ public final class Dials {
   private Dials() {}
 
   /** An initiation with that first Noise message. */
-  static byte[] of(Authority authority, byte[] message) {
+  public static byte[] of(Authority authority, byte[] message) {
     byte[] sealed = SealedDial.seal(authority::tag, Noise.Initiation.parse(message).orElseThrow());
     return repeat(authority, unsealed(sealed), 0);
   }

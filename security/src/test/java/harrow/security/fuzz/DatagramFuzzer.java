@@ -3,10 +3,13 @@ package harrow.security.fuzz;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.security.mesh.Mesh.GROUP;
 
+import harrow.crypto.Authority;
 import harrow.protocol.api.Address;
+import harrow.protocol.session.Dials;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Mesh;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +21,12 @@ import java.util.Map;
 public final class DatagramFuzzer {
   private static final int INPUTS_FOR_EACH_NODE = 20_000;
   private static final int BARE_HEADER_BYTES = 29;
+  private static final int COOKIE_BYTES = 17;
+  private static final int NOISE_AT = 21;
+
+  /** Up to the end of the hello's version. */
+  private static final int LEAST_DIAL_BYTES = 91;
+
   private static DatagramFuzzer current = new DatagramFuzzer();
 
   private final Mesh mesh = new Mesh(1);
@@ -57,6 +66,15 @@ public final class DatagramFuzzer {
       current = new DatagramFuzzer();
     }
     current.receive(input);
+    // No fuzzer finds a tag or a seal, so a dial is also sent as a revoked device could send it.
+    Authority authority = current.victim.internals().station().identity.authority();
+    if (input.length >= BARE_HEADER_BYTES && (input[0] == 1 || input[0] == 5)) {
+      current.receive(Dials.repeat(authority, input, current.inputs));
+    }
+    if (input.length >= LEAST_DIAL_BYTES && input[0] == 1) {
+      byte[] sealed = Dials.of(authority, Arrays.copyOfRange(input, NOISE_AT, input.length));
+      current.receive(Dials.repeat(authority, sealed, -current.inputs));
+    }
   }
 
   private void receive(byte[] input) {
@@ -64,7 +82,7 @@ public final class DatagramFuzzer {
       answerBytes = 0;
       victim.engine().receive(mesh.nowUs() + inputs * 10 * MS, sender, input, input.length);
       boolean proves =
-          input.length == 25
+          input.length == COOKIE_BYTES
               && input[0] == 3
               && followed.remove(sender, ByteBuffer.wrap(input).getLong(1));
       // A cookie that echoes the dial is answered, once, by repeating the dial (S11).
