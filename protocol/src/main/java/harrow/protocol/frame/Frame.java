@@ -34,6 +34,7 @@ public sealed interface Frame
   private boolean isHint() {
     return this instanceof TreeFrame.Hello
         || this instanceof TreeFrame.Sighted
+        || this instanceof TreeFrame.Latecomer
         || this instanceof TreeFrame.Seek
         || this instanceof TreeFrame.Check
         || this instanceof LoadFrame

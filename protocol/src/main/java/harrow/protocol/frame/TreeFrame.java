@@ -16,6 +16,9 @@ import java.util.List;
 
 /** Frames that build and mend a group's tree (T1 to T9). */
 public sealed interface TreeFrame extends Frame.ForGroup {
+  /** A way to the root is said to be no older than this, which outlasts any split. */
+  int MAX_AGE_MS = 5000;
+
   static List<Kind> kinds() {
     return List.of(
         new Kind(0, Hello.class, in -> Hello.read(in.text(), in)),
@@ -28,6 +31,8 @@ public sealed interface TreeFrame extends Frame.ForGroup {
         new Kind(7, Report.class, in -> Report.read(in.text(), in)),
         new Kind(8, Alarm.class, in -> Alarm.read(in.text(), in)),
         new Kind(9, Check.class, in -> new Check(in.text())),
+        new Kind(
+            10, Latecomer.class, in -> new Latecomer(in.text(), Contact.readName(in), in.id())),
         new Kind(11, Twin.class, in -> Twin.read(in.text(), in)));
   }
 
@@ -110,16 +115,22 @@ public sealed interface TreeFrame extends Frame.ForGroup {
    * To a member that may be in another tree, or have lost its own.
    *
    * @param invites the sender thinks that the receiver needs it as a parent
+   * @param ageMs how long ago the root was last known to be at the other end of that way
    */
-  record Hello(String group, Place place, boolean invites) implements TreeFrame {
+  record Hello(String group, Place place, boolean invites, int ageMs) implements TreeFrame {
+    /** As a root sends it. */
+    public Hello(String group, Place place, boolean invites) {
+      this(group, place, invites, 0);
+    }
+
     @Override
     public void write(Writer out) {
       place.write(out);
-      out.flag(invites);
+      out.flag(invites).number(ageMs);
     }
 
     static Hello read(String group, Reader in) {
-      return new Hello(group, Place.read(in), in.flag());
+      return new Hello(group, Place.read(in), in.flag(), in.upTo(MAX_AGE_MS));
     }
   }
 
@@ -136,6 +147,19 @@ public sealed interface TreeFrame extends Frame.ForGroup {
     public void write(Writer out) {
       contact.write(out);
       out.id(root);
+    }
+  }
+
+  /** Up the tree: that member of that view has come, or is coming, where the call has passed. */
+  record Latecomer(String group, String name, long view) implements TreeFrame {
+    @Override
+    public void write(Writer out) {
+      out.text(name).id(view);
+    }
+
+    @Override
+    public Urgency urgency() {
+      return Urgency.URGENT;
     }
   }
 
@@ -169,15 +193,31 @@ public sealed interface TreeFrame extends Frame.ForGroup {
    * @param held how many of its messages the parent holds
    * @param route changes whenever something on its way up may have been lost
    * @param spanUs the longest round trip that is known in the tree
+   * @param ageMs how long ago the root was last known to be at the other end of that way
    */
-  record Lead(String group, Place place, long view, boolean open, long held, long route, int spanUs)
+  record Lead(
+      String group,
+      Place place,
+      long view,
+      boolean open,
+      long held,
+      long route,
+      int spanUs,
+      int ageMs)
       implements TreeFrame {
     private static final int MAX_SPAN_US = 10_000_000;
+
+    /** As a root sends it. */
+    public Lead(
+        String group, Place place, long view, boolean open, long held, long route, int spanUs) {
+      this(group, place, view, open, held, route, spanUs, 0);
+    }
 
     @Override
     public void write(Writer out) {
       place.write(out);
       out.id(view).flag(open).number(held).number(route).number(spanUs);
+      out.number(ageMs);
     }
 
     static Lead read(String group, Reader in) {
@@ -188,7 +228,8 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           in.flag(),
           in.number(),
           in.number(),
-          in.upTo(MAX_SPAN_US));
+          in.upTo(MAX_SPAN_US),
+          in.upTo(MAX_AGE_MS));
     }
   }
 

@@ -258,6 +258,11 @@ public final class Link implements Channel {
     return Starvation.isShownBy(Math.max(agenda.pressure(), path.peerPressure()));
   }
 
+  /** About when the peer sent its latest answer. */
+  public long answeredUs() {
+    return reachability.answeredUs() - minRttUs() / 2;
+  }
+
   /**
    * When the first such probe should be answered, if the path is no slower than the round trip
    * given or has lately been measured. It is never while the probe still waits for the budget.

@@ -327,6 +327,15 @@ public final class Links {
   }
 
   /**
+   * A far link is overdue. If no far peer is heard either, the rest need not wait for its verdict.
+   */
+  void corroborateBlackout() {
+    if (uplink.entersBlackout(station.nowUs())) {
+      all().stream().filter(link -> link.isWatched() && link.isFar()).toList().forEach(Link::probe);
+    }
+  }
+
+  /**
    * Whether more of this node's site has fallen silent than one crash explains. If so, the cut does
    * not follow the sites, and no member of another site can stand for the rest in a search.
    */

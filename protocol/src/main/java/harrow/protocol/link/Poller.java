@@ -54,6 +54,9 @@ final class Poller {
         links.corroborate(link);
       }
     }
+    if (link.isWatched() && link.isFar() && isOverdue()) {
+      links.corroborateBlackout();
+    }
     if (agenda.due(watch.deadAtUs()) || link.stream().hasOverflowed()) {
       links.station.counters.add(Counter.LINKS_DOWN, link.isWatched() ? 1 : 0);
       boolean fellSilent = link.credential() != null && link.isSuspect();

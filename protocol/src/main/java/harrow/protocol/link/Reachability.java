@@ -112,6 +112,10 @@ final class Reachability {
     return confirmedUs;
   }
 
+  long answeredUs() {
+    return answeredUs;
+  }
+
   long probedUs() {
     return probedUs;
   }

@@ -60,6 +60,7 @@ final class Uplink {
   final SecondOpinion onLosses = new SecondOpinion();
 
   private boolean cutOff;
+  private boolean blackout;
 
   /** When something that ranks above bulk last waited for the budget (O14). */
   long claimedUs = Agenda.LONG_AGO;
@@ -128,7 +129,14 @@ final class Uplink {
   /** A packet has come from beyond the site. */
   void onHeard(long nowUs) {
     heardUs = nowUs;
-    cutOff = false;
+    cutOff = blackout = false;
+  }
+
+  /** True once in each spell in which no far peer has been heard for longer than any outage. */
+  boolean entersBlackout(long nowUs) {
+    boolean enters = !blackout && nowUs - heardUs > BLACKOUT_US;
+    blackout |= enters;
+    return enters;
   }
 
   /** L9: loss takes some packets, so it does not explain why no far peer at all is heard. */

@@ -20,6 +20,7 @@ final class Alarms {
   private final BitSet lost = new BitSet();
   private @Nullable Alarm news;
   private Tree.@Nullable Edge told;
+  private boolean presuming;
   private long raisedUs = LONG_AGO;
 
   Alarms(Agenda agenda) {
@@ -43,6 +44,12 @@ final class Alarms {
   /** These are as good as lost if this member becomes the root, but that is no news to a parent. */
   void presume(BitSet members) {
     lost.or(members);
+    presuming = true;
+  }
+
+  /** If so, nobody has looked for them yet. */
+  boolean isPresuming() {
+    return presuming && isLive();
   }
 
   /** What that parent has yet to be told, once. */
@@ -58,6 +65,7 @@ final class Alarms {
 
   void clear() {
     lost.clear();
+    presuming = false;
     news = null;
   }
 

@@ -1,5 +1,6 @@
 package harrow.protocol.membership;
 
+import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Overlay;
 import harrow.protocol.overlay.Tree;
@@ -15,7 +16,8 @@ final class Attendance {
   private final Tree tree;
 
   /**
-   * At a root: those who were in the tree when it called the roll, and have not been missed yet.
+   * At a root: those who were in the tree or found when it called the roll, and have not been
+   * missed yet.
    */
   private BitSet called = new BitSet();
 
@@ -31,9 +33,10 @@ final class Attendance {
     tree = overlay.tree;
   }
 
-  /** This root is calling the roll, and its tree covers those members. */
-  void onCall(BitSet covered) {
-    called = (BitSet) covered.clone();
+  /** This root is calling the roll, and that is the state of its tree. */
+  void onCall(Report summary) {
+    called = (BitSet) summary.covered().clone();
+    called.or(summary.found());
     namedAtCall = (BitSet) alarms.named().clone();
   }
 
@@ -58,7 +61,18 @@ final class Attendance {
       accounted.or(views.departed());
     }
     boolean leads = tree.isRoot() && !rekey.isUnderWay();
-    overlay.muster.poll(accounted, leads && (!view.isSequencer() || coordinator.isShort()));
+    overlay.muster.poll(
+        accounted, leads && (!view.isSequencer() || alarms.isPresuming() || coordinator.isShort()));
+  }
+
+  /** Whether to put off an answer or a decision for a member that is looked for, bar those. */
+  boolean awaitsAnyBut(BitSet latecomers) {
+    if (rekey.ownCall() != null && views.current() instanceof View view) {
+      poll(view);
+    }
+    return tree.isRoot()
+        ? overlay.muster.isPendingButFor(latecomers)
+        : overlay.muster.awaitsNeighbours(rekey::isCalledElsewhere);
   }
 
   /** V5: nothing is known against a member that has moved away from under the call. */

@@ -231,8 +231,12 @@ final class Coordinator {
         && !agenda.due(heardUs + Promised.SPLIT_US / 2 + 2 * tree.roundTripUs());
   }
 
+  /** The found may be those in the tree who hold another view. Only a call can show that. */
   private boolean isSeeking(BitSet unheard, Report summary) {
-    return (muster.isPending() || summary.found().intersects(unheard))
+    BitSet found = (BitSet) summary.found().clone();
+    found.and(unheard);
+    int ofOtherViews = summary.need() == Need.NONE ? 0 : size - summary.covered().cardinality();
+    return (found.cardinality() > Math.max(0, ofOtherViews) || muster.isPendingButFor(found))
         && !agenda.due(unheardSinceUs + Promised.SPLIT_US / 2);
   }
 

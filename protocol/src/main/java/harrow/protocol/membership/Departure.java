@@ -115,10 +115,10 @@ final class Departure {
     carriers.remove(member);
   }
 
-  /** Our word may have been lost with it. */
+  /** Our word may have been lost with it, and a peer that was given up may be back in time. */
   void onReset(Channel link) {
     int index = roster.indexOf(link.name());
-    if (index >= 0 && !link.isDown()) {
+    if (index >= 0) {
       unasked.set(index);
       carriers.remove(link);
     }

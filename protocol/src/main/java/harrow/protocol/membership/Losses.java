@@ -136,6 +136,7 @@ final class Losses {
     overlay.forget(leaver);
     if (views.current() instanceof View view && view.followers().includes(leaver)) {
       overlay.muster.miss(leaver, view.followers().coveredBy(leaver));
+      overlay.muster.expect(view.followers().coveredBy(leaver));
     }
     cut(leaver);
   }

@@ -275,7 +275,9 @@ final class Preparation {
    * At a root: the early call, if just those who are in the tree have answered it from this view.
    */
   @Nullable RollCall fitting(Report summary, View view) {
-    return ownCall(summary) instanceof RollCall own && own.isAnsweredBy(view, summary.covered())
+    return ownCall(summary) instanceof RollCall own
+            && summary.size() <= summary.covered().cardinality()
+            && own.isAnsweredBy(view, summary.covered())
         ? own
         : null;
   }

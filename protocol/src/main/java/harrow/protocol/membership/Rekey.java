@@ -252,6 +252,7 @@ final class Rekey {
       tree.tellChildren();
     }
     if (fresh && tree.isParent(from)) {
+      tree.onCalled();
       begin(call, from);
     } else {
       new Decline(group, call.attempt()).sendTo(from);
@@ -348,6 +349,15 @@ final class Rekey {
 
   boolean hasFoldedIn(Channel child) {
     return anyRollCall() instanceof RollCall current && current.sizeBelow(child) > 0;
+  }
+
+  boolean wasIgnoredBy(Channel child) {
+    return rollCall() instanceof RollCall current && current.wasIgnoredBy(child);
+  }
+
+  /** The attempt that this member is in, or 0. */
+  long attempt() {
+    return rollCall() instanceof RollCall current ? current.attempt() : 0;
   }
 
   void childAdded(Channel child) {

@@ -193,6 +193,13 @@ final class RollCall {
     return declined.stream().filter(child -> !tally.includes(child.name()));
   }
 
+  /** Whether some have answered from that view, and the member of that name has not. */
+  boolean partsFromItsView(String name, long view) {
+    return !name.equals(station.contact().name())
+        && !tally.includes(name)
+        && (view == views.id() || !tally.membersFrom(view).isEmpty());
+  }
+
   /** V14: a child that has left stays in the key, but is not given the steps that lead to it. */
   void withholdInstall(Channel child) {
     if (sizeBelow(child) > 0) {

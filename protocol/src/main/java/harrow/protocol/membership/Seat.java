@@ -30,6 +30,7 @@ import harrow.protocol.roster.Shape;
 import harrow.protocol.roster.UplinkClass;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -61,6 +62,7 @@ final class Seat implements Rekey.Host {
   private final Probation probation;
   private final Losses losses;
   private final Attendance attendance;
+  private final Latecomers latecomers;
   private final PastMembers past;
   private final RegisterExchange register;
   private final ViewCredentials credentials;
@@ -106,7 +108,8 @@ final class Seat implements Rekey.Host {
     past = new PastMembers(station, overlay.scout, register, views, farewells, twins);
     bottlenecks = new BottleneckFinder(station, group, tree);
     cap = new MemberCap(station, group, overlay, views, probation);
-    receiver = new TreeReceiver(group, overlay, views, rekey, traffic, twins, losses);
+    latecomers = new Latecomers(group, overlay, views, rekey);
+    receiver = new TreeReceiver(group, overlay, views, rekey, traffic, twins, losses, latecomers);
   }
 
   /** A node may learn its address, its site or its uplink after it has joined. */
@@ -231,17 +234,11 @@ final class Seat implements Rekey.Host {
 
   @Override
   public boolean awaitsArrivals(boolean mayCallAgain) {
-    if (rekey.ownCall() != null && views.current() instanceof View view) {
-      attendance.poll(view);
-    }
+    boolean seeks = attendance.awaitsAnyBut(mayCallAgain ? latecomers.places() : new BitSet());
     return leaving
         || overlay.selector.isAboutToCross()
         || overlay.offers.awaitsGuests(rekey::isCalledElsewhere)
-        || (!tree.isRoot()
-            ? overlay.muster.awaitsNeighbours()
-            : mayCallAgain
-                ? overlay.muster.isPendingButForLatecomers()
-                : overlay.muster.isPending());
+        || seeks;
   }
 
   @Override
@@ -256,16 +253,12 @@ final class Seat implements Rekey.Host {
 
   @Override
   public boolean hasLatecomers() {
-    return cap.makesRoomIn(rekey.ownCall()) || overlay.muster.hasLatecomers();
+    return cap.makesRoomIn(rekey.ownCall()) || latecomers.wouldBeLeftOut();
   }
 
   @Override
   public void onDeclined(Channel child) {
-    if (tree.child(child) instanceof Tree.Child below
-        && views.current() instanceof View view
-        && view.lists(child)) {
-      overlay.offers.reportLatecomer(below.link);
-    }
+    latecomers.onDeclined(child);
   }
 
   int childCount() {
@@ -335,13 +328,12 @@ final class Seat implements Rekey.Host {
     reviewParent();
     overlay.selector.poll(
         views.open() == null ? 0 : views.id(), rekey.isUnderWay(), rekey.isCollecting());
+    overlay.flattener.poll(views.open() == null ? 0 : views.id(), rekey.isUnderWay());
     if (view != null) {
       attendance.poll(view);
     }
     rekey.advance();
-    if (rekey.awaitsInstall()) {
-      overlay.offers.reportGuests();
-    }
+    latecomers.poll();
     overlay.scout.poll();
     overlay.handover.poll();
     if (views.open() instanceof View open) {
@@ -363,7 +355,7 @@ final class Seat implements Rekey.Host {
       }
       if (cause != null) {
         station.counters.add(Counter.VIEWS_STALLED, cause == Cause.STALL ? 1 : 0);
-        attendance.onCall(summary.covered());
+        attendance.onCall(summary);
         if (cause != Cause.LOSS || !rekey.decideEarlyCall(summary)) {
           rekey.call(cause, summary.height());
         }

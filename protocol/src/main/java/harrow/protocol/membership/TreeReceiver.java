@@ -19,6 +19,7 @@ final class TreeReceiver {
 
   private final Twins twins;
   private final Losses losses;
+  private final Latecomers latecomers;
   private final Tree tree;
 
   TreeReceiver(
@@ -28,7 +29,8 @@ final class TreeReceiver {
       Rekey rekey,
       Traffic traffic,
       Twins twins,
-      Losses losses) {
+      Losses losses,
+      Latecomers latecomers) {
     this.group = group;
     this.overlay = overlay;
     this.views = views;
@@ -37,6 +39,7 @@ final class TreeReceiver {
 
     this.twins = twins;
     this.losses = losses;
+    this.latecomers = latecomers;
     tree = overlay.tree;
   }
 
@@ -53,10 +56,8 @@ final class TreeReceiver {
       case TreeFrame.Sighted sighted
           when tree.isParent(from) && views.current() instanceof View view ->
           overlay.rivals.onSighted(sighted.contact(), view.roster());
-      case TreeFrame.Sighted sighted -> {
-        overlay.offers.onSighted(sighted);
-        overlay.muster.onSighted(sighted);
-      }
+      case TreeFrame.Sighted sighted -> overlay.offers.onSighted(sighted);
+      case TreeFrame.Latecomer latecomer -> latecomers.receive(from, latecomer);
       case TreeFrame.Absent _ -> {
         losses.onAbsent(from);
         overlay.scout.onAbsent(from);
@@ -72,9 +73,6 @@ final class TreeReceiver {
         overlay.offers.withdraw(from);
         tree.addChild(from);
         rekey.childAdded(from);
-        if (rekey.awaitsInstall() && views.current() instanceof View view && view.lists(from)) {
-          overlay.offers.reportLatecomer(from);
-        }
       }
       case TreeFrame.Detach _ -> losses.dropChild(from);
       case TreeFrame.Check _ -> {

@@ -72,7 +72,7 @@ final class Origination {
     if (!mayAdd) {
       return;
     }
-    if (view.hold().needsMarker()) {
+    if (view.hold().needsMarker(station.agenda, roundTripUs)) {
       Entry marker = view.envelopes().marker();
       view.hold().onMarkerSent(marker.counter(), station.nowUs());
       add(marker);

@@ -2,6 +2,9 @@ package harrow.protocol.ordering;
 
 import static harrow.protocol.station.Agenda.NEVER;
 
+import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Promised;
+
 /**
  * Keeps a member from sealing in a view while another member may have departed from it (O13).
  *
@@ -20,11 +23,12 @@ final class SendHold {
 
   private boolean sendIsWaiting;
 
-  /** The counter of the one marker that is under way, or 0. */
+  /** The counter of the latest marker, while that is under way, or 0. */
   private long counter;
 
   private long position = UNNUMBERED;
   private long sentUs;
+  private long latestUs;
 
   void impose() {
     owesMarker = true;
@@ -41,12 +45,14 @@ final class SendHold {
     return counter == 0 ? NEVER : sentUs;
   }
 
-  boolean needsMarker() {
-    return sendIsWaiting && counter == 0;
+  /** It does not wait for an earlier marker's proof, but a burst of verdicts shares one. */
+  boolean needsMarker(Agenda agenda, long roundTripUs) {
+    return sendIsWaiting && (counter == 0 || agenda.due(latestUs + Promised.FADE_US + roundTripUs));
   }
 
   void onMarkerSent(long markersCounter, long nowUs) {
-    sentUs = nowUs;
+    sentUs = counter == 0 ? nowUs : sentUs;
+    latestUs = nowUs;
     owesMarker = false;
     sendIsWaiting = false;
     counter = markersCounter;

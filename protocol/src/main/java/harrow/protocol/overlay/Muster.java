@@ -5,7 +5,6 @@ import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Seek;
-import harrow.protocol.frame.TreeFrame.Sighted;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Member;
@@ -20,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,10 +48,10 @@ public final class Muster {
   /** The silent children that the others have been asked to try, which is done once. */
   private final Set<Link> passedOn = new HashSet<>();
 
-  /** Those whom another member has met, too late for its answer to a call. */
-  private final BitSet sighted = new BitSet();
+  /** Those of the lost against whom nothing is known, and until when they are waited for. */
+  private final BitSet expected = new BitSet();
 
-  private BitSet lastAccounted = new BitSet();
+  private long expectedUntilUs = LONG_AGO;
 
   /** This member has taken over as its site's head, and the others may not know it yet. */
   private boolean gathersSite;
@@ -76,7 +76,6 @@ public final class Muster {
     shape = newShape;
     absent.clear();
     passedOn.clear();
-    sighted.clear();
     standDown();
   }
 
@@ -140,6 +139,15 @@ public final class Muster {
     troubleUs = agenda.nowUs();
   }
 
+  /**
+   * Their parent has left, which is no sign of a cut. So one lost probe must not leave them out.
+   */
+  public void expect(BitSet places) {
+    miss(places);
+    expected.or(places);
+    expectedUntilUs = agenda.nowUs() + patienceUs(tree.roundTripUs());
+  }
+
   /** A way round that takes two of the longest round trips is not waited for. */
   private void awaitHelp(long roundTripUs) {
     long waitUs = Math.min(roundTripUs, Promised.LONGEST_RTT_US + Promised.FADE_US / 2);
@@ -172,17 +180,9 @@ public final class Muster {
     return target.foundUs == LONG_AGO;
   }
 
-  /** Whether a member that is not accounted for is said to be in this tree, or on its way. */
+  /** Whether a member that is not accounted for says that it is in this tree. */
   public boolean hasLatecomers() {
-    return (sweep != null && sweep.targets().stream().anyMatch(Muster::isInside))
-        || sighted.stream().anyMatch(place -> !lastAccounted.get(place) && !absent.get(place));
-  }
-
-  public void onSighted(Sighted sighting) {
-    int place = roster.indexOf(sighting.contact().name());
-    if (place >= 0 && tree.isRoot()) {
-      sighted.set(place);
-    }
+    return sweep != null && sweep.targets().stream().anyMatch(Muster::isInside);
   }
 
   /** That node says that it is not in the group. */
@@ -204,7 +204,6 @@ public final class Muster {
       return;
     }
     seekParent();
-    lastAccounted = accounted;
     BitSet wanted = wantsAll || selector.findsNobody() ? roster.everyone() : new BitSet();
     if (selector.headsItsSite()) {
       gathersSite = true;
@@ -220,6 +219,7 @@ public final class Muster {
     }
     wanted.andNot(accounted);
     wanted.andNot(absent);
+    expected.and(wanted);
     if (wanted.isEmpty()) {
       standDown();
     } else {
@@ -289,22 +289,28 @@ public final class Muster {
 
   /** At a root: whether anyone is on the way, or has yet to be given the time to answer. */
   public boolean isPending() {
-    return sweep != null
-        && (!found.isEmpty() || sweep.isPending(tree.roundTripUs()) || !agenda.due(helpDueUs));
+    return sweep != null && isPendingButFor(new BitSet());
   }
 
   /** The same, but for latecomers: to call again is quicker than to wait for them to move (V5). */
-  public boolean isPendingButForLatecomers() {
+  public boolean isPendingButFor(BitSet latecomers) {
     return sweep != null
-        && (found.stream().anyMatch(place -> !sighted.get(place))
+        && (found.stream().anyMatch(place -> !latecomers.get(place))
+            || (!expected.isEmpty() && latecomers.isEmpty() && !agenda.due(expectedUntilUs))
             || sweep.isPending(tree.roundTripUs())
             || !agenda.due(helpDueUs));
   }
 
   /** Below the root: whether a member of this site, or one that the parent seeks, is on its way. */
-  public boolean awaitsNeighbours() {
-    return shape != null
-        && !found.isEmpty()
-        && (found.intersects(asked) || found.intersects(placesInSite(shape.me())));
+  public boolean awaitsNeighbours(Predicate<Link> hasAnotherWay) {
+    if (shape == null || sweep == null || found.isEmpty()) {
+      return false;
+    }
+    BitSet coming = placesInSite(shape.me());
+    coming.or(asked);
+    coming.and(found);
+    List<Member> members = roster.select(coming);
+    return sweep.targets().stream()
+        .anyMatch(target -> members.contains(target.member) && !hasAnotherWay.test(target.link));
   }
 }

@@ -2,6 +2,7 @@ package harrow.protocol.overlay;
 
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.link.Link;
+import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Starvation;
 import java.util.Comparator;
 import java.util.List;
@@ -10,11 +11,12 @@ import java.util.List;
  * A member that could be this one's parent, and where it was last said to hang.
  *
  * @param invites it thinks that this member needs it
+ * @param rootSeenUs when the root was last known to be at the other end of its way
  */
-record Offer(Link link, Place place, boolean invites, long atUs) {
+record Offer(Link link, Place place, boolean invites, long atUs, long rootSeenUs) {
   /** One of which nothing is known but that its root is no worse than that rank. */
   static Offer ofRank(Link link, long rank, long atUs) {
-    return new Offer(link, new Place(List.of(rank), false), false, atUs);
+    return new Offer(link, new Place(List.of(rank), false), false, atUs, Agenda.LONG_AGO);
   }
 
   /**
@@ -29,6 +31,10 @@ record Offer(Link link, Place place, boolean invites, long atUs) {
         .thenComparingInt(offer -> Starvation.levelOf(offer.link.peerPressure()))
         .thenComparingInt(offer -> offer.place.sure() ? offer.place.path().size() : 1)
         .thenComparingLong(Offer::rank);
+  }
+
+  Offer unsure() {
+    return new Offer(link, new Place(place.path(), false), invites, atUs, rootSeenUs);
   }
 
   long root() {

@@ -19,6 +19,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,9 @@ public final class Offers {
   /** Those that we have invited to hang from us, and until when each is waited for. */
   private final Map<Link, Long> guests = new LinkedHashMap<>();
 
+  /** Those of a better tree that have been asked whether they still are, and when. */
+  private final Map<Link, Long> askedAgain = new LinkedHashMap<>();
+
   /** The doubt outlasts the invitation, which is gone once it has been taken up. */
   private @Nullable Link doubted;
 
@@ -52,8 +56,10 @@ public final class Offers {
 
   private long passedUpUs = LONG_AGO;
 
-  /** This tree's, at the last poll. */
+  /** The best root that this member has had in its view, and when it last had word of that. */
   private long root = Long.MAX_VALUE;
+
+  private long wordUs = LONG_AGO;
 
   public Offers(
       Station station,
@@ -72,16 +78,30 @@ public final class Offers {
   /** That node may be a member, and in another tree. It must not find us too soon (R6). */
   public void greet(Link link) {
     if (station.isBriefed()) {
-      new Hello(tree.group(), tree.place(), false).sendTo(link);
+      new Hello(tree.group(), tree.place(), false, tree.ageMs()).sendTo(link);
     }
   }
 
   void invite(Link link) {
-    new Hello(tree.group(), tree.place(), true).sendTo(link);
+    new Hello(tree.group(), tree.place(), true, tree.ageMs()).sendTo(link);
+  }
+
+  /** T6: the root has not taken that offer. If it still stands, it counts as an invitation. */
+  void askAgain(Offer offer) {
+    withdraw(offer.link());
+    askedAgain.put(offer.link(), agenda.nowUs());
+    greet(offer.link());
   }
 
   public void onHello(Link from, Hello hello) {
-    Offer offer = new Offer(from, hello.place(), hello.invites(), agenda.nowUs());
+    boolean confirms =
+        askedAgain.remove(from) != null
+            && hello.place().sure()
+            && tree.place().sure()
+            && hello.place().root() < tree.place().root();
+    long rootSeenUs = agenda.nowUs() - from.minRttUs() / 2 - hello.ageMs() * Agenda.MS;
+    Offer offer =
+        new Offer(from, hello.place(), hello.invites() || confirms, agenda.nowUs(), rootSeenUs);
     if (hello.invites() || !tree.place().sure() || offer.root() != tree.place().root()) {
       add(offer);
     } else {
@@ -142,15 +162,9 @@ public final class Offers {
     return !guests.keySet().stream().allMatch(hasAnotherWay);
   }
 
-  /** This member has answered a call, too soon for that one. The root may yet call again (V5). */
-  public void reportLatecomer(Link link) {
-    if (tree.parentLink() instanceof Link parent) {
-      passUp(new Sighted(tree.group(), link.contact(), tree.place().root()), parent);
-    }
-  }
-
-  public void reportGuests() {
-    guests.keySet().forEach(this::reportLatecomer);
+  /** Those that have been invited pressingly, and have yet to attach. */
+  public Set<Link> guests() {
+    return guests.keySet();
   }
 
   private void reviewGuests() {
@@ -231,6 +245,7 @@ public final class Offers {
 
   /** The members of a new view are in this tree, whatever they said before, and may rank anew. */
   public void withdrawAll(Roster roster) {
+    root = Long.MAX_VALUE;
     byLink.keySet().removeIf(link -> roster.indexOf(link.name()) >= 0);
     inviters.removeIf(inviter -> roster.indexOf(inviter.link().name()) >= 0);
   }
@@ -251,24 +266,32 @@ public final class Offers {
   }
 
   /**
-   * T4: a way to a root that has since been lost here may be as old as that loss. Whoever offered
-   * one is asked again, as by Babel's route request, and only the reply counts.
+   * T4, after Babel's feasibility condition. If our way to the root has failed, the root may have.
+   * So another way is sure only if it has brought word from there since ours last did.
    */
   private void reviewRoot() {
-    long former = root;
-    root = tree.place().root();
-    if (root > former) {
-      byLink.values().stream()
-          .filter(offer -> offer.place().sure() && offer.root() == former)
-          .limit(Sweep.NARROW)
-          .forEach(offer -> greet(offer.link()));
-      distrust(former);
+    if (tree.isSure() && tree.place().root() < root) {
+      root = tree.place().root();
+      wordUs = LONG_AGO;
+    }
+    // The silence of a parent further down says nothing against the root.
+    if (tree.parent() instanceof Tree.Edge parent
+        && parent.place.root() == root
+        && (parent.place.path().size() == 1 || !parent.place.sure())) {
+      wordUs = Math.max(wordUs, tree.rootSeenUs());
+    }
+    if (!tree.isSure() || tree.place().root() > root) {
+      // Its children do not all hear the last of a root at once.
+      long goneUs = wordUs + tree.spanUs() / 2;
+      byLink.replaceAll((_, offer) ->
+          offer.root() == root && offer.rootSeenUs() <= goneUs ? offer.unsure() : offer);
     }
   }
 
   void poll(boolean inRollCall) {
-    if (!tree.isSearching()) {
-      reviewRoot();
+    reviewRoot();
+    if (!askedAgain.isEmpty()) {
+      askedAgain.values().removeIf(askedUs -> agenda.nowUs() - askedUs > Promised.SPLIT_US);
     }
     if (!byLink.isEmpty() || !inviters.isEmpty() || !guests.isEmpty()) {
       // An invitation comes in troubled times, and its sender may soon lose the root too, unless
@@ -287,7 +310,14 @@ public final class Offers {
                   || offer.link().isRevoked()
                   || (offer.link().credential() != null && !offer.link().mayJoin(tree.group())));
       Tree.Edge parent = tree.parent();
-      answerInviters(parent == null || inRollCall ? Agenda.NEVER : parent.ledUs);
+      answerInviters(parent == null || inRollCall ? Agenda.NEVER : parent.rootSeenUs);
+      if (parent != null
+          && !inviters.isEmpty()
+          && tree.place().sure()
+          && agenda.due(checkedUs + tree.roundTripUs())) {
+        // The last check may have been too early for them.
+        check(parent.link);
+      }
       reviewGuests();
     }
   }

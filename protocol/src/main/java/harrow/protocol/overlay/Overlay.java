@@ -19,6 +19,7 @@ public final class Overlay {
   public final Scout scout;
   public final Greeter greeter;
   public final Rivals rivals;
+  public final Flattener flattener;
 
   private final Links links;
   private final String group;
@@ -34,6 +35,7 @@ public final class Overlay {
     muster = new Muster(station.agenda, links, tree, offers, selector);
     scout = new Scout(station, links, tree, offers);
     greeter = new Greeter(station.agenda, links, tree, offers, scout);
+    flattener = new Flattener(station.agenda, links, tree, scout);
     rivals = new Rivals(station, links, tree, offers, scout);
   }
 
@@ -42,6 +44,7 @@ public final class Overlay {
     tree.rerank(shape.me().rank(), shape.me().equals(shape.root()));
     offers.withdrawAll(roster);
     selector.reshape(shape);
+    flattener.reshape(roster, shape);
     offloader.reshape(view, roster);
     muster.reshape(view, roster, shape);
   }
@@ -63,6 +66,7 @@ public final class Overlay {
 
   /** That peer is no longer in the group, so it is neither looked for nor a way to the root. */
   public void forget(Link leaver) {
+    selector.onLeft(leaver);
     selector.ruleOut(leaver);
     offers.withdrawThrough(leaver);
     muster.onAbsent(leaver);

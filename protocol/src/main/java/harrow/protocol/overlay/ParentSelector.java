@@ -55,6 +55,10 @@ public final class ParentSelector {
   private @Nullable Member ideal;
   private @Nullable Sweep search;
   private long searchUs;
+
+  /** The way to the root of a parent that has left politely, until it has had time to answer. */
+  private @Nullable Place leaversWay;
+
   private long neighboursUs = LONG_AGO;
   private long triedIdealUs = LONG_AGO;
   private boolean approaching;
@@ -73,6 +77,7 @@ public final class ParentSelector {
     shape = newShape;
     aimAt(redirection.parentIn(newShape));
     search = null;
+    leaversWay = null;
     ruledOut.clear();
     standbysUs = agenda.nowUs() + Promised.SPLIT_US / 2 + newShape.likelierHeads() * DIAL_GAP_US;
   }
@@ -89,6 +94,15 @@ public final class ParentSelector {
     triedIdealUs = LONG_AGO;
     approaching = false;
     retryUs = Promised.FADE_US;
+  }
+
+  /**
+   * If that is the parent, nothing is known against its ancestors, so the search tries them first.
+   */
+  void onLeft(Link leaver) {
+    if (tree.parent() instanceof Tree.Edge parent && parent.link == leaver && parent.place.sure()) {
+      leaversWay = parent.place;
+    }
   }
 
   /** That node has refused us, or left. */
@@ -119,6 +133,7 @@ public final class ParentSelector {
       replace(parent);
     } else if (parent == null || parent.lead != null) {
       ruledOut.clear();
+      leaversWay = null;
       if (search != null) {
         search = null;
         if (tree.backup() instanceof Tree.Edge backup
@@ -223,7 +238,7 @@ public final class ParentSelector {
         && backup.place.sure()
         && backup.place.root() <= tree.place().root()) {
       moveToBackup(parent);
-    } else if (parent == null && !search.isPending(tree.roundTripUs())) {
+    } else if (parent == null && leaversWay == null && !search.isPending(tree.roundTripUs())) {
       tree.endSearch();
     }
   }
@@ -235,8 +250,13 @@ public final class ParentSelector {
    */
   private boolean leadsAway(Offer offer) {
     return shape != null
-        && offer.root() >= shape.root().rank()
+        && (offer.root() >= shape.root().rank() || isMending(shape))
         && !shape.lists(offer.link().name(), offer.link().run());
+  }
+
+  private boolean isMending(Shape current) {
+    return tree.place().root() > current.root().rank()
+        || (search != null && tree.rank() != current.root().rank());
   }
 
   /**
@@ -261,8 +281,16 @@ public final class ParentSelector {
                 taken == null || links.isSiteBroken() ? Sweep.depth(links) : 0,
                 Sweep.MAX_TARGETS));
     all.removeIf(member -> ruledOut.contains(links.to(member.contact())));
+    String site = shape.me().contact().site();
+    if (leaversWay instanceof Place way
+        && all.stream().anyMatch(member -> way.depthOf(member.rank()) >= 0)
+        && !agenda.due(searchUs + Promised.FADE_US / 2 + 2 * tree.roundTripUs())) {
+      all.removeIf(
+          member -> !member.contact().site().equals(site) && way.depthOf(member.rank()) < 0);
+    } else {
+      leaversWay = null;
+    }
     if (taken != null) {
-      String site = shape.me().contact().site();
       all.removeIf(member ->
           member.contact().site().equals(site)
               ? !taken.link().isFar() && member.rank() > taken.rank()
@@ -282,10 +310,12 @@ public final class ParentSelector {
     }
     long rootsTurnUs = Promised.FADE_US + 2 * tree.roundTripUs();
     // Under an unsure parent the root may be moving already, and be called without us.
-    if (parent != null
-        && !offer.invites()
-        && (!parent.place.sure() || !agenda.due(offer.atUs() + rootsTurnUs))) {
-      offers.passUp(offer, parent.link);
+    if (parent != null && !offer.invites()) {
+      if (parent.place.sure() && agenda.due(offer.atUs() + rootsTurnUs)) {
+        offers.askAgain(offer);
+      } else {
+        offers.passUp(offer, parent.link);
+      }
     } else if (offers.isTwoWay(offer)) {
       tree.attach(offer);
       moveToBackup(parent);

@@ -1,6 +1,7 @@
 package harrow.protocol.overlay;
 
 import harrow.protocol.frame.StreamFrame.Ordered;
+import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Detach;
 import harrow.protocol.frame.TreeFrame.Lead;
@@ -8,6 +9,7 @@ import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Channel;
 import harrow.protocol.link.Link;
+import harrow.protocol.roster.Rank;
 import harrow.protocol.stability.AckSender;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
@@ -27,7 +29,10 @@ public final class Tree {
     final long sinceUs;
     Place place;
     @Nullable Lead lead;
-    long ledUs = Agenda.LONG_AGO;
+
+    /** When the root was last known to be at the other end of its way. */
+    long rootSeenUs = Agenda.LONG_AGO;
+
     boolean declined;
 
     /** The view that it is known to be in, or 0. */
@@ -70,7 +75,7 @@ public final class Tree {
     }
 
     Offer asOffer() {
-      return new Offer(link, place, false, sinceUs);
+      return new Offer(link, place, false, sinceUs, rootSeenUs);
     }
   }
 
@@ -160,6 +165,7 @@ public final class Tree {
     dropBackup();
     Place assumed = offer.place().sure() ? offer.place() : new Place(List.of(offer.root()), false);
     backup = new Edge(offer.link(), assumed, station.nowUs());
+    backup.rootSeenUs = offer.rootSeenUs();
     new Attach(group).sendTo(offer.link());
     station.agenda.soon();
   }
@@ -204,7 +210,7 @@ public final class Tree {
       edge.reported = null;
     }
     edge.lead = lead;
-    edge.ledUs = station.nowUs();
+    edge.rootSeenUs = station.nowUs() - edge.link.minRttUs() / 2 - lead.ageMs() * Agenda.MS;
     edge.declined = false;
     edge.place = theirs;
     edge.held = Math.max(lead.held(), edge.view == lead.view() ? edge.held : 0);
@@ -285,10 +291,43 @@ public final class Tree {
       if (!child.led && !child.link.isFlooded()) {
         child.led = true;
         child.toldView = told.view();
-        new Lead(group, place, told.view(), told.open(), told.held(), route, (int) span.us())
+        new Lead(
+                group,
+                place,
+                told.view(),
+                told.open(),
+                told.held(),
+                route,
+                (int) span.us(),
+                ageMs())
             .sendTo(child.link);
       }
     }
+  }
+
+  /** When the root was last known to be at the other end of this member's way. */
+  long rootSeenUs() {
+    if (parent == null) {
+      return station.nowUs();
+    }
+    boolean isRoot = parent.lead != null && parent.place.path().size() == 1;
+    return Math.max(parent.rootSeenUs, isRoot ? parent.link.answeredUs() : Agenda.LONG_AGO);
+  }
+
+  /** A call has come from the parent, so the root was there as long ago as that way takes. */
+  public void onCalled() {
+    if (parent != null) {
+      List<Long> path = place.path();
+      long sentUs = station.nowUs();
+      for (int i = 1; i < path.size(); i++) {
+        sentUs -= Rank.sameSite(path.get(i - 1), path.get(i)) ? 0 : span.us() / 2;
+      }
+      parent.rootSeenUs = Math.max(parent.rootSeenUs, sentUs);
+    }
+  }
+
+  int ageMs() {
+    return Math.clamp((station.nowUs() - rootSeenUs()) / Agenda.MS, 0, TreeFrame.MAX_AGE_MS);
   }
 
   /** Whether the member at that place of that view hangs below this one, or may. */

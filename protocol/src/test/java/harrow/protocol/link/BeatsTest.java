@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Counter;
 import harrow.protocol.congestion.UplinkRate;
 import harrow.protocol.network.Network.Weather;
+import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,22 @@ class BeatsTest {
     }
 
     assertThat(pair.ann.count(Counter.LINKS_DOWN) + pair.bob.count(Counter.LINKS_DOWN)).isZero();
+  }
+
+  /** Until the first packet comes by the new route, nothing tells this from a cut. */
+  @Test
+  @OpenBug(id = "B302", failsWith = "verdicts")
+  void aFadeThatEndsOnALongerRouteEndsNoBusyLink() {
+    connect(20, 0, 0);
+    talk(20 * SECOND);
+
+    pair.cut();
+    talk(FADE_US);
+    pair.network.set(Weather.calm(300 * MS));
+    pair.network.heal();
+    talk(2 * SECOND);
+
+    assertThat(pair.ann.count(Counter.LINKS_DOWN)).as("verdicts").isZero();
   }
 
   @Test

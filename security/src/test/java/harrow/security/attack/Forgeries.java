@@ -48,6 +48,7 @@ import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Check;
 import harrow.protocol.frame.TreeFrame.Detach;
 import harrow.protocol.frame.TreeFrame.Hello;
+import harrow.protocol.frame.TreeFrame.Latecomer;
 import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Place;
@@ -126,6 +127,7 @@ final class Forgeries {
             new Check(GROUP),
             new Sighted(GROUP, itself, 0),
             new Seek(GROUP, view, all),
+            new Latecomer(GROUP, "ana", view),
             new Hello(GROUP, best, true),
             new Lead(GROUP, best, view, true, 0, 0, 0),
             new Call(GROUP, attempt + 2, Cause.LOSS, 1, List.of()),
