@@ -1,6 +1,5 @@
 package harrow.protocol.ordering;
 
-import harrow.protocol.congestion.UplinkRate;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.station.Promised;
@@ -24,13 +23,10 @@ record Backpressure(Links links, Spreader spreader, Followers followers) {
    * @param behind whether this member has yet to deliver what it has numbered
    */
   Limit.Path path(long roundTripUs, boolean pressed, boolean behind) {
-    double rate = links.budget().knownRate();
-    for (Follower follower : followers.all()) {
-      rate = follower.link.isFar() ? Math.min(rate, follower.link.peerRate()) : rate;
-    }
+    double rate = spreader.narrowestRate();
     double share = rate / Math.max(1, links.groupCount());
     double presumed = behind ? Math.min(share, CAUTIOUS_RATE) : share;
-    boolean ample = new UplinkRate(2 * rate, UplinkRate.Source.MEASURED).isAmple();
+    boolean ample = Spreader.isAmple(rate);
     // A node that is short of processor time sees queues that are not in the network.
     return new Limit.Path(
         roundTripUs,

@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
+import harrow.protocol.congestion.UplinkRate;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame.Ordered;
@@ -154,6 +155,20 @@ final class Spreader {
   private int weightAfter(long position) {
     long after = Math.clamp(position, log.start(), log.end());
     return Entry.weightOf(log.batch(after, log.end(), LOOKAHEAD_WEIGHT));
+  }
+
+  /** The least of the known rates of this uplink and the far children's, in bytes a second. */
+  double narrowestRate() {
+    double rate = links.budget().knownRate();
+    for (Follower follower : followers.all()) {
+      rate = follower.link.isFar() ? Math.min(rate, follower.link.peerRate()) : rate;
+    }
+    return rate;
+  }
+
+  /** A known rate is half of what an uplink has been measured at (L18). */
+  static boolean isAmple(double knownRate) {
+    return new UplinkRate(2 * knownRate, UplinkRate.Source.MEASURED).isAmple();
   }
 
   boolean isUplinkLimited() {
