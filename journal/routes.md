@@ -70,6 +70,22 @@ The real run took 111 s to form. The simulator repeats that, at 85 to 100 s, wit
 Asking a slow relay less often changed nothing (87 and 92 s), and was dropped. A relay needs a core that it does not share with twenty others.
 Taking a relay's uplink for 100 Mbit/s, and not for the thinnest, lets it pass on more referrals: 300 groups of three among 300 NATs form in 1.5 s, and not 2.6.
 
-## Not done
+## Measured again
 
-Discovery is no smaller, and there is still no single table of peers or prober. An idle site costs 25 to 120 MB a day, against an aim of 10 for a metered one.
+On a machine of 32 cores, `behind-nats` ran on real processes under three seeds at once, with ten cores each. Its host kept those cores waiting for 720 s in all. No promise was broken, nothing was missed and no view was needless.
+
+| seed | wait p50 | p99 | slowest split | slowest heal |
+| --- | --- | --- | --- | --- |
+| 73411 | 353 ms | 1,623 ms | 1.4 s | 2.3 s |
+| 73412 | 400 ms | 3,022 ms | 1.5 s | 2.5 s |
+| 73413 | 335 ms | 1,258 ms | 1.3 s | 1.0 s |
+
+Two miss the aim of 1,500 ms. Simulated, the worst of those seeds gave 1,325 ms, and its slowest seconds follow the move of three nodes to another site. The uplinks are over half full throughout.
+
+A relay now changes a packet in place. On that machine it passed 62,000 to 88,000 a second, against 60,000 to 79,000 before, which is within the noise.
+The kernel takes 52% of its time, delivery on the loopback interface included, and the cipher 10%. So 100,000 needs Java's share more than halved, and that is spread over cache misses.
+
+## One table and one prober
+
+Six sources of peers had four lists and five schedules, in `Neighbours` and `Reserves`: 389 lines. `Neighbours` is now the one table and `Seeker` the one prober, in 362, and about 20 more moved to `Backbone`. So it is simpler, and hardly smaller.
+The searches of each group (T8, T10 to T12) were left alone. Their paces follow from a view's size and its members' ranks, which a table of the node's would have had to be told, line for line.

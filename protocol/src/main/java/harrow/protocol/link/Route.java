@@ -118,7 +118,8 @@ final class Route {
 
   /** A probe is going out. If the link has been idle, its route may have lapsed unnoticed. */
   void onProbe() {
-    if (hasChoice() && (!link.isLively() || isInDoubt())) {
+    boolean keptOpen = link.isLively() || station.nowUs() - link.wokenUs < Promised.FADE_US;
+    if (hasChoice() && (!keptOpen || isInDoubt())) {
       search();
     }
   }
@@ -335,6 +336,10 @@ final class Route {
   }
 
   private boolean isInDoubt() {
+    if (station.isMetered && !link.isFar()) {
+      // A search crosses the uplink, so one lost beat on the local network is not worth one.
+      return link.isSuspect() || link.isDown() || isFruitless();
+    }
     return link.watch.isOverdue() || link.isSilent() || isFruitless();
   }
 

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
+import harrow.protocol.network.Network;
 import harrow.protocol.network.Node;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,8 +54,10 @@ class IdleTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"NONE, 30", "ONE, 300", "BOTH, 150"})
-  void aMeteredSiteInEightGroupsPaysUnder10MegabytesADayForAnother(Nat nat, int oneWayMs) {
+  @CsvSource({"NONE, 30, 0", "NONE, 30, 0.01", "ONE, 300, 0", "BOTH, 150, 0"})
+  void aMeteredSiteInEightGroupsPaysUnder10MegabytesADayForAnother(
+      Nat nat, int oneWayMs, double loss) {
+    field.set(new Network.Weather(0, MS, loss, 0));
     settle(nat, oneWayMs);
     long[] bytes = {0};
     for (Machine from : field.machines) {
@@ -68,9 +71,12 @@ class IdleTest {
     field.run(4 * MINUTE);
 
     long paid = bytes[0] * (DAY / (4 * MINUTE));
-    assertThat((said("town") + said("relay")) / (double) paid)
-        .as("what status says, to what is paid")
-        .isBetween(0.9, 1.1);
+    // Losses come at random, and status looks back over other minutes than were counted here.
+    if (loss == 0) {
+      assertThat((said("town") + said("relay")) / (double) paid)
+          .as("what status says, to what is paid")
+          .isBetween(0.9, 1.1);
+    }
     assertThat(paid - said("relay")).isLessThan(10_000_000);
     assertThat(said("relay")).isLessThan(10_000_000);
   }

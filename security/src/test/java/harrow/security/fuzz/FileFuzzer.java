@@ -4,6 +4,7 @@ import static harrow.security.mesh.Mesh.GROUP;
 
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.DeviceKey;
+import harrow.crypto.Pass;
 import harrow.node.settings.ConfigFile;
 import harrow.security.mesh.Mesh;
 import java.io.IOException;
@@ -25,13 +26,19 @@ public final class FileFuzzer {
           "request",
           "revocation",
           "settings.toml");
+
+  /** It has a first byte of its own, since a longer list would change what the corpus means. */
+  private static final byte PASS = 'P';
+
   private static final Path DIRECTORY = enrol();
 
   private FileFuzzer() {}
 
   /** The first byte says which file the rest replaces. */
   public static void fuzzerTestOneInput(byte[] input) throws IOException {
-    Path file = DIRECTORY.resolve(new Choices(input).oneOf(FILES));
+    Path file =
+        DIRECTORY.resolve(
+            input.length > 0 && input[0] == PASS ? Pass.FILE : new Choices(input).oneOf(FILES));
     byte[] sound = Files.readAllBytes(file);
     Files.write(file, Arrays.copyOfRange(input, Math.min(1, input.length), input.length));
     try {
@@ -63,6 +70,7 @@ public final class FileFuzzer {
       for (String name : FILES) {
         directory.resolve(name).toFile().deleteOnExit();
       }
+      directory.resolve(Pass.FILE).toFile().deleteOnExit();
       Mesh mesh = new Mesh(1);
       CredentialFiles.saveIdentity(directory, mesh.enrol("ana", GROUP));
       CredentialFiles.saveCa(directory, mesh.ca);
