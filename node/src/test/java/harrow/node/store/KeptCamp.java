@@ -37,6 +37,9 @@ abstract class KeptCamp {
   Node bo;
   Node cy;
 
+  /** Those that the register knows by a wider credential than the one that they hold. */
+  final Map<Node, Integer> widened = new HashMap<>();
+
   @BeforeEach
   void pitch(@TempDir Path directory) {
     camp = new Camp(directory, 1);
@@ -58,20 +61,22 @@ abstract class KeptCamp {
   void meet(List<Node> belonging, List<Node> passing) {
     camp.nextView();
     Map<String, Integer> generations = new HashMap<>();
-    belonging.forEach(
-        node -> generations.put(node.identity.name(), node.identity.credential().generation()));
+    belonging.forEach(node -> generations.put(node.identity.name(), generationOf(node)));
     List<Node> all = Stream.concat(belonging.stream(), passing.stream()).toList();
     SequencedMap<String, Belonging.Present> present = new LinkedHashMap<>();
     for (Node node : all) {
       Credential credential = node.identity.credential();
-      present.put(
-          credential.name(), new Belonging.Present(credential.generation(), "", credential));
+      present.put(credential.name(), new Belonging.Present(generationOf(node), "", credential));
     }
     Set<String> left =
         passing.stream().map(node -> node.identity.name()).collect(Collectors.toSet());
     all.forEach(node ->
         node.tell(
             replica -> replica.kept().onBelonging(new Belonging(generations, left, present))));
+  }
+
+  private int generationOf(Node node) {
+    return widened.getOrDefault(node, node.identity.credential().generation());
   }
 
   /** Its live message goes nowhere. */

@@ -48,6 +48,17 @@ class KeptDiskTest extends KeptCamp {
   }
 
   @Test
+  void aDiskFromBeforeAWiderCredentialRefills() {
+    widened.put(bo, 1);
+    meet(List.of(ana, bo, cy), List.of());
+    send(ana, "one");
+    camp.link(ana, bo);
+    camp.settle();
+
+    assertThat(told(bo)).containsExactly("one");
+  }
+
+  @Test
   void aCursorAndWhatWasReadOutlastARestart() {
     send(ana, "one");
     camp.link(ana, bo);

@@ -19,7 +19,12 @@ public record Belonging(
   public static final Belonging UNKNOWN =
       new Belonging(Map.of(), Set.of(), Collections.emptyNavigableMap());
 
-  /** A member of the view. Its credential is null until that has been fetched. */
+  /**
+   * A member of the view.
+   *
+   * @param generation that of its credential, or of a wider one under which it has registered
+   * @param credential null until that has been fetched
+   */
   public record Present(int generation, String site, @Nullable Credential credential) {}
 
   public @Nullable Credential credentialOf(String member) {

@@ -1,5 +1,6 @@
 package harrow.protocol.register;
 
+import harrow.crypto.Credential;
 import harrow.protocol.api.Belonging;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Station;
@@ -60,14 +61,10 @@ public final class Belongings {
     generations.keySet().removeIf(device -> !from.belongs(device));
     SequencedMap<String, Belonging.Present> present = new LinkedHashMap<>();
     for (Member member : members) {
-      present.put(
-          member.name(),
-          new Belonging.Present(
-              member.generation(),
-              member.contact().site(),
-              station.credentials.find(member.credential())));
+      Registration registered = from.find(member.name());
+      present.put(member.name(), presenceOf(member, registered));
       // The register notes only a few members whose credentials it lacks.
-      if (Registration.isJoin(member.serial()) && from.find(member.name()) == null) {
+      if (Registration.isJoin(member.serial()) && registered == null) {
         generations.putIfAbsent(member.name(), member.generation());
       }
     }
@@ -77,5 +74,19 @@ public final class Belongings {
             .filter(device -> !generations.containsKey(device))
             .collect(Collectors.toSet());
     return new Belonging(generations, left, present);
+  }
+
+  /** H2: an old disk may have brought back the credential that the registered one widens. */
+  private Belonging.Present presenceOf(Member member, @Nullable Registration registered) {
+    Credential held = station.credentials.find(member.credential());
+    int generation = member.generation();
+    if (held != null
+        && registered != null
+        && registered.credential().generation() > generation
+        && station.credentials.find(registered.credential()) instanceof Credential later
+        && later.widens(held)) {
+      generation = later.generation();
+    }
+    return new Belonging.Present(generation, member.contact().site(), held);
   }
 }

@@ -56,7 +56,11 @@ final class Posts {
   /** Whether this device is among a feed's recipients. */
   boolean mayHold(Feed feed) {
     Credential me = context.identity().credential();
-    return feeds.entitlement.lists(feed.header.recipients(), me.name(), me.generation());
+    int generation =
+        feeds.entitlement.belonging().present().get(me.name()) instanceof Belonging.Present listed
+            ? listed.generation()
+            : me.generation();
+    return feeds.entitlement.lists(feed.header.recipients(), me.name(), generation);
   }
 
   /**

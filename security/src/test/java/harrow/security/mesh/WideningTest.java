@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import harrow.crypto.Credential;
+import harrow.crypto.Identity;
+import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
@@ -83,6 +85,41 @@ class WideningTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> widen(bare))
         .withMessageContaining("restart");
+  }
+
+  @Test
+  void aDeviceWhoseOldDiskHasTheNarrowerCredentialIsStillOwedKeptMessages() {
+    Identity narrower = bo.identity();
+    Credential wider = mesh.ca.widen(narrower.credential(), List.of(BOATS));
+    runBoAs(narrower.widenedBy(wider).in(BOATS));
+    runBoAs(narrower);
+
+    assertBoIsOwedAsOneAndPresentAs(1);
+  }
+
+  @Test
+  void aReplacedDeviceIsNotOwedWhatItsReplacementIs() {
+    runBoAs(mesh.enrol(bo.name(), GROUP, BOATS));
+    runBoAs(bo.identity());
+
+    assertBoIsOwedAsOneAndPresentAs(0);
+  }
+
+  private void runBoAs(Identity identity) {
+    hosts.get(1).kill();
+    mesh.runFor(5 * SECOND);
+    hosts.set(1, mesh.start(identity, "far").join(GROUP));
+    mesh.awaitView(10 * SECOND, hosts);
+    mesh.runFor(10 * SECOND);
+  }
+
+  private void assertBoIsOwedAsOneAndPresentAs(int generation) {
+    for (Host host : hosts) {
+      Belonging belonging = host.engine().bulk().belonging(GROUP);
+      assertThat(belonging.generations()).containsEntry(bo.name(), 1);
+      assertThat(belonging.present())
+          .hasEntrySatisfying(bo.name(), it -> assertThat(it.generation()).isEqualTo(generation));
+    }
   }
 
   private Host widen(Host host) {
