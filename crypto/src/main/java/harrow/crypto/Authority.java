@@ -32,7 +32,11 @@ public final class Authority {
    * signed.
    */
   public Optional<Revocation> checkRevocation(byte[] encoded) {
+    // G11: a stolen deputy could otherwise void a node's entry in a view, and leave its links
+    // valid.
     return Revocation.parse(encoded)
+        .filter(it ->
+            (it.generation() + 1) % Credential.BLOCK == 0 || Statement.signedBy(publicKey, encoded))
         .filter(
             it -> vouchesFor(Statement.REVOCATION, encoded, it.name(), it.generation(), List.of()));
   }

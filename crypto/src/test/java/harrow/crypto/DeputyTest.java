@@ -31,6 +31,12 @@ class DeputyTest {
   }
 
   @Test
+  void aDeputyCannotVoidACredentialWithoutThoseThatWidenIt() {
+    assertThat(authority.checkRevocation(revocation("cho", 0))).isEmpty();
+    assertThat(authority.checkRevocation(revocation("cho", 99))).isPresent();
+  }
+
+  @Test
   void aWarrantMustBeTheAuthoritysAndNameTheSigner() {
     Warrant selfMade = Warrant.sign(key, "cho", 1099, key.publicKey(), List.of("*"));
     Warrant anothers = ca.appoint(List.of("cho"), List.of("*"), entropy).warrants().getFirst();
