@@ -256,6 +256,18 @@ class CaTest {
     assertThat(identity("keys/ben").credential().generation()).isZero();
   }
 
+  @Test
+  void aRestartIsNotAdvisedWhereItWouldFailOrLoseAGroup() throws IOException {
+    var narrower = identity("keys/ana").credential();
+    var anothers = identity("keys/ben").credential();
+    succeed("grant ~/ca --groups boats ~/keys/ana");
+    Identity running = identity("keys/ana");
+
+    assertThatThrownBy(() -> running.widenedBy(narrower)).hasMessageContaining("would lose them");
+    assertThatThrownBy(() -> running.widenedBy(anothers))
+        .hasMessageContaining("another name or key");
+  }
+
   private Identity identity(String directory) throws IOException {
     return CredentialFiles.loadIdentity(home.resolve(directory));
   }

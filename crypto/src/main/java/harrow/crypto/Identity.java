@@ -1,5 +1,6 @@
 package harrow.crypto;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -79,6 +80,14 @@ public final class Identity {
     if (credential.grants().isEmpty()) {
       // Its peers have shown it only their passes, so it could not tell who may join what.
       throw new IllegalArgumentException("a node that started with no grants needs a restart");
+    }
+    if (!Arrays.equals(next.holder(), credential.holder())) {
+      throw new IllegalArgumentException(
+          "that credential is for another name or key: put this device's own back, or restart if device.key was replaced too");
+    }
+    if (!next.grantsAllOf(latest())) {
+      throw new IllegalArgumentException(
+          "that credential lacks groups that the one in use grants, and a restart would lose them");
     }
     if (!next.widens(latest())) {
       throw new IllegalArgumentException(

@@ -28,6 +28,10 @@ record StatusPage(Status status, boolean all) {
     if (status.selfRevoked()) {
       lines.add(
           Ink.BAD.on("this node's credential is revoked, so no one can hear it: enrol it anew"));
+    } else if (status.peers().stream().anyMatch(peer -> peer.reach().equals("refuses_us"))) {
+      // Peers hang up on a revoked node without giving it the revocation.
+      lines.add(
+          Ink.BAD.on("a peer says that this node's credential is revoked: if so, enrol it anew"));
     }
     if (status.peers().stream().anyMatch(peer -> peer.reach().equals("name_in_use"))) {
       lines.add(

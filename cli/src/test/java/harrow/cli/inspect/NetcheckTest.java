@@ -131,6 +131,13 @@ class NetcheckTest {
         .anyMatch(it -> it.contains("may join no group"));
   }
 
+  @Test
+  void statusSaysWhyAPeerRefusesThisNode() {
+    peers.add(peer("cho", "192.0.2.3:7400", "refuses_us"));
+    assertThat(new StatusPage(status, false).lines().get(1))
+        .contains("a peer says that this node's credential is revoked");
+  }
+
   private List<Diagnosis> diagnoses() {
     Findings findings = new Findings(Target.known(status));
     findings.note(peers);
