@@ -46,6 +46,7 @@
             <configuration>
               <includes>
                 <include>harrow/protocol/network/**</include>
+                <include>harrow/protocol/session/Dials*</include>
                 <include>harrow/protocol/Internals*</include>
                 <include>harrow/protocol/Wiretap*</include>
               </includes>
