@@ -26,6 +26,12 @@ public final class Shape {
   /** A head that shares a machine with three others may be lost with them. */
   private static final int DEPUTIES = 4;
 
+  /** Within a site a level costs little time, and a head that fed all would be its bottleneck. */
+  private static final int MAX_NEAR_FAN = 15;
+
+  /** A site that one parent could almost feed is dealt into subtrees of about this size. */
+  private static final int SUBTREE = 8;
+
   private final Roster roster;
   private final int me;
 
@@ -42,11 +48,13 @@ public final class Shape {
     for (List<Member> site : sites) {
       int place = site.indexOf(roster.get(me));
       if (place > 0) {
-        return above(site, place, other -> Rank.affinity(rank, other));
+        return above(site, place, MAX_NEAR_FAN, other -> Rank.affinity(rank, other));
       }
     }
     int place = heads.indexOf(roster.get(me));
-    return place == 0 ? null : above(heads, place, other -> Rank.siteAffinity(rank, other));
+    return place == 0
+        ? null
+        : above(heads, place, MAX_FAN, other -> Rank.siteAffinity(rank, other));
   }
 
   /** T13: that delegate, if it is of the parent's site and outranks this member. */
@@ -62,9 +70,13 @@ public final class Shape {
   }
 
   /** Each level is larger than the last by the fan, and the lowest takes all who are left. */
-  private static Member above(List<Member> ranked, int place, LongUnaryOperator affinity) {
-    int levels = levelsAmong(ranked.size());
-    int fan = fan(ranked.size(), levels);
+  private static Member above(
+      List<Member> ranked, int place, int maxFan, LongUnaryOperator affinity) {
+    int levels = levelsAmong(ranked.size(), maxFan);
+    int fan =
+        ranked.size() - 1 <= MAX_FAN
+            ? Math.ceilDiv(ranked.size() - 1, SUBTREE)
+            : fan(ranked.size(), levels);
     int start = 0;
     int width = 1;
     for (int level = 1; level < levels && place >= start + width + width * fan; level++) {
@@ -77,8 +89,8 @@ public final class Shape {
   }
 
   /** The fewest levels below the best member that leave no parent with too many children. */
-  private static int levelsAmong(int members) {
-    if (members - 1 <= MAX_FAN) {
+  private static int levelsAmong(int members, int maxFan) {
+    if (members - 1 <= maxFan) {
       return 1;
     }
     int levels = 2;
