@@ -228,8 +228,7 @@ public final class Node {
   }
 
   /**
-   * It comes before any join, since a cold member slows all its groups. The launcher asks for it
-   * where there are cores to spare.
+   * It comes before any join, since a cold member slows all its groups. The launcher asks for it.
    */
   private static void warmUp() {
     if (Boolean.getBoolean("harrow.drill")) {

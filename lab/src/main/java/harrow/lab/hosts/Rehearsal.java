@@ -21,9 +21,9 @@ import java.util.List;
  */
 final class Rehearsal {
   /** With less time than this before the start, there is none. */
-  static final long LONGEST_US = 12_000_000;
+  static final long LONGEST_US = 18_000_000;
 
-  private static final long FORMING_US = 6_000_000;
+  private static final long FORMING_US = 12_000_000;
   private static final String SCENARIO =
       """
       name = "rehearsal"
