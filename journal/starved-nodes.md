@@ -53,3 +53,8 @@ The seeds differ, since each round kept the worst of the last.
 - **A provisional rank for every joiner without a label.** A group's first complete view was then made by the wrong root, and was followed by a needless one in half the draws of `crowd-1`. It now applies only under pressure.
 - **Joining late on purpose** was considered. A simulated compiler has a fixed amount to do, so a node that idled for 4 s would be warm. A real one compiles what is run, so the gain would have been the model's.
 - **Ranking cold nodes last** was not built. The root would then move at the next fault, and add a view to it.
+
+## The question for real machines
+
+The simulator's prices are a guess in their parts, its cold JVM is a fixed amount of work, and its machines never freeze. One large machine cannot run 1,000 nodes at this load.
+So: **does `storm-1000` hold on 250 one-core machines, and does a real node on a shared core read its load, and find its site, as the simulated one does?**

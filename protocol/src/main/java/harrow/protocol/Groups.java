@@ -133,6 +133,7 @@ final class Groups {
       if (!group.isDue()) {
         continue;
       }
+      links.keepAlive.poll();
       steered |= group.mustSteer();
       if (!links.actFor(group.name(), group::poll)) {
         ended.add(group.name());

@@ -87,6 +87,7 @@ public final class Links {
   final HintQueue hints;
   final NetworkHealth nearHealth = new NetworkHealth();
   private final Scheduler scheduler;
+  public final KeepAlive keepAlive;
   final Writer scratch = new Writer(Protocol.MAX_DATAGRAM_BYTES);
 
   private final PeerTable peers;
@@ -112,6 +113,7 @@ public final class Links {
     trains = new PacketTrains(this);
     hints = new HintQueue(station.agenda, uplink.hints);
     active = new ActiveLinks(station.agenda);
+    keepAlive = new KeepAlive(this);
     scheduler = new Scheduler(station, uplink);
     peers = new PeerTable(station, contact -> new Link(this, contact));
     routes = new Routes(station, uplink, peers);
@@ -243,6 +245,7 @@ public final class Links {
     station.counters.count(Counter.PACKETS_RECEIVED);
     station.load.onPacket(length);
     station.agenda.onInput();
+    keepAlive.poll();
     if (from.isRelayed()) {
       // Its source is forged, since no machine has such an address.
       station.counters.count(Counter.PACKETS_MALFORMED);

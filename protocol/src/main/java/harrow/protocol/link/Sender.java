@@ -305,7 +305,8 @@ final class Sender {
     }
     boolean uncongested = path.gapUs() <= Watch.ACK_DELAY_US && path.window.isCalm(agenda.nowUs());
     return uncongested
-        && (!sent.urgency.takesMessageLane() || (uplink.budget.hasSpare() && peerHasSpare()));
+        && (!sent.urgency.takesMessageLane()
+            || (uplink.budget.hasSpare() && peerHasSpare() && station.leisure.isAmple()));
   }
 
   /** Our own budget speaks for the peer's site too, unless that is the thinner. */

@@ -116,10 +116,9 @@ final class Watch {
           cameUs,
           Math.min(cameUs - heardUs - (skipped + 1L) * peerBeatUs, Promised.DEEPEST_QUEUE_US));
     }
-    if (Starvation.isShownBy(header.means().pressure())) {
+    if (Starvation.isWorstAt(header.means().pressure())) {
       // Its next cycle has all that came during this one to deal with, and may be far longer.
-      peerStalls.add(
-          cameUs, Math.min(3 * Starvation.cycleUs(path.peerPressure()), Promised.FADE_US));
+      peerStalls.add(cameUs, Promised.FADE_US);
     }
     heardUs = on ? cameUs : LONG_AGO;
     if (header.beatUs() != Header.NONE && skipped >= 0) {

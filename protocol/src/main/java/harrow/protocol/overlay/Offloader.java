@@ -33,6 +33,9 @@ public final class Offloader {
   /** A group that relays fewer packets a second than this is not what fills a processor. */
   private static final int LEAST_PACKETS = 100;
 
+  /** One that relays this many explains an overload by itself, and its backlog grows fast. */
+  private static final int SURGE_PACKETS = 8000;
+
   /** How long children take to move, beyond their round trips, and the load to show it. */
   private static final long SETTLING_US = Promised.FADE_US;
 
@@ -44,6 +47,9 @@ public final class Offloader {
 
   /** A parent with so few children saves little for the level that it adds. */
   private static final int FEW = 4;
+
+  /** Loads that differ by no more than this are taken for the same. */
+  private static final int ALIKE_PERCENT = 3;
 
   /** Twice as many as the widest parent needs for delegates. */
   private static final int MOST_ASKED = 14;
@@ -65,7 +71,7 @@ public final class Offloader {
   }
 
   void reshape(long newView, Roster newRoster) {
-    station.relayLoad.onView(station.nowUs());
+    station.relayLoad.onUpheaval();
     view = newView;
     roster = newRoster;
     sampledUs = station.nowUs();
@@ -89,17 +95,25 @@ public final class Offloader {
       shed();
     }
     RelayLoad load = station.relayLoad;
-    boolean lasting = load.isOverloadedForLong(nowUs);
+    if (!tree.isSure()) {
+      load.onUpheaval();
+    }
+    boolean calm = load.sample();
     if (load.isAmongHeaviest(nowUs, relayed)
-        && lasting
+        && calm
         && relayed >= LEAST_PACKETS
-        && (tree.children().size() > FEW || load.isSaturated())
+        && needsRelief(load, relayed)
         && nowUs - askedUs > SETTLING_US + 3 * tree.spanUs()
-        && tree.isSure()
         && tree.place().path().size() < MAX_DEPTH) {
       askedUs = nowUs;
       ask();
     }
+  }
+
+  private boolean needsRelief(RelayLoad load, double relayed) {
+    return tree.children().size() > FEW
+        ? load.isStrainedForLong() || (load.isOverloaded() && relayed >= SURGE_PACKETS)
+        : load.isSaturatedForLong();
   }
 
   /** Asks the best-ranked children of this site, since only they can take any of the others. */
@@ -135,9 +149,18 @@ public final class Offloader {
   private void shed() {
     awaitedAnswers = 0;
     SortedMap<Member, Tree.Child> movable = movable();
+    // As leaves all have room, but those on slow or crowded machines are the busier half.
+    int[] loads =
+        movable.values().stream()
+            .filter(this::hasRoom)
+            .mapToInt(child -> child.busyPercent)
+            .sorted()
+            .toArray();
     List<Member> willing =
         movable.entrySet().stream()
             .filter(each -> hasRoom(each.getValue()))
+            .filter(each ->
+                each.getValue().busyPercent <= loads[(loads.length - 1) / 2] + ALIKE_PERCENT)
             .map(Map.Entry::getKey)
             .toList();
     Delegation delegation = new Delegation(movable.size(), willing);
@@ -157,7 +180,7 @@ public final class Offloader {
   /** In a site that has just started all are busy, but some have far shorter cycles than others. */
   private boolean hasRoom(Tree.Child child) {
     int own = station.agenda.pressure();
-    return child.busyPercent <= RelayLoad.ROOMY_PERCENT
+    return child.busyPercent <= station.relayLoad.roomyPercent()
         || (child.busyPercent < 100
             && Starvation.isShownBy(own)
             && 4 * Starvation.cycleUs(child.link.peerPressure()) <= Starvation.cycleUs(own));

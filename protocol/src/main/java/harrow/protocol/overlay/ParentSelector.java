@@ -75,6 +75,7 @@ public final class ParentSelector {
   /** A new view has brought a new roster. */
   public void reshape(Shape newShape) {
     shape = newShape;
+    redirection.onView(agenda.nowUs());
     aimAt(redirection.parentIn(newShape));
     search = null;
     leaversWay = null;
@@ -350,6 +351,9 @@ public final class ParentSelector {
         // L20: in a site that has just started, all these handshakes would fall on its cold head.
         return;
       }
+      if (redirection.refugeFrom(agenda.nowUs(), parent, shape) instanceof Member refuge) {
+        redirect(refuge);
+      }
       preferNeighbour(shape);
       // Hung from its own subtree, a member would report that subtree's old needs as news.
       if (ideal != null
@@ -402,7 +406,7 @@ public final class ParentSelector {
     boolean proved = link.mayJoin(tree.group()) && link.run() == member.origin().run();
     if (approaching && link.hasAnswered(triedIdealUs) && proved) {
       approaching = false;
-      if (redirection.leadsTo(member) || !isBetterOffWith(parent, link)) {
+      if (!isBetterOffWith(parent, link)) {
         tree.attach(Offer.ofRank(link, member.rank(), agenda.nowUs()));
       }
     } else if (agenda.due(triedIdealUs + retryUs)) {

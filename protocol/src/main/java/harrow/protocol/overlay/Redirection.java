@@ -1,9 +1,14 @@
 package harrow.protocol.overlay;
 
+import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Shape;
+import harrow.protocol.station.Promised;
+import harrow.protocol.station.Starvation;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +19,14 @@ final class Redirection {
   /** Leases last from this long to twice as long, so that children come back one at a time. */
   private static final long LEASE_US = 60 * SECOND;
 
+  /** A parent has this long to relieve itself. */
+  private static final long STARVED_US = 2 * SECOND;
+
   private @Nullable String delegate;
   private long untilUs;
+  private long starvedUs = LONG_AGO;
+  private long easyUs;
+  private int tries;
 
   /** Returns whether that is another delegate than before. */
   boolean begin(long nowUs, Member to, Member me) {
@@ -34,6 +45,38 @@ final class Redirection {
 
   boolean leadsTo(Member member) {
     return member.name().equals(delegate);
+  }
+
+  /** A new view begins, whose own work may starve a parent for a moment. */
+  void onView(long nowUs) {
+    easyUs = nowUs;
+  }
+
+  /**
+   * Another member of the site to hang from, if the parent has been starved for long. A parent can
+   * only hand children to each other, and so is left with one. A head has to be.
+   */
+  @Nullable Member refugeFrom(long nowUs, Tree.Edge parent, Shape shape) {
+    List<Long> path = parent.place.path();
+    boolean dispensable =
+        path.size() > 1 && Rank.sameSite(path.get(path.size() - 2), shape.me().rank());
+    if (dispensable && Starvation.isShownBy(parent.link.peerPressure())) {
+      starvedUs = nowUs;
+    } else if (nowUs - starvedUs > Promised.FADE_US) {
+      easyUs = nowUs;
+    }
+    if (starvedUs < nowUs || nowUs - easyUs < STARVED_US) {
+      return null;
+    }
+    easyUs = nowUs;
+    List<Member> others =
+        shape.betters().stream()
+            .filter(better -> Rank.sameSite(better.rank(), shape.me().rank()))
+            .filter(better -> !path.contains(better.rank()))
+            .toList();
+    return others.isEmpty()
+        ? null
+        : others.get(Math.floorMod(shape.me().rank() + tries++, others.size()));
   }
 
   /** The ideal parent in that shape, or null at the root. */

@@ -58,6 +58,7 @@ public final class Agenda {
   private long resumedUs = LONG_AGO;
   private long pausedUs;
   private long cameUs = NEVER;
+  private long cycleBeganUs = NEVER;
 
   public Agenda(long nowUs) {
     this.nowUs = nowUs;
@@ -184,11 +185,23 @@ public final class Agenda {
     long wakeUs = wakeUs();
     long lateUs = timeUs - Math.max(wakeUs, nowUs);
     nowUs = timeUs;
+    cycleBeganUs = cycleBeganUs();
     waited(timeUs, lateUs - (wakeUs == nextPollUs || lateUs > PAUSE_US ? 0 : TIMER_US));
+  }
+
+  /** When the first input came that no poll has followed yet, unless the node has slept since. */
+  public long cycleBeganUs() {
+    return Math.min(cycleBeganUs, nowUs);
+  }
+
+  /** L20: the cycle under way has lasted so long that the node is as starved as can be said. */
+  public void onOverrun() {
+    starvation.onOverrun();
   }
 
   /** The node had been at work for so long at that time. */
   public void heldUp(long timeUs, long byUs) {
+    cycleBeganUs = NEVER;
     load.onWork(timeUs, byUs);
     notePause(timeUs, byUs);
   }
@@ -244,7 +257,7 @@ public final class Agenda {
    */
   public void endPoll(boolean uplinkIsLimited) {
     polling = false;
-    urgentUs = NEVER;
+    urgentUs = cycleBeganUs = NEVER;
     pressure.setUplinkLimited(uplinkIsLimited);
   }
 

@@ -5,53 +5,79 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 /** Whether a node relays more than it can bear over all its groups, and for which (T13). */
 public final class RelayLoad {
+  /** A parent that is this busy for long has nothing left for a surge, or for a heal's backlog. */
+  private static final int STRAINED_PERCENT = 60;
+
   /** Beyond this a queue forms at every burst, and little is left to drain it. */
   private static final int OVERLOADED_PERCENT = 75;
 
   private static final int SATURATED_PERCENT = 90;
 
   /** A node that is no busier than this can take on a few children. */
-  public static final int ROOMY_PERCENT = 55;
+  private static final int ROOMY_PERCENT = 55;
+
+  /** About what a few children of a busy group add to that. */
+  private static final int MARGIN_PERCENT = 25;
 
   /** Longer than any busy group goes between two measurements. */
   private static final long MEMORY_US = SECOND / 2;
 
+  /** The time constant of the lasting load. */
   private static final long LASTING_US = SECOND;
 
-  private final Load load;
-  private long viewUs = LONG_AGO;
-  private long askedUs = LONG_AGO;
-  private long easyUs;
+  /**
+   * A split or a heal fills every machine for about this long, and moves would only add to that.
+   */
+  private static final long UPHEAVAL_US = 2 * SECOND;
+
+  private final Agenda agenda;
+  private long upheavalUs = LONG_AGO;
+  private double lastingPercent;
+  private long sampledUs = LONG_AGO;
   private double heaviest;
   private long heaviestUs = LONG_AGO;
 
-  RelayLoad(Load load) {
-    this.load = load;
+  RelayLoad(Agenda agenda) {
+    this.agenda = agenda;
   }
 
   public boolean isOverloaded() {
-    return load.busyPercent() >= OVERLOADED_PERCENT;
+    return percent() >= OVERLOADED_PERCENT;
   }
 
-  /** A view has been installed in one of the node's groups. */
-  public void onView(long nowUs) {
-    viewUs = nowUs;
+  /** A starved node may look less busy, but only because its peers hold its messages back (L20). */
+  private int percent() {
+    return Starvation.isShownBy(agenda.pressure()) ? 100 : agenda.load.busyPercent();
   }
 
-  /**
-   * Whether the overload is one that moving children would help. A split or a heal fills every
-   * machine for a moment, and moves would only add to that. Parents ask several times a second.
-   */
-  public boolean isOverloadedForLong(long nowUs) {
-    if (!isOverloaded() || nowUs - askedUs > 2 * LASTING_US) {
-      easyUs = nowUs;
+  public boolean isStrainedForLong() {
+    return Math.min(percent(), lastingPercent) >= STRAINED_PERCENT;
+  }
+
+  public boolean isSaturatedForLong() {
+    return percent() >= SATURATED_PERCENT && lastingPercent >= OVERLOADED_PERCENT;
+  }
+
+  /** How busy another node may be, and still do better than this one with some of its children. */
+  public int roomyPercent() {
+    return Math.min(ROOMY_PERCENT, percent() - MARGIN_PERCENT);
+  }
+
+  /** One of the node's groups has installed a view, or doubts an edge of its tree. */
+  public void onUpheaval() {
+    upheavalUs = agenda.nowUs();
+  }
+
+  /** Adds the present load to the lasting one, and returns true, unless an upheaval explains it. */
+  public boolean sample() {
+    long nowUs = agenda.nowUs();
+    double weight = (double) Math.min(nowUs - sampledUs, MEMORY_US) / LASTING_US;
+    sampledUs = nowUs;
+    if (nowUs - upheavalUs < UPHEAVAL_US) {
+      return false;
     }
-    askedUs = nowUs;
-    return nowUs - easyUs >= LASTING_US && nowUs - viewUs >= 2 * LASTING_US;
-  }
-
-  public boolean isSaturated() {
-    return load.busyPercent() >= SATURATED_PERCENT;
+    lastingPercent += weight * (percent() - lastingPercent);
+    return true;
   }
 
   /** Notes a group's packets a second, and returns whether no other has over twice as many. */

@@ -16,7 +16,7 @@ public final class Starvation {
   /** Peers relieve a node whose cycles are long, and must not stop as soon as that has worked. */
   private static final long MEMORY_US = SECOND;
 
-  /** Two packets. Each level below the highest allows four times as much. */
+  /** Two packets. Each level below the highest allows eight times as much. */
   private static final int LEAST_WINDOW_BYTES = 3 << 10;
 
   private final Load load;
@@ -31,6 +31,11 @@ public final class Starvation {
 
   public static boolean isShownBy(int pressure) {
     return pressure > Pressure.MAX_LEVEL;
+  }
+
+  /** Whether that is the highest level, which sets no bound on the length of a cycle. */
+  public static boolean isWorstAt(int pressure) {
+    return levelOf(pressure) == LEVELS;
   }
 
   /** How much more than a tick may pass between the polls of a node under that pressure. */
@@ -51,7 +56,7 @@ public final class Starvation {
   /** How many bytes of messages each peer may have in flight to a node under that pressure. */
   public static int windowBytes(int pressure) {
     return isShownBy(pressure)
-        ? LEAST_WINDOW_BYTES << (2 * (LEVELS - levelOf(pressure)))
+        ? LEAST_WINDOW_BYTES << (3 * (LEVELS - levelOf(pressure)))
         : Integer.MAX_VALUE;
   }
 
@@ -73,6 +78,11 @@ public final class Starvation {
         && peakCycleUs > cycleUs(Pressure.MAX_LEVEL + level)) {
       level++;
     }
+  }
+
+  /** It holds until the load is next measured, which tells a mere pause apart. */
+  void onOverrun() {
+    level = LEVELS;
   }
 
   /** What to tell peers, if that is the pressure that the node has chosen. */

@@ -86,7 +86,7 @@ public final class Station {
     runKey = new RunKey(identity, entropy);
     agenda = new Agenda(nowUs);
     load = agenda.load;
-    relayLoad = new RelayLoad(load);
+    relayLoad = new RelayLoad(agenda);
     leisure = new Leisure(agenda);
     signing = new SigningBudget(agenda);
     revocations = new Revocations(identity.authority());

@@ -30,6 +30,9 @@ final class End extends Endpoint {
   private int stillToPass = Integer.MAX_VALUE;
   private int largeToLose;
 
+  /** How far its clock is ahead of the time that it was last told. */
+  long lagUs;
+
   End(Network network, Identity identity, Contact contact, Contact peer, long seed) {
     super(network, identity, contact, peer, seed);
   }
@@ -91,6 +94,11 @@ final class End extends Endpoint {
     byte[] filling = frame.blob();
     assertThat(filling).isEqualTo(filling(number, filling.length));
     heard.add(number);
+  }
+
+  @Override
+  public long lagUs(long toldUs) {
+    return lagUs;
   }
 
   @Override

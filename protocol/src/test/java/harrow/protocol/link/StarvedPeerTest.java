@@ -5,6 +5,9 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Counter;
+import harrow.protocol.network.Network;
 import harrow.protocol.station.Pressure;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
@@ -34,6 +37,20 @@ class StarvedPeerTest {
 
     echo(20, 200 * MS, 0);
     assertThat(path.isFar()).isTrue();
+  }
+
+  @Test
+  void aNodeSaysThatItIsStarvedFromWithinALongCycle() {
+    Pair pair = new Pair(1, Network.Weather.calm(MS));
+    long sent = pair.ann.count(Counter.PACKETS_SENT);
+
+    for (; pair.ann.lagUs < 400 * MS; pair.ann.lagUs += MS) {
+      pair.ann.links.receive(Address.v4(9, 7400), new byte[1], 1);
+    }
+    assertThat(pair.ann.count(Counter.PACKETS_SENT)).isEqualTo(sent + 1);
+
+    pair.network.run(2 * MS);
+    assertThat(pair.bob.links.find("ann").peerPressure()).isEqualTo(MOST_STARVED);
   }
 
   private void echo(int times, long oneWayUs, int pressure) {

@@ -124,8 +124,20 @@ final class Camp {
 
     /** For that long, its loop tells it that it works 95% of the time. */
     void overload(long forUs) {
+      work(95, forUs);
+    }
+
+    /** For that long, its cycles seem to have no end. */
+    void starve(long forUs) {
+      for (long afterUs = 0; afterUs < forUs; afterUs += MS) {
+        network.at(network.nowUs() + afterUs, internals().station().agenda::onOverrun);
+      }
+    }
+
+    void work(long percent, long forUs) {
       for (long afterUs = 0; afterUs < forUs; afterUs += 10 * MS) {
-        network.at(network.nowUs() + afterUs, () -> engine().heldUp(network.nowUs(), 9_500));
+        network.at(
+            network.nowUs() + afterUs, () -> engine().heldUp(network.nowUs(), 100 * percent));
       }
     }
 

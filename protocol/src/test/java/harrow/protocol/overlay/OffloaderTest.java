@@ -10,6 +10,9 @@ import org.junit.jupiter.api.Test;
 
 /** T13, in one site of a root and nine others. */
 class OffloaderTest {
+  /** An overload that is long enough for a parent to shed once, and not twice. */
+  private static final long ONE_ROUND_US = 3 * SECOND / 2;
+
   private final Camp camp = new Camp(1, 10);
   private final Camp.Node root = camp.nodes.getFirst();
 
@@ -21,7 +24,7 @@ class OffloaderTest {
 
   @Test
   void anOverloadedParentKeepsTheSquareRootOfItsChildren() {
-    root.overload(2 * SECOND);
+    root.overload(ONE_ROUND_US);
     camp.chat(3 * SECOND);
     assertThat(root.children()).isEqualTo(camp.nodes.subList(1, 4));
     assertThat(root.children()).allSatisfy(each -> assertThat(each.children()).hasSize(2));
@@ -44,10 +47,45 @@ class OffloaderTest {
   @Test
   void aBusyChildIsGivenNone() {
     camp.nodes.get(1).overload(3 * SECOND);
-    root.overload(2 * SECOND);
+    root.overload(ONE_ROUND_US);
     camp.chat(3 * SECOND);
     assertThat(root.children()).isEqualTo(camp.nodes.subList(1, 5));
     assertThat(camp.nodes.get(1).children()).isEmpty();
+  }
+
+  @Test
+  void norIsOneThatIsBusierThanMost() {
+    camp.nodes.get(1).work(30, 3 * SECOND);
+    root.overload(ONE_ROUND_US);
+    camp.chat(3 * SECOND);
+
+    assertThat(root.children()).isEqualTo(camp.nodes.subList(1, 5));
+    assertThat(camp.nodes.get(1).children()).isEmpty();
+  }
+
+  @Test
+  void aParentThatStaysTwoThirdsBusyShedsOnlyIfItsChildrenAreFarLessSo() {
+    camp.nodes.forEach(node -> node.work(node == root ? 67 : 50, 6 * SECOND));
+    camp.chat(6 * SECOND);
+    assertThat(root.children()).hasSize(9);
+
+    root.work(67, 4 * SECOND);
+    camp.chat(4 * SECOND);
+    assertThat(root.children()).hasSize(3);
+  }
+
+  @Test
+  void aDelegateThatIsStarvedIsLeftByAllItsChildren() {
+    root.overload(ONE_ROUND_US);
+    camp.chat(3 * SECOND);
+    int views = root.views;
+
+    camp.nodes.get(3).starve(5 * SECOND);
+    camp.chat(5 * SECOND);
+
+    assertThat(camp.nodes.get(3).children()).isEmpty();
+    assertThat(root.children()).hasSize(3);
+    assertThat(root.views).isEqualTo(views);
   }
 
   @Test
@@ -83,7 +121,7 @@ class OffloaderTest {
 
   @Test
   void childrenStayAwayThroughAChangeOfViewAndComeBackWithinTwoMinutes() {
-    root.overload(2 * SECOND);
+    root.overload(ONE_ROUND_US);
     camp.chat(3 * SECOND);
     List<Camp.Node> delegates = root.children();
     camp.nodes.getLast().kill();
@@ -96,7 +134,7 @@ class OffloaderTest {
 
   @Test
   void theLossOfADelegateCostsOneViewAndNoOtherMember() {
-    root.overload(2 * SECOND);
+    root.overload(ONE_ROUND_US);
     camp.chat(3 * SECOND);
     int views = root.views;
     assertThat(camp.nodes.get(2).children()).hasSize(2);
