@@ -102,6 +102,16 @@ With the drill first, the wait p99 of the whole run fell from 7.6 s to 1.3, thou
 
 Forming within 15 s allows 300 nodes on 32 cores 1.6 s each. Among others a warm start takes about 3 s, so **that bar is missed.** We chose warmth, since one slow second costs more.
 
+## Nodes that interrupt each other
+
+A packet wakes its receiver, which may take the sender's core in mid-cycle. Under `SCHED_BATCH` it waits, so the launcher now chooses that. The evidence is thin: single runs in turn, on a busy machine.
+
+| | without | with |
+| --- | --- | --- |
+| 32 nodes with room to spare: wait p50 and p99, and p50 in the first second | 202, 914, 645 | 210, 968, 362 |
+| 39 nodes that fill their cores, the lab under it too: wait p50, cores | 284, 0.076 | 210, 0.068, and one heal of 3.3 s |
+| three nodes at 2,000 a second: median confirmation in ms, twice | 1.9, 1.1 | 1.1, 3.5 |
+
 ## A flood
 
 Three nodes on loopback spend about 10 µs on a delivery of 256 bytes: 17% in the kernel, 21% on ciphers and hashes with their copies, 15% in collections, 7% on JSON and 6% in the collector.
