@@ -19,7 +19,7 @@ Only the last was built.
 - **The same heads for all groups.** They are already, if the groups have the same members. But pairs and teams do not, and the backbone's edges are other links again.
 - **All links beat in turn,** and a suspicion floods the site. It needs no sentry, but a crashed device is then noticed only in its own turn, up to half a minute later.
 - **A sentry's verdict counts for all.** It would save a round trip, but one device could then end the views of others.
-- **A sentry only vouches.** To make up the time, the vouching ends at the first overdue beat and not at suspicion. So each lost beat wakes all dormant links once. Paths under 250 ms can afford to wait for one probe first.
+- **A sentry only vouches.** To make up the time, the vouching ends at the first overdue beat and not at suspicion. So each lost beat wakes all dormant links once. Waiting for one probe first on short paths, and waking without a search of routes, were tried together. A NAT's new address then ended views in 8 of 20 draws, so both were dropped.
 
 ## What it gives
 
@@ -37,5 +37,5 @@ Two unmetered nodes now send 177 to 198 bytes a second on one network, and 105 t
 
 - A longer interval binds only once it is echoed, and a dormant peer echoes nothing. One end of each link went on beating for four minutes: 11.3 MB, against 8.0.
 - That echo is drawn by a probe, each answer drew a beacon, and a child's beacon made its edge loud again. One draw in four went round that circle for ever, at 39 MB.
-- With 1% loss and a little jitter, the three rows above cost 8 to 26, 8 to 13 and 67 to 92 MB. Beats that crossed echoed nothing new, so a sentry's link seemed not to answer. And each beat lost on the local network began a search through the relay. They now cost 5.3 to 5.7, 10 to 13 and 22 to 43 MB, over three draws, so the long paths miss the aim.
+- With 1% loss and a little jitter, the three rows above cost 8 to 26, 8 to 13 and 67 to 92 MB. Beats that crossed echoed nothing new, so a sentry's link seemed not to answer. And each beat lost on the local network began a search through the relay. They now cost 5 to 8, 10 to 13 and 32 to 44 MB, over two to four draws, so the long paths miss the aim.
 - The relay's keepalive stays at 8 s. At 25 s it would cost a third, but nobody could find an idle device for that long after a relay's restart.

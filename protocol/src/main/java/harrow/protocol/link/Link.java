@@ -64,9 +64,6 @@ public final class Link implements Channel {
   /** When it last had a turn at the uplink. */
   long turn;
 
-  /** When it was last dormant, if it is not now (M2). */
-  long wokenUs = LONG_AGO;
-
   /** At a relay, up to when the peer has used its share (W6). */
   long forwardedUntilUs = LONG_AGO;
 
@@ -337,7 +334,6 @@ public final class Link implements Channel {
   public void setVouchedFor(boolean vouched) {
     if (watch.vouchedFor != vouched) {
       watch.vouchedFor = vouched;
-      wokenUs = agenda.nowUs();
       links.activate(this);
       if (!vouched && isWatched()) {
         probe();
@@ -347,15 +343,7 @@ public final class Link implements Channel {
 
   /** Whether it is watched, the peer owes nothing, and its route has not just changed. */
   public boolean isSteady() {
-    // On a short path the deadline leaves time to see whether a beat was merely lost.
-    long askedForUs = agenda.nowUs() - watch.detector.waitingSinceUs();
-    boolean excused =
-        minRttUs() < Promised.FADE_US / 2 && askedForUs < minRttUs() + Promised.FADE_US / 4;
-    return isWatched()
-        && !isDown()
-        && !isSuspect()
-        && (excused || !watch.isOverdue())
-        && !route.hasJustMoved();
+    return isWatched() && !isDown() && !isSuspect() && !watch.isOverdue() && !route.hasJustMoved();
   }
 
   @Override

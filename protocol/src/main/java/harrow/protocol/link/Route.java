@@ -118,8 +118,7 @@ final class Route {
 
   /** A probe is going out. If the link has been idle, its route may have lapsed unnoticed. */
   void onProbe() {
-    boolean keptOpen = link.isLively() || station.nowUs() - link.wokenUs < Promised.FADE_US;
-    if (hasChoice() && (!keptOpen || isInDoubt())) {
+    if (hasChoice() && (!link.isLively() || isInDoubt())) {
       search();
     }
   }

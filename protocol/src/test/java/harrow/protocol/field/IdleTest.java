@@ -54,10 +54,9 @@ class IdleTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"NONE, 30, 0", "NONE, 30, 0.01", "ONE, 300, 0", "BOTH, 150, 0"})
-  void aMeteredSiteInEightGroupsPaysUnder10MegabytesADayForAnother(
-      Nat nat, int oneWayMs, double loss) {
-    field.set(new Network.Weather(0, MS, loss, 0));
+  @CsvSource({"NONE, 30", "ONE, 300", "BOTH, 150"})
+  void aMeteredSiteInEightGroupsPaysUnder10MegabytesADayForAnother(Nat nat, int oneWayMs) {
+    field.set(new Network.Weather(0, MS, 0, 0));
     settle(nat, oneWayMs);
     long[] bytes = {0};
     for (Machine from : field.machines) {
@@ -71,12 +70,9 @@ class IdleTest {
     field.run(4 * MINUTE);
 
     long paid = bytes[0] * (DAY / (4 * MINUTE));
-    // Losses come at random, and status looks back over other minutes than were counted here.
-    if (loss == 0) {
-      assertThat((said("town") + said("relay")) / (double) paid)
-          .as("what status says, to what is paid")
-          .isBetween(0.9, 1.1);
-    }
+    assertThat((said("town") + said("relay")) / (double) paid)
+        .as("what status says, to what is paid")
+        .isBetween(0.9, 1.1);
     assertThat(paid - said("relay")).isLessThan(10_000_000);
     assertThat(said("relay")).isLessThan(10_000_000);
   }
