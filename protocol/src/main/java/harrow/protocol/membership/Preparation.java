@@ -20,7 +20,6 @@ import harrow.protocol.roster.Member;
 import harrow.protocol.session.TokenBucket;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +50,7 @@ final class Preparation {
   private final String group;
   private final Tree tree;
   private final Views views;
-  private final Rekey.Host host;
+  private final Surroundings host;
   private final Spoilers spoilers;
 
   // Each call costs every member exchanges, so links that keep fading must not bring many.
@@ -59,7 +58,7 @@ final class Preparation {
   private final TokenBucket heeded = new TokenBucket(8, 0.5);
   private final TokenBucket doubts = new TokenBucket(8, 1);
 
-  private final ArrayDeque<Long> taken = new ArrayDeque<>(0);
+  private final Attempts taken = new Attempts(ATTEMPTS_REMEMBERED);
   private @Nullable RollCall call;
   private @Nullable Member answeredAs;
   private long calledUs;
@@ -68,7 +67,7 @@ final class Preparation {
   private boolean warned;
 
   Preparation(
-      Station station, String group, Tree tree, Views views, Rekey.Host host, Spoilers spoilers) {
+      Station station, String group, Tree tree, Views views, Surroundings host, Spoilers spoilers) {
     this.station = station;
     this.group = group;
     this.tree = tree;
@@ -131,9 +130,7 @@ final class Preparation {
     erase();
     calledUs = station.nowUs();
     taken.add(early.attempt());
-    if (taken.size() > ATTEMPTS_REMEMBERED) {
-      taken.remove();
-    }
+
     call =
         new RollCall(
             station,

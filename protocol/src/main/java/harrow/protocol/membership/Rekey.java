@@ -16,7 +16,6 @@ import harrow.protocol.frame.RollCallFrame.Tail;
 import harrow.protocol.frame.RollCallFrame.Vouch;
 import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.frame.TreeFrame.Place;
-import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Channel;
 import harrow.protocol.membership.Phase.Answered;
 import harrow.protocol.membership.Phase.Attempt;
@@ -32,11 +31,9 @@ import harrow.protocol.session.TokenBucket;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,42 +48,6 @@ final class Rekey {
 
   private static final int CALLS_A_SECOND = 4;
 
-  /** The member's surroundings. Nothing that they say can make an answer wrong. */
-  interface Host {
-    /** The member as it would be listed now. */
-    Member me(Contact contact);
-
-    /** Whether to put off the answer, as for someone who is about to attach. */
-    boolean awaitsArrivals(boolean mayCallAgain);
-
-    /** Whether this member is still looking for somebody (T7). */
-    boolean isSearching();
-
-    /** Whether a member has come back into the tree where the call had already been answered. */
-    boolean hasLatecomers();
-
-    /** That child has taken the call elsewhere, where its answer may never count. */
-    void onDeclined(Channel child);
-
-    List<Roster> pastRosters();
-
-    /** Whether the way to the root may be gone. */
-    boolean doubtsItsWay();
-
-    /** At the root: these have answered. Some may share a name, and may have vouched for it. */
-    void onAnswered(List<Member> members, Predicate<String> vouched);
-
-    /** Whether the view lists a member whose credential nobody will give. */
-    boolean credentialsAreOverdue();
-
-    /**
-     * The attempt has led to a view, into which these move with this member once its flush is done.
-     */
-    void onDecided(Roster roster, List<Member> movers, RollCall attempt);
-
-    void onInstalled(Views.Succession succession);
-  }
-
   private final Station station;
   private final String group;
   private final Tree tree;
@@ -94,19 +55,17 @@ final class Rekey {
   private final Probation probation;
   private final Spoilers spoilers;
   private final Auditor auditor;
-  private final Host host;
+  private final Surroundings host;
   private final Preparation preparation;
+  private final Handover handover;
+  private final LatestFlush latestFlush;
+  private final Attempts taken = new Attempts(ATTEMPTS_REMEMBERED);
 
   /** A site that is renamed during a roll call is listed as it ranked when the tree was built. */
   private Contact calledAs;
 
   private Phase phase = new Idle();
 
-  /** It outlasts the install, to serve the members that are still fetching. */
-  private @Nullable Flush flush;
-
-  private boolean flushReviewed;
-  private boolean sated;
   private long comingWeight;
 
   /** V15: a call beyond these waits a moment, in which the next of a flood takes its place. */
@@ -116,10 +75,13 @@ final class Rekey {
 
   private boolean answeredSinceInstall;
 
-  /** Calls can come again by a slower branch, and a second answer would put a second leaf in. */
-  private final ArrayDeque<Long> taken = new ArrayDeque<>();
-
-  Rekey(Station station, String group, Tree tree, Views views, Probation probation, Host host) {
+  Rekey(
+      Station station,
+      String group,
+      Tree tree,
+      Views views,
+      Probation probation,
+      Surroundings host) {
     this.probation = probation;
     auditor = new Auditor(station);
     spoilers = new Spoilers(station, group, probation);
@@ -129,6 +91,8 @@ final class Rekey {
     this.tree = tree;
     this.views = views;
     this.host = host;
+    handover = new Handover(group, tree);
+    latestFlush = new LatestFlush(station, tree, views, spoilers);
     preparation = new Preparation(station, group, tree, views, host, spoilers);
   }
 
@@ -179,9 +143,7 @@ final class Rekey {
   }
 
   private void concludeEarly(RollCall early, Member me, Supplier<RollCall.Decision> decide) {
-    for (Tree.Child child : tree.children()) {
-      child.answered = early.sizeBelow(child.link) > 0 ? early.attempt() : 0;
-    }
+    handover.onEarlyCallUsed(early);
     answeredSinceInstall = true;
     conclude(early, me, decide);
     preparation.reset();
@@ -217,7 +179,7 @@ final class Rekey {
     }
     RollCall current =
         rollCall() instanceof RollCall any && any.attempt() == frame.attempt() ? any : null;
-    Flush flushing = flush != null && flush.attempt() == frame.attempt() ? flush : null;
+
     switch (frame) {
       case Call call -> onCall(from, call);
       case Decline _ when current != null && current.caller() == from -> giveUp();
@@ -235,10 +197,8 @@ final class Rekey {
         stop();
         concludeEarly(early, me, () -> early.accept(install, me));
       }
-      case Decline _ when flushing != null -> flushing.onDecline(from);
-      case Fetch fetch when flushing != null -> flushing.onFetch(from, fetch);
-      case Tail tail when flushing != null && !sated -> flushing.onTail(from, tail);
-      case RollCallFrame.Doubt _, Decline _, Vouch _, Install _, Fetch _, Tail _ -> {}
+      case Decline _, Fetch _, Tail _ -> latestFlush.receive(from, frame);
+      case RollCallFrame.Doubt _, Vouch _, Install _ -> {}
     }
     // At once, because the new view's frames may be next in the same packet.
     advance();
@@ -286,13 +246,11 @@ final class Rekey {
     if (phase instanceof Idle && views.current() instanceof View view) {
       view.resume();
     }
-    reviewFlush();
+    latestFlush.lookForSpoilers();
     calledAs = station.contact();
     calledAgain = false;
     taken.add(call.attempt());
-    if (taken.size() > ATTEMPTS_REMEMBERED) {
-      taken.remove();
-    }
+
     List<Channel> children =
         tree.children().stream()
             .<Channel>map(child -> child.link)
@@ -314,14 +272,6 @@ final class Rekey {
         phase instanceof Flushing flushing
             ? new CalledWhileFlushing(flushing, attempt)
             : new Collecting(attempt);
-  }
-
-  /** V20: once for each flush, when it is given up or the next call comes. */
-  private void reviewFlush() {
-    if (!flushReviewed) {
-      flushReviewed = true;
-      spoilers.review(flush, tree.place().path().size() - 1, views.current());
-    }
   }
 
   private Bases bases() {
@@ -376,9 +326,7 @@ final class Rekey {
 
   /** Its link has failed, or it has left the group. */
   void onGone(Channel peer) {
-    if (flush != null) {
-      flush.giveUpOn(peer);
-    }
+    latestFlush.giveUpOn(peer);
   }
 
   void childLeft(Channel child) {
@@ -389,10 +337,7 @@ final class Rekey {
 
   /** Takes whatever step the attempt is ready for. */
   void advance() {
-    if (flush != null) {
-      flush.serve();
-      flush.review(tree.neighbours(), tree.spanUs());
-    }
+    latestFlush.poll();
     finishFlush();
     preparation.poll();
     if (!(phase.attempt() instanceof Attempt(RollCall current, Tree.Edge edge))) {
@@ -454,7 +399,8 @@ final class Rekey {
 
   /** V7: a further call waits for this, or calls in quick succession could starve every fetch. */
   private void finishFlush() {
-    if (!(phase.flushing() instanceof Flushing ready) || flush == null) {
+    if (!(phase.flushing() instanceof Flushing ready)
+        || !(latestFlush.get() instanceof Flush flush)) {
       return;
     }
     if (flush.reach(views.id())) {
@@ -467,17 +413,14 @@ final class Rekey {
       phase = phase.afterFlush();
       answeredSinceInstall = false;
       host.onInstalled(views.install(ready));
-      for (Tree.Child child : tree.children()) {
-        // A lead that went out during the fetch named the old view, and must be put right.
-        child.led &= child.answered == flush.attempt() && child.toldView == views.id();
-      }
+      handover.onInstalled(flush.attempt(), views.id());
       if (phase instanceof Collecting) {
         views.end();
       }
     } else if (flush.hasStalled(
             views.id(), tree.roundTripUs(), phase instanceof CalledWhileFlushing)
         || flush.isCutOff(views.id(), tree.neighbours())) {
-      reviewFlush();
+      latestFlush.lookForSpoilers();
       abandonFlush();
     }
   }
@@ -515,35 +458,16 @@ final class Rekey {
       // V14: without that view's roster we cannot tell whether its leavers are listed.
       view.holdSends();
     }
-    for (Tree.Child child : tree.children()) {
-      if (child.answered == current.attempt() && current.sizeBelow(child.link) > 0) {
-        child.report = Report.awaiting(group, view.id(), current.sizeBelow(child.link));
-        child.toldView = view.id();
-        view.followers().expect(child.link);
-      } else if (child.report != null
-          && child.report.view() == view.id()
-          && view.lists(child.link)) {
-        // It came by another branch, installed before us, and has moved here already.
-        view.followers().update(child.link, child.report);
-      } else if (view.lists(child.link)) {
-        // It has answered by another branch since it reported here.
-        child.report = null;
-      }
-    }
-    if (tree.parent() instanceof Tree.Edge parent && parent.link == current.caller()) {
-      parent.view = view.id();
-      parent.held = 0;
-    }
+    handover.onDecided(current, view);
     host.onDecided(view.roster(), view.roster().select(origin.movers()), current);
     comingWeight = current.newWeight();
-    flushReviewed = false;
-    flush = new Flush(station.agenda, group, current, terms.origins(), views.current());
+    latestFlush.begin(new Flush(station.agenda, group, current, terms.origins(), views.current()));
     return new Flushing(view, origin, decision.evidence(), current.cause(), current.isEarly());
   }
 
   /** O9. An attempt that may fetch no more fails. */
   void ration() {
-    sated = station.tails.isOverdrawnBy(flush == null ? 0 : flush.fetchedWeight());
+    latestFlush.ration();
     if (coming() instanceof View view && station.backlogs.isOverdrawnBy(view.weight())) {
       abandon();
     }
@@ -602,8 +526,8 @@ final class Rekey {
 
   /** Every member has installed the view, so nobody will fetch from the old ones. */
   void settled() {
-    if (phase.flushing() == null && flush != null) {
-      flush = null;
+    if (phase.flushing() == null && isFlushing()) {
+      latestFlush.end();
       // Unless the flush has failed, and this is still the view before it.
       if (views.open() instanceof View view) {
         probation.onSettled(view.roster());
@@ -657,7 +581,7 @@ final class Rekey {
 
   /** Whether messages that come now may complete a flush, here or further down. */
   boolean isFlushing() {
-    return flush != null;
+    return latestFlush.get() != null;
   }
 
   /** The view that is decided and not yet installed here. */

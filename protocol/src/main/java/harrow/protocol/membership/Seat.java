@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * A member's seat in its group. It ties the tree, the views and the roll calls together, and polls
  * them in an order that matters.
  */
-final class Seat implements Rekey.Host {
+final class Seat implements Surroundings {
   private final Station station;
   private final String group;
   private final Views views;
