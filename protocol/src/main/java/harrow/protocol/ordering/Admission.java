@@ -114,11 +114,13 @@ public final class Admission {
       // It cannot wait for a share to be earned, and nothing shows that the group is full.
       window = Math.max(window, told * EARNED_PART);
     }
-    if (ahead > 0) {
-      // The limit knows nothing of a way up that has stalled.
-      return ahead < window && agenda.nowUs() - waitingSinceUs <= 2 * onTimeUs * patienceOf(send);
+    if (ahead == 0) {
+      return agenda.due(pausedUntilUs(send.priority(), window));
     }
-    return agenda.due(pausedUntilUs(send.priority(), window));
+    // The sequencer cannot see a way up that is slow or has stalled.
+    long waitedUs = agenda.nowUs() - waitingSinceUs;
+    window = told == Limit.NONE && waitedUs > onTimeUs ? Limit.LEAST_WEIGHT : window;
+    return ahead < window && waitedUs <= 2 * onTimeUs * Math.sqrt(patienceOf(send));
   }
 
   private long pausedUntilUs(Priority priority, double window) {

@@ -83,9 +83,9 @@ final class Limit {
     }
   }
 
-  /** The group has kept up that rate, on time. */
+  /** The group has kept up that rate, on time. It replaces a higher one before that lapses. */
   void onCarried(double weightPerSecond) {
-    if (weightPerSecond >= measured || !isRecent(measuredUs)) {
+    if (weightPerSecond >= measured || agenda.nowUs() - measuredUs > MEMORY_US * 2 / 3) {
       measured = weightPerSecond;
       measuredUs = agenda.nowUs();
     }

@@ -59,11 +59,18 @@ class AdmissionTest {
   }
 
   @Test
-  void withoutALimitItSealsNoMoreOnceTheOldestIsLongOverdue() {
+  void withoutALimitItSealsNoMoreOnceTheOldestIsLate() {
     admission.onLimit(Limit.NONE);
 
-    assertThat(admission.admits(PERISHABLE, -900 * MS, 500_000)).isTrue();
-    assertThat(admission.admits(PERISHABLE, -1100 * MS, 500_000)).isFalse();
+    assertThat(admission.admits(PATIENT, -400 * MS, 500_000)).isTrue();
+    assertThat(admission.admits(PATIENT, -600 * MS, 500_000)).isFalse();
+  }
+
+  @Test
+  void evenWithinItsShareItSealsNothingBehindAStall() {
+    assertThat(admission.admits(PERISHABLE, -1100 * MS, 50)).isFalse();
+    assertThat(admission.admits(PATIENT, -3900 * MS, 50)).isTrue();
+    assertThat(admission.admits(PATIENT, -4100 * MS, 50)).isFalse();
   }
 
   /** B170: a bulk message was starved by a flood, which is over. More are held behind it. */

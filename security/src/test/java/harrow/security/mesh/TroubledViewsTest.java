@@ -49,6 +49,31 @@ class TroubledViewsTest {
     assertThat(root.all(Event.Rekeying.class)).isEmpty();
   }
 
+  @Test
+  void aSecondViewInARowNumbersLittleOnACongestedUplink() {
+    root.uplinkRate = 32_000;
+    root.uplinkQueueUs = 500 * MS;
+    sendTwentyKilobytes();
+    mesh.runFor(30 * SECOND);
+    silenceTheLaggardsReports();
+    for (int view = 0; view < 2; view++) {
+      hosts.removeLast().leave(GROUP);
+      mesh.awaitView(10 * SECOND, hosts);
+    }
+    root.forgetEvents();
+
+    sendTwentyKilobytes();
+    mesh.runFor(2 * SECOND);
+
+    assertThat(root.heard().size()).as("a third of a second of the uplink").isBetween(1, 10);
+  }
+
+  private void sendTwentyKilobytes() {
+    for (int i = 0; i < 20; i++) {
+      root.send(GROUP, "x".repeat(1000));
+    }
+  }
+
   /** B175: under churn every view lists somebody who has just died. */
   @Test
   void aSecondViewInARowIsAtFullPaceOnAnAmpleNetwork() {
@@ -62,9 +87,7 @@ class TroubledViewsTest {
     mesh.awaitView(10 * SECOND, hosts);
     root.forgetEvents();
 
-    for (int i = 0; i < 20; i++) {
-      root.send(GROUP, "x".repeat(1000));
-    }
+    sendTwentyKilobytes();
     mesh.runFor(SECOND);
 
     assertThat(root.heard()).hasSize(20);
