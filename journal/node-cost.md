@@ -117,3 +117,9 @@ A packet wakes its receiver, which may take the sender's core in mid-cycle. Unde
 Three nodes on loopback spend about 10 µs on a delivery of 256 bytes: 17% in the kernel, 21% on ciphers and hashes with their copies, 15% in collections, 7% on JSON and 6% in the collector.
 C2 and segmentation offload together gave 8. Twice Corosync's rate needs under 4, and a compact framing could save only JSON's share, so it was again not built.
 At 60 KiB the kernel has 30%, and ciphers and hashes 17%.
+
+A flood that was held for 9 s did not sag: 91,000 a second in its last two, against 85,000 in a short one.
+
+At `71670903`, three members raced Corosync on four cores of a full machine, three times in turn. Harrow's leads were 0.82 in rate (66,000 a second, at worst 58,000),
+0.46 in the median at 2,000 a second, 0.64 in processor time in a flood, and 1.10 in that at 2,000 a second. The aim was 2 for each, so all are missed.
+One sender carried 44,800 a second by the socket, 40,600 by the library and 37,800 by `pub`, in one run. [The earlier figures](client-path.md) are from eight idle cores, and cannot be compared with these.
