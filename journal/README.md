@@ -42,6 +42,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Roots on ample uplinks, and narrow searches](thin-uplinks.md)
 - [Busy parents: move the edges, and not the copies](busy-parents.md)
 - [Starved nodes: a site that restarts on slow cores](starved-nodes.md)
+- [`storm-1000` on 250 machines](storm-1000.md)
 - [Calling the roll before the verdict](head-start.md)
 - [Early calls](early-calls.md)
 - [One silent link speaks for a site, and what a storm is made of](lookout.md)

@@ -1,0 +1,40 @@
+# `storm-1000` on 250 machines
+
+**The problem.** [Starved nodes](starved-nodes.md) let the simulator pass `storm-1000`, and ends with the question for real machines. The reports are in [results/storm-1000](results/storm-1000).
+Each build went to the machines only after it had passed the whole scenario on the simulator.
+
+## The first run
+
+The simulator kept every promise, but its wait p99 was 64 s. The build was sent all the same, to learn early what only machines could show. It did not hold, for four reasons.
+
+1. **The machines were dearer.** They were 65% busy: 25 points in the nodes, 10 in the lab, and 30 in tunnels and the hypervisor. That is 0.55 ms for each packet sent, where the calibration has 0.34. The lab, whose work is the same, took 0.10 cores against 0.055 and 0.082 in earlier runs. In calm, the machines ranged from 30 to 94%.
+2. **Cold code.** A node on one core skipped its drill. In the first seconds of traffic the nodes' own time doubled, and one root on a slow machine was given up again and again. That made 38 of the 41 needless views.
+   After the restart, four nodes that shared a slow core were still saturated 20 s later. Four of the five groups that healed latest had a cold root.
+3. **A starved parent never shed.** Its peers held its messages back, so it read 50 to 75% busy, and the rule asked for 75% without a break. In the simulator, the busy group's root kept 74 links for 40 s. The hottest sender then spent its core on refusals and on sending again, two million times.
+4. **Delegates were as often slow as fast.** As leaves all look roomy. And a delegate could shed only down to one child.
+
+## What was changed
+
+`storm-300` has the surge and the first split of `storm-1000` among 304 nodes. `dear-core.toml` makes its cores about as busy as the real ones. These are single runs.
+
+| wait p99, ms | `one-core.toml`, 40 s | `dear-core.toml`, 28 s |
+| --- | --- | --- |
+| the first build | 1,335 | |
+| a starved node counts as overloaded; wider windows towards it | 2,643 | |
+| it sheds at a lasting 60%, or at once in a surge; no second copies when over half busy; the new admission came in between | 997 | |
+| beats from within a long cycle; a stall's patience only for the most starved; the drill | | 10,157 |
+| delegates are of the idler half; children leave a starved delegate | | 3,115 |
+
+**The drill now comes first on one core too.** Four real nodes to a core, each in about 16 groups, restarted under 850 messages a second. Their threads' processor time was read when they listened, and every 5 s after. Both kinds ran side by side, on a machine that had other work.
+
+| | listens after | processor time until then | compiling afterwards | own thread, beyond a warm one's | `one-core.toml`: start, compile, cold |
+| --- | --- | --- | --- | --- | --- |
+| no drill, four nodes | 4.8 s | 1,290 ms | 970 | 590 | 1,100, 1,200, 300 |
+| drill, two nodes | 14.4 s | 3,700 | 280 | 210 | 3,150, 350, 110 |
+
+The simulator's three prices were scaled by those ratios. The calibration against the collapse ran with the first row's, and no other price has changed.
+The deadline of a heal runs from when a node listens, so **much of what the drill gains on that deadline is time moved out of it.** The true gain is the others': a site that is away holds up nobody, and a cold one holds up every group that it is in.
+
+Compiling later instead saved little. Over the first 13 s a node took 3.5 s at a tenth of the usual thresholds, 3.1 at the usual ones, 3.2 at five times, and 3.0 with less inlining.
+
+**The question for the second run:** do warm nodes, with slow machines kept from relaying, keep the deadlines on machines that are this dear?
