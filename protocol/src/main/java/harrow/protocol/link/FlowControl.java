@@ -54,8 +54,9 @@ final class FlowControl {
     if (stream.fillsPeersHold() || deferredBytes(group) > 0) {
       return 0;
     }
+    // L20: little waits for a starved peer, so that what its next view needs can go first.
     long room =
-        path.window.bytes()
+        (hurried ? path.window.bytes() : path.messageWindow())
             + STOCK_BYTES
             - stream.messagesOut.inFlightBytes()
             - stream.queuedBytes();

@@ -16,6 +16,7 @@ import harrow.protocol.link.Channel;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.ordering.View;
+import harrow.protocol.overlay.Candidacy;
 import harrow.protocol.overlay.Offers;
 import harrow.protocol.overlay.Overlay;
 import harrow.protocol.overlay.Tree;
@@ -50,6 +51,7 @@ final class Seat implements Surroundings {
   private final boolean wantsSignatures;
   private final Tree tree;
   private final Overlay overlay;
+  private final Candidacy candidacy;
   private final Rekey rekey;
   private final Traffic traffic;
 
@@ -71,7 +73,6 @@ final class Seat implements Surroundings {
   private final MemberCap cap;
 
   private @Nullable Member me;
-  private boolean provisional;
   private boolean leaving;
 
   Seat(
@@ -91,7 +92,8 @@ final class Seat implements Surroundings {
     probation = new Probation(station, views);
     Offers offers = new Offers(station, links, tree, probation::keepsWaiting, views::hasLeaverOn);
     overlay = new Overlay(station, links, group, tree, offers);
-    rankAsJoiner();
+    candidacy = new Candidacy(station, tree);
+    candidacy.rankAsJoiner(overlay.uplinkClass());
     rekey = new Rekey(station, group, tree, views, probation, this);
     farewells = new Farewells(views);
     traffic = new Traffic(station, tree, views, rekey, farewells);
@@ -114,9 +116,10 @@ final class Seat implements Surroundings {
 
   /** A node may learn its address, its site or its uplink after it has joined. */
   @Override
-  public Member me(Contact contact) {
+  public Member me(Contact known) {
     int serial = register.serial();
     UplinkClass uplink = overlay.uplinkClass();
+    Contact contact = candidacy.listedAs(known, uplink);
     if (me == null
         || !me.contact().equals(contact)
         || me.serial() != serial
@@ -319,7 +322,7 @@ final class Seat implements Surroundings {
   void steer() {
     View view = views.current();
     if (view == null) {
-      rankAsJoiner();
+      candidacy.rankAsJoiner(overlay.uplinkClass());
       overlay.greeter.greetNeighbours();
     }
     if (!rekey.isUnderWay() && mayTakeOver(view) && tree.parentLink() instanceof Link parent) {
@@ -375,18 +378,6 @@ final class Seat implements Surroundings {
   private boolean mayTakeOver(@Nullable View view) {
     return tree.outranksItsRoot()
         && (view == null || view.isSettled() || !overlay.handover.isNominated());
-  }
-
-  /**
-   * Until a view lists it, a member's rank follows what it learns of its site (T1). Its former
-   * ranks linger in greetings, and a whole view must not hang itself from a root that is not there.
-   */
-  private void rankAsJoiner() {
-    long rank = Rank.behind(overlay.uplinkClass(), Rank.of(group, station.contact()));
-    long root = tree.place().root();
-    boolean outranksAView = !Rank.isProvisional(root) && rank < root;
-    provisional = !station.knowsItsSite() || (provisional && !outranksAView);
-    tree.rerank(provisional ? Rank.provisional(rank) : rank, true);
   }
 
   /** V19: a parent that is not in the view may never call, nor let anybody else. */

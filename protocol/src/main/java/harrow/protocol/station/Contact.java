@@ -38,6 +38,10 @@ public record Contact(
     return local != null;
   }
 
+  public Contact inSite(String other) {
+    return new Contact(name, other, address, local, twoNetworks);
+  }
+
   public void write(Writer out) {
     out.text(name).text(site);
     if (local != null) {

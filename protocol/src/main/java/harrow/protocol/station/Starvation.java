@@ -16,8 +16,8 @@ public final class Starvation {
   /** Peers relieve a node whose cycles are long, and must not stop as soon as that has worked. */
   private static final long MEMORY_US = SECOND;
 
-  /** Two packets. Each level below the highest allows eight times as much. */
-  private static final int LEAST_WINDOW_BYTES = 3 << 10;
+  /** Four packets. Each level below the highest allows four times as much. */
+  private static final int LEAST_WINDOW_BYTES = 6 << 10;
 
   private final Load load;
   private double peakCycleUs;
@@ -56,7 +56,7 @@ public final class Starvation {
   /** How many bytes of messages each peer may have in flight to a node under that pressure. */
   public static int windowBytes(int pressure) {
     return isShownBy(pressure)
-        ? LEAST_WINDOW_BYTES << (3 * (LEVELS - levelOf(pressure)))
+        ? LEAST_WINDOW_BYTES << (2 * (LEVELS - levelOf(pressure)))
         : Integer.MAX_VALUE;
   }
 

@@ -125,9 +125,7 @@ public final class Station {
   /** A node without a label has found that it belongs to that site. */
   public void foundIn(String site) {
     renamedUs = nowUs();
-    contact =
-        new Contact(
-            contact.name(), site, contact.address(), contact.local(), contact.twoNetworks());
+    contact = contact.inSite(site);
   }
 
   /**

@@ -21,9 +21,9 @@ class StarvedPeerTest {
   private long nowUs = 10 * SECOND;
 
   @Test
-  void itIsSentTwoPacketsOfMessagesAtATimeUntilItRecovers() {
+  void itIsSentFourPacketsOfMessagesAtATimeUntilItRecovers() {
     echo(1, MS, MOST_STARVED);
-    assertThat(path.messageWindow()).isEqualTo(3 << 10);
+    assertThat(path.messageWindow()).isEqualTo(6 << 10);
 
     echo(1, MS, Pressure.MAX_LEVEL);
     assertThat(path.messageWindow()).isEqualTo(path.window.bytes());

@@ -47,9 +47,21 @@ final class Camp {
 
   /** The function gives each site's uplink, by the place that it would have if all were alike. */
   Camp(int sites, int each, IntFunction<UplinkRate> uplinks) {
+    this(sites, each, uplinks, site -> "site" + site);
+  }
+
+  /** One site on a local network, whose nodes have to find it. */
+  static Camp withoutLabels(int nodes) {
+    Camp camp = new Camp(1, nodes, _ -> UplinkRate.UNKNOWN, _ -> "");
+    camp.network.set(Network.Weather.calm(MS / 2));
+    return camp;
+  }
+
+  private Camp(int sites, int each, IntFunction<UplinkRate> uplinks, IntFunction<String> labels) {
     List<Contact> contacts = new ArrayList<>();
     for (int i = 0; i < sites * each; i++) {
-      contacts.add(new Contact("n" + i, "site" + i / each, Address.v4(10 << 24 | (i + 1), 7400)));
+      contacts.add(
+          new Contact("n" + i, labels.apply(i / each), Address.v4(10 << 24 | (i + 1), 7400)));
     }
     contacts.sort(Comparator.comparingLong(contact -> Rank.of(GROUP, contact)));
     for (Contact contact : contacts) {
