@@ -45,6 +45,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [`storm-1000` on 250 machines](storm-1000.md)
 - [Calling the roll before the verdict](head-start.md)
 - [Early calls](early-calls.md)
+- [Dated ways, and who is left out](dated-ways.md)
 - [One silent link speaks for a site, and what a storm is made of](lookout.md)
 - [Cuts through sites, at 600 ms](cuts-through-sites.md)
 - [Halves that meet in one member, again](bridges.md)

@@ -313,6 +313,11 @@ public final class Link implements Channel {
     return reachability.isDown();
   }
 
+  /** A link stays down until it is next used, so an older verdict says nothing of this fault. */
+  public boolean wasJustGivenUp() {
+    return isDown() && agenda.nowUs() - poller.verdictUs < Promised.SPLIT_US;
+  }
+
   /** Whether the credential that the peer last proved has been revoked. */
   public boolean isRevoked() {
     return links.isRevoked(credential());

@@ -27,6 +27,9 @@ final class Poller {
    */
   private boolean detecting;
 
+  /** When the peer was last given up for its silence. */
+  long verdictUs = LONG_AGO;
+
   // How things last stood, so that the groups are stirred once for each change.
   private boolean wasSuspect;
   private boolean wasFlooded;
@@ -60,6 +63,7 @@ final class Poller {
     if (agenda.due(watch.deadAtUs()) || link.stream().hasOverflowed()) {
       links.station.counters.add(Counter.LINKS_DOWN, link.isWatched() ? 1 : 0);
       boolean fellSilent = link.credential() != null && link.isSuspect();
+      verdictUs = agenda.nowUs();
       reachability.giveUp(fellSilent ? watch.detector.outageBeganUs() : LONG_AGO);
       Address namesake = contest.concede();
       watch.end();

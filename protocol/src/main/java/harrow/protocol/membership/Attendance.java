@@ -1,10 +1,13 @@
 package harrow.protocol.membership;
 
 import harrow.protocol.frame.TreeFrame.Report;
+import harrow.protocol.link.Channel;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Overlay;
 import harrow.protocol.overlay.Tree;
+import harrow.protocol.roster.Roster;
 import java.util.BitSet;
+import java.util.Map;
 
 /** Which members of the old view are accounted for, and so whom the tree must look for (T7, V5). */
 final class Attendance {
@@ -24,6 +27,9 @@ final class Attendance {
   /** Of the alarms, those that were raised or presumed before then say nothing of them. */
   private BitSet namedAtCall = new BitSet();
 
+  /** Who has answered by each child for the view that is yet to be installed. */
+  private Map<Channel, BitSet> comingBranches = Map.of();
+
   Attendance(Overlay overlay, Views views, Rekey rekey, Coordinator coordinator, Alarms alarms) {
     this.overlay = overlay;
     this.views = views;
@@ -40,7 +46,19 @@ final class Attendance {
     namedAtCall = (BitSet) alarms.named().clone();
   }
 
+  void onDecided(Roster roster, RollCall attempt) {
+    comingBranches = attempt.placesByChild(roster);
+  }
+
+  void onInstalled() {
+    overlay.muster.setBranches(comingBranches);
+    comingBranches = Map.of();
+  }
+
   void poll(View view) {
+    if (view.isSettled()) {
+      overlay.muster.setBranches(Map.of());
+    }
     boolean suspects = false;
     for (Tree.Child child : tree.children()) {
       if (child.link.isSuspect() && view.followers().includes(child.link)) {
@@ -72,7 +90,7 @@ final class Attendance {
     }
     return tree.isRoot()
         ? overlay.muster.isPendingButFor(latecomers)
-        : overlay.muster.awaitsNeighbours(rekey::isCalledElsewhere);
+        : overlay.muster.awaitsFound(rekey::isCalledElsewhere);
   }
 
   /** V5: nothing is known against a member that has moved away from under the call. */

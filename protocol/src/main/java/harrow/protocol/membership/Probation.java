@@ -77,10 +77,12 @@ final class Probation {
     this.views = views;
   }
 
-  /** An attempt is over here. If it leads to a view, that clears those whom it lists. */
-  void review(RollCall attempt) {
+  /**
+   * An attempt is over here. One that has answered is blamed only if answers may have spoilt it.
+   */
+  void review(RollCall attempt, boolean mayBeSpoilt) {
     for (Channel child : attempt.called()) {
-      if (isNewcomer(child)) {
+      if (isNewcomer(child) && (attempt.sizeBelow(child) == 0 || mayBeSpoilt)) {
         fail(child, attempt.wasIgnoredBy(child));
       }
     }

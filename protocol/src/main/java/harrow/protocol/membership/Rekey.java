@@ -241,7 +241,8 @@ final class Rekey {
   }
 
   private void begin(Call call, @Nullable Channel caller) {
-    abandonRollCall();
+    // Answers that make no view lead to a retry or an audit. Any other call blames none (V19).
+    abandonRollCall(call.audit() || call.cause() == Cause.RETRY);
     preparation.reset();
     if (phase instanceof Idle && views.current() instanceof View view) {
       view.resume();
@@ -446,7 +447,7 @@ final class Rekey {
       }
     }
     current.erase();
-    probation.review(current);
+    probation.review(current, true);
   }
 
   private Flushing prepare(RollCall current, Member me, RollCall.Decision decision) {
@@ -494,7 +495,7 @@ final class Rekey {
 
   /** Throws the attempt away, secrets and all. The old view stays ended. */
   void abandon() {
-    abandonRollCall();
+    abandonRollCall(true);
     abandonFlush();
   }
 
@@ -505,14 +506,14 @@ final class Rekey {
     if (phase instanceof Answered) {
       views.end();
     }
-    abandonRollCall();
+    abandonRollCall(true);
   }
 
-  private void abandonRollCall() {
+  private void abandonRollCall(boolean mayBeSpoilt) {
     if (rollCall() instanceof RollCall current) {
       current.withdraw();
       current.erase();
-      probation.review(current);
+      probation.review(current, mayBeSpoilt && current.isClosed());
       phase = phase.flushing() instanceof Flushing flushing ? flushing : new Idle();
     }
   }

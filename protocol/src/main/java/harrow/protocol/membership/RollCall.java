@@ -465,6 +465,11 @@ final class RollCall {
     return views.current() instanceof View view && tally.lacksLeaversOf(view.id(), view.roster());
   }
 
+  /** Whether this member has answered or decided. */
+  boolean isClosed() {
+    return answered;
+  }
+
   boolean awaitsAnswers() {
     return !awaited.isEmpty();
   }
@@ -492,6 +497,17 @@ final class RollCall {
     Map<String, Channel> byName = new HashMap<>();
     listedBy.forEach((child, members) -> members.forEach(each -> byName.put(each.name(), child)));
     return byName;
+  }
+
+  /** For each child that has answered for others too, their places in that roster. */
+  Map<Channel, BitSet> placesByChild(Roster roster) {
+    Map<Channel, BitSet> places = new HashMap<>();
+    listedBy.forEach((child, members) -> {
+      if (members.size() > 1) {
+        places.put(child, roster.placesOf(members));
+      }
+    });
+    return places;
   }
 
   Set<Channel> called() {

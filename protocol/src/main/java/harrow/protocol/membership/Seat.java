@@ -285,6 +285,7 @@ final class Seat implements Surroundings {
 
   @Override
   public void onDecided(Roster roster, List<Member> movers, RollCall attempt) {
+    attendance.onDecided(roster, attempt);
     credentials.onDecided(roster, attempt::branchesByName);
     register.onDecided(
         roster, views.current() instanceof View view ? view.roster() : Roster.EMPTY, movers);
@@ -296,6 +297,7 @@ final class Seat implements Surroundings {
     Shape shape = new Shape(view.roster(), view.me());
     overlay.reshape(view.id(), view.roster(), shape);
     List<Member> lost = past.onInstalled(succession, shape);
+    attendance.onInstalled();
     alarms.clear();
     bottlenecks.restartClocks();
 

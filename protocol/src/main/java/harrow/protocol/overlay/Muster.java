@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Seek;
+import harrow.protocol.link.Channel;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Member;
@@ -18,6 +19,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -38,6 +40,7 @@ public final class Muster {
   private Roster roster = Roster.EMPTY;
   private long view;
   private @Nullable Shape shape;
+  private Map<Channel, BitSet> branches = Map.of();
 
   /** Those whom this member misses itself, and those whom it tries for its parent. */
   private final BitSet lost = new BitSet();
@@ -79,16 +82,17 @@ public final class Muster {
     standDown();
   }
 
-  /**
-   * The child that spoke for the members at these places is suspect, or gone. A far one that has
-   * yet to speak for anybody in this view stands for its site.
-   */
+  /** Who answered by each child for the latest view. Until that settles, reports may lack them. */
+  public void setBranches(Map<Channel, BitSet> placesByChild) {
+    branches = placesByChild;
+  }
+
+  /** The child that spoke for the members at these places is suspect, or gone. */
   public void miss(Link child, BitSet places) {
     miss(places);
+    miss(branches.getOrDefault(child, places));
     int place = roster.indexOf(child.name());
-    if (place >= 0 && child.isFar() && places.isEmpty()) {
-      lost.or(placesInSite(roster.get(place)));
-    } else if (place >= 0) {
+    if (place >= 0) {
       lost.set(place);
     }
     if (place >= 0 && child.isFar() && !absent.get(place) && passedOn.add(child)) {
@@ -239,7 +243,9 @@ public final class Muster {
     // A silent neighbour is being probed anyway, so the next of its site stands for the rest.
     missing.removeIf(member ->
         links.find(member.name()) instanceof Link link
-            && (link.isDown() || (isNeighbour(link) && link.isSuspect())));
+            && (link.wasJustGivenUp()
+                || link.isRevoked()
+                || (isNeighbour(link) && link.isSuspect())));
     List<Member> targets =
         new ArrayList<>(current.inTurn(missing, Sweep.depth(links), Sweep.MAX_TARGETS));
     targets.removeIf(member -> links.find(member.name()) instanceof Link link && isNeighbour(link));
@@ -301,16 +307,14 @@ public final class Muster {
             || !agenda.due(helpDueUs));
   }
 
-  /** Below the root: whether a member of this site, or one that the parent seeks, is on its way. */
-  public boolean awaitsNeighbours(Predicate<Link> hasAnotherWay) {
-    if (shape == null || sweep == null || found.isEmpty()) {
+  /** Below the root: whether one that it has found is on its way, and needs this member. */
+  public boolean awaitsFound(Predicate<Link> hasAnotherWay) {
+    if (sweep == null || found.isEmpty()) {
       return false;
     }
-    BitSet coming = placesInSite(shape.me());
-    coming.or(asked);
-    coming.and(found);
-    List<Member> members = roster.select(coming);
-    return sweep.targets().stream()
-        .anyMatch(target -> members.contains(target.member) && !hasAnotherWay.test(target.link));
+    List<Member> members = roster.select(found);
+    return found.stream().anyMatch(place -> !asked.get(place))
+        || sweep.targets().stream()
+            .anyMatch(each -> members.contains(each.member) && !hasAnotherWay.test(each.link));
   }
 }

@@ -110,6 +110,7 @@ public final class Offers {
     }
     if (offer.root() <= tree.place().root()) {
       guests.remove(from);
+      inviters.removeIf(earlier -> earlier.link() == from && earlier.root() > offer.root());
     }
     Link parent = tree.parentLink();
     if (hello.invites() && parent != null && offer.root() >= tree.place().root()) {
@@ -154,10 +155,20 @@ public final class Offers {
 
   /**
    * Whether a member that has been called should put off its answer, for one that would otherwise
-   * need a view change more. The call itself shows that the root is there.
+   * need a view change more.
    */
   public boolean awaitsGuests(Predicate<Link> hasAnotherWay) {
-    answerInviters(Agenda.NEVER);
+    for (Offer inviter : inviters) {
+      Link link = inviter.link();
+      if (tree.place().sure()
+          && inviter.root() > tree.place().root()
+          && !guests.containsKey(link)
+          && !link.isSuspect()
+          && !tree.neighbours().contains(link)) {
+        // The call may be recent enough for it (T4). If not, it is invited again after the check.
+        invitePressingly(link);
+      }
+    }
     reviewGuests();
     return !guests.keySet().stream().allMatch(hasAnotherWay);
   }
@@ -176,12 +187,9 @@ public final class Offers {
                 || agenda.due(guest.getValue()));
   }
 
-  /**
-   * Tells those who invited us, and whom we have not joined, where we hang.
-   *
-   * @param sureUs when the root is last known to have been there
-   */
-  private void answerInviters(long sureUs) {
+  /** Tells those who invited us where we hang, once the root has been heard of since. */
+  private void answerInviters() {
+    long sureUs = tree.parent() instanceof Tree.Edge parent ? parent.rootSeenUs : Agenda.NEVER;
     for (Iterator<Offer> each = inviters.iterator(); each.hasNext(); ) {
       Offer inviter = each.next();
       long sentUs = inviter.atUs() - inviter.link().minRttUs() / 2;
@@ -288,7 +296,7 @@ public final class Offers {
     }
   }
 
-  void poll(boolean inRollCall) {
+  void poll() {
     reviewRoot();
     if (!askedAgain.isEmpty()) {
       askedAgain.values().removeIf(askedUs -> agenda.nowUs() - askedUs > Promised.SPLIT_US);
@@ -310,7 +318,7 @@ public final class Offers {
                   || offer.link().isRevoked()
                   || (offer.link().credential() != null && !offer.link().mayJoin(tree.group())));
       Tree.Edge parent = tree.parent();
-      answerInviters(parent == null || inRollCall ? Agenda.NEVER : parent.rootSeenUs);
+      answerInviters();
       if (parent != null
           && !inviters.isEmpty()
           && tree.place().sure()

@@ -118,7 +118,7 @@ public final class ParentSelector {
    * @param unanswered whether this member has been called, and has yet to answer
    */
   public void poll(long view, boolean inRollCall, boolean unanswered) {
-    offers.poll(inRollCall);
+    offers.poll();
     Tree.Edge parent = tree.parent();
     if (unanswered && offers.betterTree() instanceof Offer offer && isFromTheRest(offer)) {
       tree.attach(offer);
@@ -223,6 +223,8 @@ public final class ParentSelector {
     }
     all.removeIf(offer ->
         tree.edge(offer.link()) != null || ruledOut.contains(offer.link()) || leadsAway(offer));
+    // A near child sees nothing wrong with its own parent, and so would search no further for us.
+    all.removeIf(offer -> !offer.link().isFar() && tree.child(offer.link()) != null);
     if (taken != null && taken.place().sure() && agenda.nowUs() - taken.atUs() > SETTLING_US) {
       all.removeIf(offer -> !offer.place().sure() && offer.root() >= taken.root());
     }

@@ -191,7 +191,7 @@ final class Sweep {
   boolean isPending(long roundTripUs) {
     for (Target target : targets) {
       Target timed = target.timedBy.hasAnswered() ? target : target.timedBy;
-      if (!target.hasAnswered() && !timed.link.isDown()) {
+      if (!target.hasAnswered() && !timed.link.wasJustGivenUp()) {
         long dueUs = timed.link.answerDueUs(timed.sinceUs, roundTripUs);
         if (!agenda.due(Math.min(dueUs, timed.sinceUs + Promised.DEEPEST_QUEUE_US))) {
           agenda.wakeAt(agenda.nowUs() + WAVE_US);

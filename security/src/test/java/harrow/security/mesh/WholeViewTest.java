@@ -105,6 +105,83 @@ class WholeViewTest {
     mesh.awaitView(6 * ONE_WAY_US, hosts);
   }
 
+  /** The call that it holds is older than the loss of its head, and so shows nothing (T9). */
+  @Test
+  void aMemberThatHasAnsweredDoesNotSayThatItsDeadHeadLeadsToTheRoot() {
+    List<Host> hosts = mesh.sites(2, 2, 10 * SECOND);
+    Host root = hosts.getFirst();
+    Host head = hosts.get(2);
+    Host member = hosts.getLast();
+    List<Frame> heard = new ArrayList<>();
+    Implant hand = new Implant(member);
+    hand.record(heard, _ -> true);
+    hosts.get(1).leave(GROUP);
+    mesh.await(5 * SECOND, "a call", () -> heard.stream().anyMatch(Call.class::isInstance));
+    head.freeze(true);
+    mesh.runFor(ONE_WAY_US);
+    List<Frame> replies = new ArrayList<>();
+    new Implant(root).record(replies, _ -> true);
+
+    hand.hear(root, new Hello(GROUP, new Place(List.of(root.rank()), true), true));
+    mesh.await(SECOND, "a new child", () -> replies.contains(new Attach(GROUP)));
+
+    assertThat(replies).noneMatch(frame -> frame instanceof Hello hello && hello.place().sure());
+  }
+
+  /** The root has no report of the site that hung from it, but has its answer. */
+  @Test
+  void theRootSeeksAllWhoAnsweredByAHeadThatCrashesBeforeItsFirstReport() {
+    List<Host> hosts = mesh.sites(4, 1, 10 * SECOND);
+    Host root = hosts.getFirst();
+    Host head = hosts.get(1);
+    Host below = hosts.get(2);
+    mesh.sever(root, below);
+    mesh.sever(hosts.getLast(), below);
+    mesh.runFor(10 * SECOND);
+    root.forgetEvents();
+    hosts.getLast().leave(GROUP);
+    mesh.await(5 * SECOND, "a view", () -> !root.all(Event.View.class).isEmpty());
+
+    head.freeze(true);
+    below.freeze(true);
+    mesh.heal();
+    List<Frame> heard = new ArrayList<>();
+    new Implant(below).record(heard, _ -> true);
+    mesh.runFor(4 * ONE_WAY_US);
+    below.freeze(false);
+
+    assertStayTogether(List.of(root, below));
+    assertThat(heard).anyMatch(frame -> frame instanceof Hello hello && hello.invites());
+  }
+
+  /** V19: its parent is still waiting for another child when each attempt ends. */
+  @Test
+  void aJoinerThatAnswersIsCalledHoweverManyAttemptsFail() {
+    List<Host> hosts = mesh.sites(1, 4, 10 * SECOND);
+    Host slow = hosts.get(2);
+    Host joiner = hosts.getLast();
+    joiner.leave(GROUP);
+    mesh.sever(hosts.getFirst(), slow);
+    mesh.runFor(10 * SECOND);
+    new Implant(slow).record(new ArrayList<>(), frame -> !(frame instanceof Call));
+    mesh.sever(slow, joiner);
+    mesh.sever(hosts.getFirst(), joiner);
+    List<Frame> calls = new ArrayList<>();
+    Implant parent = new Implant(hosts.get(1));
+    parent.record(calls, frame -> !(frame instanceof Call));
+    List<Frame> heard = new ArrayList<>();
+    new Implant(joiner.join(GROUP)).record(heard, _ -> true);
+    mesh.await(5 * SECOND, "a call", () -> calls.stream().anyMatch(Call.class::isInstance));
+    Call call = (Call) calls.stream().filter(Call.class::isInstance).findFirst().orElseThrow();
+
+    for (long attempt = 1; attempt <= 6; attempt++) {
+      parent.hear(hosts.getFirst(), Fields.with(call, "attempt", attempt));
+      mesh.runFor(50 * MS);
+    }
+
+    assertThat(heard).filteredOn(Call.class::isInstance).hasSize(6);
+  }
+
   private List<Host> twoSides() {
     List<Host> hosts = mesh.sites(2, 2, 10 * SECOND);
     mesh.split(hosts.subList(0, 2));
