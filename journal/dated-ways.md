@@ -29,6 +29,7 @@ A marker also no longer waits for the proof of the one before (O13). Verdicts on
 - **Refusing a way that leads through one's own child.** It fitted three traces, and changed hardly a run.
 - **Dating leads alone.** Each hop of an invitation made it new again, so greetings need the date too.
 - **Dates without counting calls.** A true invitation from deep in a tree then looked stale, and halves that meet in one member had a short view twice as often.
+- **Inviting back only after a fresh lead.** A way round then took a round trip more, and `hunt-3411` was late in 38 of 40. The invitation is dated, so one with recent word now goes at once.
 - **Calling again up to three times.** It changed one run of 56.
 - **Never blaming a newcomer that answers.** One that spoils every attempt then held its group up for good.
 - **Reporting as latecomers those who had said that they were in the tree.** That word could be from an earlier fade, and of the root that had since been lost: `fade-then-scatter` was late in 9 of 24.

@@ -158,17 +158,7 @@ public final class Offers {
    * need a view change more.
    */
   public boolean awaitsGuests(Predicate<Link> hasAnotherWay) {
-    for (Offer inviter : inviters) {
-      Link link = inviter.link();
-      if (tree.place().sure()
-          && inviter.root() > tree.place().root()
-          && !guests.containsKey(link)
-          && !link.isSuspect()
-          && !tree.neighbours().contains(link)) {
-        // The call may be recent enough for it (T4). If not, it is invited again after the check.
-        invitePressingly(link);
-      }
-    }
+    inviteWorseTrees();
     reviewGuests();
     return !guests.keySet().stream().allMatch(hasAnotherWay);
   }
@@ -176,6 +166,20 @@ public final class Offers {
   /** Those that have been invited pressingly, and have yet to attach. */
   public Set<Link> guests() {
     return guests.keySet();
+  }
+
+  /** Our word of the root may be recent enough for them (T4). If not, a check will bring newer. */
+  private void inviteWorseTrees() {
+    for (Offer inviter : inviters) {
+      Link link = inviter.link();
+      if (tree.place().sure()
+          && inviter.root() > tree.place().root()
+          && !guests.containsKey(link)
+          && !link.isSuspect()
+          && !tree.neighbours().contains(link)) {
+        invitePressingly(link);
+      }
+    }
   }
 
   private void reviewGuests() {
@@ -319,6 +323,9 @@ public final class Offers {
                   || (offer.link().credential() != null && !offer.link().mayJoin(tree.group())));
       Tree.Edge parent = tree.parent();
       answerInviters();
+      if (agenda.nowUs() - tree.rootSeenUs() < tree.roundTripUs()) {
+        inviteWorseTrees();
+      }
       if (parent != null
           && !inviters.isEmpty()
           && tree.place().sure()

@@ -98,10 +98,15 @@ public final class ParentSelector {
   }
 
   /**
-   * If that is the parent, nothing is known against its ancestors, so the search tries them first.
+   * If that is the ideal parent, the search tries its ancestors first. A member that hangs
+   * elsewhere may do so because it cannot reach them.
    */
   void onLeft(Link leaver) {
-    if (tree.parent() instanceof Tree.Edge parent && parent.link == leaver && parent.place.sure()) {
+    if (tree.parent() instanceof Tree.Edge parent
+        && parent.link == leaver
+        && parent.place.sure()
+        && ideal != null
+        && ideal.name().equals(leaver.name())) {
       leaversWay = parent.place;
     }
   }
