@@ -56,6 +56,9 @@ public final class ParentSelector {
   private @Nullable Sweep search;
   private long searchUs;
 
+  /** The root that made the view. New ranks may have made another its best, which is no loss. */
+  private long viewsMaker;
+
   /** The way to the root of a parent that has left politely, until it has had time to answer. */
   private @Nullable Place leaversWay;
 
@@ -75,6 +78,7 @@ public final class ParentSelector {
   /** A new view has brought a new roster. */
   public void reshape(Shape newShape) {
     shape = newShape;
+    viewsMaker = tree.place().root();
     redirection.onView(agenda.nowUs());
     aimAt(redirection.parentIn(newShape));
     search = null;
@@ -263,7 +267,8 @@ public final class ParentSelector {
   }
 
   private boolean isMending(Shape current) {
-    return tree.place().root() > current.root().rank()
+    long root = tree.place().root();
+    return (root > current.root().rank() && !Rank.sameNode(root, viewsMaker))
         || (search != null && tree.rank() != current.root().rank());
   }
 
