@@ -54,6 +54,7 @@ final class Database {
   private @Nullable Connection connection;
   private boolean exists;
   private boolean writing;
+  private long commitUs;
 
   /**
    * The file's own clock when this run's was 0. It counts only time that has surely passed (X3).
@@ -128,8 +129,14 @@ final class Database {
       throw new StorageFailure("the store " + file + " was removed, and begins again empty", null);
     }
     saveTime();
+    long beganUs = time.elapsedUs().getAsLong();
     update("COMMIT");
+    commitUs = time.elapsedUs().getAsLong() - beganUs;
     writing = false;
+  }
+
+  long commitUs() {
+    return commitUs;
   }
 
   void saveTime() {

@@ -77,6 +77,11 @@ public final class SqliteStorage implements Storage, AutoCloseable {
     database.commit();
   }
 
+  /** How long the last commit took that had anything to write. */
+  long commitUs() {
+    return database.commitUs();
+  }
+
   @Override
   public void rollBack() {
     database.close();

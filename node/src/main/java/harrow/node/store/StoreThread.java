@@ -26,12 +26,20 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the store on a thread of its own, which starts with the first job. All jobs that are waiting
+ * Runs the store on a thread of its own, which starts with the first job. Jobs that are waiting
  * share one transaction, and so one sync of the disk.
  */
 public final class StoreThread implements Store, AutoCloseable {
   /** A longer transaction would save few syncs, and keep its first job waiting. */
   private static final int MAX_BATCH = 1024;
+
+  /**
+   * A transaction takes one job for each so much time that the last commit took, and at least a few
+   * dozen. If it took all of a client's open sends, the disk and the network would work in turn.
+   */
+  private static final long JOB_US = 25;
+
+  private static final int LEAST_BATCH = 64;
 
   private static final long KEEP_TIME_US = 600 * SECOND;
 
@@ -146,7 +154,7 @@ public final class StoreThread implements Store, AutoCloseable {
         long waitUs = Math.max(0, Math.clamp(dueUs, 0, keepTimeUs) - storage.nowUs());
         if (jobs.poll(waitUs, TimeUnit.MICROSECONDS) instanceof Job<?> first) {
           List<Job<?>> batch = new ArrayList<>(List.of(first));
-          jobs.drainTo(batch, MAX_BATCH);
+          jobs.drainTo(batch, Math.clamp(storage.commitUs() / JOB_US, LEAST_BATCH, MAX_BATCH));
           Job.runAll(replicas, batch, answers::add);
           wakeIfNeeded();
         }
