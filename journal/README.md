@@ -14,6 +14,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Telling a receiver of gaps, and what `pub`'s status means](gaps.md)
 - [One store for values and wills](store.md)
 - [Kept messages](kept-messages.md)
+- [Six wrong answers, and the bars of kept messages](kept-truths.md)
 - [The bridge on the node's store](bridge-on-the-store.md)
 - [How MQTT maps onto groups](mqtt-bridge.md)
 - [The client library takes a listener](client-library.md)
