@@ -30,10 +30,12 @@ A file had the same fault and its reverse: its recipients were fixed when the up
 | --- | --- |
 | Dial a second member | A handshake for most leaves of every group at a cold start. The thief supplies the addresses, and behind NAT an honest list would never be complete. |
 | Put the missing into the receipts' hash | It would bind every member, but registers differ for a while among honest nodes, and sends would wait for them. |
-| The neighbour brings another member's signature (G11) | Chosen. It takes two short frames on links that exist, once in a run. |
+| The neighbour brings another member's signature (G12) | Chosen. It takes two short frames on links that exist. |
 
 At first the requests went at once. In a test with ten groups on 256 kbit/s, keys were then late 20 s afterwards: 3.5 of ten groups against 2.1, over 50 seeds. The requests had joined the burst in which the groups formed, and raised the measured capacity by about a tenth.
-Sent 1.5 s later they changed nothing, so they now wait for the register's pacer.
+Sent 1.5 s later they changed nothing, so beyond one a second they now wait for the register's pacer.
+
+Another model then read the rule, and got round it in three ways. The signature left out sightings, so an honest witness signed a short list. And one signature served for the whole run, so it outlasted a split, and a view that listed the lost device as a visitor.
 
 ## Repeats and losses after a kill
 

@@ -5,6 +5,7 @@ import harrow.crypto.Hash;
 import harrow.protocol.frame.RegisterFrame.Attest;
 import harrow.protocol.frame.RegisterFrame.Attestation;
 import harrow.protocol.link.Link;
+import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.Reader;
@@ -41,9 +42,15 @@ final class Corroboration {
   private final Map<Link, Attestation> answers = new LinkedHashMap<>();
 
   private Roster roster = Roster.EMPTY;
-  private List<String> absent = List.of();
+  private Register.Absent absent = new Register.Absent(List.of(), false, false);
   private byte @Nullable [] statement;
   private long list;
+  private boolean isCorroborated;
+
+  /**
+   * Those whom the corroborated view listed as only passing. It says nothing of their belonging.
+   */
+  private List<String> visitors = List.of();
 
   Corroboration(Station station, Register register, Pacer pacer) {
     this.pacer = pacer;
@@ -51,9 +58,24 @@ final class Corroboration {
     this.register = register;
   }
 
-  void onAbsent(Roster view, List<String> names) {
+  /**
+   * A node that comes with one companion or none may have missed anything. With more, one of them
+   * could attest to whatever they had all been told, so asking again would prove nothing.
+   */
+  void onView(Roster next, List<Member> movers) {
+    isCorroborated =
+        isCorroborated
+            && movers.stream()
+                    .filter(each -> !each.name().equals(station.identity.name()))
+                    .limit(2)
+                    .count()
+                == 2
+            && visitors.stream().allMatch(name -> next.indexOf(name) >= 0);
+  }
+
+  void onAbsent(Roster view, Register.Absent latest) {
     roster = view;
-    absent = names;
+    absent = latest;
     statement = null;
   }
 
@@ -77,7 +99,7 @@ final class Corroboration {
 
   /** Whether the list rests on one member's word, although the view has others. */
   boolean isLacking() {
-    return !register.isCorroborated && roster.size() > 2;
+    return !isCorroborated && roster.size() > 2;
   }
 
   boolean isIdle() {
@@ -99,18 +121,29 @@ final class Corroboration {
     byte[] signed = statement();
     owed.entrySet()
         .removeIf(each ->
-            each.getValue().list() == list && serve(each.getKey(), each.getValue(), members));
+            !isBehind
+                && each.getValue().list() == list
+                && serve(each.getKey(), each.getValue(), members));
     if (seeks) {
-      register.isCorroborated =
+      isCorroborated =
           members.size() > 1
               || (members.size() == 1 && isAttested(members.getFirst(), signed, isCalm));
     }
-    return seeks && register.isCorroborated;
+    if (!seeks || !isCorroborated) {
+      return false;
+    }
+    visitors =
+        roster.members().stream()
+            .map(Member::name)
+            .filter(name -> !register.belongs(name))
+            .toList();
+    return true;
   }
 
   private boolean isAttested(Link through, byte[] signed, boolean isCalm) {
     if (!through.equals(consulted)
-        && (!through.isFar() || (isCalm && pacer.allows(through, Pacer.Share.MODEST)))) {
+        && (!through.isFar()
+            || (isCalm && (pacer.takeRequest() || pacer.allows(through, Pacer.Share.MODEST))))) {
       consulted = through;
       new Attest(register.group, list, true).sendTo(through);
       if (through.isFar()) {
@@ -159,15 +192,11 @@ final class Corroboration {
     return false;
   }
 
-  /** Sightings are left out, since members do not pass them on and so need never agree on them. */
   private byte[] statement() {
     if (statement == null) {
-      List<String> registered =
-          absent.stream()
-              .filter(name -> register.find(name) instanceof Registration held && held.isJoin())
-              .toList();
-      Writer out = new Writer(128).text(register.group).raw(roster.digest());
-      statement = Hash.of(LABEL, out.list(registered, (name, to) -> to.text(name)).toBytes());
+      Writer out =
+          new Writer(128).text(register.group).raw(roster.digest()).flag(absent.hasUnnamed());
+      statement = Hash.of(LABEL, out.list(absent.names(), (name, to) -> to.text(name)).toBytes());
       long latest = new Reader(statement).id();
       if (latest != list) {
         list = latest;

@@ -40,6 +40,7 @@ final class Pacer {
 
   private final Map<Link, Sent> lastTo = new HashMap<>();
   private final TokenBucket introductions = new TokenBucket(1, 1);
+  private final TokenBucket requests = new TokenBucket(1, 1);
   private Sent last = new Sent(Agenda.LONG_AGO, 0);
 
   Pacer(Agenda agenda, Links links) {
@@ -59,6 +60,11 @@ final class Pacer {
   /** Whether this node may send its own registration ahead of a comparison. */
   boolean takeIntroduction() {
     return introductions.take(agenda.nowUs());
+  }
+
+  /** Whether a request for an attestation may go out of turn, as for one group a second it may. */
+  boolean takeRequest() {
+    return requests.take(agenda.nowUs());
   }
 
   void onSent(Link link, int bytes) {

@@ -64,9 +64,6 @@ final class Register {
   private byte @Nullable [] digest;
   private long version;
 
-  /** Whether, in this run, two other members have agreed on who is missing (G12). */
-  boolean isCorroborated;
-
   Register(Station station, String group) {
     this.station = station;
     this.group = group;

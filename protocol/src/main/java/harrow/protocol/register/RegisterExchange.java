@@ -106,6 +106,7 @@ public final class RegisterExchange {
     shared.onDecided(roster, witnesses, absentFrom(roster).hasUnsigned(), station.credentials);
     roster = decided;
     crossCheck.onView(decided);
+    corroboration.onView(decided, movers);
     disputes.onListed(decided);
     register.witnessLost(
         unwitnessed.stream().filter(each -> decided.indexOf(each.name()) < 0).toList());
@@ -262,7 +263,7 @@ public final class RegisterExchange {
     versionSeen = register.version();
     absent = register.absentFrom(roster);
     disputes.onMissing(absent.names());
-    corroboration.onAbsent(roster, absent.names());
+    corroboration.onAbsent(roster, absent);
     return true;
   }
 

@@ -1,0 +1,141 @@
+package harrow.security.mesh;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Status;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RegisterFrame.Updates;
+import harrow.protocol.frame.RollCallFrame.Answer;
+import harrow.protocol.frame.RollCallFrame.Holding;
+import harrow.protocol.frame.RollCallFrame.Party;
+import harrow.protocol.ordering.View;
+import harrow.protocol.roster.Delta;
+import harrow.protocol.roster.Member;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** G12: a new node can reach only a stolen member, which tries to hide that a device is missing. */
+class CorroborationTest {
+  private final Mesh mesh = new Mesh(1, 20 * MS);
+  private final List<Host> hosts = new ArrayList<>(mesh.sites(2, 2, 10 * SECOND));
+  private final Host thief = hosts.getFirst();
+
+  @Test
+  void withholdingAloneIsNotEnough() {
+    Host lost = loseOne();
+    Host newcomer = arrive();
+    settle();
+
+    assertIsNotDeceived(newcomer, lost);
+  }
+
+  /** The thief kept the device's registration from the others too, so they have only a sighting. */
+  @Test
+  void aWitnessThatMissesADeviceByASightingDoesNotSignThatNobodyIsMissing() {
+    new Implant(thief)
+        .tamper((from, frame) -> List.of(from.equals("late") ? withheld(frame) : frame));
+    behindTheThief("late");
+    settle();
+    Host lost = loseOne();
+    Host newcomer = arrive();
+    settle();
+
+    assertIsNotDeceived(newcomer, lost);
+  }
+
+  /** For one view the thief lists the lost device as a visitor, and so nobody is absent from it. */
+  @Test
+  void aSignatureOnAViewThatListsTheDeviceFalselyDoesNotOutlastIt() {
+    View view = new Implant(hosts.getLast()).view(GROUP);
+    Member visitor = view.roster().get(view.me()).withSerial(0);
+    Host lost = loseOne();
+    Host newcomer = arrive();
+    settle();
+    Implant hand = new Implant(thief);
+    hand.tamper((from, frame) ->
+        List.of(
+            frame instanceof Answer answer && from.equals(newcomer.name())
+                ? withJoiner(answer, visitor)
+                : frame));
+    Host another = mesh.start(mesh.enrol("another", GROUP), "site-1");
+    mesh.sever(another, newcomer);
+    hosts.add(another.join(GROUP));
+    mesh.await(5 * SECOND, "it is listed", () -> !absenceAt(thief).missing().contains(lost.name()));
+    hand.tamper((_, frame) -> List.of(frame));
+    settle();
+
+    assertIsNotDeceived(newcomer, lost);
+  }
+
+  /** The device comes and is lost while the new node is cut off. */
+  @Test
+  void norDoesOneFromBeforeASplit() {
+    Host newcomer = arrive();
+    settle();
+    hosts.remove(newcomer);
+    newcomer.freeze(true);
+    settle();
+    hosts.add(mesh.start(mesh.enrol("late", GROUP), "site-1").join(GROUP));
+    settle();
+    Host lost = loseOne();
+    newcomer.freeze(false);
+    hosts.add(newcomer);
+    settle();
+
+    assertIsNotDeceived(newcomer, lost);
+  }
+
+  private Host arrive() {
+    Host newcomer = behindTheThief("new");
+    new Implant(newcomer)
+        .tamper((from, frame) -> List.of(from.equals(thief.name()) ? withheld(frame) : frame));
+    return newcomer;
+  }
+
+  private Host behindTheThief(String name) {
+    Host host = mesh.start(mesh.enrol(name, GROUP), "site-0");
+    hosts.stream().skip(1).forEach(other -> mesh.sever(host, other));
+    hosts.add(host.join(GROUP));
+    return host;
+  }
+
+  private static Frame withheld(Frame frame) {
+    return frame instanceof Updates ? new Updates(GROUP, true, List.of()) : frame;
+  }
+
+  private static Answer withJoiner(Answer answer, Member joiner) {
+    List<Party> parties = new ArrayList<>(answer.parties());
+    parties.add(
+        new Party(new Holding(0, 0, 0, new BitSet()), new Delta(0, new BitSet(), List.of(joiner))));
+    return new Answer(GROUP, answer.attempt(), answer.blinded(), parties, answer.bases());
+  }
+
+  private Host loseOne() {
+    Host lost = hosts.removeLast();
+    lost.freeze(true);
+    settle();
+    return lost;
+  }
+
+  private void settle() {
+    mesh.awaitView(30 * SECOND, hosts);
+    mesh.runFor(5 * SECOND);
+  }
+
+  private void assertIsNotDeceived(Host newcomer, Host lost) {
+    assertThat(absenceAt(hosts.get(1)).missing()).as("at an honest member").contains(lost.name());
+    Status.Absence absence = absenceAt(newcomer);
+    assertThat(absence.complete() && !absence.missing().contains(lost.name()))
+        .as("a short list is called complete")
+        .isFalse();
+  }
+
+  private static Status.Absence absenceAt(Host host) {
+    return host.status().groups().getFirst().absence();
+  }
+}
