@@ -114,6 +114,13 @@ public final class Identity {
     return this;
   }
 
+  /** The identity under that credential if it widens this one's, and otherwise as it is. */
+  public Identity under(Credential other) {
+    return other.widens(credential)
+        ? new Identity(key, other, authority, pass, peers, List.of())
+        : this;
+  }
+
   /** A 64-byte signature that {@link Credential#verify} accepts under the same label only. */
   public byte[] sign(String label, byte[] message) {
     return key.signingKey().sign(label, message);

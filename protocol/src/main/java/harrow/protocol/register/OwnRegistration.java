@@ -2,6 +2,8 @@ package harrow.protocol.register;
 
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.crypto.Credential;
+import harrow.crypto.Identity;
 import harrow.protocol.api.Address;
 import harrow.protocol.frame.DeviceFrame.Resign;
 import harrow.protocol.link.Link;
@@ -94,12 +96,7 @@ final class OwnRegistration {
       return;
     }
     Registration next =
-        Registration.sign(
-            station.identityIn(register.group),
-            register.group,
-            station.contact(),
-            serial,
-            station.runKey.id());
+        Registration.sign(signer(), register.group, station.contact(), serial, station.runKey.id());
     // A later credential of this name has the last word.
     if (!(register.find(next.device()) instanceof Registration latest
         && latest.isLaterThan(next))) {
@@ -109,10 +106,19 @@ final class OwnRegistration {
     }
   }
 
+  /** A restored disk may lack the wider credential under which this device last signed (G11). */
+  private Identity signer() {
+    Identity own = station.identityIn(register.group);
+    return register.find(own.name()) instanceof Registration latest
+            && latest.credential().generation() > own.credential().generation()
+            && station.credentials.find(latest.credential()) instanceof Credential later
+        ? own.under(later)
+        : own;
+  }
+
   private @Nullable Registration held() {
     return register.find(station.identity.name()) instanceof Registration latest
-            && latest.credential().generation()
-                == station.identityIn(register.group).credential().generation()
+            && latest.credential().generation() == signer().credential().generation()
         ? latest
         : null;
   }

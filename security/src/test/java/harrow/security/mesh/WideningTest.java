@@ -98,6 +98,23 @@ class WideningTest {
   }
 
   @Test
+  void andCanStillLeaveAndJoin() {
+    Identity narrower = bo.identity();
+    runBoAs(narrower.under(mesh.ca.widen(narrower.credential(), List.of(BOATS))));
+    runBoAs(narrower);
+    Host restored = hosts.get(1);
+
+    restored.resign(GROUP);
+    mesh.runFor(5 * SECOND);
+    assertThat(restored.engine().resign(mesh.nowUs(), GROUP)).isNotEmpty();
+    assertThat(ana.engine().bulk().belonging(GROUP).left()).containsExactly(bo.name());
+
+    restored.join(GROUP);
+    mesh.runFor(15 * SECOND);
+    assertBoIsOwedAsOneAndPresentAs(1);
+  }
+
+  @Test
   void aReplacedDeviceIsNotOwedWhatItsReplacementIs() {
     runBoAs(mesh.enrol(bo.name(), GROUP, BOATS));
     runBoAs(bo.identity());
