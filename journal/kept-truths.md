@@ -1,6 +1,6 @@
 # Six wrong answers, and the bars of kept messages
 
-Each mend has a test. Those of the first five were seen to fail with the mend taken out.
+Each mend has a test. Those of the next four sections were seen to fail with the mend taken out.
 
 ## Sends without outcomes at a stop
 
@@ -53,6 +53,18 @@ These are `store-costs kept-thin`, for 1,000 messages of 200 bytes.
 | each message is written as its difference from the last, and runs are twice as long, three runs | 75 to 78% | 11.1 to 12.0 s |
 
 That is still only 36% of the link's own rate. Five seconds go on the slow start, and one on the round trip between two replies.
+
+## Sends a second
+
+The bar of 5,000 is missed. These are `store-costs kept` on 32 idle cores, three runs of each in turn.
+
+| change | before | after |
+| --- | --- | --- |
+| a sender checks no signature of its own, with all else since `564a5c32` | 3,343, 3,376, 3,893 | 3,212, 3,538, 4,108 |
+| a transaction takes 64 jobs, not 1,024 | 3,835, 3,637, 3,682 | 4,022, 4,248, 3,522 |
+
+The first took the sender's own thread from about 145 to 52 µs a message. No thread now needs over 120 µs, so 8,000 a second should be possible. But the 1,000 open sends pass each stage in a few clumps, and the stages' times add up.
+I guessed that the store made the clumps. Smaller transactions gained 9% at the median, which is within the noise. A receiver still takes hundreds of messages in one cycle, with a signature to check for each. One signature for each transaction would end that, and was not built.
 
 ## Memory
 
