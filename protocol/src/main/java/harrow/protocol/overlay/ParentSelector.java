@@ -59,6 +59,9 @@ public final class ParentSelector {
   /** The root that made the view. New ranks may have made another its best, which is no loss. */
   private long viewsMaker;
 
+  /** When the view was installed. Its root may not have heard of any offer from before. */
+  private long viewUs = LONG_AGO;
+
   /** The way to the root of a parent that has left politely, until it has had time to answer. */
   private @Nullable Place leaversWay;
 
@@ -78,6 +81,7 @@ public final class ParentSelector {
   /** A new view has brought a new roster. */
   public void reshape(Shape newShape) {
     shape = newShape;
+    viewUs = agenda.nowUs();
     viewsMaker = tree.place().root();
     redirection.onView(agenda.nowUs());
     aimAt(redirection.parentIn(newShape));
@@ -324,7 +328,7 @@ public final class ParentSelector {
     long rootsTurnUs = Promised.FADE_US + 2 * tree.roundTripUs();
     // Under an unsure parent the root may be moving already, and be called without us.
     if (parent != null && !offer.invites()) {
-      if (parent.place.sure() && agenda.due(offer.atUs() + rootsTurnUs)) {
+      if (parent.place.sure() && agenda.due(Math.max(offer.atUs(), viewUs) + rootsTurnUs)) {
         offers.askAgain(offer);
       } else {
         offers.passUp(offer, parent.link);
