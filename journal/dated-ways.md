@@ -36,7 +36,11 @@ A marker also no longer waits for the proof of the one before (O13). Verdicts on
 
 Waiting for a fresh lead slows the reply to an invitation, and helpers held their answers for those replies: `hunt-4316` was late in 8 of 24. A helper now does not wait for a member that the root can reach.
 
+An offer that was older than the view counted as one that the root had let pass. In `hunt-3520` a member then crossed alone, and took 8 s to fetch its old view's tail by way of the new root. The root's turn now starts with the view. That fetch is still as slow.
+
 ## Left
+
+`hunt-3411` is in time by only 0.1 s. When a view changes the ranks during a heal, its new best member can hang from a tree of the old ranks: one draw of `hunt-18128` healed 16 s late.
 
 A root that is left with one far member that is no head is found only after the rest have their view, in a third of the runs at 600 ms. They could know only by making every crash of a root a round trip slower.
 The same trade decides B302: a fade that ends on a longer route looks like a cut for 0.8 s.
