@@ -23,7 +23,7 @@ That is about 28, and 0.45 ms for each wake-up. The old law went by a node's own
 | The lab asks for the status without the groups | The status had been 30% of a simulation with many views. Real nodes showed about 0.003 cores, together with other changes. **This lightens the workload, and makes no node cheaper.** |
 | No signatures on a flood after a pause, or when all groups begin at once (O7) | Small, the first second's p50 and p99: 947 and 1,635 before; 572 and 922, and 303 and 572, after; 428 and 672 with no signing at all. |
 | An idle register rests; only a view's new members are looked at; three scans fewer | Not timed alone. They were about 8% of a profile. With a wider drill, one short pair gave 0.070 to 0.068 cores, and no shorter wait. |
-| A second level in sites of 17 to 31 (T2) | Small, one site of 27 with three parents below its head: the head fell from 0.315 to 0.149 cores for the same total, and messages over 500 ms from 5,422 to 4,130. |
+| A second level in sites of 17 to 31 (T2) | Small, one site of 27 with three parents below its head: the head fell from 0.315 to 0.149 cores for the same total, and messages over 500 ms from 5,422 to 4,130. Short, three seeds: p99 883 to 1,024, 1,803 to 1,375, and 951 to 938; p50 212 to 236, 283 to 261, and 215 to 229; the busiest node 0.37 to 0.26 cores. It costs on a machine with room and pays on a full one, so we kept it. |
 | `SCHED_BATCH`, so that a node which is woken does not push its waker off the core | The same run, lab included: 0.076 to 0.068 cores, p50 284 to 210, and 3,006 over 500 ms. One heal took 3.3 s, which was not traced. |
 
 ## A burst
