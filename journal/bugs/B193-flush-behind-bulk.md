@@ -1,5 +1,7 @@
 # B193: other groups' bulk makes a key late at a thin site
 
+*Partly superseded by [one admission limit](../one-limit.md).*
+
 **How it showed.** Four groups were flooded with `bulk`, and a node was killed. A site on 512 kbit/s had its last key after 10 s. With the same flood in one group it took 2.8 s.
 
 **Cause.** Each group kept at least 24 KiB numbered ahead, however small its share of the link, and all of that must be flushed. Groups that have their key already flood the link again meanwhile.

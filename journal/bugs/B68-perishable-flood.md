@@ -1,5 +1,7 @@
 # B68: a flood of perishable sends holds everything else up for a minute
 
+*Partly superseded by [one admission limit](../one-limit.md).*
+
 **How it showed.** For 50 s, reports with a `hold_ms` of 2 s are offered at several times what satellite uplinks carry. On the simulator at 823493d the urgent sends' p99 was 32 to 50 s, against 1.6 s without the flood.
 
 **Cause.** First, [B67](B67-urgent-under-flood.md)'s. Second, acknowledgements come in lumps there, and the sequencer took a lump for speed: it numbered 8 s of messages ahead, where it means 4. An urgent one waited for room, and then for all of those.
