@@ -70,6 +70,8 @@ These are on seeds that nothing was tuned to, but for two of `thin-root`'s three
 | `slow-drain`, draws that fail | all | 6 of 10 | none |
 | a flood among three real nodes, rate against Corosync's | 0.68 and 0.66, just before | 0.70 and 0.64 | no less |
 
+That flood may have slowed all the same. On another machine, the runs that did not wait for a processor gave 103,000 and 106,000 messages a second before, and 95,000 after. Those that did gave 53,000 before, and 78,000 twice after.
+
 `survey/mixed-92` pays for its keys' room: its wait p99 was 15 to 26 s, and is now 31 s in the mean of six draws. Without the pacing, or without the quarter, two runs each had 18 to 24 s.
 `churn-on-dishes` is still slower than at 4fefa38b.
 
