@@ -70,4 +70,4 @@ Not tried: letting a saturated node put off the messages of the groups that it h
 
 The simulator showed a milder collapse than the machines did, and its division of a packet's cost among wake-ups, packets and bytes is a guess. One large machine cannot run 1,000 nodes at this load.
 So: **does `storm-1000` hold on 250 one-core machines, and does a real node on a shared core read its load as the simulated one does?**
-It has not been asked yet, since the simulator still fails. Its prices are also older than the event-driven engine and the cheaper start of a JVM.
+It was asked once [the restart](starved-nodes.md) had been mended: see [the runs](storm-1000.md).

@@ -52,7 +52,7 @@ The seeds differ, since each round kept the worst of the last.
 - **The simulator's error was not the cause,** though it was real. It told a cold node a thirtieth of how late its packets left. Mending it alone changed nothing. It now forecasts that time and holds the packet to it, on cold cores only, so a warm machine's prices and timing are as they were.
 - **A provisional rank for every joiner without a label.** A group's first complete view was then made by the wrong root, and was followed by a needless one in half the draws of `crowd-1`. It now applies only under pressure.
 - **Joining late on purpose** was considered. A simulated compiler has a fixed amount to do, so a node that idled for 4 s would be warm. A real one compiles what is run, so the gain would have been the model's.
-- **Ranking cold nodes last** was not built. The root would then move at the next fault, and add a view to it.
+- **Ranking cold nodes last** was not built at first, for fear that the root would then move at the next fault. [Real machines](storm-1000.md#the-second-run) showed the need, and such a node now stays aside.
 
 ## The question for real machines
 

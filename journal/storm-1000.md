@@ -33,8 +33,21 @@ The simulator kept every promise, but its wait p99 was 64 s. The build was sent 
 | drill, two nodes | 14.4 s | 3,700 | 280 | 210 | 3,150, 350, 110 |
 
 The simulator's three prices were scaled by those ratios. The calibration against the collapse ran with the first row's, and no other price has changed.
-The deadline of a heal runs from when a node listens, so **much of what the drill gains on that deadline is time moved out of it.** The true gain is the others': a site that is away holds up nobody, and a cold one holds up every group that it is in.
+The deadline of a heal runs from when a node listens, so **much of what the drill gains on that deadline is time moved out of it.** The true gain is the others': a site that is away holds up no send, and a cold one holds up every group that it is in.
+The lab does charge for a slow start. From 10 s after a restart, the waits of a group run on until the restarted nodes are in its view.
 
 Compiling later instead saved little. Over the first 13 s a node took 3.5 s at a tenth of the usual thresholds, 3.1 at the usual ones, 3.2 at five times, and 3.0 with less inlining.
 
 **The question for the second run:** do warm nodes, with slow machines kept from relaying, keep the deadlines on machines that are this dear?
+
+## The second run
+
+One heal of 333 was 284 ms late, and nothing else failed. Three things were left.
+
+1. **A cold node took over as root.** Real nodes are slower to find their site than simulated ones, perhaps because the tunnel waits for the same core, which no timestamp shows. That is inferred from the views: after each machine's join came a second view, under another root.
+   The last machine took 30 s to listen, and held the best-ranked node of two groups. Such a joiner now stands aside (T1). In a small scenario with staggered starts, the views that only moved the root fell from 7 to 1.
+   That change alone made `site-restart` fail, at the old prices of a start, with a heal of 13.5 s. An ended view's last messages waited behind 128 KiB of other groups' on a link that let 3 KiB through at a time. With little else queued for a starved peer, and a least window of 6 KiB, it healed in 9.2 s.
+2. **The busy group's root was on a slow machine.** It was down to one child and 85% busy, and fell a minute behind after the heal. The backlog drained within about 20 s of the surge's end. Nothing yet moves a root for its processor. The nomination of T1 might carry that.
+3. **In calm the median wait is about a second,** and the p99 two, which is twice the simulator's. 16,000 children were handed on, so trees are deep, and each hop waits for a tunnel, a node and often the lab's delay line on a full core.
+
+**The question for the third run:** does a restarted site keep its deadline once its nodes cannot become roots?
