@@ -1,9 +1,47 @@
 # Past runs of the outside checks
 
-These are the runs up to `4fefa38b`, as they were written down at the time. [Checking promise 8](checking-promise-8.md) has the later ones,
+These are the runs at the freeze of wire 7 and those up to `4fefa38b`, as they were written down at the time. [Checking promise 8](checking-promise-8.md) has some of those between,
 and [docs/promises.md](../docs/promises.md) says what is checked today.
 
 ## Runs
+
+### The freeze of wire 7
+
+**No key, order, outcome or incarnation was wrong in 551,257 sends. But one split was late, and a kill cost a client five kept messages.**
+The checkers are [the frozen one](#against-the-frozen-list) and extended copies, run by a model that had written none of the code. Every seed was fresh and ran once. Up to about 110 nodes shared four to eight cores, which were mostly full.
+
+| code | checker, seed | sends | slowest split, heal | broken |
+| --- | --- | --- | --- | --- |
+| `71670903` | frozen, 63012 | 139,920 | 3.5 s, 5.9 s | none. One miss of `hold_ms` was excused by 1.8 s of lag |
+| `71670903` | churn, kept, relays, metered sites, floods and proofs, 47625 | 77,828, and 7,294 in the kept group | 4.2 s, 3.9 s | **five kept messages**; P33 |
+| `71670903` | promise 8 and the store: plain, 70 | 37,187 | 2.3 s, 4.2 s | none |
+| `46ad9f51` | frozen, 8562 | 139,669 | **5.34 s**, 6.4 s | **P22**, on 2 sides of 286 |
+| `46ad9f51` | frozen, 21861 | 140,329 | 4.1 s, 6.2 s | none |
+| `e9cba66a` | frozen, three minutes at 500 ms, 81634 | 7,664 | 3.0 s, 4.4 s | none |
+| `e9cba66a` | relays, 55820 | 8,660 | 0.8 s, 1.1 s | P33 |
+
+Only the last two runs, and one of `./harrow demo`, had the last change to the protocol, `18242e7c`.
+
+- **The late split** fell a second after every member had sent a burst, on uplinks of 128 kbit/s. The flooded group took 5.34 s, and a quiet one beside it 5.13 s. No wait for a core was recorded near it. The cause was not traced.
+- **The five kept messages** were delivered within milliseconds of their node's SIGKILL. `follow` and `log` had them after the restart, but the client without a cursor never did. By the code, the store could commit a live message as read before the socket was written. Another 44 were repeated after a kill, as is allowed.
+  The checker also wanted outcomes for two sends that it wrote after their nodes' kills.
+- **P33** says that all traffic is UDP, and is older than relays. A search for a silent relay uses TCP (W8). The counted packets were not inspected.
+- **Relays.** No payload, group name or grant was found in their memory or in the clear between sites. A member's memory had 9,034, 558 and 166. In the first run that control was not in the group that was searched for, which is why there was a second.
+- **Metered sites** of three, cut or killed while idle, kept the deadlines, and 30 fades in a group changed nothing. One idle minute came to 7.8 MB a day at 60 ms, and 6.0 at 600 ms.
+- **Floods** of four times a 1 Mbit/s uplink, from every member and with the root killed, broke nothing. Two nodes got SIGTERM with about 2,200 sends open, answered all, and exited within 1.6 s. Elsewhere one exit took 5.2 s, within the checker's allowance.
+- **Proofs.** Beside 750 messages a second in other groups, all 450 deliveries of a quiet group were proved. Beside a flood of the uplink, 207 of 314 were, which O7 allows.
+
+**Attacks on corroboration (G12).** Three were written from the code, and are `CorroborationTest`. Two let one member make a short list complete, since an attestation lasted for the node's run: hiding a device that came and went during a split, and listing the lost device as a visitor for one view.
+The second worked only after the rule's author had repaired the test. Both are mended. The third, a witness that knows the device by a sighting alone, did not work even before.
+
+**Changed tests.** Two older ones had become weaker with the admission limit: that a sender seals nothing once its oldest message is late, and that a second view in a row numbers little. The first hid 16 s of sealing behind a stall, which is mended. Both are back, the second for congested uplinks only, and with a bound of 10 messages in 2 s for 3 in 1 s.
+
+**Changes to the lab that favour the new code** in a comparison with `564a5c32` or earlier:
+
+- It asks for `status` without the groups after each view, which is less work for a real node.
+- Its relays have no grants.
+- `one-core.toml` has cheaper cold nodes and a dearer start, which no deadline counts. On a cold core, packets leave at a forecast time.
+- A catch-up with a thinner site has a row of its own, which lowers the plain row.
 
 ### The second timing layer
 
