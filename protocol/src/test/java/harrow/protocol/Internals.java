@@ -78,7 +78,7 @@ public final class Internals {
 
   /** The weight of what the attempt under way has fetched of old views. */
   public int fetchedWeight(String group) {
-    return read(group(group), "seat", "rekey", "flush", "fetchedWeight");
+    return read(group(group), "seat", "rekey", "latestFlush", "flush", "fetchedWeight");
   }
 
   public long expressBytesQueued() {
