@@ -111,18 +111,23 @@ final class GroupKept {
       miss(live, heard);
       return message;
     }
+    MessageId id = live.id(author.name());
     Digest feed = live.header().id(group, author);
     require(
-        sends.isOwn(live.id(author.name()), message.payload())
-            || live.post().isSignedBy(author, feed),
+        sends.isOwn(id, message.payload()) || live.post().isSignedBy(author, feed),
         "not its sender's");
     if (!desk.jobs.offer(
         group,
         512 + message.payload().bytes().length,
-        replica -> replica.kept().onLive(author, live, place, heard))) {
+        replica -> {
+          replica.kept().onLive(author, live, place, heard);
+          if (heard) {
+            // In the same transaction, since the disk may be quicker than the client's socket.
+            replica.kept().reader().mark(List.of(id), true);
+          }
+        })) {
       miss(live, heard);
     } else if (heard) {
-      MessageId id = live.id(author.name());
       inbox.onHeardLive(id);
       queued.add(id);
     }

@@ -16,9 +16,6 @@ final class QueuedLive {
   private final String group;
   private final List<MessageId> queued = new ArrayList<>();
 
-  /** So many of the first are unread on the disk. Most leave in their own cycle, and never are. */
-  private int marked;
-
   QueuedLive(StoreDesk desk, String group) {
     this.desk = desk;
     this.group = group;
@@ -44,25 +41,14 @@ final class QueuedLive {
         || desk.isStopping()
         || clients.stream().anyMatch(client -> client.backlogBytes() == 0)) {
       release(queued.size());
-      return;
-    }
-    mark(queued.subList(marked, queued.size()), true);
-    marked = queued.size();
-    if (marked > MAX_MESSAGES) {
-      release(marked / 2);
+    } else if (queued.size() > MAX_MESSAGES) {
+      release(queued.size() / 2);
     }
   }
 
   private void release(int count) {
-    mark(queued.subList(0, Math.min(count, marked)), false);
+    List<MessageId> ids = List.copyOf(queued.subList(0, count));
     queued.subList(0, count).clear();
-    marked = Math.max(0, marked - count);
-  }
-
-  private void mark(List<MessageId> some, boolean unread) {
-    if (!some.isEmpty()) {
-      List<MessageId> ids = List.copyOf(some);
-      desk.jobs.tell(group, replica -> replica.kept().reader().mark(ids, unread));
-    }
+    desk.jobs.tell(group, replica -> replica.kept().reader().mark(ids, false));
   }
 }

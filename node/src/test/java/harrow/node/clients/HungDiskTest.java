@@ -22,8 +22,10 @@ import harrow.protocol.store.Will;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -43,6 +45,7 @@ class HungDiskTest {
   private Replicas replicas;
   private Client ana;
   private boolean hangs;
+  private Runnable afterCommit = () -> {};
 
   /** While it hangs, one job is stuck in its sync and the others have not begun. */
   private final class HangingStore implements Store {
@@ -73,6 +76,7 @@ class HungDiskTest {
     public void poll(Replicas.Outputs outputs) {
       while (!jobs.isEmpty() && (!hangs || answers.isEmpty())) {
         replicas.transact(jobs.remove());
+        afterCommit.run();
       }
       if (!hangs) {
         replicas.advance();
@@ -141,6 +145,28 @@ class HungDiskTest {
     pair.runFor(SECOND);
     assertThat(unreadOnDisk()).isEmpty();
     assertThat(ana.heard).as("repeats").isEmpty();
+  }
+
+  @Test
+  void andIsSoFromItsFirstCommit() {
+    hangs = false;
+    ana.backlogBytes = 1;
+    Set<Integer> unreadAtCommits = new HashSet<>();
+    afterCommit =
+        () -> {
+          if (!ana.all(Notice.Message.class).isEmpty()) {
+            replicas.advance();
+            if (!replicas.of(GROUP).kept().reader().after(null, 1).entries().isEmpty()) {
+              unreadAtCommits.add(unreadOnDisk().size());
+            }
+          }
+        };
+    ask(
+        new KeptRequest.Keep(
+            new Request.Send(GROUP, "order", new Payload(new byte[1], false)), 60, "", null));
+    pair.runFor(3 * SECOND);
+
+    assertThat(unreadAtCommits).containsExactly(1);
   }
 
   private List<PostReader.Entry> unreadOnDisk() {
