@@ -3,6 +3,22 @@
 **The problem.** [Starved nodes](starved-nodes.md) let the simulator pass `storm-1000`, and ends with the question for real machines. The reports are in [results/storm-1000](results/storm-1000).
 Each build went to the machines only after it had passed the whole scenario on the simulator.
 
+| | first | second | third |
+| --- | --- | --- | --- |
+| the build was just before | `f353d98d` | `3d6e382c` | `3473c278` |
+| simulated wait p99, s | 64.3 | 2.7 | 2.7 |
+| messages missed | 0 | 0 | 0 |
+| deadlines broken | 30 | 1 | 0 |
+| needless views; evictions | 41; 13 | 0; 0 | 0; 1 |
+| slowest split, ms | 5,911 | 4,417 | 4,903 |
+| slowest heal after the restart, ms | 14,107 | 10,284 | 6,045 |
+| restarted nodes listen after, s | 2 to 4 | 11 to 30 | 14 to 27 |
+| from the restart until its last view, s | 19 | 41 | 33 |
+| wait p50; p99, s | 1.2; 79 | 1.0; 24 | 1.2; 72 |
+| machines busy; the lab's cores | 65%; 0.104 | 65%; 0.105 | 67%; 0.112 |
+
+Each run had other machines, and cost about 45 core-hours.
+
 ## The first run
 
 The simulator kept every promise, but its wait p99 was 64 s. The build was sent all the same, to learn early what only machines could show. It did not hold, for four reasons.
@@ -51,3 +67,17 @@ One heal of 333 was 284 ms late, and nothing else failed. Three things were left
 3. **In calm the median wait is about a second,** and the p99 two, which is twice the simulator's. 16,000 children were handed on, so trees are deep, and each hop waits for a tunnel, a node and often the lab's delay line on a full core.
 
 **The question for the third run:** does a restarted site keep its deadline once its nodes cannot become roots?
+
+## The third run
+
+It kept every promise, missed nothing and made no needless view. That is one run, and its margins were a tenth of a second, for a split and for a join that met the restart. A restart still takes two to four views in most groups, since its machines come up seconds apart.
+
+**The bar on waits, 1,500 ms, was missed by a factor of 48.** Three things each put it out of reach.
+
+- The busy group fell two minutes behind. Nine different nodes and four links were named as its bottleneck in turn, so moving the root alone would not cure it. Whether it was worse than in the second run because of the machines or the code is not known. Only one of its members need be slow, and a starved one is also sent less (L20), which may itself be a limit.
+- The slow start of two sites adds 10 to 20 s to the waits of a third of the groups, for about 12 s of the 200.
+- Even the calmest seconds of a whole network had a p99 of 2 s.
+
+`storm-300` with `dear-core.toml` behaves much like these machines, and takes ten core-minutes. It is the place to try more. Two packets failed authentication in this run, which was not looked into.
+
+`storm-4000` was not run. Neither were `one-2000` and `region-10000`, and `slow-restart` ran under only a few seeds after each change, all of which passed.
