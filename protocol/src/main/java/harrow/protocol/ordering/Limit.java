@@ -175,11 +175,12 @@ final class Limit {
    * It takes up to two round trips for an entry to be acknowledged, and as many again allow for
    * loss. The rest is longer than a verdict takes, so that a cut alone stops no numbering. On a
    * congested path that would all be queue, ahead of the keys, while repairs take longer. If there
-   * are urgent messages to wait in that queue, repairs are left to cost the others some pace.
+   * are urgent messages to wait in that queue, repairs are left to cost the others some pace, and
+ * so they are on any path that could fill.
    */
   private long horizonUs() {
-    return path.congested
-        ? Promised.FADE_US + (isRecent(urgentUs) ? 3 : 5) * path.roundTripUs
+    if (isRecent(urgentUs) && (path.congested || !path.ample)) { return Promised.FADE_US + 2 * path.roundTripUs; }
+ return path.congested ? Promised.FADE_US + 5 * path.roundTripUs
         : 3 * Promised.FADE_US + 4 * path.roundTripUs;
   }
 
