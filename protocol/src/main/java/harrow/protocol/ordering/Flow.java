@@ -2,6 +2,7 @@ package harrow.protocol.ordering;
 
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame;
@@ -54,6 +55,9 @@ final class Flow {
   private long spreadUpTo = Long.MAX_VALUE;
   private long pacedUpTo;
 
+  /** What the log had carried when every member was last in the tree. */
+  private long fedWeight;
+
   Flow(View.Context context, View.Parts parts, long view, Followers followers, boolean numbers) {
     station = context.station();
     this.view = view;
@@ -92,6 +96,18 @@ final class Flow {
     if (hasNewSites && !hasWord && !isLocal()) {
       admission.doubt();
     }
+  }
+
+  /**
+   * No link holds the numbering back for a member that is out of the tree, yet it must fetch it
+   * all.
+   */
+  private long roomWhileUnfed() {
+    if (!stability.isSettled() || followers.covered().cardinality() == roster.size()) {
+      fedWeight = log.carried();
+      return Long.MAX_VALUE;
+    }
+    return fedWeight + Payload.MAX_BYTES - log.carried();
   }
 
   private Limit.Path path() {
@@ -168,7 +184,7 @@ final class Flow {
     log.onAcknowledged(followers.acknowledgedByAll());
     limit.setPath(path());
     sampler.poll(station.nowUs());
-    appetite = Math.min(appetite, limit.pacedRoom());
+    appetite = Math.min(Math.min(appetite, limit.pacedRoom()), roomWhileUnfed());
     if ((followsUnsettled && !stability.isSettled())
         || (station.isChangingViews && backpressure.carriesRollCall())) {
       long unacknowledged = log.carried() - log.acknowledgedWeight();

@@ -176,11 +176,14 @@ final class Limit {
    * loss. The rest is longer than a verdict takes, so that a cut alone stops no numbering. On a
    * congested path that would all be queue, ahead of the keys, while repairs take longer. If there
    * are urgent messages to wait in that queue, repairs are left to cost the others some pace, and
- * so they are on any path that could fill.
+   * so they are on any path that could fill.
    */
   private long horizonUs() {
-    if (isRecent(urgentUs) && (path.congested || !path.ample)) { return Promised.FADE_US + 2 * path.roundTripUs; }
- return path.congested ? Promised.FADE_US + 5 * path.roundTripUs
+    if (isRecent(urgentUs) && (path.congested || !path.ample)) {
+      return Promised.FADE_US + 2 * path.roundTripUs;
+    }
+    return path.congested
+        ? Promised.FADE_US + 5 * path.roundTripUs
         : 3 * Promised.FADE_US + 4 * path.roundTripUs;
   }
 
