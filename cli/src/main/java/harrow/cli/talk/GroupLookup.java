@@ -15,7 +15,7 @@ record GroupLookup(Client aside) {
   /**
    * Together they are well short of the time for which a node bears a client that does not read.
    */
-  private static final int POLLS = 10;
+  private static final int POLLS = 30;
 
   private static final Duration POLL = Duration.ofMillis(100);
 
@@ -27,7 +27,7 @@ record GroupLookup(Client aside) {
     return find(group).map(Status.Group::missingComplete).orElse(false);
   }
 
-  /** Gives a node that has just joined a moment to learn who is missing. */
+  /** Gives a node that has just joined time to learn who is missing, and to have that attested. */
   void awaitAllMissing(String group) {
     for (int poll = 0; poll < POLLS && !knowsAllMissing(group); poll++) {
       LockSupport.parkNanos(POLL.toNanos());
