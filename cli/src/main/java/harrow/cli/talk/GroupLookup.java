@@ -12,9 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Asks the node about a group, on a client of its own: a listener cannot wait for its own. */
 record GroupLookup(Client aside) {
-  /**
-   * Together they are well short of the time for which a node bears a client that does not read.
-   */
+  /** Together they allow for a comparison and an attestation (G12) on the longest round trip. */
   private static final int POLLS = 30;
 
   private static final Duration POLL = Duration.ofMillis(100);

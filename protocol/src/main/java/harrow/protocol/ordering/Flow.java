@@ -107,7 +107,9 @@ final class Flow {
       fedWeight = log.carried();
       return Long.MAX_VALUE;
     }
-    return fedWeight + Payload.MAX_BYTES - log.carried();
+    long unacknowledged = log.carried() - log.acknowledgedWeight();
+    return Math.min(
+        fedWeight + Payload.MAX_BYTES - log.carried(), limit.weightBesideKeys() - unacknowledged);
   }
 
   private Limit.Path path() {
