@@ -77,3 +77,11 @@ That flood may have slowed all the same. On another machine, the runs that did n
 
 The worst networks have a crash every second for ten seconds. No view settles meanwhile, so few sends get an outcome, and at 40% of capacity the backlog takes as long again to drain. No limit cures that.
 `slow-drain` has thirty senders each begin one message of 60 kB at once. An idle sender may always seal one, so that is still 1.8 MB.
+
+## What the whole set of trials then showed
+
+| trial | fault | change |
+| --- | --- | --- |
+| `flood-on-satellite` | 15 of 83 draws failed, against 2 of 91, mostly by the urgent wait | With urgent messages, the horizon is a fade and two round trips on any path that is not ample. Of eight draws, 3 failed with only the wider condition, 1 with only the shorter horizon, and none with both. |
+| `hunt-3520` | In one draw of 60 a heal never ended in time. The only child had crossed to a better tree, so no link held its sequencer back. | At most 64 KiB are numbered while a member is out of the tree. None of 162 draws then broke a ceiling. |
+| `hunt-848920` | One draw of ten was 6.2 s late, behind a flush of 120 entries that were numbered after the verdicts. None of the baseline's 220 was over 3.5. | Meanwhile a congested path also gets only the share that it has beside keys. Ten draws then kept the ceiling, which is too few to show that this is the cure. |
