@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a node from taking one neighbour's word for who is missing (G12). That neighbour must bring
  * another member's signature on the same list, so the node needs no second link. Each collection
- * has an entry for each neighbour at most.
+ * has two entries for each neighbour at most.
  */
 final class Corroboration {
   private static final String LABEL = "harrow absent from view";
@@ -29,15 +29,19 @@ final class Corroboration {
   /** A request and its answer, with the packets that carry them. */
   private static final int EXCHANGE_BYTES = 250;
 
+  /** A neighbour may want a signature for itself, and this node's for somebody else. */
+  private record Asker(Link link, boolean byAnother) {}
+
   private final Station station;
   private final Register register;
   private final Pacer pacer;
 
   /** The requests that wait for this node's list to be the one that they name. */
-  private final Map<Link, Attest> owed = new LinkedHashMap<>();
+  private final Map<Asker, Attest> owed = new LinkedHashMap<>();
 
-  // These three are about the present list.
+  // These four are about the present list.
   private @Nullable Link consulted;
+  private @Nullable Attestation brought;
   private final Set<Link> asked = new HashSet<>();
   private final Map<Link, Attestation> answers = new LinkedHashMap<>();
 
@@ -80,26 +84,36 @@ final class Corroboration {
   }
 
   void onAttest(Link from, Attest request) {
-    owed.put(from, request);
+    owed.put(new Asker(from, request.byAnother()), request);
   }
 
   void onAttestation(Link from, Attestation answer) {
-    if (answer.list() == list && (asked.contains(from) || from.equals(consulted))) {
+    if (answer.list() == list && from.equals(consulted) && !answer.witness().equals(from.name())) {
+      brought = answer;
+    } else if (answer.list() == list && asked.contains(from)) {
       answers.put(from, answer);
     }
   }
 
   /** The link is no edge of the tree any more, or has lost what was on it. */
   void forget(Link link) {
-    owed.remove(link);
+    owed.keySet().removeIf(asker -> asker.link.equals(link));
     asked.remove(link);
     answers.remove(link);
-    consulted = link.equals(consulted) ? null : consulted;
+    if (link.equals(consulted)) {
+      consulted = null;
+      brought = null;
+    }
   }
 
   /** Whether the list rests on one member's word, although the view has others. */
   boolean isLacking() {
     return !isCorroborated && roster.size() > 2;
+  }
+
+  /** An edge that was made anew may have lost the request at its other end. */
+  void askAgain() {
+    consulted = brought == null ? null : consulted;
   }
 
   boolean isIdle() {
@@ -123,7 +137,7 @@ final class Corroboration {
         .removeIf(each ->
             !isBehind
                 && each.getValue().list() == list
-                && serve(each.getKey(), each.getValue(), members));
+                && serve(each.getKey().link, each.getValue(), members));
     if (seeks) {
       isCorroborated =
           members.size() > 1
@@ -145,12 +159,13 @@ final class Corroboration {
         && (!through.isFar()
             || (isCalm && (pacer.takeRequest() || pacer.allows(through, Pacer.Share.MODEST))))) {
       consulted = through;
+      brought = null;
       new Attest(register.group, list, true).sendTo(through);
       if (through.isFar()) {
         pacer.onSent(through, EXCHANGE_BYTES);
       }
     }
-    if (!(answers.get(through) instanceof Attestation answer)) {
+    if (!(brought instanceof Attestation answer)) {
       return false;
     }
     int place = roster.indexOf(answer.witness());
@@ -161,7 +176,7 @@ final class Corroboration {
             instanceof Credential witness)) {
       return false;
     }
-    answers.remove(through);
+    brought = null;
     return witness.grants(register.group) && witness.verify(LABEL, signed, answer.signature());
   }
 
@@ -201,6 +216,7 @@ final class Corroboration {
       if (latest != list) {
         list = latest;
         consulted = null;
+        brought = null;
         asked.clear();
         answers.clear();
       }

@@ -121,7 +121,10 @@ final class CrossCheck {
   }
 
   void onUpdates(Link from, Updates updates) {
-    if (witnesses.get(from) instanceof Witness witness) {
+    // One that was a neighbour until now may still say that it is not done, which answers nothing.
+    if (witnesses.get(from) instanceof Witness witness
+        && (updates.done()
+            || (witness.answer != Answer.UNASKED && !updates.registrations().isEmpty()))) {
       witness.inbox.addAll(updates.registrations());
       witness.answer = updates.done() ? Answer.WHOLE : Answer.COMING;
     }

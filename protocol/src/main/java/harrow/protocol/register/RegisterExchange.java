@@ -234,6 +234,9 @@ public final class RegisterExchange {
   }
 
   private void followTree() {
+    if (hasTreeChanged()) {
+      corroboration.askAgain();
+    }
     List<Link> links = tree.neighbours();
     links.forEach(this::neighbour);
     for (Link link : List.copyOf(neighbours.keySet())) {

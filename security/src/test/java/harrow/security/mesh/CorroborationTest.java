@@ -11,12 +11,15 @@ import harrow.protocol.frame.RegisterFrame.Updates;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Party;
+import harrow.protocol.network.Network;
 import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Delta;
 import harrow.protocol.roster.Member;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** G12: a new node can reach only a stolen member, which tries to hide that a device is missing. */
@@ -24,6 +27,48 @@ class CorroborationTest {
   private final Mesh mesh = new Mesh(1, 20 * MS);
   private final List<Host> hosts = new ArrayList<>(mesh.sites(2, 2, 10 * SECOND));
   private final Host thief = hosts.getFirst();
+
+  @Test
+  void honestNodesSoonKnowAllWhoAreMissingHoweverTheyCameTogether() {
+    List<String> unsure = new ArrayList<>();
+    for (int seed = 0; seed < 400; seed++) {
+      Random random = new Random(seed);
+      Mesh local = new Mesh(seed, 50 + random.nextInt(random.nextBoolean() ? 500 : 12000));
+      local.set(
+          new Network.Weather(100, random.nextInt(random.nextBoolean() ? 5000 : 80000), 0, 0));
+      List<Host> three = new ArrayList<>();
+      for (String name : List.of("ana", "ben", "cho")) {
+        three.add(local.start(local.enrol(name, GROUP), ""));
+      }
+      Collections.shuffle(three, random);
+      for (Host host : three) {
+        local.runFor(random.nextInt(random.nextBoolean() ? 30 : 4000) * MS);
+        host.join(GROUP);
+      }
+      local.awaitView(10 * SECOND, three);
+      for (int again = random.nextInt(4); again > 0; again--) {
+        Host host = three.get(random.nextInt(3));
+        if (random.nextBoolean()) {
+          local.split(List.of(host));
+          local.runFor(random.nextInt(4000) * MS);
+          local.heal();
+        } else {
+          host.leave(GROUP);
+          local.runFor((1000 + random.nextInt(1500)) * MS);
+          host.join(GROUP);
+        }
+        local.awaitView(10 * SECOND, three);
+      }
+      local.runFor(3 * SECOND);
+
+      for (Host host : three) {
+        if (!absenceAt(host).complete()) {
+          unsure.add(seed + " " + host.name());
+        }
+      }
+    }
+    assertThat(unsure).isEmpty();
+  }
 
   @Test
   void withholdingAloneIsNotEnough() {
