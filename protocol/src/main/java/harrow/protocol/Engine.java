@@ -27,13 +27,15 @@ import harrow.protocol.membership.Observer;
 import harrow.protocol.metered.SiteWatch;
 import harrow.protocol.register.CredentialExchange;
 import harrow.protocol.register.Registrar;
-import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import harrow.protocol.store.BulkLinks;
 import java.util.List;
 
-/** A node's protocol. It puts the parts together, takes requests, and polls the parts in order. */
+/**
+ * A node's protocol. It puts the parts together and takes requests. {@link PollCycle} polls the
+ * parts.
+ */
 public final class Engine implements Protocol {
   /**
    * What a node is told.
@@ -96,14 +98,6 @@ public final class Engine implements Protocol {
     }
   }
 
-  /** The services also watch the links, so they join a poll this often though nothing is due. */
-  private static final long TEND_US = 10 * Agenda.TICK_US;
-
-  /** O9: the groups' memory is counted again after so much input, which is little of any ration. */
-  private static final int COUNT_BYTES = 32 << 10;
-
-  private static final long COUNT_US = TEND_US;
-
   private final Settings settings;
   private final Observer observer;
   private final Station station;
@@ -116,19 +110,8 @@ public final class Engine implements Protocol {
   private final BulkLinks bulk;
   private final Registrar registrar;
   private final Widening widening;
+  private final PollCycle polls;
   private final boolean knowsPeers;
-
-  /** Whether the last poll found a link or a view changing, so that the next should not wait. */
-  private boolean hurried;
-
-  private boolean changing;
-
-  /** When the services last had a turn, and when they have asked for the next. */
-  private long tendedUs = Agenda.LONG_AGO;
-
-  private long servicesUs = NEVER;
-  private long uncountedBytes;
-  private long countedUs = Agenda.LONG_AGO;
 
   public Engine(Settings settings, Memory memory, Entropy entropy, Effects effects, long nowUs) {
     this(settings, memory, entropy, effects, Observer.NONE, nowUs);
@@ -180,12 +163,13 @@ public final class Engine implements Protocol {
     registrar =
         dispatcher.add(
             new Registrar(station, links, credentials, memory.tables(), persistence::keep));
+    polls = new PollCycle(station, dispatcher, directory, this::followGroups);
   }
 
   @Override
   public void receive(long nowUs, Address from, byte[] datagram, int length) {
     moveTo(nowUs);
-    uncountedBytes += length;
+    polls.onInput(length);
     if (Knocker.isKnock(datagram, length)) {
       directory.onKnock(from, datagram);
     } else {
@@ -252,7 +236,7 @@ public final class Engine implements Protocol {
           new Event.Outcome(name, send.token(), new Result.Refused("join the group first")));
     } else {
       group.send(send);
-      uncountedBytes += send.payload().bytes().length;
+      polls.onInput(send.payload().bytes().length);
       station.agenda.output();
     }
   }
@@ -334,55 +318,13 @@ public final class Engine implements Protocol {
   public long advance(long nowUs) {
     moveTo(nowUs);
     if (station.agenda.beginPoll()) {
-      poll();
+      polls.poll();
     }
     return station.agenda.wakeUs();
   }
 
-  /** Gives a turn to the links, services and groups that are due, and then sends. */
-  private void poll() {
-    Agenda agenda = station.agenda;
-    groups.takeTurns();
-    links.judge();
-    boolean tends = agenda.takeStir() || links.isStirred() || servicesAreDue();
-    if (tends) {
-      tendedUs = agenda.nowUs();
-      agenda.beginTurn();
-      dispatcher.pollServices();
-      servicesUs = agenda.turnDueUs();
-    }
-    if ((tends && agenda.nowUs() - countedUs >= COUNT_US)
-        || uncountedBytes > COUNT_BYTES
-        || station.isShortOfMemory()) {
-      countedUs = agenda.nowUs();
-      uncountedBytes = 0;
-      groups.ration();
-    }
-    boolean steered = groups.poll();
-    if (tends || steered) {
-      agenda.beginTurn();
-      followGroups();
-      servicesUs = Math.min(servicesUs, agenda.turnDueUs());
-      // A group may have left the services something to do.
-      tendedUs = steered ? Agenda.LONG_AGO : tendedUs;
-    }
-    hurried = changing || links.isStirred();
-    links.flush();
-    if (station.checks.isSpent()) {
-      // O11: the links have had their turn, so the work can go on.
-      agenda.output();
-    }
-  }
-
-  private boolean servicesAreDue() {
-    return station.nowUs() - tendedUs >= TEND_US
-        || !station.isBriefed()
-        || station.agenda.due(servicesUs);
-  }
-
   /** The work that depends on what the groups have just done. */
   private void followGroups() {
-    changing = groups.stand(directory);
     bulk.fillLinks();
     probes.poll();
     registrar.save();
@@ -393,7 +335,7 @@ public final class Engine implements Protocol {
 
   @Override
   public long restsUntilUs() {
-    return hurried ? Agenda.LONG_AGO : station.agenda.nextPollUs();
+    return polls.restsUntilUs();
   }
 
   @Override

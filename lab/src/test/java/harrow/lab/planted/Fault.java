@@ -45,7 +45,7 @@ enum Fault {
           }
           """),
       new Edit(
-          "protocol.membership.RollCall", "branches) { require(", "branches) { require(true ||")),
+          "protocol.membership.Installer", "branches) { require(", "branches) { require(true ||")),
 
   /** Whoever did not come along to the next view is forgotten, not reported missing. */
   STABILITY_OVER_SURVIVORS(

@@ -9,7 +9,6 @@ import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Decline;
 import harrow.protocol.frame.RollCallFrame.Fetch;
-import harrow.protocol.frame.RollCallFrame.Heard;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.frame.RollCallFrame.Tail;
@@ -31,9 +30,7 @@ import harrow.protocol.session.TokenBucket;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +51,7 @@ final class Rekey {
   private final Views views;
   private final Probation probation;
   private final Spoilers spoilers;
-  private final Auditor auditor;
+  private final Proposer proposer;
   private final Surroundings host;
   private final Preparation preparation;
   private final Handover handover;
@@ -83,7 +80,6 @@ final class Rekey {
       Probation probation,
       Surroundings host) {
     this.probation = probation;
-    auditor = new Auditor(station);
     spoilers = new Spoilers(station, group, probation);
     this.station = station;
     calledAs = station.contact();
@@ -91,17 +87,10 @@ final class Rekey {
     this.tree = tree;
     this.views = views;
     this.host = host;
+    proposer = new Proposer(station, group, views, spoilers, host);
     handover = new Handover(group, tree);
     latestFlush = new LatestFlush(station, tree, views, spoilers);
     preparation = new Preparation(station, group, tree, views, host, spoilers);
-  }
-
-  /** V23: nobody has departed, so the view need not end before the next is ready. */
-  private boolean mayCarryOn(Cause cause) {
-    return (cause == Cause.MERGE || cause == Cause.AGE)
-        && views.open() instanceof View view
-        && view.isSequencer()
-        && view.stability().hasSlack();
   }
 
   /** At the root: whether to put off a call for the sake of an early one (V21). */
@@ -116,24 +105,16 @@ final class Rekey {
   boolean decideEarlyCall(TreeFrame.Report summary) {
     if (!(views.open() instanceof View view)
         || !(preparation.fitting(summary, view) instanceof RollCall early)
-        || host.awaitsArrivals(false)
-        || host.hasLatecomers()
-        || auditor.exemptions(view, Cause.LOSS, summary.covered(), host.credentialsAreOverdue())
-            != null) {
+        || !proposer.mayDecideEarly(view, summary)) {
       return false;
     }
     RollCallFrame.Holding holding = stop();
-    if (!isAllThatWasNumbered(holding)) {
+    if (!proposer.isAllThatWasNumbered(holding)) {
       return false;
     }
     Member me = host.me(station.contact());
     concludeEarly(early, me, () -> early.decide(me, holding));
     return true;
-  }
-
-  /** Those who carry on may have delivered whatever this member has passed on. */
-  private boolean isAllThatWasNumbered(RollCallFrame.Holding holding) {
-    return views.current() instanceof View view && holding.cut() == view.log().end();
   }
 
   private RollCallFrame.Holding stop() {
@@ -142,7 +123,7 @@ final class Rekey {
     return views.pause();
   }
 
-  private void concludeEarly(RollCall early, Member me, Supplier<RollCall.Decision> decide) {
+  private void concludeEarly(RollCall early, Member me, Supplier<Installer.Decision> decide) {
     handover.onEarlyCallUsed(early);
     answeredSinceInstall = true;
     conclude(early, me, decide);
@@ -151,26 +132,7 @@ final class Rekey {
 
   /** At the root. */
   void call(Cause cause, int height) {
-    BitSet places =
-        views.current() instanceof View view
-            ? view.followers().coveredBy(link -> !link.isSuspect())
-            : new BitSet();
-    Heard heard = new Heard(views.id(), places);
-    BitSet exempt =
-        auditor.exemptions(views.current(), cause, places, host.credentialsAreOverdue());
-    begin(
-        new Call(
-            group,
-            station.entropy.nextLong(),
-            cause,
-            0,
-            height,
-            List.of(),
-            exempt != null,
-            exempt == null && mayCarryOn(cause),
-            exempt == null ? new BitSet() : exempt,
-            heard),
-        null);
+    begin(proposer.compose(cause, height), null);
   }
 
   void receive(Channel from, RollCallFrame frame) {
@@ -350,8 +312,10 @@ final class Rekey {
         || (caller == null ? tree.parent() != null : tree.edge(caller) != edge)) {
       giveUp();
     } else if (phase instanceof Collecting(Attempt attempt)
-        && current.isReadyToAnswer(host.awaitsArrivals(!calledAgain) && !mustCallAgain(current))) {
-      if (mustCallAgain(current) || (caller == null && !calledAgain && host.hasLatecomers())) {
+        && current.isReadyToAnswer(
+            host.awaitsArrivals(!calledAgain) && !proposer.mustCallAgain(current, calledAgain))) {
+      if (proposer.mustCallAgain(current, calledAgain)
+          || (caller == null && !calledAgain && host.hasLatecomers())) {
         call(current.cause(), current.height());
         calledAgain = true;
         return;
@@ -359,13 +323,10 @@ final class Rekey {
       Member me = host.me(calledAs);
       drain();
       if (caller == null) {
-        host.onAnswered(current.answerers(), current::isVouchedFor);
-        Set<String> offending = current.offendingNames(me);
-        auditor.onAnswers(current, offending);
-        spoilers.onAnswers(current, offending);
+        boolean sound = proposer.review(current, me);
         RollCallFrame.Holding holding = stop();
         if (current.isEarly()
-            && !(offending.isEmpty() && !current.lacksLeavers() && isAllThatWasNumbered(holding))) {
+            && !(sound && !current.lacksLeavers() && proposer.isAllThatWasNumbered(holding))) {
           call(Cause.RETRY, current.height());
           return;
         }
@@ -382,20 +343,6 @@ final class Rekey {
         answeredSinceInstall = true;
       }
     }
-  }
-
-  /**
-   * V5. A member declines if it is moving, or took the call from a parent that then left. It is
-   * alive, so a view without it would cost it messages, and need another at once. Nobody else is
-   * waited for first: the next call does that.
-   */
-  private boolean mustCallAgain(RollCall current) {
-    return current.caller() == null
-        && !calledAgain
-        && views.current() instanceof View view
-        && current
-            .declinedInVain()
-            .anyMatch(link -> view.lists(link) && !link.isSuspect() && !link.isDown());
   }
 
   /** V7: a further call waits for this, or calls in quick succession could starve every fetch. */
@@ -433,10 +380,10 @@ final class Rekey {
     }
   }
 
-  private void conclude(RollCall current, Member me, Supplier<RollCall.Decision> decide) {
+  private void conclude(RollCall current, Member me, Supplier<Installer.Decision> decide) {
     drain();
     phase = new Idle();
-    RollCall.Decision decision = null;
+    Installer.Decision decision = null;
     try {
       decision = decide.get();
       phase = prepare(current, me, decision);
@@ -450,7 +397,7 @@ final class Rekey {
     probation.review(current, true);
   }
 
-  private Flushing prepare(RollCall current, Member me, RollCall.Decision decision) {
+  private Flushing prepare(RollCall current, Member me, Installer.Decision decision) {
     Terms terms = decision.terms();
     Origin origin = views.originIn(terms, me);
     View view = views.create(terms, me, decision.key());

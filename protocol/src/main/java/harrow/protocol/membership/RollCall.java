@@ -3,9 +3,6 @@ package harrow.protocol.membership;
 import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.wire.MalformedException.require;
 
-import harrow.crypto.Credential;
-import harrow.protocol.frame.Proof;
-import harrow.protocol.frame.Receipts;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Cause;
@@ -16,8 +13,6 @@ import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Party;
 import harrow.protocol.frame.RollCallFrame.Vouch;
 import harrow.protocol.keytree.Fold;
-import harrow.protocol.keytree.Step;
-import harrow.protocol.keytree.ViewKey;
 import harrow.protocol.link.Channel;
 import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Delta;
@@ -26,9 +21,7 @@ import harrow.protocol.roster.Roster;
 import harrow.protocol.stability.AckSender;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
-import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Writer;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -43,7 +36,10 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One member's part in one attempt at a view: call down, answer up, install down (V1 to V6). */
+/**
+ * One member's part in one attempt at a view: the call goes down, and the answers come up (V1 to
+ * V4). Its {@link Installer} does the rest.
+ */
 final class RollCall {
   /** A child whose link stays up has this long to answer, less for each level, at the root. */
   private static final long PATIENCE_US = 6 * SECOND;
@@ -69,9 +65,6 @@ final class RollCall {
       List<Roster> bases,
       Evidence evidence) {}
 
-  /** A view that has passed every check. */
-  record Decision(Terms terms, ViewKey key, Evidence evidence) {}
-
   private final Station station;
   private final Call call;
   private final @Nullable Channel caller;
@@ -79,13 +72,13 @@ final class RollCall {
   private final Bases bases;
   private final Fold fold;
   private final Vouchers vouchers;
+  private final Installer installer;
   private final Tally tally = new Tally();
   private final Set<Channel> awaited = new LinkedHashSet<>();
   private final Set<Channel> uncalled = new LinkedHashSet<>();
   private final Set<Channel> called = new LinkedHashSet<>();
   private final Set<Channel> silent = new HashSet<>();
   private final Set<Channel> declined = new HashSet<>();
-  private final Set<Channel> left = new HashSet<>();
   private final List<Branch> branches = new ArrayList<>();
 
   /** Apart from the branches, which outlast the attempt. */
@@ -136,6 +129,7 @@ final class RollCall {
     }
     byte[] context = new Writer(32).text(call.group()).id(call.attempt()).toBytes();
     fold = new Fold(context, station.entropy, station.counters);
+    installer = new Installer(station, call, caller, views, fold, branches);
   }
 
   void include(Channel child, boolean fellow) {
@@ -203,7 +197,7 @@ final class RollCall {
   /** V14: a child that has left stays in the key, but is not given the steps that lead to it. */
   void withholdInstall(Channel child) {
     if (sizeBelow(child) > 0) {
-      left.add(child);
+      installer.withholdFrom(child);
     }
   }
 
@@ -228,7 +222,7 @@ final class RollCall {
       holdings.add(party.holding());
       require(!members.getLast().isEmpty(), "a party of nobody");
       for (Member member : members.getLast()) {
-        listsItself |= isProved(member, child, child.run());
+        listsItself |= Installer.isProved(member, child, child.run());
         boolean fits = tally.size() + ++count < station.maxMembers;
         overflowed |= !fits;
         require(fits, "too many members");
@@ -313,38 +307,17 @@ final class RollCall {
   }
 
   /** At the root: the view is whoever has answered. Throws if they cannot make one. */
-  Decision decide(Member me, Holding mine) {
+  Installer.Decision decide(Member me, Holding mine) {
     close(me, mine);
-    Evidence all = evidence();
-    List<Receipts> totals = all.receipts().stream().map(Receipts::matched).toList();
-    Terms terms = tally.terms(me, totals);
-    check(terms, me);
-    ViewKey key = fold.key(List.of(), terms.encode()).orElseThrow();
-    Evidence evidence = new Evidence(views.condenseFor(terms.roster(), all.proofs()), totals);
-    relay(terms, key.commitment(), List.of(), evidence);
-    return new Decision(terms, key, evidence);
+    return installer.decide(tally, me, evidence());
   }
 
   /** Checks an install, and recomputes its key from our own leaf. Throws if either fails. */
-  Decision accept(Install install, Member me) {
+  Installer.Decision accept(Install install, Member me) {
     List<Member> members = install.members().applyTo(bases.held());
     listedWeight = 0;
     makeRoom(install.members(), members);
-    Terms terms =
-        new Terms(Roster.of(members), install.sequencer(), install.origins(), install.marked());
-    check(terms, me);
-    require(!install.steps().isEmpty(), "no steps");
-    ViewKey key =
-        fold.key(install.steps(), terms.encode())
-            .orElseThrow(() -> new MalformedException("a false step"));
-    if (!MessageDigest.isEqual(key.commitment(), install.commitment())) {
-      key.erase();
-      throw new MalformedException("our leaf leads to another key");
-    }
-    Evidence evidence =
-        new Evidence(views.condenseFor(terms.roster(), install.proofs()), install.receipts());
-    relay(terms, install.commitment(), install.steps(), evidence);
-    return new Decision(terms, key, evidence);
+    return installer.accept(install, members, me);
   }
 
   /** O9: those that a list spells out take memory, and nothing shows that they exist. */
@@ -358,67 +331,6 @@ final class RollCall {
   /** Of the members that were spelled out in this attempt. */
   long newWeight() {
     return newWeight + vouchers.weight();
-  }
-
-  /** V6: everyone with whom we made an exchange must be listed, and nobody revoked may be. */
-  private void check(Terms terms, Member me) {
-    Roster roster = terms.roster();
-    int place = roster.indexOf(me);
-    require(place >= 0 && roster.get(place).equals(me), "we are not listed as we answered");
-    require(
-        terms.sequencer() < roster.size() && (terms.sequencer() == place) == (caller == null),
-        "a false sequencer");
-    require(caller == null || lists(roster, caller, caller.run()), "our parent is not listed");
-    for (Branch branch : branches) {
-      require(lists(roster, branch.link, branch.run), "a child is not listed");
-    }
-    require(!listsRevoked(station, roster), "a revoked device is listed");
-  }
-
-  private static boolean lists(Roster roster, Channel peer, long run) {
-    int place = roster.indexOf(peer.name());
-    return place >= 0 && isProved(roster.get(place), peer, run);
-  }
-
-  private static boolean isProved(Member member, Channel peer, long run) {
-    Credential credential = peer.credential();
-    return credential != null && member.isProvedBy(credential, run);
-  }
-
-  /** A node that is revoked itself goes on alone, as it would if it had not heard. */
-  static boolean listsRevoked(Station station, Roster roster) {
-    return roster.size() > 1
-        && !station.revocations.isEmpty()
-        && roster.members().stream()
-            .anyMatch(member -> station.revocations.covers(member.name(), member.generation()));
-  }
-
-  private void relay(Terms terms, byte[] commitment, List<Step> mine, Evidence evidence) {
-    Map<List<Roster>, Delta> deltas = new HashMap<>();
-    for (Branch branch : branches) {
-      if (left.contains(branch.link)) {
-        continue;
-      }
-      Delta delta =
-          deltas.computeIfAbsent(
-              branch.bases, shared -> Delta.between(shared, terms.roster().members()));
-      List<Step> steps = new ArrayList<>(mine);
-      steps.addFirst(fold.stepFor(branch.slot));
-      new Install(
-              call.group(),
-              call.attempt(),
-              delta,
-              terms.sequencer(),
-              terms.origins(),
-              terms.marked(),
-              commitment,
-              steps,
-              Proof.answering(evidence.proofs(), branch.evidence.proofs()),
-              Receipts.forBranch(evidence.receipts(), branch.evidence.receipts()))
-          .sendTo(branch.link);
-      // A head installs many groups at once, and its children need not wait for all of them.
-      branch.link.push();
-    }
   }
 
   private void close(Member me, Holding mine) {

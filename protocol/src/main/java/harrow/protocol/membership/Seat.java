@@ -227,10 +227,10 @@ final class Seat implements Surroundings {
     twins.onRevocation();
     View view = views.current();
     View coming = rekey.coming();
-    if (coming != null && RollCall.listsRevoked(station, coming.roster())) {
+    if (coming != null && Installer.listsRevoked(station, coming.roster())) {
       rekey.abandon();
     }
-    if (view != null && RollCall.listsRevoked(station, view.roster())) {
+    if (view != null && Installer.listsRevoked(station, view.roster())) {
       views.end();
     }
   }
