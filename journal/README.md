@@ -112,6 +112,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [What the second hunt found](hunt.md)
 - [Past runs of the outside checks](promise-runs.md)
 - [Checking promise 8 and the store from outside](checking-promise-8.md)
+- [Runs of the fuzzers](fuzzing-runs.md)
 - [A minute's flood](results/flood.md)
 - [A soak of 30 minutes](results/soak.md)
 
@@ -136,7 +137,7 @@ The reports of the large runs are in [results/](results).
 
 ### Open, in whole or in part
 
-[docs/defects.md](../docs/defects.md) says what to do meanwhile, and which of them no design can avoid.
+[docs/defects.md](../docs/defects.md) says what to do meanwhile, and [docs/limits.md](../docs/limits.md) which of them no design can avoid. [One page](how-late.md) has their finer rates.
 
 - [B3](bugs/B3-revoked-hub.md): revoking the device that others had as their only peer never reached them
 - [B28](bugs/B28-thin-root.md): a large group whose root is on a thin uplink does not recover from ten restarts

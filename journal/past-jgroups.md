@@ -16,18 +16,18 @@ eighth of the packets and under a tenth of the CPU, although JGroups never chang
 With 300 members in one group Harrow heals in
 0.3 s or less, where JGroups takes 3.6 s or more and once missed the 10 s. JGroups formed no group in `relief-300`, nor its largest in `satellite`.
 
-![Split, heal and delivery times of each run](../docs/jgroups-times.svg)
+![Split, heal and delivery times of each run](results/jgroups-times.svg)
 
-![Packets and processor time of each run](../docs/jgroups-costs.svg)
+![Packets and processor time of each run](results/jgroups-costs.svg)
 
 ## Figures
 
 JGroups ran with the lab of 1356345, on a 32-core virtual machine that ran nothing else. Harrow ran in turn with it then, and again at e8de64d, which is shown. That was on another
-such machine, so compare processor times with care: Harrow's have differed twofold between machines. A cell is seeds 1 / 2 / 3, each run once. [Every run's figures](../docs/results/jgroups.csv) are kept; its whole report is not.
+such machine, so compare processor times with care: Harrow's have differed twofold between machines. A cell is seeds 1 / 2 / 3, each run once. [Every run's figures](results/jgroups.csv) are kept; its whole report is not.
 
 ```sh
-alternatives/jgroups/compare measure /tmp/both >>docs/results/jgroups.csv                       # 35 minutes
-alternatives/jgroups/compare measure /tmp/harrow --systems harrow >>docs/results/jgroups.csv    # 16 minutes
+alternatives/jgroups/compare measure /tmp/both >>journal/results/jgroups.csv                       # 35 minutes
+alternatives/jgroups/compare measure /tmp/harrow --systems harrow >>journal/results/jgroups.csv    # 16 minutes
 alternatives/jgroups/compare draw                                    # prints these tables and redraws the plots
 alternatives/jgroups/lab scenarios/relief-60.toml relief /tmp/one    # one run: SCENARIO TUNING OUT
 ```

@@ -14,7 +14,7 @@ machine that ran nothing else, and this repeats it:
 **Figures are from e8de64d** unless another commit is named. Each ran once, and no run of that commit is left out. At load 1 every
 scenario met its bars. `relief-300` kept every promise at five times its load, and at ten times with one seed of two: see [Capacity](#capacity).
 
-![Wait p99 of each run: the baseline, the last three commits measured, and higher loads](../docs/wait.svg)
+![Wait p99 of each run: the baseline, the last three commits measured, and higher loads](results/wait.svg)
 
 ## On one machine
 
@@ -167,3 +167,9 @@ These too are the first timing layer's. The present ones are in [docs/defects.md
   None breaks a promise about keys, order or stability.
 - **`rough-links` has a few waits of 30 s**, all under its `stall`, whose sender cannot read its outcomes. Its wait p99 is 1,113.
 - **The busiest node sends 12 to 14 times the mean number of packets** in `relief-300`, at c999e9b.
+
+## The hunt
+
+Seeds 1 to 20,000 take three minutes on 30 cores. With the first timing layer, at b7292d7, none of them failed, and four of another 20,000 did.
+At 823493d one of 2,000 fresh seeds missed a deadline. The hunt is a test of safety and of coming to rest: its faults overlap, so it judged only 6% of its splits then.
+At 823493d two of the first 120 seeds of `loaded-hunt` stopped for good (B21).

@@ -20,7 +20,29 @@ each further packet cost only 0.05 to 0.11 ms, if the busiest machine held the b
 and one price of 0.15 ms each way would overcharge a parent. An exchange is priced at four times X25519, because [a quarter of a roll call is X25519](processor-time.md).
 
 A first guess gave 0.40 ms a packet in 15 calm seconds of `relief-40`. The five main prices were scaled by about 0.82, which gave 0.32 ms, against the 0.34 of the collapse.
-`storm-1000` was then run once, and nothing was changed after it. [The docs](../docs/lab-machines.md#how-near-it-comes) have the table.
+`storm-1000` was then run once, and nothing was changed after it.
+
+## How near it came
+
+The prices were scaled so that a packet costs about what it did in a real run of 1,000 nodes on 250 machines. So the first two rows are fitted, and the rest are predictions.
+Each column is one run, with the protocol as it was before acknowledgements became receipts. The real run's scenario was like `storm-1000`, but not the same.
+
+| | real machines | `storm-1000`, with `one-core.toml` |
+| --- | --- | --- |
+| machine time for each packet sent | 0.34 ms | 0.31 ms |
+| mean machine busy | about 50% | 48% |
+| busiest machine | 92% | 95% |
+| longest waits | minutes | 153 s; p99 100 s |
+| slowest heal, after a site's restart | 22 s | 17.6 s |
+| deadlines broken | 41 | 11 |
+| needless views | 69 | 16 |
+| messages missed | 20,456 | 0: the backlog drained before the end |
+
+So it shows the collapse, but a milder one. Take a simulated failure seriously, and a narrow pass as no proof.
+
+- Later machines were dearer still: [`storm-1000`](../docs/performance.md#many-machines) kept them 67% busy, where the simulator says 44%.
+- The costs of a start in `one-core.toml` were [measured again](storm-1000.md#what-was-changed) after that table, since a node now warms its code before it listens.
+- It is too harsh for fast machines. In 15 calm seconds of `relief-40` it gives a median wait of 205 ms, where [the real run](results/relief-40-2.json) had 206, but a p99 of 806 ms against 254, and machines 58% busy against 36%.
 
 ## What it does not explain
 

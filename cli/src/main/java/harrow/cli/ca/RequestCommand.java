@@ -19,7 +19,7 @@ import picocli.CommandLine.Spec;
     header = "Make a key on this device, so that its secret never leaves it.",
     description = {
       "Writes DIR/NAME/device.key and DIR/NAME/request. Carry the request to the",
-      "authority, and bring the two files that `sign` writes back into DIR/NAME/."
+      "authority, and bring the files that `sign` writes back into DIR/NAME/."
     },
     footerHeading = "%nExample:%n",
     footer = "  harrow ca request --out keys ana")
