@@ -407,7 +407,7 @@ final class Rekey {
       view.holdSends();
     }
     handover.onDecided(current, view);
-    host.onDecided(view.roster(), view.roster().select(origin.movers()), current);
+    host.onDecided(view, view.roster().select(origin.movers()), current);
     comingWeight = current.newWeight();
     latestFlush.begin(new Flush(station.agenda, group, current, terms.origins(), views.current()));
     return new Flushing(view, origin, decision.evidence(), current.cause(), current.isEarly());

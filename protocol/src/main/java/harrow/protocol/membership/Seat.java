@@ -284,11 +284,15 @@ final class Seat implements Surroundings {
   }
 
   @Override
-  public void onDecided(Roster roster, List<Member> movers, RollCall attempt) {
+  public void onDecided(View next, List<Member> movers, RollCall attempt) {
+    Roster roster = next.roster();
     attendance.onDecided(roster, attempt);
     credentials.onDecided(roster, attempt::branchesByName);
     register.onDecided(
-        roster, views.current() instanceof View view ? view.roster() : Roster.EMPTY, movers);
+        next.id(),
+        roster,
+        views.current() instanceof View view ? view.roster() : Roster.EMPTY,
+        movers);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package harrow.protocol.membership;
 
 import harrow.protocol.link.Channel;
+import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Contact;
@@ -41,7 +42,7 @@ interface Surroundings {
   /**
    * The attempt has led to a view, into which these move with this member once its flush is done.
    */
-  void onDecided(Roster roster, List<Member> movers, RollCall attempt);
+  void onDecided(View next, List<Member> movers, RollCall attempt);
 
   void onInstalled(Views.Succession succession);
 }

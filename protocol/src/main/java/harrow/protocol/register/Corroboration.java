@@ -45,6 +45,9 @@ final class Corroboration {
   private final Set<Link> asked = new HashSet<>();
   private final Map<Link, Attestation> answers = new LinkedHashMap<>();
 
+  /** A signature names it, so that one from an earlier view of the same members is of no use. */
+  private long view;
+
   private Roster roster = Roster.EMPTY;
   private Register.Absent absent = new Register.Absent(List.of(), false, false);
   private byte @Nullable [] statement;
@@ -66,7 +69,9 @@ final class Corroboration {
    * A node that comes with one companion or none may have missed anything. With more, one of them
    * could attest to whatever they had all been told, so asking again would prove nothing.
    */
-  void onView(Roster next, List<Member> movers) {
+  void onView(long id, Roster next, List<Member> movers) {
+    view = id;
+    statement = null;
     isCorroborated =
         isCorroborated
             && movers.stream()
@@ -111,9 +116,10 @@ final class Corroboration {
     return !isCorroborated && roster.size() > 2;
   }
 
-  /** An edge that was made anew may have lost the request at its other end. */
+  /** An edge that was made anew may have lost a request at its other end. */
   void askAgain() {
     consulted = brought == null ? null : consulted;
+    asked.retainAll(answers.keySet());
   }
 
   boolean isIdle() {
@@ -210,7 +216,11 @@ final class Corroboration {
   private byte[] statement() {
     if (statement == null) {
       Writer out =
-          new Writer(128).text(register.group).raw(roster.digest()).flag(absent.hasUnnamed());
+          new Writer(128)
+              .text(register.group)
+              .id(view)
+              .raw(roster.digest())
+              .flag(absent.hasUnnamed());
       statement = Hash.of(LABEL, out.list(absent.names(), (name, to) -> to.text(name)).toBytes());
       long latest = new Reader(statement).id();
       if (latest != list) {

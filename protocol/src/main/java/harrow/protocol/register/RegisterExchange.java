@@ -101,12 +101,12 @@ public final class RegisterExchange {
   /**
    * The movers come with this member from its installed view, and so are sure to have seen that.
    */
-  public void onDecided(Roster decided, Roster installed, List<Member> movers) {
+  public void onDecided(long view, Roster decided, Roster installed, List<Member> movers) {
     List<Member> witnesses = installed.id() == roster.id() ? movers : List.of();
     shared.onDecided(roster, witnesses, absentFrom(roster).hasUnsigned(), station.credentials);
     roster = decided;
     crossCheck.onView(decided);
-    corroboration.onView(decided, movers);
+    corroboration.onView(view, decided, movers);
     disputes.onListed(decided);
     register.witnessLost(
         unwitnessed.stream().filter(each -> decided.indexOf(each.name()) < 0).toList());

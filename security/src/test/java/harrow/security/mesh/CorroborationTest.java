@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.protocol.api.Memory;
 import harrow.protocol.api.Status;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RegisterFrame.Updates;
@@ -31,43 +32,55 @@ class CorroborationTest {
   @Test
   void honestNodesSoonKnowAllWhoAreMissingHoweverTheyCameTogether() {
     List<String> unsure = new ArrayList<>();
-    for (int seed = 0; seed < 400; seed++) {
+    for (int seed = 0; seed < Integer.getInteger("harrow.seeds", 200); seed++) {
       Random random = new Random(seed);
       Mesh local = new Mesh(seed, 50 + random.nextInt(random.nextBoolean() ? 500 : 12000));
       local.set(
           new Network.Weather(100, random.nextInt(random.nextBoolean() ? 5000 : 80000), 0, 0));
-      List<Host> three = new ArrayList<>();
-      for (String name : List.of("ana", "ben", "cho")) {
-        three.add(local.start(local.enrol(name, GROUP), ""));
+      List<Host> members = new ArrayList<>();
+      for (String name : List.of("ana", "ben", "cho", "dev", "eli").subList(0, 3 + seed % 3)) {
+        members.add(local.start(local.enrol(name, GROUP), ""));
       }
-      Collections.shuffle(three, random);
-      for (Host host : three) {
+      Collections.shuffle(members, random);
+      for (Host host : members) {
         local.runFor(random.nextInt(random.nextBoolean() ? 30 : 4000) * MS);
         host.join(GROUP);
       }
-      local.awaitView(10 * SECOND, three);
-      for (int again = random.nextInt(4); again > 0; again--) {
-        Host host = three.get(random.nextInt(3));
-        if (random.nextBoolean()) {
-          local.split(List.of(host));
-          local.runFor(random.nextInt(4000) * MS);
-          local.heal();
-        } else {
-          host.leave(GROUP);
-          local.runFor((1000 + random.nextInt(1500)) * MS);
-          host.join(GROUP);
-        }
-        local.awaitView(10 * SECOND, three);
+      local.awaitView(10 * SECOND, members);
+      for (int again = random.nextInt(6); again > 0; again--) {
+        Host host = members.get(random.nextInt(members.size()));
+        upset(local, host, random);
+        local.awaitView(10 * SECOND, members);
+        local.runFor(random.nextInt(random.nextBoolean() ? 30 : 4000) * MS);
       }
       local.runFor(3 * SECOND);
 
-      for (Host host : three) {
+      for (Host host : members) {
         if (!absenceAt(host).complete()) {
           unsure.add(seed + " " + host.name());
         }
       }
     }
     assertThat(unsure).isEmpty();
+  }
+
+  private static void upset(Mesh mesh, Host host, Random random) {
+    long forUs = random.nextInt(4000) * MS;
+    switch (random.nextInt(6)) {
+      case 0 -> mesh.split(List.of(host));
+      case 1 -> mesh.deafen(host);
+      case 2 -> host.freeze(true);
+      case 3 -> host.restart(host.disk()).join(GROUP);
+      case 4 -> host.restart(Memory.EMPTY).join(GROUP);
+      default -> {
+        host.leave(GROUP);
+        mesh.runFor((1000 + random.nextInt(1500)) * MS);
+        host.join(GROUP);
+      }
+    }
+    mesh.runFor(forUs);
+    mesh.heal();
+    host.freeze(false);
   }
 
   @Test
