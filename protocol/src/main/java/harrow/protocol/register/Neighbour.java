@@ -172,7 +172,8 @@ final class Neighbour {
     mustOpen = false;
     hasBegun = true;
     isCompared = false;
-    saidDone = false;
+    // It is noted now, since a later word may come before this is resolved.
+    saidDone = theirs.done();
   }
 
   /** The first half of a poll: takes in what it has sent. */
@@ -211,7 +212,7 @@ final class Neighbour {
     oweOnly(difference.theyLack());
     wanted = difference.weLack();
     isCompared = true;
-    saidDone = wanted.isEmpty() && theirs.done();
+    saidDone &= wanted.isEmpty();
   }
 
   /** The description covers all that has changed so far. */
