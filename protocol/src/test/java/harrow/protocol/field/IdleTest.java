@@ -13,9 +13,11 @@ import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
 import harrow.protocol.network.Network;
 import harrow.protocol.network.Node;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -56,25 +58,27 @@ class IdleTest {
   @ParameterizedTest
   @CsvSource({"NONE, 30", "ONE, 300", "BOTH, 150"})
   void aMeteredSiteInEightGroupsPaysUnder10MegabytesADayForAnother(Nat nat, int oneWayMs) {
-    field.set(new Network.Weather(0, MS, 0, 0));
-    settle(nat, oneWayMs);
-    long[] bytes = {0};
-    for (Machine from : field.machines) {
-      from.tap =
-          (to, datagram) -> {
-            boolean inward = camp.stream().anyMatch(each -> each.isAt(to, from));
-            bytes[0] += inward != camp.contains(from) ? datagram.length + IP_AND_UDP_BYTES : 0;
-          };
-    }
+    long paid = paidPerDay(nat, oneWayMs, 0, 4 * MINUTE);
 
-    field.run(4 * MINUTE);
-
-    long paid = bytes[0] * (DAY / (4 * MINUTE));
     assertThat((said("town") + said("relay")) / (double) paid)
         .as("what status says, to what is paid")
         .isBetween(0.9, 1.1);
     assertThat(paid - said("relay")).isLessThan(10_000_000);
     assertThat(said("relay")).isLessThan(10_000_000);
+  }
+
+  /** Losses are rare, so it takes longer to tell what a day costs. */
+  @Test
+  void soItDoesIfAShortWayLosesPackets() {
+    assertThat(paidPerDay(Nat.NONE, 30, 0.01, 16 * MINUTE)).isLessThan(9_000_000);
+  }
+
+  @Test
+  @OpenBug(id = "B330", failsWith = "bytes a day")
+  void orALongOneThroughARelay() {
+    long paid = paidPerDay(Nat.BOTH, 150, 0.01, 4 * MINUTE);
+
+    assertThat(paid - said("relay")).as("bytes a day").isLessThan(10_000_000);
   }
 
   @ParameterizedTest
@@ -136,6 +140,22 @@ class IdleTest {
 
     List<Machine> members = Stream.concat(camp.stream(), Stream.of(newcomer)).toList();
     field.await(HEAL_US, "one view", () -> Node.shareView("local", members));
+  }
+
+  /** The bytes that enter and leave the idle camp in that time, scaled to a day. */
+  private long paidPerDay(Nat nat, int oneWayMs, double loss, long forUs) {
+    field.set(new Network.Weather(0, MS, loss, 0));
+    settle(nat, oneWayMs);
+    long[] bytes = {0};
+    for (Machine from : field.machines) {
+      from.tap =
+          (to, datagram) -> {
+            boolean inward = camp.stream().anyMatch(each -> each.isAt(to, from));
+            bytes[0] += inward != camp.contains(from) ? datagram.length + IP_AND_UDP_BYTES : 0;
+          };
+    }
+    field.run(forUs);
+    return bytes[0] * (DAY / forUs);
   }
 
   /** Four devices at each site have long had nothing to say. */

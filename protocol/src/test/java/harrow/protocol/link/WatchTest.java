@@ -26,6 +26,13 @@ class WatchTest {
     assertThat(verdictUs(Pressure.MAX_LEVEL, 0) - verdictUs(0, 0)).isLessThan(Promised.FADE_US);
   }
 
+  /** A cold node is starved while its links are young, and says so (L20). */
+  @Test
+  void unlessItIsStarved() {
+    assertThat(verdictUs(Pressure.MAX_LEVEL + 3, 0) - verdictUs(0, 0))
+        .isGreaterThan(5 * Promised.FADE_US / 2);
+  }
+
   /** B66: heavy loss had asked for twelve probes, and a congested uplink spaces them widely. */
   @Test
   void lossDoesNotPutOffTheVerdictWhenNobodyAtAllIsHeard() {

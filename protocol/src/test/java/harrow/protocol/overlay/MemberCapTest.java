@@ -7,6 +7,7 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,21 +40,33 @@ class MemberCapTest {
     camp.network.await(10 * SECOND, "the joiner is in", () -> joiner.viewSize == CAP);
   }
 
+  /** Rarely the second comes just after the root has counted, which costs another roll call. */
   @Test
   void ofTwoThatComeTogetherForTheLastPlaceOneGetsIt() {
+    assertThat(
+            IntStream.range(0, 3).map(i -> new MemberCapTest().rollCallsForTwo(i * SECOND)).sum())
+        .as("roll calls in three such races")
+        .isBetween(3, 4);
+  }
+
+  private int rollCallsForTwo(long afterUs) {
     List<Camp.Node> joiners = List.of(members.remove(5), members.remove(2));
     form();
+    camp.network.run(afterUs);
 
     joiners.forEach(Camp.Node::join);
     camp.network.run(60 * SECOND);
     assertThat(joiners).extracting(joiner -> joiner.viewSize).containsOnlyOnce(CAP);
     for (Camp.Node node : members) {
-      // The second may come just after the root has counted, which costs one roll call.
       assertThat(node.all(Event.View.class))
           .hasSizeBetween(1, 2)
           .allMatch(view -> view.movedWith().size() == members.size());
       assertThat(node.viewSize).isEqualTo(CAP);
     }
+    return members.stream()
+        .mapToInt(node -> node.all(Event.Rekeying.class).size())
+        .max()
+        .orElseThrow();
   }
 
   private void form() {

@@ -30,6 +30,17 @@ class OffloaderTest {
     assertThat(root.children()).allSatisfy(each -> assertThat(each.children()).hasSize(2));
   }
 
+  /** The root relays 9,000 packets a second, so the group explains the overload by itself. */
+  @Test
+  void inASurgeItDoesSoWithinASecond() {
+    root.overload(SECOND);
+    for (int i = 0; i < 100; i++) {
+      camp.chat(SECOND / 100);
+    }
+
+    assertThat(root.children()).isEqualTo(camp.nodes.subList(1, 4));
+  }
+
   @Test
   void itGoesOnDownToOneChildAndCostsNoViewAndNoMessage() {
     int views = root.views;

@@ -28,6 +28,12 @@ class PressureTest {
   }
 
   @Test
+  void oneThatIsWokenAMillisecondLateKeepsItsTick() {
+    assertThat(pollsIn(10 * SECOND, MS)).isGreaterThan(10 * SECOND / TICK_US - 10);
+    assertThat(agenda.pressure()).isZero();
+  }
+
+  @Test
   void aLeafWhoseWakeUpsAreCostlyRestsThoughTheMachineHasRoom() {
     workUs = 500;
     pollsIn(3 * SECOND, 0);
@@ -80,7 +86,7 @@ class PressureTest {
   @Test
   void aNodeThatIsAlwaysLatePollsLessOftenAndEasesWithinASecond() {
     pollsIn(2 * SECOND, 12 * MS);
-    assertThat(agenda.pressure()).isGreaterThanOrEqualTo(2);
+    assertThat(agenda.pressure()).isEqualTo(Pressure.MAX_LEVEL);
     assertThat(pollsIn(SECOND, 12 * MS)).isLessThan(SECOND / TICK_US / 3);
     pollsIn(2 * SECOND, 30 * MS);
     assertThat(agenda.pressure()).isEqualTo(Pressure.MAX_LEVEL);

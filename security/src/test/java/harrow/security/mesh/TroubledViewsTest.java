@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Event;
 import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.TreeFrame.Report;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -55,6 +56,21 @@ class TroubledViewsTest {
     root.uplinkQueueUs = 500 * MS;
     sendTwentyKilobytes();
     mesh.runFor(30 * SECOND);
+
+    assertThat(numberedInASecondView()).as("numbered before all have the view").isBetween(1, 10);
+  }
+
+  /** Each goes to eleven sites, so three fill this uplink for a second. */
+  @Test
+  @OpenBug(id = "B28", failsWith = "numbered before all have the view")
+  void andNoMoreThanItsUplinkCarriesInASecond() {
+    root.uplinkRate = 32_000;
+    root.uplinkQueueUs = 500 * MS;
+
+    assertThat(numberedInASecondView()).as("numbered before all have the view").isBetween(1, 3);
+  }
+
+  private int numberedInASecondView() {
     silenceTheLaggardsReports();
     for (int view = 0; view < 2; view++) {
       hosts.removeLast().leave(GROUP);
@@ -64,8 +80,7 @@ class TroubledViewsTest {
 
     sendTwentyKilobytes();
     mesh.runFor(2 * SECOND);
-
-    assertThat(root.heard().size()).as("a third of a second of the uplink").isBetween(1, 10);
+    return root.heard().size();
   }
 
   private void sendTwentyKilobytes() {
