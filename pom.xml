@@ -8,7 +8,7 @@
   <description>A secure group channel for networks that split.</description>
 
   <modules>
-    <module>testing</module>
+    <module>dev/testing</module>
     <module>crypto</module>
     <module>protocol</module>
     <module>node</module>
@@ -18,7 +18,7 @@
     <module>lab</module>
     <module>cli</module>
     <module>security</module>
-    <module>alternatives/jgroups</module>
+    <module>dev/alternatives/jgroups</module>
   </modules>
 
   <properties>

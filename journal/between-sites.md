@@ -7,7 +7,7 @@ but the root's uplink carries every copy. Shared forwarding spreads the copies a
 run from uncapped down to 500 kbit/s, and nobody tells a node which it has.
 
 **What ships** is a hybrid: a star for up to 20 sites and six for each beyond that (T2), whose parents turn to
-[couriers](couriers.md) while their uplink overflows (O10). [`alternatives/spreading`](../alternatives/spreading) keeps the pure forms,
+[couriers](couriers.md) while their uplink overflows (O10). [`dev/alternatives/spreading`](../dev/alternatives/spreading) keeps the pure forms,
 and all else in them is the shipped code. This entry is about the first timing layer, which [has been replaced](timing-layer.md): "shipped" means ebea54a,
 on which the commands below build and run every design. `./harrow test` no longer tests the pure forms.
 
@@ -18,7 +18,7 @@ on which the commands below build and run every design. `./harrow test` no longe
 ## The numbers
 
 ```sh
-alternatives/compare /tmp/designs relief-300 cascade merge-storm satellite rough-links quiet-radio thin-uplinks \
+dev/alternatives/compare /tmp/designs relief-300 cascade merge-storm satellite rough-links quiet-radio thin-uplinks \
   --designs shipped star shared couriers
 ```
 
@@ -77,7 +77,7 @@ One thing changed: couriers that are always on now keep every promise on `thin-u
 
 In the rest of this entry "shipped" and "the hybrid" mean an earlier design, whose tree narrowed, down to a fan-out of two, once an uplink stayed full.
 
-`alternatives/spreading/compare DIR` at 8b7ce76, on `sim` only. Each cell is seed 1 / seed 2. Times are
+`dev/alternatives/spreading/compare DIR` at 8b7ce76, on `sim` only. Each cell is seed 1 / seed 2. Times are
 in ms, and "never" is a percentile or deadline not reached before the run ended. The uplink figures
 are the worst capped uplink's mean and drops. Every violation is a late view or a send that had no
 outcome when the run ended.

@@ -11,7 +11,7 @@ A head with 19 children on a slow machine needs nine tenths of a core that it sh
 | a narrower tree for all | It cured `busy-root` in a trial, but adds a level to every roll call of every group. [It was tried on real machines](many-machines.md), and moved the work to other slow ones. |
 | near couriers, as between sites | Not built. Only the copies would move, and every pair in a site would need a busy link. |
 | each member's capacity in the roster | Not built. Every change of load would cost a view. |
-| far couriers whenever the processor is full | Built, in three lines ([the patch](../alternatives/couriers-for-the-processor.patch)). It gained nothing once the pace was mended, and cost 5% more packets. |
+| far couriers whenever the processor is full | Built, in three lines ([the patch](../dev/alternatives/couriers-for-the-processor.patch)). It gained nothing once the pace was mended, and cost 5% more packets. |
 | **the parent sends children to a sibling** (T13) | Chosen. A member could already move without a view (T3), and no frame is sent until a node is overloaded. |
 
 ## What each change gave
@@ -53,7 +53,7 @@ A trace of its slowest machine, where each cold node has a tenth of a core, show
 | --- | --- | --- |
 | as it was | 16.3 | 9 |
 | peers gather for 200 ms for a node whose cycles take over 80; a delegate need only be 20 points less busy | 17.0 | 5 |
-| that, no second copies to or from such a node, and a truer lag in the simulator ([the patch](../alternatives/starved-nodes.patch), on 691ceb3b) | 12.7 | 3 |
+| that, no second copies to or from such a node, and a truer lag in the simulator ([the patch](../dev/alternatives/starved-nodes.patch), on 691ceb3b) | 12.7 | 3 |
 | that, and an overloaded node without a site ranks lower | 16.0 | 10 |
 | that, with 400 ms | 12.1 | 2 |
 

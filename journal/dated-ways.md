@@ -25,7 +25,7 @@ A marker also no longer waits for the proof of the one before (O13). Verdicts on
 ## What failed
 
 - **That the top of each fragment should seek the rest of its view** before it answers a stranger's call. It is the general cure for a merge that tears a view. But after a scattering most fragments really are short:
-  mean heals of `hunt-824819` went from 5.6 to 7.8 s, and as many members were left out. The patch is `alternatives/fragments-seek-their-view.patch`, against a draft of this work.
+  mean heals of `hunt-824819` went from 5.6 to 7.8 s, and as many members were left out. The patch is `dev/alternatives/fragments-seek-their-view.patch`, against a draft of this work.
 - **Refusing a way that leads through one's own child.** It fitted three traces, and changed hardly a run.
 - **Dating leads alone.** Each hop of an invitation made it new again, so greetings need the date too.
 - **Dates without counting calls.** A true invitation from deep in a tree then looked stale, and halves that meet in one member had a short view twice as often.

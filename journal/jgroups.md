@@ -36,7 +36,7 @@ All of the above was on a machine shared with other work; 0866cc3 has its figure
 (`lan-300` at 1356345). The first two ran side by side, and so did the next two. Times are in ms.
 
 ```sh
-alternatives/jgroups/compare measure /tmp/trial --systems jgroups --seeds 1 --scenario NAME --tuning TUNING
+dev/alternatives/jgroups/compare measure /tmp/trial --systems jgroups --seeds 1 --scenario NAME --tuning TUNING
 ```
 
 | scenario, tuning | split p50 / max | heal p50 / max | delivery p50 / p99 | packets/s | cores | MB | machine busy | remarks |

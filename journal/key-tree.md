@@ -14,13 +14,13 @@ hold every send, and exchanges, of which a member may do 32 for a view of 300.
 - **Binary fold**, the design first planned. A parent folds its children in one at a time. It adds no round either, but
   a child pays one exchange for each sibling that answered after it.
 
-The last two are in `alternatives/key-tree`, hooked into copies of four protocol files at build time; all else is the same
+The last two are in `dev/alternatives/key-tree`, hooked into copies of four protocol files at build time; all else is the same
 code. Neither binds an exchange to its two public keys, which spares them a blinding at each level that the shipped tree pays.
 Their hooks do not fit the [second timing layer](timing-layer.md), so these commands build and run all three designs on ebea54a, and `./harrow test` no longer tests the two.
 
 ```sh
-alternatives/key-tree/harrow level-by-level lab run scenarios/rekey-300.toml --on sim --out /tmp/levels
-alternatives/compare /tmp/designs rekey-75 rekey-300 rekey-1200 relief-300 cascade merge-storm satellite rough-links \
+dev/alternatives/key-tree/harrow level-by-level lab run scenarios/rekey-300.toml --on sim --out /tmp/levels
+dev/alternatives/compare /tmp/designs rekey-75 rekey-300 rekey-1200 relief-300 cascade merge-storm satellite rough-links \
   quiet-radio thin-uplinks --designs shipped level-by-level binary-fold      # the table below, with more columns
 ```
 

@@ -50,7 +50,7 @@ A quarter of the limit while any of the node's keys are on their way took `Flush
 
 Packet trains do measure idle sites well enough: 23 to 38 kB/s on uplinks of 43, and 210 to 260 on 314.
 
-**Thin sites standing back** (`alternatives/thin-sites-stand-back.patch`) lost. Most ranks worsen at once, the tree took several views to turn, and a restarted thin node outranked everybody until it heard from its site.
+**Thin sites standing back** (`dev/alternatives/thin-sites-stand-back.patch`) lost. Most ranks worsen at once, the tree took several views to turn, and a restarted thin node outranked everybody until it heard from its site.
 One network's stretch went from 12 to 25, and another missed 437 messages.
 
 **The root nominating one site** changes only that site's ranks, which is like a better member joining. The tree turned in one further view, in about a second on radio links.

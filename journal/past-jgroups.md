@@ -2,7 +2,7 @@
 
 **Harrow's figures here are from its first timing layer, and have not been repeated since.**
 
-[`alternatives/jgroups`](../alternatives/jgroups) puts JGroups 5.5.7 behind Harrow's client socket, so the lab runs both on
+[`dev/alternatives/jgroups`](../dev/alternatives/jgroups) puts JGroups 5.5.7 behind Harrow's client socket, so the lab runs both on
 the same scenarios with the same checker: one JVM to a node, a channel to a group, total order and encryption. JGroups is
 tuned for each network and told every address and roster. Harrow has its defaults and at most eight addresses.
 
@@ -26,13 +26,13 @@ JGroups ran with the lab of 1356345, on a 32-core virtual machine that ran nothi
 such machine, so compare processor times with care: Harrow's have differed twofold between machines. A cell is seeds 1 / 2 / 3, each run once. [Every run's figures](results/jgroups.csv) are kept; its whole report is not.
 
 ```sh
-alternatives/jgroups/compare measure /tmp/both >>journal/results/jgroups.csv                       # 35 minutes
-alternatives/jgroups/compare measure /tmp/harrow --systems harrow >>journal/results/jgroups.csv    # 16 minutes
-alternatives/jgroups/compare draw                                    # prints these tables and redraws the plots
-alternatives/jgroups/lab scenarios/relief-60.toml relief /tmp/one    # one run: SCENARIO TUNING OUT
+dev/alternatives/jgroups/compare measure /tmp/both >>journal/results/jgroups.csv                       # 35 minutes
+dev/alternatives/jgroups/compare measure /tmp/harrow --systems harrow >>journal/results/jgroups.csv    # 16 minutes
+dev/alternatives/jgroups/compare draw                                    # prints these tables and redraws the plots
+dev/alternatives/jgroups/lab scenarios/relief-60.toml relief /tmp/one    # one run: SCENARIO TUNING OUT
 ```
 
-| scenario | what it is | JGroups' [tuning](../alternatives/jgroups/tunings) |
+| scenario | what it is | JGroups' [tuning](../dev/alternatives/jgroups/tunings) |
 | --- | --- | --- |
 | `first-split` | 12 nodes at 60 ms: a cut, a crash and a leave | `quick` |
 | `rekey-75` | 75 nodes at 4 ms: its "splits" are polite leaves, and its "heals" joins | `thrifty` |

@@ -28,7 +28,7 @@ All figures are from the simulator. Most rest on one to four runs, since a run o
 
 ## What failed
 
-- **Finding the class by lasting congestion** (`alternatives/measured-uplink-class.patch`). Packet trains cannot find it, since a thin site is congested before its first train.
+- **Finding the class by lasting congestion** (`dev/alternatives/measured-uplink-class.patch`). Packet trains cannot find it, since a thin site is congested before its first train.
   A site finds out only once it is loaded, so the root moved from one thin site to the next. `narrow-radio`, where all are thin, then took 41 to over 120 s to form, against 30 to 49.
   `thin-root` had a wait p99 of 5.9 s in one draw, with a needless view. With the further rule that a site must know of a better uplink, another draw had 33 s, and three.
   Once the root was on a wire, the restarts cost little. The way on is for a loaded root to hand over to a site that is known to be ample, in one step.

@@ -2,7 +2,7 @@
 
 **The problem.** All the nodes of a site share one uplink. Either each keeps its own links to other sites, or all send through one
 gateway, which gives the uplink one sender, one queue and one heartbeat for each pair of sites. The trunk was expected to
-cut idling from 15 kbit/s to between 1 and 4, and to hold a thin uplink better. [`alternatives/trunk`](../alternatives/trunk) has it, and says what that build leaves out.
+cut idling from 15 kbit/s to between 1 and 4, and to hold a thin uplink better. [`dev/alternatives/trunk`](../dev/alternatives/trunk) has it, and says what that build leaves out.
 
 **The choice is direct links.** The trunk ties with them on random networks and on `hot-group`, is no better on `narrow-radio`, and saves
 a third of a quiet uplink. It costs 900 lines and up to 30% more processor time, and its one saving can be had without it.

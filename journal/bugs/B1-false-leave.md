@@ -10,6 +10,6 @@ A sibling: any `Absent` from a member counted as its word, even one that had lai
 *Cost.* A member that did not come along from the leaver's view takes one more round trip to confirm, and the leave ends unconfirmed if the leaver cannot reach it.
 
 **Test.** `ConfirmedLeaveTest`, for both. On real processes that leave ended unconfirmed in three runs of three.
-The [model](../../spec/README.md) now has the confirmation. With the old rule (`LISTED_IN_A_LATER_VIEW`) Spin finds the false one, and with the new rule none (`ModelIT`).
+The [model](../../dev/spec/README.md) now has the confirmation. With the old rule (`LISTED_IN_A_LATER_VIEW`) Spin finds the false one, and with the new rule none (`ModelIT`).
 
 **Found by** review.

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Runs Spin on the model in spec/, whose README explains the scopes and the weakened forms. */
+/** Runs Spin on the model in dev/spec/, whose README explains the scopes and the weakened forms. */
 @Tag("long")
 class ModelIT {
   enum Scope {
@@ -112,7 +112,7 @@ class ModelIT {
 
   private static Verdict check(Scope scope, String... more)
       throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(List.of(Path.of("../spec/check").toString()));
+    List<String> command = new ArrayList<>(List.of(Path.of("../dev/spec/check").toString()));
     command.addAll(scope.options);
     command.addAll(List.of(more));
     ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);

@@ -5,6 +5,7 @@
     <groupId>harrow</groupId>
     <artifactId>harrow</artifactId>
     <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>harrow-testing</artifactId>
   <description>What the tests of all modules share. Nothing of it is shipped.</description>

@@ -5,7 +5,7 @@
     <groupId>harrow</groupId>
     <artifactId>harrow</artifactId>
     <version>0.2.0</version>
-    <relativePath>../../pom.xml</relativePath>
+    <relativePath>../../../pom.xml</relativePath>
   </parent>
   <artifactId>harrow-alternative-jgroups</artifactId>
   <description>JGroups behind Harrow's client socket, so that the lab can compare the two.</description>
