@@ -119,7 +119,10 @@ public final class Admission {
     }
     // The sequencer cannot see a way up that is slow or has stalled.
     long waitedUs = agenda.nowUs() - waitingSinceUs;
-    window = told == Limit.NONE && waitedUs > onTimeUs ? Limit.LEAST_WEIGHT : window;
+    // A deep tree is always slow, so a send that has the time goes by what the last one took.
+    long usualUs = patienceOf(send) > 1 ? sampleOf(send.priority()).delayUs : 0;
+    boolean slowing = waitedUs > onTimeUs + usualUs;
+    window = told == Limit.NONE && slowing ? Limit.LEAST_WEIGHT : window;
     return ahead < window && waitedUs <= 2 * onTimeUs * Math.sqrt(patienceOf(send));
   }
 

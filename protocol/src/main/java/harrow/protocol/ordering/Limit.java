@@ -34,6 +34,14 @@ final class Limit {
   /** Senders are told half of the limit when one part in this many of it waits for a number. */
   private static final int QUEUE_PARTS = 4;
 
+  /** What a level of busy relays adds to an entry and its acknowledgement, by batching (L14). */
+  private static final long LEVEL_US = Promised.FADE_US / 2;
+
+  /** The horizon allows for two levels anyway, and for four more at most. */
+  private static final int USUAL_HEIGHT = 2;
+
+  private static final int MOST_LEVELS = 4;
+
   /**
    * What the sequencer's own links show.
    *
@@ -48,6 +56,7 @@ final class Limit {
 
   private final Agenda agenda;
   private Path path = Path.UNKNOWN;
+  private long batchingUs;
   private double measured;
   private long measuredUs = LONG_AGO;
   private long lateUs = LONG_AGO;
@@ -61,6 +70,14 @@ final class Limit {
 
   void setPath(Path latest) {
     path = latest;
+  }
+
+  /**
+   * The tree has so many levels below this member. Their delay is no queue, so a lower limit would
+   * not shorten it, and would go on falling.
+   */
+  void setHeight(int levels) {
+    batchingUs = LEVEL_US * Math.clamp(levels - USUAL_HEIGHT, 0, MOST_LEVELS);
   }
 
   /**
@@ -184,7 +201,7 @@ final class Limit {
     }
     return path.congested
         ? Promised.FADE_US + 5 * path.roundTripUs
-        : 3 * Promised.FADE_US + 4 * path.roundTripUs;
+        : 3 * Promised.FADE_US + 4 * path.roundTripUs + (path.ample ? batchingUs : 0);
   }
 
   private boolean isRecent(long thenUs) {

@@ -27,7 +27,7 @@ public final class Pending {
   private static final int GROUP_WINDOW = 4 << 20;
 
   /** The most that all senders together can earn beyond their windows. */
-  private static final int ROOMY_LOG = 1 << 20;
+  private static final int EARNED_WINDOW = 1 << 20;
 
   private static final int MIN_WINDOW = 32 << 10;
   private static final int MAX_WINDOW = 1 << 20;
@@ -76,6 +76,10 @@ public final class Pending {
 
   private long advancedUs;
 
+  // How things stood when this sender's last entry was numbered.
+  private double earnedThen;
+  private long carriedThen;
+
   Pending(View.Context context, String view, Log log, int members) {
     this.log = log;
     station = context.station();
@@ -90,13 +94,19 @@ public final class Pending {
    * its own.
    */
   boolean hasRoom(Priority priority) {
-    // What has been numbered earns as much again, so that a busy sender is not held to its share.
-    int earned = log.weight() < ROOMY_LOG ? weight - unorderedWeight : 0;
     int passed = priority == Priority.BULK ? 0 : lane(Priority.BULK).weight;
-    return (weight - passed < MAX_WINDOW && unorderedWeight - passed < window + earned)
+    return (weight - passed < MAX_WINDOW && unorderedWeight - passed < window + earned())
         || (priority == Priority.URGENT
             && lane(priority).weight < MIN_WINDOW
             && weight - unorderedWeight < Sequencer.MAX_UNSTABLE_WEIGHT);
+  }
+
+  /**
+   * This sender's part of the latest entries, which weigh {@link #EARNED_WINDOW} together. With
+   * only an equal window, the busiest sender of a large group could not keep up.
+   */
+  private double earned() {
+    return earnedThen * Math.max(0, 1 - (double) (log.carried() - carriedThen) / EARNED_WINDOW);
   }
 
   /** How much more memory would allow, if the limit did. */
@@ -175,6 +185,8 @@ public final class Pending {
       admission.onNumbered(entry.priority(), entry.weight(), station.nowUs() - first.sentUs);
     }
     unorderedWeight -= entry.weight();
+    earnedThen = Math.min(EARNED_WINDOW, earned() + entry.weight());
+    carriedThen = log.carried();
     if (entry.isMarker()) {
       weight -= entry.weight();
     } else {

@@ -275,6 +275,11 @@ public final class View {
     silence.set(on && stability.hasSlack());
   }
 
+  /** O8: the tree has so many levels below this member. */
+  public void setHeight(int levels) {
+    admission.limit.setHeight(levels);
+  }
+
   Silence silence() {
     return silence;
   }

@@ -43,10 +43,16 @@ public final class Offloader {
   private static final long RETRY_US = Promised.HEAL_US;
 
   /** Each level adds to every roll call, so none is added below this one. */
-  private static final int MAX_DEPTH = 6;
+  private static final int MAX_DEPTH = 10;
 
   /** A parent with so few children saves little for the level that it adds. */
   private static final int FEW = 4;
+
+  /**
+   * Such a parent pushes nobody below this level. A send waits at each level four times, and where
+   * all are busy they would hand their children on until the tree was a chain.
+   */
+  private static final int THRIFTY_DEPTH = 6;
 
   /** Loads that differ by no more than this are taken for the same. */
   private static final int ALIKE_PERCENT = 3;
@@ -167,6 +173,9 @@ public final class Offloader {
     movable.forEach((member, child) -> {
       if (delegation.assign(member) instanceof Member delegate) {
         child.redirectedUs = station.nowUs();
+        if (child.link.isFar()) {
+          tree.keepSpanUntil(station.nowUs() + 2 * Redirection.LEASE_US);
+        }
         new LoadFrame.Redirect(tree.group(), view, roster.indexOf(delegate)).sendTo(child.link);
       }
     });
@@ -197,11 +206,16 @@ public final class Offloader {
     return movable;
   }
 
+  private int deepestAfterMoving(Tree.Child child) {
+    return tree.place().path().size() + 2 + child.height;
+  }
+
   /** Where the network is the limit, one parent must plan and pace the far copies (O8, O10). */
   private boolean isMovable(Tree.Child child) {
     return child.report != null
         && child.report.view() == view
         && !child.link.isSuspect()
+        && (tree.children().size() > FEW || deepestAfterMoving(child) <= THRIFTY_DEPTH)
         && station.nowUs() - child.redirectedUs > RETRY_US
         && !(child.link.isFar()
             && (child.link.isCongested() || links.budget().controller.isLimited()));

@@ -17,10 +17,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Redirection {
   /** Leases last from this long to twice as long, so that children come back one at a time. */
-  private static final long LEASE_US = 60 * SECOND;
+  static final long LEASE_US = 60 * SECOND;
 
   /** A parent has this long to relieve itself. */
   private static final long STARVED_US = 2 * SECOND;
+
+  /** Any parent of a busy group shows the level below this now and then. */
+  private static final int STARVED_LEVEL = 2;
 
   private @Nullable String delegate;
   private long untilUs;
@@ -60,7 +63,7 @@ final class Redirection {
     List<Long> path = parent.place.path();
     boolean dispensable =
         path.size() > 1 && Rank.sameSite(path.get(path.size() - 2), shape.me().rank());
-    if (dispensable && Starvation.isShownBy(parent.link.peerPressure())) {
+    if (dispensable && Starvation.levelOf(parent.link.peerPressure()) >= STARVED_LEVEL) {
       starvedUs = nowUs;
     } else if (nowUs - starvedUs > Promised.FADE_US) {
       easyUs = nowUs;

@@ -1,5 +1,6 @@
 package harrow.protocol.overlay;
 
+import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
@@ -16,15 +17,22 @@ final class Span {
 
   private long us;
   private long tooWideSinceUs = NEVER;
+  private long keptUntilUs = LONG_AGO;
 
   /** A parent's word. */
   void adopt(long toldUs) {
     us = toldUs;
   }
 
+  /** It does not fall before that time, since edges that are no longer seen may still be there. */
+  void keepUntil(long untilUs) {
+    keptUntilUs = untilUs;
+  }
+
   /** Takes the longest that is known now, and returns whether the children should be told. */
   boolean follow(long nowUs, long longestUs, boolean calm) {
-    tooWideSinceUs = calm && exceeds(us, longestUs) ? Math.min(tooWideSinceUs, nowUs) : NEVER;
+    boolean tooWide = calm && nowUs >= keptUntilUs && exceeds(us, longestUs);
+    tooWideSinceUs = tooWide ? Math.min(tooWideSinceUs, nowUs) : NEVER;
     if (exceeds(longestUs, us) || nowUs - tooWideSinceUs >= MEMORY_US) {
       us = longestUs;
       return true;

@@ -408,6 +408,15 @@ public final class Tree {
     return children;
   }
 
+  /** How many levels hang below this member, as its children last reported. */
+  public int height() {
+    int height = 0;
+    for (Child child : children) {
+      height = Math.max(height, child.height + 1);
+    }
+    return height;
+  }
+
   public @Nullable Child child(Channel link) {
     for (Child child : children) {
       if (child.link == link) {
@@ -430,6 +439,11 @@ public final class Tree {
       links.add(child.link);
     }
     return links;
+  }
+
+  /** T13: a far child is going to a delegate, and its edge is still in the tree until that time. */
+  void keepSpanUntil(long untilUs) {
+    span.keepUntil(untilUs);
   }
 
   /** The longest round trip known in the tree, queues aside. */

@@ -13,13 +13,17 @@ import org.jspecify.annotations.Nullable;
  * its groups, which then share packets.
  */
 public final class Delegation {
+  /** Fewer delegates would each be left with as many as the parent had, and shed in their turn. */
+  private static final int LEAST_FAN = 3;
+
   private final List<Member> delegates;
   private final int[] dealt;
   private final int share;
 
   /** Of so many children, those are willing to take others, the best-ranked first. */
   public Delegation(int children, List<Member> willing) {
-    delegates = willing.subList(0, Math.min(willing.size(), (int) Math.sqrt(children)));
+    int wanted = Math.max((int) Math.sqrt(children), Math.min(LEAST_FAN, children - 2));
+    delegates = willing.subList(0, Math.min(willing.size(), wanted));
     dealt = new int[delegates.size()];
     share = Math.ceilDiv(children - delegates.size(), Math.max(1, delegates.size()));
   }

@@ -67,6 +67,15 @@ class AdmissionTest {
   }
 
   @Test
+  void aWayUpThatAlwaysTakesASecondHasNotSlowed() {
+    admission.onLimit(Limit.NONE);
+    admission.onNumbered(Priority.NORMAL, 400, SECOND);
+
+    assertThat(admission.admits(PATIENT, -1400 * MS, 100_000)).isTrue();
+    assertThat(admission.admits(PATIENT, -1600 * MS, 100_000)).isFalse();
+  }
+
+  @Test
   void evenWithinItsShareItSealsNothingBehindAStall() {
     assertThat(admission.admits(PERISHABLE, -1100 * MS, 50)).isFalse();
     assertThat(admission.admits(PATIENT, -3900 * MS, 50)).isTrue();

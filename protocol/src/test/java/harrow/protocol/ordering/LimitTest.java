@@ -98,6 +98,23 @@ class LimitTest {
     assertThat(limit.rate()).isEqualTo(50_000);
   }
 
+  /** The network carries 400 messages a second, and five levels of relays delay each by 2.2 s. */
+  @Test
+  void theDelayOfADeepTreeIsNotTakenForAQueue() {
+    limit.setPath(new Limit.Path(50 * MS, 1_000_000, 100_000, true, false));
+    limit.setHeight(5);
+    long[] ends = new long[900];
+    long stable = 0;
+    for (int tenth = 0; tenth < ends.length; tenth++) {
+      stable = Math.min(stable + 40, tenth < 22 ? 0 : ends[tenth - 22]);
+      poll(tenth * 100 * MS, stable);
+      ends[tenth] = log.end();
+    }
+
+    assertThat(ends[899] - ends[799]).as("numbered in the last 10 s").isGreaterThan(3600);
+    assertThat(log.end() - stable).as("ahead of what is stable").isLessThan(1300);
+  }
+
   private void poll(long nowUs, long stable) {
     agenda.moveTo(nowUs);
     log.dropUpTo(stable);

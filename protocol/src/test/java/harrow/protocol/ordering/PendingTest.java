@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 
 /** B167: what waits to be numbered holds back no higher priority. */
 class PendingTest {
-  private final Pending pending = new Pending(new Family().child.context(), "", new Log(0), 200);
+  private final Log log = new Log(0);
+  private final Pending pending = new Pending(new Family().child.context(), "", log, 200);
 
   @Test
   void starvedBulkLeavesRoomForTheOthers() {
@@ -28,11 +29,38 @@ class PendingTest {
     assertThat(pending.hasRoom(Priority.URGENT)).isTrue();
   }
 
-  private void fill(Priority priority) {
-    for (long counter = 1; pending.hasRoom(priority); counter++) {
+  /** Its equal window holds nine of these messages. */
+  @Test
+  void aSenderOfASixthOfABusyGroupEarnsASixthOfAMebibyteUntilItFallsQuiet() {
+    for (long counter = 1; counter <= 200; counter++) {
+      othersSend(5);
+      Entry own = new Entry(0, counter, new byte[4000]);
+      pending.addWithoutOutcome(own);
+      log.append(own);
+      pending.ordered(own, log.end(), log.end());
+      pending.settleUpTo(log.end(), List.of());
+    }
+    assertThat(fill(Priority.NORMAL)).isBetween(50L, 52L);
+
+    pending.abandonUnordered(false);
+    othersSend(300);
+    assertThat(fill(Priority.NORMAL)).isEqualTo(9);
+  }
+
+  private void othersSend(int messages) {
+    for (int i = 0; i < messages; i++) {
+      log.append(new Entry(1, log.end() + 1, new byte[4000]));
+    }
+  }
+
+  /** Returns how many messages there was room for. */
+  private long fill(Priority priority) {
+    long counter = 1;
+    for (; pending.hasRoom(priority); counter++) {
       pending.add(
           new Send(counter, 1, new Payload(new byte[0], false), 0, 0, Priority.NORMAL, ""),
           List.of(new Entry(0, priority, counter, new byte[4000])));
     }
+    return counter - 1;
   }
 }

@@ -56,6 +56,18 @@ class OffloaderTest {
   }
 
   @Test
+  void parentsThatAreOverloadedInTurnMakeNoChain() {
+    for (int second = 0; second < 25; second++) {
+      camp.nodes.stream()
+          .filter(node -> node.children().size() > 1)
+          .forEach(node -> node.overload(SECOND));
+      camp.chat(SECOND);
+    }
+
+    assertThat(levelsFrom(root)).isEqualTo(6);
+  }
+
+  @Test
   void aBusyChildIsGivenNone() {
     camp.nodes.get(1).overload(3 * SECOND);
     root.overload(ONE_ROUND_US);
@@ -153,5 +165,9 @@ class OffloaderTest {
     camp.chat(5 * SECOND);
     assertThat(root.views).isEqualTo(views + 1);
     assertThat(root.viewSize).isEqualTo(9);
+  }
+
+  private static int levelsFrom(Camp.Node node) {
+    return 1 + node.children().stream().mapToInt(OffloaderTest::levelsFrom).max().orElse(0);
   }
 }

@@ -1,0 +1,8 @@
+# Deep trees, and limits that took their delay for a queue
+
+**The problem.** In [`storm-1000` on 250 machines](storm-1000.md#the-third-run) the busy group fell two minutes behind, while the mean machine was no busier than before the surge.
+
+## The question for real machines
+
+The simulator shows three limits of Harrow's own that hold such a group back, but it drains within seconds where the machines took minutes. One large machine cannot run 1,000 nodes at this load.
+So: **with those three mended, what holds the busy group back on 250 one-core machines?** The build for that run logs each sequencer's limit, each blocked link and sender, and each member's depth.
