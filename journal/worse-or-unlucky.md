@@ -42,3 +42,32 @@ The last row shows a limit. The gate counts broken deadlines and bars, so a slow
 
 Its first real use was on proved receipts. `slow-radio-3` failed 82 of 200 draws, against 3 of 200. It also found `hunt-342-shrunk` 20 ms later:
 where a trial's lateness hardly varies, the gate allows next to nothing.
+
+## Is it still as strict?
+
+A model that wrote none of the code planted the same slowdowns in 0020f331. It played ten trials: six cheap open bugs among the regressions, the three slow radios and `rekey-300`. All ten are green without a plant.
+
+| 300 ms more for | the ten trials | other tests |
+| --- | --- | --- |
+| the verdict | red in `hunt-3520` only | `BeatsTest` and `FailureDetectorTest` are red. In `ViewLatencyTest` a split takes 980 ms, against 680. |
+| `FROZEN_GATHER_US` | red in `hunt-342-shrunk` and `hunt-3520` | In `ViewLatencyTest` a join takes 500 ms, against 200. |
+| `GATHER_US` and `MAX_GATHER_US` | not played, since they missed it before | In `ViewLatencyTest` a new group takes 990 ms, against 690. |
+
+So the trials alone had gone slack. `hunt-804126` and `slow-radio-2`, which caught the first two, now pass all ten draws with them. The code has gained more than the plant takes, and the baselines are still those of 4fefa38b.
+Nothing forces them down, since an open bug that does not show is green. And `hunt-3520` is a poor witness: without a plant it left over 16 sends unanswered in 12 of 234 draws, against none, and passed only because the gate stops at 162.
+
+`draws record` would tighten the baselines, but a trial that becomes clean is then red at its first unlucky draw. We added `ViewLatencyTest` instead. It has no loss or jitter, so five of its six times were the same in every one of 30 or 60 draws, and the heal took 280 to 480 ms.
+
+The planted faults of `PlantedFaultsTest`, `PlantedDeparturesTest` and `PlantedKeepingTest` all still apply, and all are caught.
+
+## Replaced tests that had become weaker
+
+| test | what was lost | now |
+| --- | --- | --- |
+| `PressureTest` | Waking 1 ms late is no pressure, and 12 ms late is the most. | Both are back as they were. |
+| `OffloaderTest` | A parent sheds after an overload of one second. | It is back for a surge. Otherwise a second is meant to be borne. |
+| `MemberCapTest` | Two joiners for the last place cost one roll call. | One draw in 100 costs two, so three races may cost four. |
+| `IdleTest` | The bytes of a metered day under 1% loss. | It is back for a short way, over 16 minutes and at 9 MB. Through a relay it is 22 to 58 MB, and expected to fail (B330). |
+| `WatchTest` | A pressed peer on a young link gets over 1.5 s more. | Only a starved peer gets more, and that is 1.395 s. The bound is 1.25. |
+| `TroubledViewsTest` | A second view in a row numbers at most 3 kB, on any network. | On a thin uplink it is 6 to 9, and expected to fail (B28). An ample network is meant to go at full pace. |
+| `ArrivalsTest` | A retained value counts from when it reached the bridge's socket. | That promise was [given up](bridge-on-the-store.md). |
