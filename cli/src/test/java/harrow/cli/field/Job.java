@@ -13,6 +13,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A shell command on a laptop, with what it has printed so far. */
 record Job(String command, Process process, Path stdout, Path stderr) {
@@ -35,8 +37,26 @@ record Job(String command, Process process, Path stdout, Path stderr) {
   }
 
   int exit() {
-    until(() -> !process.isAlive(), () -> "the end of " + this);
+    until(() -> !process.isAlive(), () -> "the end of " + this + stacks());
     return process.exitValue();
+  }
+
+  /** Where its JVMs' threads stand, since a command that hangs seldom does so a second time. */
+  private String stacks() {
+    return Stream.concat(Stream.of(process.toHandle()), process.descendants())
+        .filter(each -> each.info().command().orElse("").endsWith("/java"))
+        .map(Job::stacksOf)
+        .collect(Collectors.joining());
+  }
+
+  private static String stacksOf(ProcessHandle jvm) {
+    String jstack = Path.of(System.getProperty("java.home"), "bin", "jstack").toString();
+    var command = new ProcessBuilder("timeout", "20", jstack, Long.toString(jvm.pid()));
+    try (var output = command.redirectErrorStream(true).start().getInputStream()) {
+      return new String(output.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      return e.toString();
+    }
   }
 
   Job succeeds() {
