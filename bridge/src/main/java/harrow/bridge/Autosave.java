@@ -1,5 +1,8 @@
 package harrow.bridge;
 
+import static java.util.function.Predicate.not;
+import static java.util.stream.Collectors.toSet;
+
 import harrow.bridge.SavedSession.Moment;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,7 +29,10 @@ final class Autosave {
   private record Revision(Session session, long number) {}
 
   private record Batch(
-      Map<String, Revision> revisions, long beganMs, CompletableFuture<Optional<String>> failure) {}
+      Map<String, Revision> revisions,
+      Map<String, String> cursors,
+      long beganMs,
+      CompletableFuture<Optional<String>> failure) {}
 
   private final Broker broker;
   private final SessionFiles files;
@@ -37,6 +43,7 @@ final class Autosave {
   private final Set<String> filed = new HashSet<>();
 
   private Map<String, Revision> saved = Map.of();
+  private Map<String, String> savedCursors = Map.of();
   private Optional<Batch> batch = Optional.empty();
   private long restUntilMs;
   private boolean failing;
@@ -52,6 +59,13 @@ final class Autosave {
   void restore() throws IOException {
     List<SavedSession> sessions = files.read(now(), broker::log);
     sessions.forEach(session -> filed.add(session.clientId()));
+    savedCursors = files.readCursors(broker::log);
+    // What a group has kept since is no news to clients that come to it afresh.
+    Map<String, String> needed = new HashMap<>(savedCursors);
+    needed
+        .keySet()
+        .retainAll(sessions.stream().flatMap(each -> each.groups().stream()).collect(toSet()));
+    broker.cursors().start(needed);
     broker.sessions().restore(sessions);
   }
 
@@ -84,6 +98,7 @@ final class Autosave {
     failing = failure.isPresent();
     if (!failing) {
       saved = done.revisions;
+      savedCursors = done.cursors;
       filed.retainAll(saved.keySet());
     }
     long nowMs = broker.nowMs();
@@ -104,17 +119,26 @@ final class Autosave {
       }
     }
     List<String> ended = filed.stream().filter(client -> !revisions.containsKey(client)).toList();
-    if (!changed.isEmpty() || !ended.isEmpty()) {
+    Map<String, String> cursors = broker.cursors().copy();
+    var moved = Optional.of(cursors).filter(not(savedCursors::equals));
+    if (!changed.isEmpty() || !ended.isEmpty() || moved.isPresent()) {
       filed.addAll(revisions.keySet());
       Moment now = now();
-      var failure = CompletableFuture.supplyAsync(() -> write(changed, ended, now), disk);
-      batch = Optional.of(new Batch(revisions, now.uptimeMs(), failure));
+      var failure = CompletableFuture.supplyAsync(() -> write(changed, ended, moved, now), disk);
+      batch = Optional.of(new Batch(revisions, cursors, now.uptimeMs(), failure));
     }
   }
 
-  private Optional<String> write(List<SavedSession> changed, List<String> ended, Moment now) {
+  private Optional<String> write(
+      List<SavedSession> changed,
+      List<String> ended,
+      Optional<Map<String, String>> cursors,
+      Moment now) {
     try {
       files.write(changed, ended, now);
+      if (cursors.isPresent()) {
+        files.writeCursors(cursors.get());
+      }
       return Optional.empty();
     } catch (IOException e) {
       return Optional.of(e.toString());

@@ -92,7 +92,8 @@ public final class Bridge implements AutoCloseable {
             settings.keep(),
             event -> pass(() -> on(event)),
             event -> pass(() -> on(event)),
-            event -> pass(() -> on(event)));
+            event -> pass(() -> on(event)),
+            event -> pass(() -> onFollowed(event)));
     NettyLog.sendTo(log);
 
     broker = new Broker(log, groups, Uptime::nowMs, settings.local(), new Spare(Spare.MOST_BYTES));
@@ -308,6 +309,10 @@ public final class Bridge implements AutoCloseable {
 
   private void on(KeptEvent event) {
     broker.on(event);
+  }
+
+  private void onFollowed(KeptEvent event) {
+    broker.cursors().on(event);
   }
 
   private void on(StoreEvent event) {

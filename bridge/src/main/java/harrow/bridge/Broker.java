@@ -34,6 +34,7 @@ final class Broker {
   private final Sessions sessions = new Sessions(this);
   private final Wills wills;
   private final Deliveries deliveries;
+  private final KeptCursors cursors;
   private final Guesses guesses = new Guesses();
   private final Map<String, Connection> connections = new HashMap<>();
   private final Map<String, Outbox> outboxes = new HashMap<>();
@@ -50,6 +51,7 @@ final class Broker {
     this.lanes = new Lanes(groups, clock);
     this.wills = new Wills(this, groups);
     this.deliveries = new Deliveries(lanes, sessions, clock, this::log);
+    this.cursors = new KeptCursors(groups, deliveries::onLate);
   }
 
   /** Returns the connection that had this client's id. */
@@ -146,6 +148,7 @@ final class Broker {
       case Event.Message message -> deliveries.onMessage(message);
       case Event.View view -> {
         used.add(view.group());
+        cursors.follow(view.group());
         var _ = publishHere(Notices.view(view));
         lanes.of(view.group()).onView(view);
       }
@@ -174,8 +177,16 @@ final class Broker {
 
   void on(KeptEvent event) {
     switch (event) {
-      case KeptEvent.Live live -> deliveries.onMessage(live.delivery());
-      case KeptEvent.Arrived late -> deliveries.onLate(late.message());
+      case KeptEvent.Live live when cursors.isFirstLive(live.message()) ->
+          deliveries.onMessage(live.delivery());
+      case KeptEvent.Live(Event.Message delivery, _) -> {
+        var _ = lanes.of(delivery.group()).onMessage(delivery);
+      }
+      case KeptEvent.Arrived late -> {
+        if (cursors.isFirstStored(late.message())) {
+          deliveries.onLate(late.message());
+        }
+      }
       case KeptEvent.Expired gap -> onGap(new Event.Gap(gap.group(), "", "expired", gap.authors()));
       case KeptEvent.Failed failed ->
           log("kept messages of " + failed.group() + " may be late: " + failed.reason());
@@ -263,6 +274,10 @@ final class Broker {
 
   Sessions sessions() {
     return sessions;
+  }
+
+  KeptCursors cursors() {
+    return cursors;
   }
 
   Wills wills() {

@@ -44,6 +44,12 @@ interface Groups {
     return send(send);
   }
 
+  /**
+   * Has {@link KeptCursors} told of the kept messages after a cursor, or of all if that is empty,
+   * and then of each new one.
+   */
+  void follow(String group, String after);
+
   /** Tells the stamp once the value is on the node's disk, which is before any confirmation. */
   CompletableFuture<Outcome> put(Put put, Consumer<Stamp> stored);
 

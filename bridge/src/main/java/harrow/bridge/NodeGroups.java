@@ -30,6 +30,7 @@ final class NodeGroups implements Groups {
   private final Executor loop;
   private final Optional<Duration> keep;
   private final Consumer<KeptEvent> keptListener;
+  private final Consumer<KeptEvent> follower;
 
   /** Only the library's thread uses it. */
   private final Set<String> watched = new HashSet<>();
@@ -41,10 +42,12 @@ final class NodeGroups implements Groups {
       Optional<Duration> keep,
       Consumer<Event> listener,
       Consumer<StoreEvent> watcher,
-      Consumer<KeptEvent> keptListener)
+      Consumer<KeptEvent> keptListener,
+      Consumer<KeptEvent> follower)
       throws IOException {
     this.keep = keep;
     this.keptListener = keptListener;
+    this.follower = follower;
     this.loop = loop;
     this.client =
         Client.connect(
@@ -106,6 +109,11 @@ final class NodeGroups implements Groups {
                         ? new Outcome.Refused(String.valueOf(no.getMessage()))
                         : new Outcome.Unknown(),
             loop);
+  }
+
+  @Override
+  public void follow(String group, String after) {
+    var _ = client.keeping().follow(group, after, follower);
   }
 
   @Override

@@ -30,7 +30,7 @@ record SavedSession(
   private static final int VERSION = 1;
   private static final Envelope.Id NO_ID = new Envelope.Id("saved", 0);
 
-  private static final ObjectMapper JSON =
+  static final ObjectMapper JSON =
       new ObjectMapper()
           .enable(
               DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,

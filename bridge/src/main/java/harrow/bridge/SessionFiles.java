@@ -20,10 +20,16 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
-/** A directory with one file for each stored session. One bridge holds it at a time. */
+/**
+ * A directory with one file for each stored session, and one for the cursors of kept messages. One
+ * bridge holds it at a time.
+ */
 final class SessionFiles implements AutoCloseable {
+  private static final String CURSORS = "cursors";
+
   private final Path directory;
   private final FileChannel lock;
 
@@ -63,13 +69,36 @@ final class SessionFiles implements AutoCloseable {
     for (String clientId : ended) {
       Files.deleteIfExists(fileOf(clientId));
     }
-    Path draft = directory.resolve("draft");
     for (SavedSession session : changed) {
-      Files.write(draft, session.encode(now), CREATE, TRUNCATE_EXISTING, WRITE);
-      sync(draft);
-      Files.move(draft, fileOf(session.clientId()), ATOMIC_MOVE);
+      replace(fileOf(session.clientId()), session.encode(now));
     }
     sync(directory);
+  }
+
+  Map<String, String> readCursors(Consumer<String> log) {
+    Path file = directory.resolve(CURSORS);
+    try {
+      return Files.exists(file) ? SavedCursors.decode(Files.readAllBytes(file)) : Map.of();
+    } catch (IOException e) {
+      log.accept(
+          "sessions may have missed kept messages, since %s cannot be read: %s"
+              .formatted(file, e.getMessage()));
+      return Map.of();
+    }
+  }
+
+  /**
+   * It must follow {@link #write}. A crash may leave the older cursors, which only repeat messages.
+   */
+  void writeCursors(Map<String, String> cursors) throws IOException {
+    replace(directory.resolve(CURSORS), SavedCursors.encode(cursors));
+  }
+
+  private void replace(Path file, byte[] bytes) throws IOException {
+    Path draft = directory.resolve("draft");
+    Files.write(draft, bytes, CREATE, TRUNCATE_EXISTING, WRITE);
+    sync(draft);
+    Files.move(draft, file, ATOMIC_MOVE);
   }
 
   private static void sync(Path path) throws IOException {

@@ -3,10 +3,17 @@ package harrow.bridge;
 import static harrow.bridge.Rig.ACCEPTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.client.KeptEvent;
+import harrow.client.KeptMessage;
+import harrow.client.Payload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -142,6 +149,89 @@ class AutosaveTest {
     stop();
 
     assertThat(filesEndingIn(".json")).hasSize(1);
+  }
+
+  @Test
+  void keptMessagesThatCameAfterTheLastSaveAreFetchedAgain() throws IOException {
+    rig.say(STORED + "8206 0001 000167 01" + "e000");
+    fromDisk("0");
+    rig.broker.cursors().on(new KeptEvent.UpToDate("g", "0"));
+    live("1", true);
+    fromDisk("1");
+    stop();
+    live("2", true);
+    fromDisk("2");
+
+    start();
+    assertThat(rig.followed).isEqualTo(Map.of("g", "1"));
+    fromDisk("2");
+    fromDisk("3");
+    rig.broker.on(new KeptEvent.Arrived(kept("3", true), "3"));
+    live("3", true);
+
+    assertThat(rig.say(STORED))
+        .isEqualTo(ACCEPTED + "3206000167000131" + "3206000167000232" + "3206000167000333");
+  }
+
+  @Test
+  void anIdThatIsNotProvedSilencesNothing() {
+    rig.say(STORED + "8206 0001 000167 01");
+    rig.broker.cursors().on(new KeptEvent.UpToDate("g", "0"));
+    live("1", false);
+    fromDisk("1");
+
+    assertThat(rig.heard()).isEqualTo("3206000167000131" + "3206000167000231");
+  }
+
+  @Test
+  void aGroupThatNoStoredSessionNeededIsNotReplayed() throws IOException {
+    rig.say(Rig.CONNECT_3 + "8206 0001 000167 01");
+    rig.broker.cursors().on(new KeptEvent.UpToDate("g", "0"));
+    stop();
+
+    start();
+    rig.say(STORED + "8206 0001 000167 01");
+    fromDisk("1");
+
+    assertThat(rig.heard()).isEmpty();
+  }
+
+  @Test
+  void damagedCursorsAreNamedAndCostNoSession() throws IOException {
+    rig.say(STORED + "8206 0001 000167 01" + "e000");
+    rig.deliver("1");
+    stop();
+    Path file = Files.writeString(state.resolve("mqtt-sessions/cursors"), "{\"version\":1,");
+
+    start();
+
+    assertThat(rig.log).singleElement().asString().contains(file + " cannot be read");
+    assertThat(rig.say(STORED)).isEqualTo(ACCEPTED + "3206000167000131");
+  }
+
+  /** Its text is also its cursor. */
+  private void fromDisk(String text) {
+    rig.broker.cursors().on(new KeptEvent.Arrived(kept(text, true), text));
+  }
+
+  private void live(String text, boolean proved) {
+    rig.broker.on(
+        new KeptEvent.Live(Rig.message(Rig.OTHER, new Payload.Text(text)), kept(text, proved)));
+  }
+
+  private static KeptMessage kept(String text, boolean proved) {
+    return new KeptMessage(
+        "g",
+        "b." + text,
+        "b",
+        proved,
+        Instant.EPOCH,
+        Instant.EPOCH,
+        false,
+        Duration.ofHours(1),
+        Optional.empty(),
+        Optional.empty(),
+        new Payload.Text(text));
   }
 
   private void stop() {

@@ -57,6 +57,9 @@ class Rig implements Groups {
   final List<String> joined = new ArrayList<>();
   final Map<String, CompletableFuture<Optional<String>>> joins = new HashMap<>();
 
+  /** The cursor from which each group is followed. */
+  final Map<String, String> followed = new HashMap<>();
+
   /** The wills that the node holds, by their claims. */
   final Map<String, Will> wills = new HashMap<>();
 
@@ -203,6 +206,11 @@ class Rig implements Groups {
   @Override
   public CompletableFuture<Outcome> send(Send send) {
     return note(new Sent(send, null, null, new CompletableFuture<>()));
+  }
+
+  @Override
+  public void follow(String group, String after) {
+    followed.put(group, after);
   }
 
   @Override

@@ -28,6 +28,7 @@ class KeptCommandsIT {
   private Machine machine;
   private Device hq;
   private Device convoy;
+  private Process lastBridge;
 
   /** Headquarters only ever passes through the group. It meets the convoy, which then goes away. */
   @BeforeEach
@@ -159,21 +160,44 @@ class KeptCommandsIT {
         .containsExactly("flood at QoS 1");
   }
 
+  /** The node tells its other client of the order, and so owes it to nobody. */
+  @Test
+  void aStoredSessionGetsWhatWasKeptAfterItsBridgeLastSavedIt() throws Exception {
+    String state = "--state=" + hq.home.resolve("mqtt");
+    String subscribe = "exec mosquitto_sub -q 1 -c -i driver -L mqtt://$0/ops ";
+    try (Line other = hq.connect().join()) {
+      String send = "{'op':'send','group':'ops','ref':'1','keep_s':3600,'text':'%s'}";
+      other.say(send.formatted("before its time")).await("outcome");
+      other.say("{'op':'follow','group':'ops'}").await("logged");
+      machine.run("", "sh", "-c", subscribe + "-E", bridge(hq, state));
+      while (!Files.exists(hq.home.resolve("mqtt/mqtt-sessions/cursors"))) {
+        Thread.sleep(50);
+      }
+      lastBridge.destroy();
+      lastBridge.waitFor();
+      other.say(send.formatted("turn back")).await("outcome");
+
+      assertThat(machine.run("", "sh", "-c", subscribe + "-C 1", bridge(hq, state)).output())
+          .isEqualTo("turn back\n");
+    }
+  }
+
   /** Returns its address once it is in the group. */
   private String bridge(Device device, String... options) throws Exception {
     String address = Machine.freeTcpAddress();
     Path log = device.home.resolve("bridge");
-    machine.start(
-        log,
-        Stream.concat(
-                Stream.of(
-                    machine.launcher,
-                    "mqtt",
-                    "--group=ops",
-                    "--listen=" + address,
-                    "--socket=" + device.socket),
-                Stream.of(options))
-            .toArray(String[]::new));
+    lastBridge =
+        machine.start(
+            log,
+            Stream.concat(
+                    Stream.of(
+                        machine.launcher,
+                        "mqtt",
+                        "--group=ops",
+                        "--listen=" + address,
+                        "--socket=" + device.socket),
+                    Stream.of(options))
+                .toArray(String[]::new));
     while (!Files.readString(log).contains("MQTT is served")) {
       Thread.sleep(50);
     }

@@ -1,0 +1,85 @@
+package harrow.bridge;
+
+import harrow.client.KeptEvent;
+import harrow.client.KeptMessage;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * For each group, the place up to which the sessions have been offered every kept message.
+ *
+ * <p>A node counts a message as told once it has left for the bridge, which may end before it has
+ * saved its sessions. So a bridge that saves them also follows the node's disk, and saves its
+ * cursors with them. Most messages then come both ways, and only the first copy is passed on.
+ */
+final class KeptCursors {
+  /** More than fill a session. Overflow forgets the oldest, which may then be passed on twice. */
+  private static final int MOST_IDS = 64 << 10;
+
+  private final Groups groups;
+  private final Consumer<KeptMessage> missed;
+  private final Set<String> followed = new HashSet<>();
+  private final SequencedSet<String> passedOn = new LinkedHashSet<>();
+
+  /** A group has none while the follower skips what the node held before the bridge came. */
+  private final Map<String, String> cursors = new HashMap<>();
+
+  private boolean started;
+
+  /**
+   * @param missed takes the messages that come from the disk first
+   */
+  KeptCursors(Groups groups, Consumer<KeptMessage> missed) {
+    this.groups = groups;
+    this.missed = missed;
+  }
+
+  /** Goes on from an earlier run's cursors. Until this is called, nothing is followed. */
+  void start(Map<String, String> saved) {
+    started = true;
+    cursors.putAll(saved);
+    saved.keySet().forEach(this::follow);
+  }
+
+  void follow(String group) {
+    if (started && followed.add(group)) {
+      groups.follow(group, cursors.getOrDefault(group, ""));
+    }
+  }
+
+  Map<String, String> copy() {
+    return Map.copyOf(cursors);
+  }
+
+  /** Takes what {@link Groups#follow} tells. */
+  void on(KeptEvent event) {
+    switch (event) {
+      case KeptEvent.Arrived(KeptMessage message, String cursor) -> {
+        if (cursors.replace(message.group(), cursor) != null && isFirstStored(message)) {
+          missed.accept(message);
+        }
+      }
+      case KeptEvent.UpToDate(String group, String cursor) -> cursors.put(group, cursor);
+      // The bridge is told of these as a member of the group.
+      case KeptEvent.Live _, KeptEvent.Expired _, KeptEvent.Failed _ -> {}
+    }
+  }
+
+  /** An id that is not proved may be another member's way to silence the true message. */
+  boolean isFirstLive(KeptMessage message) {
+    return message.proved() ? isFirstStored(message) : !passedOn.contains(message.id());
+  }
+
+  boolean isFirstStored(KeptMessage message) {
+    boolean first = !started || passedOn.add(message.id());
+    if (passedOn.size() > MOST_IDS) {
+      passedOn.removeFirst();
+    }
+    return first;
+  }
+}
