@@ -61,6 +61,7 @@ public final class ChatCommand implements Callable<Integer> {
             stay.on(event);
           })) {
         client.keeping().listen(group, room::onKept);
+        ExitHook.install(client, List.of(group));
         NodeOption.await(client.join(group));
         for (Status.Disk disk : stores(client, stay)) {
           if (keep.isZero() && disk.group().equals(group)) {

@@ -17,7 +17,7 @@ final class Stay {
   private final CompletableFuture<Void> over = new CompletableFuture<>();
 
   void on(Event event) {
-    if (event instanceof Event.Left left && !left.nodeWentAway()) {
+    if (event instanceof Event.Left left && !left.nodeWentAway() && !ExitHook.caused(left)) {
       over.completeExceptionally(putOut(left));
     }
   }

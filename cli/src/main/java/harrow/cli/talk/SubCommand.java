@@ -85,6 +85,7 @@ public final class SubCommand implements Callable<Integer> {
       try (Client client = node.connect(event -> show(event, narrator))) {
         client.afterEachBatch(this::endIfDone);
         takeKept(client);
+        ExitHook.install(client, groups);
         for (var joined : groups.stream().map(client::join).toList()) {
           NodeOption.await(joined);
         }
@@ -165,6 +166,9 @@ public final class SubCommand implements Callable<Integer> {
       return;
     }
     printer.flush();
+    if (ExitHook.caused(event)) {
+      return;
+    }
     if (json) {
       Json.print(Json.event(event));
     } else {

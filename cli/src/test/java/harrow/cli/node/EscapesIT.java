@@ -1,18 +1,11 @@
 package harrow.cli.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.net.StandardProtocolFamily;
-import java.net.UnixDomainSocketAddress;
-import java.nio.channels.Channels;
-import java.nio.channels.ServerSocketChannel;
-import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -38,16 +31,16 @@ class EscapesIT {
       "{'event':'outcome','group':'ops','ref':'1','view':'v','result':'partial','missing':['%/1']}";
 
   @AutoClose private Machine machine;
-  @AutoClose private ServerSocketChannel server;
+  @AutoClose private CannedNode node;
   private Path socket;
 
   @BeforeEach
   void listen(@TempDir Path directory) throws IOException {
     machine = new Machine(directory);
     socket = directory.resolve("s");
-    server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
-    server.bind(UnixDomainSocketAddress.of(socket));
-    Thread.startVirtualThread(this::serve);
+    var answers = new HashMap<>(Map.of("status", STATUS, "join", JOINED, "send", OUTCOME));
+    answers.replaceAll((_, answer) -> answer.replace("%", HOSTILE));
+    node = new CannedNode(socket, answers::get);
   }
 
   @ParameterizedTest
@@ -72,28 +65,5 @@ class EscapesIT {
                 "", "env", "LC_ALL=C.UTF-8", "SHELL=/bin/bash", "script", "-qec", line, "/dev/null")
             .output();
     assertThat(shown).contains("eve").doesNotContain("\033", "\u009b", "\007");
-  }
-
-  private void serve() {
-    try (SocketChannel client = server.accept()) {
-      Thread.startVirtualThread(this::serve);
-      say(client, "{'event':'hello','node':'ana','protocol':1}");
-      BufferedReader in = new BufferedReader(Channels.newReader(client, UTF_8));
-      for (String line = in.readLine(); line != null; line = in.readLine()) {
-        JsonNode request = new ObjectMapper().readTree(line);
-        switch (request.get("op").asText()) {
-          case "status" -> say(client, STATUS);
-          case "join" -> say(client, JOINED);
-          case "send" -> say(client, OUTCOME);
-          default -> {}
-        }
-      }
-    } catch (IOException _) {
-      // The command has ended, or the test.
-    }
-  }
-
-  private static void say(SocketChannel client, String json) throws IOException {
-    client.write(UTF_8.encode(json.replace('\'', '"').replace("%", HOSTILE) + "\n"));
   }
 }
