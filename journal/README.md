@@ -16,6 +16,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Kept messages](kept-messages.md)
 - [Six wrong answers, and the bars of kept messages](kept-truths.md)
 - [The bridge on the node's store](bridge-on-the-store.md)
+- [Kept messages when a client stops](kept-at-a-stop.md)
 - [How MQTT maps onto groups](mqtt-bridge.md)
 - [The client library takes a listener](client-library.md)
 - [The client's path stays JSON](client-path.md)

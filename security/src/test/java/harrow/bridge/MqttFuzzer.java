@@ -104,6 +104,9 @@ public final class MqttFuzzer implements Groups {
   }
 
   @Override
+  public void follow(String group, String after) {}
+
+  @Override
   public CompletableFuture<Outcome> put(Put put, Consumer<Stamp> stored) {
     return confirm(() -> deliver(put));
   }
