@@ -121,6 +121,14 @@ final class AuthorOrder {
     stirred.add(feed.author.name());
   }
 
+  /** Lets through all of that author's messages that wait for nothing any more. */
+  void releaseNow(String author) {
+    boolean more = waitingSinceUs.containsKey(author);
+    while (more) {
+      more = releaseSome(author, false, false);
+    }
+  }
+
   /**
    * Lets through what may go, and returns when to look again.
    *

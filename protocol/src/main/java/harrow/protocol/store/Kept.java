@@ -66,6 +66,9 @@ public final class Kept {
   private long unsettledUntilUs;
   private boolean changed;
 
+  /** Whether one of this node's own messages has come back live in the open transaction. */
+  private boolean ownCameBack;
+
   /** Whether this run has ever had all that a view with other members held. */
   private boolean hasCaughtUp;
 
@@ -151,7 +154,7 @@ public final class Kept {
       this.live.add(place, feed.id, post.seq());
     }
     if (feed != null && feed.had.contains(post.seq())) {
-      feed.inFlight.remove(post.seq());
+      ownCameBack |= feed.inFlight.remove(post.seq());
       if (wasHeard) {
         posts().rows.mark(feed.key(), post.seq(), false);
       }
@@ -272,6 +275,11 @@ public final class Kept {
   /** Writes what is only in memory so far. It runs before every commit. */
   void save() {
     if (loaded != null) {
+      if (ownCameBack) {
+        // Left to the next transaction, their arrivals would cost a sync of their own.
+        ownCameBack = false;
+        loaded.posts.order.releaseNow(context.identity().name());
+      }
       changed |= loaded.posts.feeds.save();
       changed |= loaded.posts.arrivals.save();
       changed |= loaded.receipts.save();
@@ -297,6 +305,7 @@ public final class Kept {
 
   void onRollback() {
     loaded = null;
+    ownCameBack = false;
     bypassesFor = List.of();
     if (!uncommitted.isEmpty()) {
       onMissed(live.last(), uncommitted.stream().map(LivePost::mark).toList());
