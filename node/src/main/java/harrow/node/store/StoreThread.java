@@ -35,8 +35,8 @@ public final class StoreThread implements Store, AutoCloseable {
 
   /**
    * A transaction takes one job for each so much time that the last commit took, and at least a few
-   * dozen. A job's own work is about five times this, so a busy thread spends a sixth of its time on
-   * syncs. If it took all of a client's open sends, the disk and the network would work in turn.
+   * dozen. A job's own work is about five times this, so a busy thread spends a sixth of its time
+   * on syncs. If it took all of a client's open sends, the disk and the network would work in turn.
    */
   private static final long JOB_US = 6;
 

@@ -280,12 +280,16 @@ final class Camp implements AutoCloseable {
 
   /** Links each to the next. */
   void link(Node... chain) {
+    link(Neighbour.Way.SLOW, chain);
+  }
+
+  void link(Neighbour.Way way, Node... chain) {
     for (int i = 1; i < chain.length; i++) {
       Node one = chain[i - 1];
       Node other = chain[i];
       if (!one.links.containsValue(other)) {
-        one.links.put(new Neighbour(++lastLink, other.identity.name(), true), other);
-        other.links.put(new Neighbour(lastLink, one.identity.name(), true), one);
+        one.links.put(new Neighbour(++lastLink, other.identity.name(), way), other);
+        other.links.put(new Neighbour(lastLink, one.identity.name(), way), one);
         one.report();
         other.report();
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.CertificateAuthority;
 import harrow.node.store.Camp.Node;
+import harrow.protocol.api.Neighbour;
 import harrow.protocol.store.Replica;
 import harrow.protocol.store.StorageFailure;
 import java.nio.file.Path;
@@ -188,6 +189,47 @@ class ExchangeTest {
     assertThat(ana.values()).isEqualTo(Map.of("b", "v"));
     camp.runFor(60 * SECOND);
     assertThat(ana.page().caughtUp()).isTrue();
+  }
+
+  @Test
+  void aQuickNeighbourDoesNotWaitForASlowOnesReply() {
+    Node ana = camp.node("ana");
+    Node convoy = camp.node("convoy");
+    Node bo = camp.node("bo");
+    convoy.put("a", "v");
+    convoy.tamper = piece -> piece[0] <= 2 ? piece : new byte[0];
+    camp.link(convoy, ana);
+    camp.runFor(SECOND);
+    bo.put("b", "v");
+    camp.link(Neighbour.Way.QUICK, ana, bo);
+    camp.runFor(SECOND / 4);
+    assertThat(ana.values()).isEqualTo(Map.of("b", "v"));
+
+    bo.put("c", "v");
+    camp.runFor(SECOND / 2);
+    assertThat(ana.values()).isEqualTo(Map.of("b", "v", "c", "v"));
+  }
+
+  @Test
+  void whatALongReplyBringsIsPassedOnBeforeItEnds() {
+    Node ana = camp.node("ana");
+    Node convoy = camp.node("convoy");
+    Node bo = camp.node("bo");
+    convoy.putMany("well/", 200, "x".repeat(200));
+    List<byte[]> reply = new ArrayList<>();
+    ana.tap = reply::add;
+    convoy.tamper = piece -> piece.length > 1000 ? new byte[0] : piece;
+    camp.link(convoy, ana);
+    long link = ana.links.keySet().iterator().next().id();
+    camp.link(Neighbour.Way.NEAR, ana, bo);
+    camp.runFor(2 * SECOND);
+
+    for (byte[] piece : reply.stream().filter(each -> each.length > 1000).limit(10).toList()) {
+      ana.tell(replica -> replica.onPiece(link, piece));
+      camp.runFor(SECOND / 4);
+    }
+    camp.runFor(2 * SECOND);
+    assertThat(bo.values()).hasSizeBetween(30, 50).isEqualTo(ana.values());
   }
 
   @Test

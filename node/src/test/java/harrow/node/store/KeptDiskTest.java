@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harrow.node.store.Camp.Node;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import harrow.protocol.kept.Body;
 import harrow.protocol.kept.Cursor;
+import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.store.Limits;
 import java.io.IOException;
@@ -22,6 +26,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kept messages on disks that are old, empty, full or damaged, and under wrong clocks. */
 class KeptDiskTest extends KeptCamp {
+  @Test
+  void anOwnMessageArrivesInTheTransactionThatNotesItsDelivery() {
+    Body body = new Body(new Payload(new byte[] {'a'}, true), HOUR_S, "", null);
+    LivePost live = ana.with(replica -> replica.kept().writer().send(body, Priority.NORMAL, null));
+    assertThat(told(ana)).isEmpty();
+
+    deliver(ana, live, ana);
+    assertThat(told(ana)).containsExactly("a");
+  }
+
   @Test
   void anOldDiskRefillsRepeatsNoIdAndSkipsNothingAfterACursor() throws IOException {
     MessageId first = send(ana, "one").id("ana");

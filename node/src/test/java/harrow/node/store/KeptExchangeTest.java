@@ -320,7 +320,9 @@ class KeptExchangeTest extends KeptCamp {
     ana.tell(replica -> replica.kept().onOutcome(id, false));
     camp.settle();
     camp.link(ana, cy);
-    camp.runFor(1300 * MS);
+    for (long endUs = camp.nowUs + 1300 * MS; camp.nowUs < endUs && cy.bytesIn < map.length / 2; ) {
+      camp.runFor(camp.stepUs);
+    }
     camp.cut(ana, cy);
     assertThat(cy.with(replica -> replica.kept().reader().file(id, 0)).heldBytes())
         .isBetween(500_000L, 2_500_000L);

@@ -6,6 +6,7 @@ import static harrow.protocol.wire.MalformedException.require;
 import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Neighbour;
+import harrow.protocol.congestion.Budget;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.StoreFrame;
 import harrow.protocol.link.Link;
@@ -39,6 +40,12 @@ public final class BulkLinks implements Service, Bulk {
 
   /** The uplink's budget refills without any packet arriving, so a waiting piece needs a timer. */
   private static final long RETRY_US = 10 * MS;
+
+  /** On a quick link an offer has its receipt before its first repeat. */
+  private static final long QUICK_ROUND_TRIP_US = Partner.FIRST_REPEAT_US * 3 / 5;
+
+  /** It also carries 1 Mbit/s, so that a needless reply is over in a second or two. */
+  private static final int QUICK_RATE = 125_000;
 
   /** Pieces beyond either bound are dropped, and the exchange asks for them again. */
   private static final int MAX_LINK_PIECES = 1 << 10;
@@ -242,9 +249,7 @@ public final class BulkLinks implements Service, Bulk {
     new StoreFrame(open.group.name(), piece).sendTo(link);
     if (link.isFar()) {
       paces
-          .computeIfAbsent(
-              link,
-              _ -> new Scavenger(Math.min(links.budget().controller.capacity(), link.peerRate())))
+          .computeIfAbsent(link, _ -> new Scavenger(rateTo(link)))
           .spend(station.nowUs(), piece.length, 3 * RETRY_US, link.minRttUs(), link.queueUs());
     }
     if (first.isEmpty()) {
@@ -309,6 +314,21 @@ public final class BulkLinks implements Service, Bulk {
 
   private Lane laneTo(Opened open, Link link) {
     return open.lanes.computeIfAbsent(
-        link, _ -> new Lane(new Neighbour(++lastId, link.name(), link.isFar())));
+        link, _ -> new Lane(new Neighbour(++lastId, link.name(), wayOf(link))));
+  }
+
+  private Neighbour.Way wayOf(Link link) {
+    if (!link.isFar()) {
+      return Neighbour.Way.NEAR;
+    }
+    return link.minRttUs() <= QUICK_ROUND_TRIP_US && rateTo(link) >= QUICK_RATE
+        ? Neighbour.Way.QUICK
+        : Neighbour.Way.SLOW;
+  }
+
+  /** The bytes a second that both uplinks are known to carry. */
+  private double rateTo(Link link) {
+    Budget own = links.budget();
+    return Math.min(Math.max(own.controller.capacity(), own.knownRate()), link.peerRate());
   }
 }

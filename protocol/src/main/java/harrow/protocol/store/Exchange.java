@@ -32,7 +32,10 @@ final class Exchange {
   private final Records records;
   private final Supplier<Kept> kept;
 
-  /** Near ones come first, so that what the site already holds does not cross its uplink. */
+  /**
+   * The cheapest come first, so that what the site already holds does not cross its uplink. Among
+   * equals the newest do, since they are the likeliest to have something.
+   */
   private final List<Partner> partners = new ArrayList<>();
 
   private final Echo echo;
@@ -83,7 +86,9 @@ final class Exchange {
         partners.add(new Partner(context, records, kept.get(), neighbour));
       }
     }
-    partners.sort(Comparator.comparing(partner -> partner.neighbour.far()));
+    partners.sort(
+        Comparator.comparing((Partner partner) -> partner.neighbour.way())
+            .thenComparingLong(partner -> -partner.neighbour.id()));
   }
 
   void onLeft() {
@@ -196,10 +201,10 @@ final class Exchange {
         return records.nowUs() + 100 * MS;
       }
       long serial = context.serials().getAsLong();
-      // A second copy over the site's own network costs less than waiting for a far one.
+      // A second copy over a cheaper way costs less than waiting for a dearer one.
       List<Partner> rivals =
           others(partner)
-              .filter(other -> partner.neighbour.far() || !other.neighbour.far())
+              .filter(other -> other.neighbour.way().compareTo(partner.neighbour.way()) <= 0)
               .toList();
       byte[] ask =
           pull.ask(
@@ -331,8 +336,10 @@ final class Exchange {
     Stream<String> hub =
         partners.stream()
             .filter(each -> !each.isFailing())
+            .map(each -> each.neighbour)
+            .sorted(Comparator.comparing(Neighbour::way).thenComparingLong(Neighbour::id))
             .limit(1)
-            .map(each -> each.neighbour.name());
+            .map(Neighbour::name);
     return Stream.concat(hub, others(receiver).flatMap(other -> other.detours().stream()))
         .filter(name -> !name.equals(receiver.neighbour.name()))
         .distinct()

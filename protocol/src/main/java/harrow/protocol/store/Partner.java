@@ -21,13 +21,14 @@ final class Partner {
   /** Changes are gathered for this long, so that a stream of them costs few comparisons. */
   private static final long NEAR_GAP_US = 50 * MS;
 
-  private static final long FAR_GAP_US = SECOND;
+  private static final long QUICK_GAP_US = 250 * MS;
+  private static final long SLOW_GAP_US = SECOND;
 
   /**
    * An offer is lost if it comes before its receiver has installed the view, so the first repeat is
    * soon.
    */
-  private static final long FIRST_REPEAT_US = 250 * MS;
+  static final long FIRST_REPEAT_US = 250 * MS;
 
   private static final long LAST_REPEAT_US = 60 * SECOND;
 
@@ -202,8 +203,7 @@ final class Partner {
   private long answer(Responder asked, Topic topic) {
     return asked.answer(
         records::nowUs,
-        (serial, queries) ->
-            send(topic, serial, Reply.to(queries, records, kept, neighbour.name())));
+        (serial, queries) -> send(topic, serial, Reply.to(queries, records, kept, neighbour)));
   }
 
   /** Once the last pull is over, begins one for the kinds in which the latest offer differs. */
@@ -275,8 +275,14 @@ final class Partner {
               session, beyond, from, records.clock.nowUs(), ours.get(), failing, detours, bypass);
       sentTopic = topic;
       sentSerial = context.serials().getAsLong();
-      nextOfferUs = nowUs + (neighbour.far() ? FAR_GAP_US : NEAR_GAP_US);
-      repeatGapUs = neighbour.far() ? FAR_GAP_US : FIRST_REPEAT_US;
+      nextOfferUs =
+          nowUs
+              + switch (neighbour.way()) {
+                case NEAR -> NEAR_GAP_US;
+                case QUICK -> QUICK_GAP_US;
+                case SLOW -> SLOW_GAP_US;
+              };
+      repeatGapUs = neighbour.way() == Neighbour.Way.SLOW ? SLOW_GAP_US : FIRST_REPEAT_US;
     }
     if (sent != null && (news || nowUs >= repeatUs)) {
       send(topic, sentSerial, sent.encode());

@@ -28,6 +28,9 @@ final class Pull {
 
   private static final long LONGEST_PATIENCE_US = 160 * SECOND;
 
+  /** What a reply brings is passed on at its end, or this often while it lasts. */
+  private static final long PASS_ON_US = SECOND;
+
   /** Asks take the lowest ranges first, so that honest replies leave no more than this open. */
   private static final int MAX_RANGES = 16 * Range.MAX_PARTS * Query.MAX_IN_ASK;
 
@@ -47,7 +50,10 @@ final class Pull {
   private long serial;
   private long resumeAt;
   private boolean progressed;
-  private boolean gained;
+
+  /** When the other neighbours are told of what is new, unless the reply ends sooner. */
+  private long passOnUs = NEVER;
+
   private long patienceUs = PATIENCE_US;
 
   /** When the open ask is given up, or else when the next may be made. */
@@ -106,7 +112,8 @@ final class Pull {
   }
 
   long dueUs() {
-    return isAsking() || (!pending.isEmpty() && dueUs > records.nowUs()) ? dueUs : NEVER;
+    long askUs = isAsking() || (!pending.isEmpty() && dueUs > records.nowUs()) ? dueUs : NEVER;
+    return Math.min(askUs, passOnUs);
   }
 
   /**
@@ -204,7 +211,7 @@ final class Pull {
         position > resumeAt
             || effect == FeedIntake.Effect.PROGRESS
             || effect == FeedIntake.Effect.GAIN;
-    gained |= effect == FeedIntake.Effect.GAIN;
+    noteGain(effect == FeedIntake.Effect.GAIN);
     resumeAt = Math.max(resumeAt, position);
   }
 
@@ -217,7 +224,7 @@ final class Pull {
     progressed |= position >= resumeAt;
     resumeAt = Math.max(resumeAt, position + 1);
     if (records.authors.vouchFor(author, records.group, record)) {
-      gained |= records.merge(new Held(record, author, bornUs));
+      noteGain(records.merge(new Held(record, author, bornUs)));
     }
   }
 
@@ -255,10 +262,14 @@ final class Pull {
     dueUs = 0;
   }
 
-  /** Whether a reply that has ended brought anything new since this was last asked. */
+  private void noteGain(boolean gained) {
+    passOnUs = gained ? Math.min(passOnUs, records.nowUs() + PASS_ON_US) : passOnUs;
+  }
+
+  /** Whether the other neighbours should now be told of something new. It says so only once. */
   boolean takeGain() {
-    boolean taken = gained && !isAsking();
-    gained &= !taken;
+    boolean taken = passOnUs != NEVER && (!isAsking() || records.nowUs() >= passOnUs);
+    passOnUs = taken ? NEVER : passOnUs;
     return taken;
   }
 }

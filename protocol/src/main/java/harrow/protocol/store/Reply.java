@@ -3,6 +3,7 @@ package harrow.protocol.store;
 import static harrow.protocol.station.Agenda.MS;
 
 import harrow.crypto.Credential;
+import harrow.protocol.api.Neighbour;
 import harrow.protocol.wire.Writer;
 import java.util.HashMap;
 import java.util.List;
@@ -41,25 +42,33 @@ final class Reply {
   /** A kept message's time left is rounded up to this. */
   static final long LIFE_STEP_US = 100 * MS;
 
-  /** This much in a round trip of 600 ms is 1.7 Mbit/s. The last record may run over. */
+  /** The last record may run over. */
   private static final int MAX_BYTES = 128 << 10;
+
+  /**
+   * A link is idle for a round trip after each reply, so a slow one gets all that fits in the
+   * pieces of one message, with room for the longest run of kept messages to end.
+   */
+  private static final int MAX_SLOW_BYTES = 240 << 10;
 
   private final Records records;
   private final Kept kept;
   private final String asker;
+  private final int maxBytes;
   private final Writer message = new Writer(256);
   private final Map<Credential, Integer> authors = new HashMap<>();
   private long lastPosition = -1;
   private boolean full;
   private @Nullable FeedReply feeds;
 
-  private Reply(Records records, Kept kept, String asker) {
+  private Reply(Records records, Kept kept, Neighbour asker) {
     this.records = records;
     this.kept = kept;
-    this.asker = asker;
+    this.asker = asker.name();
+    maxBytes = asker.way() == Neighbour.Way.SLOW ? MAX_SLOW_BYTES : MAX_BYTES;
   }
 
-  static byte[] to(List<Query> queries, Records records, Kept kept, String asker) {
+  static byte[] to(List<Query> queries, Records records, Kept kept, Neighbour asker) {
     Reply reply = new Reply(records, kept, asker);
     for (Query query : queries) {
       int differing = 0;
@@ -90,7 +99,7 @@ final class Reply {
 
   private boolean add(Item item, Held held) {
     // The asker goes on after the last position that it got, so a reply never ends within one.
-    full = message.size() >= MAX_BYTES && item.position() != lastPosition;
+    full = message.size() >= maxBytes && item.position() != lastPosition;
     if (full || records.authors.isRevoked(held.author())) {
       return !full;
     }
@@ -122,7 +131,7 @@ final class Reply {
   }
 
   boolean isFull() {
-    return message.size() >= MAX_BYTES;
+    return message.size() >= maxBytes;
   }
 
   void part(Writer part) {

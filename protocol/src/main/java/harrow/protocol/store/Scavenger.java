@@ -3,6 +3,7 @@ package harrow.protocol.store;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.congestion.UplinkController;
+import harrow.protocol.path.PathEstimator;
 import harrow.protocol.station.Promised;
 
 /**
@@ -55,8 +56,9 @@ final class Scavenger {
         queuedRate = rate;
         rate = Math.max(LEAST_RATE, rate / 2);
       } else if (paidUpUs >= nowUs - slackUs) {
-        // Only a rate that is used up is raised.
-        rate *= rate < 1.5 * queuedRate ? LATER_GROWTH : FIRST_GROWTH;
+        // Only a rate that is used up is raised, and slowly once a queue begins, as in HyStart++.
+        boolean nearLimit = rate < 1.5 * queuedRate || queueUs > PathEstimator.JITTER_US;
+        rate *= nearLimit ? LATER_GROWTH : FIRST_GROWTH;
       }
       leastQueueUs = Long.MAX_VALUE;
     }

@@ -207,7 +207,7 @@ public final class StoreFuzzer {
         side.tell(replica ->
             replica.onNeighbours(
                 new Bulk.View(1, List.of("n0", "n1")),
-                List.of(new Neighbour(link, "n" + (1 - side.index), false)))));
+                List.of(new Neighbour(link, "n" + (1 - side.index), Neighbour.Way.NEAR)))));
     SIDES.forEach(side -> side.replicas.advance());
     for (int honest = 0;
         IN_FLIGHT.poll() instanceof Sent sent;
