@@ -227,7 +227,11 @@ final class GroupKept {
   }
 
   boolean isIdle() {
-    return !missedLive && inquiries.isEmpty() && sends.isIdle() && carrier.isIdle();
+    return !missedLive
+        && queued.isEmpty()
+        && inquiries.isEmpty()
+        && sends.isIdle()
+        && carrier.isIdle();
   }
 
   static String nameOf(String member) {

@@ -300,8 +300,10 @@ final class GroupStore {
     return isIdle();
   }
 
+  /** A membership's first view, and messages in it, come before its first neighbours. */
   private boolean isIdle() {
     return membership == 0
+        && desk.tenure(group) == null
         && !missedLive
         && queue.isEmpty()
         && live.isEmpty()
