@@ -2,6 +2,7 @@ package harrow.protocol.link;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
 
+import harrow.protocol.api.Address;
 import harrow.protocol.api.Invariant;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
@@ -87,14 +88,24 @@ final class Prober {
   }
 
   /** S17: the peer seems to be there. If it does not answer all the same, a dial is due now. */
-  void onDoubt() {
+  void onDoubt(Address from) {
     long nowUs = agenda.nowUs();
     if (!sessions.isIgnored(nowUs, link.longRttUs() + Watch.ACK_DELAY_US)) {
       if (link.hasSession() && !link.isLively() && !reachability.awaitsAnswer()) {
         probeAtLeisure();
       }
     } else if ((!link.isFar() || links.uplink.hintedDials.take(nowUs)) && links.mayDial(link)) {
-      sessions.dial(nowUs, false);
+      dial(from, false);
+    }
+  }
+
+  /** W8: if the way to a relay is TCP, then UDP may be blocked, and a dial goes both ways. */
+  private void dial(Address way, boolean briefly) {
+    sessions.dial(agenda.nowUs(), briefly);
+    // With no session, no challenge can find that way first.
+    boolean mayNeedTcp = way.isTcp() || (!link.hasSession() && link.isSilent());
+    if (mayNeedTcp && links.relays().contains(link)) {
+      links.dialOverTcp(link.contact().address());
     }
   }
 
@@ -134,7 +145,7 @@ final class Prober {
             && (sessions.isUseless() || !link.isFar() || links.uplink.redials.take(nowUs))
             && links.mayDial(link);
     if (dials) {
-      sessions.dial(nowUs, briefly);
+      dial(link.route.address(), briefly);
     }
     if (dials || link.hasSession()) {
       sessions.onAsked(nowUs);

@@ -184,6 +184,15 @@ public final class Relays {
         .toList();
   }
 
+  /** The relay that has that TCP address, whose port need not be the one that it has for UDP. */
+  @Nullable Link listeningAt(Address tcp) {
+    return relays.stream()
+        .map(relay -> relay.link)
+        .filter(link -> link.contact().address().overTcp().contains(tcp))
+        .findFirst()
+        .orElse(null);
+  }
+
   boolean isEmpty() {
     return relays.isEmpty();
   }

@@ -167,8 +167,9 @@ final class SessionHost implements Sessions.Host {
 
   @Override
   public void doubted(Address address) {
-    if (peers.at(address) instanceof Link link) {
-      link.prober.onDoubt();
+    Link relay = address.isTcp() ? routes.relays.listeningAt(address) : null;
+    if ((relay != null ? relay : peers.at(address)) instanceof Link link) {
+      link.prober.onDoubt(address);
     }
   }
 

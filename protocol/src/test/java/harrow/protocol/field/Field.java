@@ -84,6 +84,27 @@ final class Field extends Network {
     return from.site.equals(to.site) ? NEAR_US : farUs;
   }
 
+  /** The one TCP port that every firewall lets through, if it has begun to block UDP. */
+  int onlyTcpPort;
+
+  @Override
+  public void carry(Computer from, Address to, byte[] datagram) {
+    if (onlyTcpPort == 0) {
+      super.carry(from, to, datagram);
+    } else if (from instanceof Machine sender) {
+      for (Machine receiver : machines) {
+        if (to.equals(tcpAddressOf(receiver))) {
+          Address source = tcpAddressOf(sender);
+          at(nowUs() + farUs, () -> inject(source, receiver.address(), datagram));
+        }
+      }
+    }
+  }
+
+  private Address tcpAddressOf(Machine machine) {
+    return new Address(machine.address().high(), machine.address().low(), onlyTcpPort).tcp();
+  }
+
   /** It looks only every 50 ms, since its tests last for hours. */
   @Override
   public void await(long withinUs, String what, BooleanSupplier done) {

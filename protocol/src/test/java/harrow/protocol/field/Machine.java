@@ -40,7 +40,7 @@ final class Machine extends Node {
   /** Whether its node is told that its site is metered. */
   boolean metered;
 
-  /** Whether its node may send over TCP. The field carries none of that. */
+  /** Whether its node may send over TCP. See {@link Field#onlyTcpPort}. */
   boolean tcp;
 
   Identity identity;

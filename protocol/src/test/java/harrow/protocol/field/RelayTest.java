@@ -173,6 +173,29 @@ class RelayTest {
     field.awaitView(HEAL_US, members);
   }
 
+  @ParameterizedTest
+  @CsvSource({"7400, true, 1", "443, true, 1", "7400, false, 1", "443, false, 1", "443, false, 20"})
+  void sitesWithoutUdpGetBackToARelayThatRestarts(int port, boolean blockedBefore, int minutes) {
+    Machine relay = relay();
+    for (String name : List.of("ana", "ben")) {
+      members.add(field.add(name, "camp-" + name));
+      members.getLast().tcp = true;
+      members.getLast().start(relay).join(GROUP);
+    }
+    field.awaitView(HEAL_US, members);
+    field.onlyTcpPort = blockedBefore ? port : 0;
+    field.run(2 * HEAL_US);
+    field.awaitView(0, members);
+
+    relay.kill();
+    field.onlyTcpPort = port;
+    field.run(minutes * MINUTE);
+    members.forEach(member -> field.awaitView(0, List.of(member)));
+    relay.start();
+    field.awaitView(HEAL_US, members);
+    assertThat(peer(members.getFirst(), "ben").way().through()).isEqualTo("relay-0");
+  }
+
   @Test
   void theBytesADayAreWhatTheNetworkCarries() {
     meet(1, true);
