@@ -63,6 +63,7 @@ public final class Offloader {
   private final Station station;
   private final Links links;
   private final Tree tree;
+  private final ParentSelector selector;
   private Roster roster = Roster.EMPTY;
   private long view;
   private long sampledUs;
@@ -70,10 +71,11 @@ public final class Offloader {
   private long askedUs = LONG_AGO;
   private int awaitedAnswers;
 
-  Offloader(Station station, Links links, Tree tree) {
+  Offloader(Station station, Links links, Tree tree, ParentSelector selector) {
     this.station = station;
     this.links = links;
     this.tree = tree;
+    this.selector = selector;
   }
 
   void reshape(long newView, Roster newRoster) {
@@ -87,6 +89,7 @@ public final class Offloader {
 
   /** The open view has carried so many messages, of that weight in all. */
   public void poll(long messages, long weight) {
+    selector.onCarried(messages);
     long nowUs = station.nowUs();
     if (tree.children().size() < 2 || nowUs - sampledUs < SAMPLE_US) {
       return;

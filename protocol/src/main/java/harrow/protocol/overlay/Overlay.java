@@ -30,7 +30,7 @@ public final class Overlay {
     this.tree = tree;
     this.offers = offers;
     selector = new ParentSelector(station.agenda, links, tree, offers);
-    offloader = new Offloader(station, links, tree);
+    offloader = new Offloader(station, links, tree, selector);
     handover = new RootHandover(station, links, tree);
     muster = new Muster(station.agenda, links, tree, offers, selector);
     scout = new Scout(station, links, tree, offers);

@@ -98,6 +98,11 @@ public final class ParentSelector {
     }
   }
 
+  /** T13: the open view has carried so many messages. */
+  void onCarried(long messages) {
+    redirection.onCarried(agenda.nowUs(), messages);
+  }
+
   private void aimAt(@Nullable Member parent) {
     ideal = parent;
     triedIdealUs = LONG_AGO;

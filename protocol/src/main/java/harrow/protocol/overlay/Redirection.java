@@ -25,7 +25,12 @@ final class Redirection {
   /** Any parent of a busy group shows the level below this now and then. */
   private static final int STARVED_LEVEL = 2;
 
+  /** At so many messages a second, a child that came back would stall its group for seconds. */
+  private static final int SURGE_PER_SECOND = 400;
+
   private @Nullable String delegate;
+  private long countedUs;
+  private long counted;
   private long untilUs;
   private long starvedUs = LONG_AGO;
   private long easyUs;
@@ -37,6 +42,16 @@ final class Redirection {
     delegate = to.name();
     untilUs = nowUs + LEASE_US + me.rank() % LEASE_US;
     return news;
+  }
+
+  /** The open view has carried so many messages. The lease does not run during a surge. */
+  void onCarried(long nowUs, long messages) {
+    long elapsedUs = nowUs - countedUs;
+    if (elapsedUs >= SECOND) {
+      untilUs += messages - counted >= SURGE_PER_SECOND * elapsedUs / SECOND ? elapsedUs : 0;
+      countedUs = nowUs;
+      counted = messages;
+    }
   }
 
   /** Returns whether the lease has just run out. */
