@@ -6,6 +6,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Protocol;
+import harrow.protocol.congestion.UplinkRate;
 import harrow.protocol.frame.LoadFrame;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
@@ -213,14 +214,22 @@ public final class Offloader {
     return tree.place().path().size() + 2 + child.height;
   }
 
-  /** Where the network is the limit, one parent must plan and pace the far copies (O8, O10). */
   private boolean isMovable(Tree.Child child) {
     return child.report != null
         && child.report.view() == view
         && !child.link.isSuspect()
         && (tree.children().size() > FEW || deepestAfterMoving(child) <= THRIFTY_DEPTH)
         && station.nowUs() - child.redirectedUs > RETRY_US
-        && !(child.link.isFar()
-            && (child.link.isCongested() || links.budget().controller.isLimited()));
+        && !isLimitedByNetwork(child.link);
+  }
+
+  /**
+   * Where the network is the limit, one parent must plan and pace the far copies (O8, O10). An
+   * ample path that seems congested to an overloaded node shows that node's own delays.
+   */
+  private boolean isLimitedByNetwork(Link link) {
+    // A known rate is half of what an uplink has been measured at (L18).
+    double rate = Math.min(links.budget().uplinkRate().bytesPerSecond(), 2 * link.peerRate());
+    return link.isCongested() && !new UplinkRate(rate, UplinkRate.Source.MEASURED).isAmple();
   }
 }

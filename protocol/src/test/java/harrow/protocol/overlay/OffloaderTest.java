@@ -4,9 +4,12 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Result;
+import harrow.protocol.congestion.UplinkRate;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** T13, in one site of a root and nine others. */
 class OffloaderTest {
@@ -65,6 +68,21 @@ class OffloaderTest {
     }
 
     assertThat(levelsFrom(root)).isEqualTo(6);
+  }
+
+  /** A full processor delays packets as a full uplink does, and a site remembers that for long. */
+  @ParameterizedTest
+  @CsvSource({"1000000, 0", "50000, 3"})
+  void afterCongestionFarChildrenStayOnlyIfTheUplinkIsThin(double rate, int kept) {
+    Camp sites = new Camp(4, 4, _ -> new UplinkRate(rate, UplinkRate.Source.DECLARED));
+    sites.formOnLocalNetwork();
+    Camp.Node top = sites.nodes.getFirst();
+    long nowUs = sites.network.nowUs();
+    top.internals().links().budget().controller.adopt(nowUs, rate, nowUs);
+    top.overload(6 * SECOND);
+    sites.chat(6 * SECOND);
+
+    assertThat(top.children()).filteredOn(child -> sites.nodes.indexOf(child) >= 4).hasSize(kept);
   }
 
   @Test
