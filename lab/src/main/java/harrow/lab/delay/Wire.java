@@ -52,7 +52,7 @@ final class Wire {
     OptionalLong leftUs =
         crosses
             ? through(
-                gates.get(fromSite).out(), uplink.leavingKbitS(), uplink.queueMs(), nowUs, packet)
+                gates.get(fromSite).out(), uplink.leavingKbitS(), uplink, nowUs, packet)
             : OptionalLong.of(nowUs);
     Conditions link = links.between(fromSite, toSite);
     if (leftUs.isEmpty()
@@ -80,7 +80,7 @@ final class Wire {
         through(
                 gates.get(site).in(),
                 uplink.enteringKbitS(),
-                uplink.queueMs(),
+                uplink,
                 flight.dueUs(),
                 flight.packet())
             .ifPresent(
@@ -95,9 +95,9 @@ final class Wire {
   }
 
   private static OptionalLong through(
-      UplinkQueue uplink, OptionalDouble cap, double queueMs, long atUs, byte[] packet) {
+      UplinkQueue queue, OptionalDouble cap, Uplink uplink, long atUs, byte[] packet) {
     return cap.isPresent()
-        ? uplink.admit(atUs, packet.length, cap.getAsDouble(), queueMs)
+        ? queue.admit(atUs, packet.length, cap.getAsDouble(), uplink)
         : OptionalLong.of(atUs);
   }
 

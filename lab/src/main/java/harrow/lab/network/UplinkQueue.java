@@ -23,8 +23,10 @@ public final class UplinkQueue {
    * When the packet has passed, or empty if the queue was full. However short the queue is, one
    * packet can wait behind the one that is being sent.
    */
-  public synchronized OptionalLong admit(long nowUs, int bytes, double kbitS, double queueMs) {
-    boolean full = freeUs - nowUs > queueMs * 1000 && lastStartUs > nowUs;
+  public synchronized OptionalLong admit(long nowUs, int bytes, double kbitS, Uplink uplink) {
+    // A token bucket lets each packet go so much sooner than the bare rate would.
+    double creditUs = uplink.burstBytes() * 8_000.0 / kbitS;
+    boolean full = freeUs - creditUs - nowUs > uplink.queueMs() * 1000 && lastStartUs - creditUs > nowUs;
     if (!full) {
       lastStartUs = Math.max(freeUs, (double) nowUs);
       freeUs = lastStartUs + bytes * 8_000.0 / kbitS;
@@ -39,7 +41,7 @@ public final class UplinkQueue {
       }
       bytesEachSecond[second] += full ? 0 : bytes;
     }
-    return full ? OptionalLong.empty() : OptionalLong.of((long) Math.ceil(freeUs));
+    return full ? OptionalLong.empty() : OptionalLong.of(Math.max(nowUs, (long) Math.ceil(freeUs - creditUs)));
   }
 
   /** Empty if it carried nothing under a cap. */

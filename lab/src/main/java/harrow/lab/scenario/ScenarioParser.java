@@ -5,6 +5,7 @@ import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import harrow.crypto.SavedText;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -108,14 +109,15 @@ public final class ScenarioParser {
   }
 
   private static Link uplink(Table link) {
-    if (!link.has("kbit_s") && !link.has("out_kbit_s") && !link.has("queue_ms")) {
+    if (Stream.of("kbit_s", "out_kbit_s", "queue_ms", "burst_bytes").noneMatch(link::has)) {
       throw link.error("kbit_s", "is missing");
     }
     return new Link.Uplink(
         link.selector("uplink"),
         link.optionalNumber("kbit_s", 1, MAX_KBIT_S),
         link.optionalNumber("out_kbit_s", 1, MAX_KBIT_S),
-        link.optionalNumber("queue_ms", MAX_MS));
+        link.optionalNumber("queue_ms", MAX_MS),
+ link.optionalNumber("burst_bytes", Integer.MAX_VALUE));
   }
 
   private static OptionalInt mtu(Table link) {

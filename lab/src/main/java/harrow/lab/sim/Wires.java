@@ -170,7 +170,7 @@ final class Wires {
         ? OptionalLong.of(nowUs)
         : queues
             .get(site)
-            .admit(nowUs, length + Links.HEADER_BYTES, kbitS.getAsDouble(), uplink.queueMs());
+            .admit(nowUs, length + Links.HEADER_BYTES, kbitS.getAsDouble(), uplink);
   }
 
   private int siteOf(SimNode node) {

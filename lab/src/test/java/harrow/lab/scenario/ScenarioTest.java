@@ -131,7 +131,7 @@ class ScenarioTest {
     Links links =
         Network.initial(plan(first + "[[link]]; uplink = 'camp-0'; queue_ms = 50")).links();
     assertThat(links.uplink(0))
-        .isEqualTo(new Uplink(OptionalDouble.of(900), OptionalDouble.of(100), 50));
+        .isEqualTo(new Uplink(OptionalDouble.of(900), OptionalDouble.of(100), 50, 0));
     assertThat(links.uplink(1).queueMs()).isEqualTo(250);
     assertThat(links.uplinkKbitS(0)).hasValue(100);
   }
