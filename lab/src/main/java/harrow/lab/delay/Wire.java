@@ -51,8 +51,7 @@ final class Wire {
     Uplink uplink = links.uplink(fromSite);
     OptionalLong leftUs =
         crosses
-            ? through(
-                gates.get(fromSite).out(), uplink.leavingKbitS(), uplink, nowUs, packet)
+            ? through(gates.get(fromSite).out(), uplink.leavingKbitS(), uplink, nowUs, packet)
             : OptionalLong.of(nowUs);
     Conditions link = links.between(fromSite, toSite);
     if (leftUs.isEmpty()

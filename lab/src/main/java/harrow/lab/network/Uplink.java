@@ -10,7 +10,8 @@ import java.util.OptionalDouble;
  * @param queueMs how much traffic waits in each direction before the rest is dropped
  * @param burstBytes how much passes at once after a pause, as through a token bucket
  */
-public record Uplink(OptionalDouble kbitS, OptionalDouble outKbitS, double queueMs, double burstBytes) {
+public record Uplink(
+    OptionalDouble kbitS, OptionalDouble outKbitS, double queueMs, double burstBytes) {
   static final Uplink UNCAPPED = new Uplink(OptionalDouble.empty(), OptionalDouble.empty(), 250, 0);
 
   Uplink with(Link.Uplink entry) {
@@ -18,7 +19,7 @@ public record Uplink(OptionalDouble kbitS, OptionalDouble outKbitS, double queue
         entry.kbitS().isPresent() ? entry.kbitS() : kbitS,
         entry.outKbitS().isPresent() ? entry.outKbitS() : outKbitS,
         entry.queueMs().orElse(queueMs),
- entry.burstBytes().orElse(burstBytes));
+        entry.burstBytes().orElse(burstBytes));
   }
 
   public OptionalDouble enteringKbitS() {

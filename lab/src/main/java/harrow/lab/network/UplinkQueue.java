@@ -26,7 +26,8 @@ public final class UplinkQueue {
   public synchronized OptionalLong admit(long nowUs, int bytes, double kbitS, Uplink uplink) {
     // A token bucket lets each packet go so much sooner than the bare rate would.
     double creditUs = uplink.burstBytes() * 8_000.0 / kbitS;
-    boolean full = freeUs - creditUs - nowUs > uplink.queueMs() * 1000 && lastStartUs - creditUs > nowUs;
+    boolean full =
+        freeUs - creditUs - nowUs > uplink.queueMs() * 1000 && lastStartUs - creditUs > nowUs;
     if (!full) {
       lastStartUs = Math.max(freeUs, (double) nowUs);
       freeUs = lastStartUs + bytes * 8_000.0 / kbitS;
@@ -41,7 +42,9 @@ public final class UplinkQueue {
       }
       bytesEachSecond[second] += full ? 0 : bytes;
     }
-    return full ? OptionalLong.empty() : OptionalLong.of(Math.max(nowUs, (long) Math.ceil(freeUs - creditUs)));
+    return full
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.max(nowUs, (long) Math.ceil(freeUs - creditUs)));
   }
 
   /** Empty if it carried nothing under a cap. */

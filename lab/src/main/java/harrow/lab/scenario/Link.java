@@ -13,7 +13,11 @@ public sealed interface Link {
   record Within(Selector sites, Quality quality) implements Link {}
 
   record Uplink(
-      Selector sites, OptionalDouble kbitS, OptionalDouble outKbitS, OptionalDouble queueMs, OptionalDouble burstBytes)
+      Selector sites,
+      OptionalDouble kbitS,
+      OptionalDouble outKbitS,
+      OptionalDouble queueMs,
+      OptionalDouble burstBytes)
       implements Link {}
 
   /** The keys that the entry names. The others keep their earlier values. */

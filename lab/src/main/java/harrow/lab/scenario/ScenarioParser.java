@@ -5,7 +5,6 @@ import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import harrow.crypto.SavedText;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -14,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Reads scenario files. Whether patterns match anything is the plan's to say. */
 public final class ScenarioParser {
@@ -117,7 +117,7 @@ public final class ScenarioParser {
         link.optionalNumber("kbit_s", 1, MAX_KBIT_S),
         link.optionalNumber("out_kbit_s", 1, MAX_KBIT_S),
         link.optionalNumber("queue_ms", MAX_MS),
- link.optionalNumber("burst_bytes", Integer.MAX_VALUE));
+        link.optionalNumber("burst_bytes", Integer.MAX_VALUE));
   }
 
   private static OptionalInt mtu(Table link) {

@@ -168,9 +168,7 @@ final class Wires {
     OptionalDouble kbitS = rate.apply(uplink);
     return kbitS.isEmpty()
         ? OptionalLong.of(nowUs)
-        : queues
-            .get(site)
-            .admit(nowUs, length + Links.HEADER_BYTES, kbitS.getAsDouble(), uplink);
+        : queues.get(site).admit(nowUs, length + Links.HEADER_BYTES, kbitS.getAsDouble(), uplink);
   }
 
   private int siteOf(SimNode node) {

@@ -14,7 +14,7 @@ record Backpressure(Links links, Spreader spreader, Followers followers) {
 
   /** The path of a view that is all in one site. Its limit grows in a few local round trips. */
   static Limit.Path localPath(long roundTripUs) {
-    return new Limit.Path(roundTripUs, CAUTIOUS_RATE, CAUTIOUS_RATE, true, false);
+    return new Limit.Path(roundTripUs, Limit.NONE, CAUTIOUS_RATE, true, false);
   }
 
   /**
@@ -24,9 +24,10 @@ record Backpressure(Links links, Spreader spreader, Followers followers) {
    */
   Limit.Path path(long roundTripUs, boolean pressed, boolean behind) {
     double rate = spreader.narrowestRate();
-    double share = rate / Math.max(1, links.groupCount());
-    double presumed = behind ? Math.min(share, CAUTIOUS_RATE) : share;
     boolean ample = Spreader.isAmple(rate);
+    // In slow start a known rate is twice what has been carried, and a thin uplink has no more.
+    double share = rate / Math.max(ample || isCongested() ? 1 : 2, links.groupCount());
+    double presumed = behind ? Math.min(share, CAUTIOUS_RATE) : share;
     // A node that is short of processor time sees queues that are not in the network.
     return new Limit.Path(
         roundTripUs,

@@ -184,7 +184,7 @@ final class Flow {
     long appetite = Math.min(spreader.appetite(), station.backlogs.lendable() - log.weight());
     roundTripUs = spanUs;
     log.onAcknowledged(followers.acknowledgedByAll());
-    limit.setPath(path());
+    limit.setPath(path(), sampler.oldestUs(station.nowUs()));
     sampler.poll(station.nowUs());
     appetite = Math.min(Math.min(appetite, limit.pacedRoom()), roomWhileUnfed());
     if ((followsUnsettled && !stability.isSettled())

@@ -42,6 +42,9 @@ final class Limit {
 
   private static final int MOST_LEVELS = 4;
 
+  /** These are the entries that a busy group times in a few round trips. */
+  private static final int STALLS_AVERAGED = 32;
+
   /**
    * What the sequencer's own links show.
    *
@@ -52,6 +55,10 @@ final class Limit {
    */
   record Path(long roundTripUs, double rate, double presumed, boolean ample, boolean congested) {
     static final Path UNKNOWN = new Path(0, Promised.LEAST_UPLINK_RATE, 0, false, false);
+
+    Path presuming(double other) {
+      return new Path(roundTripUs, rate, other, ample, congested);
+    }
   }
 
   private final Agenda agenda;
@@ -64,12 +71,24 @@ final class Limit {
   private long urgentUs = LONG_AGO;
   private long paidUpUs = LONG_AGO;
 
+  /** How long the acknowledgements stall for an entry, in the mean. */
+  private long stallUs;
+
   Limit(Agenda agenda) {
     this.agenda = agenda;
   }
 
   void setPath(Path latest) {
     path = latest;
+  }
+
+  /**
+   * The same, while the oldest entry has been unacknowledged for that long. A burst raises the
+   * known rates of the uplinks that it overflows, so no more is presumed while it is overdue.
+   */
+  void setPath(Path latest, long unacknowledgedUs) {
+    boolean overdue = !latest.ample && unacknowledgedUs > 2 * latest.roundTripUs;
+    setPath(overdue && latest.presumed > path.presumed ? latest.presuming(path.presumed) : latest);
   }
 
   /**
@@ -98,6 +117,17 @@ final class Limit {
               ? weightPerSecond
               : Math.min(weightPerSecond, 2.0 * weightAt(allowed) * SECOND / horizonUs()));
     }
+  }
+
+  /**
+   * An entry that took that long was acknowledged after so long a silence. Acknowledgements are
+   * cumulative, so a repair on the way to any member stalls them all, whereas a queue keeps them
+   * coming. BBR likewise allows for their aggregation.
+   */
+  void onAcknowledged(long delayUs, long silenceUs) {
+    long sampleUs =
+        Math.clamp(Math.min(silenceUs, delayUs - path.roundTripUs), 0, 3 * path.roundTripUs);
+    stallUs += (sampleUs - stallUs) / STALLS_AVERAGED;
   }
 
   /** The group has kept up that rate, on time. It replaces a higher one before that lapses. */
@@ -154,7 +184,9 @@ final class Limit {
 
   /**
    * What the senders are to share, while so much of theirs waits here. That delays no key, so until
-   * the network has been found wanting they are given the benefit of the doubt.
+   * the network has been found wanting they are given the benefit of the doubt. Where there are
+   * urgent messages they still have a limit: a flood would overflow the way in, and those would be
+   * lost too.
    */
   long forSenders(long unnumbered) {
     boolean wanting = isRecent(lateUs) || isRecent(queuedUs);
@@ -162,7 +194,7 @@ final class Limit {
     if (wanting || path.congested) {
       return Math.max(1, weight * weight / (weight + QUEUE_PARTS * unnumbered));
     }
-    return path.ample ? NONE : weight;
+    return path.ample && !isRecent(urgentUs) ? NONE : weight;
   }
 
   /** How much may be numbered just now. Acknowledgements come in lumps, and a burst would queue. */
@@ -192,15 +224,17 @@ final class Limit {
    * It takes up to two round trips for an entry to be acknowledged, and as many again allow for
    * loss. The rest is longer than a verdict takes, so that a cut alone stops no numbering. On a
    * congested path that would all be queue, ahead of the keys, while repairs take longer. If there
-   * are urgent messages to wait in that queue, repairs are left to cost the others some pace, and
-   * so they are on any path that could fill.
+   * are urgent messages to wait in that queue, or in one that could form, only the repairs that are
+   * seen are allowed for. With no allowance they would pass for a queue, and the limit would shrink
+   * however little the path carried.
    */
   private long horizonUs() {
+    long congestedUs = Promised.FADE_US + 5 * path.roundTripUs;
     if (isRecent(urgentUs) && (path.congested || !path.ample)) {
-      return Promised.FADE_US + 2 * path.roundTripUs;
+      return Math.min(congestedUs, Math.max(Promised.FADE_US, 2 * stallUs) + 2 * path.roundTripUs);
     }
     return path.congested
-        ? Promised.FADE_US + 5 * path.roundTripUs
+        ? congestedUs
         : 3 * Promised.FADE_US + 4 * path.roundTripUs + (path.ample ? batchingUs : 0);
   }
 

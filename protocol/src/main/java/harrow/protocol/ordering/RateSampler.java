@@ -45,6 +45,7 @@ final class RateSampler {
 
   /** Takes the samples that have ended. It must be called before anything more is numbered. */
   void poll(long nowUs) {
+    long previousUs = acknowledgedUs;
     if (log.acknowledgedWeight() > acknowledged) {
       acknowledged = log.acknowledgedWeight();
       acknowledgedUs = nowUs;
@@ -53,6 +54,7 @@ final class RateSampler {
       Mark mark = marks.remove();
       // Acknowledgements that come in a lump are no faster than their entries were numbered.
       long tookUs = Math.max(1, Math.max(nowUs - mark.acknowledgedUs, mark.numberingUs));
+      limit.onAcknowledged(nowUs - mark.atUs, nowUs - previousUs);
       limit.onSample(
           (mark.carried - mark.acknowledged) * (double) Agenda.SECOND / tookUs,
           nowUs - mark.atUs,
@@ -62,6 +64,11 @@ final class RateSampler {
     if (acknowledged == log.carried()) {
       acknowledgedUs = numberedUs = nowUs;
     }
+  }
+
+  /** For how long the oldest entry that is being timed has been unacknowledged. */
+  long oldestUs(long nowUs) {
+    return marks.isEmpty() ? 0 : nowUs - marks.element().atUs;
   }
 
   void onNumbered(long nowUs) {

@@ -54,6 +54,35 @@ class LimitTest {
     assertThat(stable).isGreaterThan(1100);
   }
 
+  /** The same network, but repairs let acknowledgements through only once in 1.4 s. */
+  @Test
+  void repairsAreNotTakenForAQueueAheadOfUrgentMessages() {
+    limit.setPath(CONGESTED);
+    long[] ends = new long[600];
+    long arrived = 0;
+    long stable = 0;
+    for (int tenth = 0; tenth < ends.length; tenth++) {
+      arrived = Math.min(arrived + 2, tenth < 12 ? 0 : ends[tenth - 12]);
+      stable = tenth % 14 == 0 ? arrived : stable;
+      limit.onUrgent();
+      poll(tenth * 100 * MS, stable);
+      ends[tenth] = log.end();
+    }
+
+    assertThat(stable).isGreaterThan(900);
+  }
+
+  @Test
+  void noMoreIsPresumedOfAThinPathWhileABurstIsOverdue() {
+    limit.setPath(CALM);
+
+    limit.setPath(CALM.presuming(16_000), 1300 * MS);
+    assertThat(limit.rate()).isEqualTo(8000);
+
+    limit.setPath(CALM.presuming(16_000), 600 * MS);
+    assertThat(limit.rate()).isEqualTo(16_000);
+  }
+
   @Test
   void littleIsNumberedBesideKeysOnlyOnACongestedPath() {
     limit.setPath(CONGESTED);
@@ -73,6 +102,17 @@ class LimitTest {
     assertThat(limit.rate()).isEqualTo(500_000);
     assertThat(limit.pacedRoom()).isEqualTo(Limit.NONE);
     assertThat(limit.forSenders(1_000_000)).isEqualTo(Limit.NONE);
+  }
+
+  @Test
+  void besideUrgentMessagesSendersAreLimitedToWhatAnAmpleUplinkCarries() {
+    limit.onUrgent();
+
+    limit.setPath(AMPLE);
+    assertThat(limit.forSenders(0)).isEqualTo(Limit.LEAST_WEIGHT + 3_900_000);
+
+    limit.setPath(Backpressure.localPath(MS));
+    assertThat(limit.forSenders(0)).isEqualTo(Limit.NONE);
   }
 
   @Test
