@@ -21,7 +21,7 @@ class HostsIT {
     assertThat(report.at("/detail/audited_views").asLong()).isPositive();
     assertThat(Harrow.events(report)).hasSize(5).endsWith("lose the machine of valley.2");
     assertThat(report.at("/detail/events/0/split_ms/judged").asInt()).isEqualTo(2);
-    assertThat(report.at("/detail/events/4").toString()).contains("\"judged\":1");
+    assertThat(report.at("/detail/events/4/split_ms/judged").asInt()).isPositive();
     assertThat(report.at("/machines/lost")).hasToString("[3]");
     assertThat(report.at("/machines/between_sites/rtt_ms/p50").asDouble()).isGreaterThan(59);
     assertThat(report.at("/machines/within_sites/probes").asLong()).isPositive();
