@@ -43,6 +43,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Couriers: share the copies, and leave the tree alone](couriers.md)
 - [Roots on ample uplinks, and narrow searches](thin-uplinks.md)
 - [One admission limit, and roots by a measured uplink](one-limit.md)
+- [Ten failures of the survey](survey-failures.md)
 - [Busy parents: move the edges, and not the copies](busy-parents.md)
 - [Starved nodes: a site that restarts on slow cores](starved-nodes.md)
 - [`storm-1000` on 250 machines](storm-1000.md)
