@@ -29,7 +29,10 @@ final class Limit {
   /** On a congested path the numbering is paced at this much of the rate, so that it can grow. */
   private static final double PACING_GAIN = 4 / 3.0;
 
-  private static final long BURST_US = Promised.FADE_US / 2;
+  /** The same while no queue shows, as when the congestion was a spell of loss that is over. */
+private static final double STARTUP_GAIN = 2;
+
+private static final long BURST_US = Promised.FADE_US / 2;
 
   /** Senders are told half of the limit when one part in this many of it waits for a number. */
   private static final int QUEUE_PARTS = 4;
@@ -65,6 +68,11 @@ final class Limit {
   private Path path = Path.UNKNOWN;
   private long batchingUs;
   private double measured;
+
+/** Whether the last entry that was timed met hardly any queue. */
+private boolean isPrompt;
+
+
   private long measuredUs = LONG_AGO;
   private long lateUs = LONG_AGO;
   private long queuedUs = LONG_AGO;
@@ -107,6 +115,7 @@ final class Limit {
    * @param allowed the rate that was allowed when the entry was numbered
    */
   void onSample(double weightPerSecond, long delayUs, double allowed) {
+ isPrompt = 2 * delayUs < horizonUs();
     if (delayUs > horizonUs()) {
       measured = Math.max(weightPerSecond, allowed * horizonUs() / delayUs);
       measuredUs = lateUs = agenda.nowUs();
@@ -200,18 +209,22 @@ final class Limit {
   /** How much may be numbered just now. Acknowledgements come in lumps, and a burst would queue. */
   long pacedRoom() {
     long freeUs = BURST_US - Math.max(0, paidUpUs - agenda.nowUs());
-    return path.congested ? (long) (PACING_GAIN * freeUs * weight() / horizonUs()) : NONE;
+    return path.congested ? (long) (pacingGain() * freeUs * weight() / horizonUs()) : NONE;
   }
 
   void onNumbered(long weight) {
     if (path.congested) {
       paidUpUs =
           Math.max(paidUpUs, agenda.nowUs())
-              + (long) (weight * horizonUs() / (PACING_GAIN * weight()));
+              + (long) (weight * horizonUs() / (pacingGain() * weight()));
     }
   }
 
-  /** Until an entry has been late, the path is presumed to carry at least that. */
+  private double pacingGain() {
+ return isPrompt ? STARTUP_GAIN : PACING_GAIN;
+}
+
+/** Until an entry has been late, the path is presumed to carry at least that. */
   private double rateOr(double presumed) {
     return Math.max(isRecent(measuredUs) ? measured : 0, isRecent(lateUs) ? 0 : presumed);
   }
