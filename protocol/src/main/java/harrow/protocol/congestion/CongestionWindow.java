@@ -27,7 +27,7 @@ public final class CongestionWindow {
   private long congestedUs = LONG_AGO;
   private long decreasedUs = LONG_AGO;
 
-  /** What one acknowledgement showed. */
+  /** What one acknowledgement showed. Arrivals and losses are counted in packets. */
   public record Sample(
       long rttUs, int inFlightBytes, int arrivedBytes, int arrived, int lost, boolean queueing) {}
 

@@ -24,6 +24,10 @@ final class Outbound {
     long sentUs;
     private long firstSentUs = LONG_AGO;
     boolean inLargePacket;
+
+    /** A packet's chunks share one fate, so only its first counts as evidence of the path. */
+    boolean firstInPacket;
+
     boolean repeated;
     private boolean held;
     private boolean lost;

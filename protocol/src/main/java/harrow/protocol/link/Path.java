@@ -66,6 +66,8 @@ final class Path implements Outbound.Fates {
   private int arrived;
   private int arrivedBytes;
   private int lost;
+  private int packetsArrived;
+  private int packetsLost;
   private int largeArrived;
   private int largeLost;
   private int arrivedSinceReport;
@@ -224,7 +226,7 @@ final class Path implements Outbound.Fates {
     if (receipts == null) {
       return;
     }
-    arrived = arrivedBytes = lost = largeArrived = largeLost = 0;
+    arrived = arrivedBytes = lost = packetsArrived = packetsLost = largeArrived = largeLost = 0;
     int inFlightBytes = stream.inFlightBytes();
     long lostBeforeUs = header.echoedUs(nowUs) - estimator.reorderingUs();
     stream.expressOut.acknowledge(receipts.express(), lostBeforeUs, this);
@@ -233,12 +235,19 @@ final class Path implements Outbound.Fates {
     if (largeArrived + largeLost > 0) {
       mtu.onLargePackets(largeArrived > 0);
     }
-    lost = afterOutage ? 0 : lost;
+    if (afterOutage) {
+      lost = packetsLost = 0;
+    }
     if (arrived + lost > 0) {
       window.onAcknowledgement(
           nowUs,
           new CongestionWindow.Sample(
-              estimator.smoothedRttUs(), inFlightBytes, arrivedBytes, arrived, lost, isQueueing()));
+              estimator.smoothedRttUs(),
+              inFlightBytes,
+              arrivedBytes,
+              packetsArrived,
+              packetsLost,
+              isQueueing()));
     }
     if (measuresUplink()) {
       report(nowUs);
@@ -292,6 +301,7 @@ final class Path implements Outbound.Fates {
   public void onArrived(Outbound.Sent sent) {
     straggler.onArrived(sent);
     arrived++;
+    packetsArrived += sent.firstInPacket ? 1 : 0;
     arrivedBytes += sent.chunk.length();
     largeArrived += sent.inLargePacket ? 1 : 0;
     if (measuresUplink()) {
@@ -304,6 +314,7 @@ final class Path implements Outbound.Fates {
   public void onLost(Outbound.Sent sent) {
     straggler.onLost(sent);
     lost++;
+    packetsLost += sent.firstInPacket ? 1 : 0;
     largeLost += sent.inLargePacket ? 1 : 0;
   }
 

@@ -407,6 +407,7 @@ final class Sender {
     boolean viewChange = false;
     for (Outbound.Sent sent : packed) {
       sent.inLargePacket = large;
+      sent.firstInPacket = sent == packed.getFirst();
       viewChange |= sent.urgency.compareTo(Urgency.CONTROL) >= 0;
     }
     watch.onSent(acknowledging || !packed.isEmpty());

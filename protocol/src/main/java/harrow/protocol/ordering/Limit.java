@@ -30,9 +30,9 @@ final class Limit {
   private static final double PACING_GAIN = 4 / 3.0;
 
   /** The same while no queue shows, as when the congestion was a spell of loss that is over. */
-private static final double STARTUP_GAIN = 2;
+  private static final double STARTUP_GAIN = 2;
 
-private static final long BURST_US = Promised.FADE_US / 2;
+  private static final long BURST_US = Promised.FADE_US / 2;
 
   /** Senders are told half of the limit when one part in this many of it waits for a number. */
   private static final int QUEUE_PARTS = 4;
@@ -69,9 +69,8 @@ private static final long BURST_US = Promised.FADE_US / 2;
   private long batchingUs;
   private double measured;
 
-/** Whether the last entry that was timed met hardly any queue. */
-private boolean isPrompt;
-
+  /** Whether the last entry that was timed met hardly any queue. */
+  private boolean isPrompt;
 
   private long measuredUs = LONG_AGO;
   private long lateUs = LONG_AGO;
@@ -115,7 +114,7 @@ private boolean isPrompt;
    * @param allowed the rate that was allowed when the entry was numbered
    */
   void onSample(double weightPerSecond, long delayUs, double allowed) {
- isPrompt = 2 * delayUs < horizonUs();
+    isPrompt = 2 * delayUs < horizonUs();
     if (delayUs > horizonUs()) {
       measured = Math.max(weightPerSecond, allowed * horizonUs() / delayUs);
       measuredUs = lateUs = agenda.nowUs();
@@ -221,10 +220,10 @@ private boolean isPrompt;
   }
 
   private double pacingGain() {
- return isPrompt ? STARTUP_GAIN : PACING_GAIN;
-}
+    return isPrompt ? STARTUP_GAIN : PACING_GAIN;
+  }
 
-/** Until an entry has been late, the path is presumed to carry at least that. */
+  /** Until an entry has been late, the path is presumed to carry at least that. */
   private double rateOr(double presumed) {
     return Math.max(isRecent(measuredUs) ? measured : 0, isRecent(lateUs) ? 0 : presumed);
   }
