@@ -78,7 +78,9 @@ final class Coordinator {
   private long stuckSinceUs = NEVER;
   private long splitUs = LONG_AGO;
   private long waryUntilUs = LONG_AGO;
+  private long fruitlessUs = LONG_AGO;
   private boolean merging;
+  private boolean expectsAny;
   private long installedUs;
   private long grewUs;
 
@@ -103,9 +105,12 @@ final class Coordinator {
 
   void viewInstalled(boolean lostMembers, boolean gainedMembers) {
     if (gainedMembers) {
-      waryUntilUs = LONG_AGO;
+      waryUntilUs = fruitlessUs = LONG_AGO;
     } else if (merging) {
-      waryUntilUs = agenda.nowUs() + WARINESS_US;
+      // A side that has just come back may have been changing its parent as the call passed.
+      boolean isExcused = expectsAny && agenda.nowUs() - fruitlessUs > WARINESS_US;
+      waryUntilUs = isExcused ? waryUntilUs : agenda.nowUs() + WARINESS_US;
+      fruitlessUs = agenda.nowUs();
     }
     merging = false;
     installedUs = heardUs = agenda.nowUs();
@@ -148,6 +153,7 @@ final class Coordinator {
     }
     calledUs = agenda.nowUs();
     merging = cause == Cause.MERGE;
+    expectsAny = expected > 0;
     unsettledCalls = Math.min(unsettledCalls + 1, MAX_DOUBLINGS);
     return cause;
   }
