@@ -22,6 +22,9 @@ final class Path implements Outbound.Fates {
   /** Light crosses no more than a town in this time, nor a packet more than a local network. */
   private static final long NEAR_US = 8 * MS;
 
+  /** How long a fault can keep packets waiting on a machine whose nodes all rekey at once. */
+  private static final long BURST_US = Promised.FADE_US / 2;
+
   private static final int QUICK_IN_A_ROW = 3;
 
   private static final long ECHO_LIFE_US = 60 * SECOND;
@@ -257,7 +260,21 @@ final class Path implements Outbound.Fates {
   /** The window is the second line of defence, so it bears half as much again as the uplink. */
   private boolean isQueueing() {
     double thinner = Math.min(controller().capacity(), peerRate());
-    return timed && estimator.queueUs() > UplinkController.queueLimitUs(thinner) * 3 / 2;
+    return timed && networkQueueUs() > UplinkController.queueLimitUs(thinner) * 3 / 2;
+  }
+
+  /**
+   * L11. Between uplinks that have met no limit, a short delay on the way to a busy peer is more
+   * likely a wait for a processor.
+   */
+  private long networkQueueUs() {
+    boolean isExcused =
+        isFar()
+            && peerPressure() > 0
+            && peerGapUs() == 0
+            && !controller().isLimited()
+            && controller().uplinkRate().isAmple();
+    return Math.max(0, estimator.queueUs() - (isExcused ? BURST_US : 0));
   }
 
   private void reportQueue(long nowUs, long sentUs, long queueUs) {
@@ -284,8 +301,8 @@ final class Path implements Outbound.Fates {
       reportedUs = echoedUs;
       slowStart.update(nowUs);
       if (timed) {
-        slowStart.onQueue(nowUs, echoedUs, estimator.queueUs(), peerShownRate(), means.expected());
-        reportQueue(nowUs, echoedUs, estimator.queueUs());
+        slowStart.onQueue(nowUs, echoedUs, networkQueueUs(), peerShownRate(), means.expected());
+        reportQueue(nowUs, echoedUs, networkQueueUs());
       }
       int settled = arrivedSinceReport + lostSinceReport;
       // An idle link has no chunks to lose, but its heartbeat has come back.

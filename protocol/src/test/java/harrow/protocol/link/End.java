@@ -80,6 +80,10 @@ final class End extends Endpoint {
     }
   }
 
+  boolean isCongested() {
+    return link().isCongested();
+  }
+
   boolean isDown() {
     return link().isDown();
   }

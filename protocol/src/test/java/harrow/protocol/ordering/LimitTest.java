@@ -84,6 +84,15 @@ class LimitTest {
   }
 
   @Test
+  void thePaceMayDoubleUntilAQueueShows() {
+    limit.setPath(CONGESTED);
+    limit.onSample(8000, 2500 * MS, 8000);
+    long whileQueueing = limit.pacedRoom();
+    limit.onSample(8000, 1200 * MS, 8000);
+    assertThat(limit.pacedRoom()).isBetween(whileQueueing * 3 / 2 - 2, whileQueueing * 3 / 2 + 2);
+  }
+
+  @Test
   void littleIsNumberedBesideKeysOnlyOnACongestedPath() {
     limit.setPath(CONGESTED);
     assertThat(limit.weightBesideKeys()).as("about a second of the path").isLessThan(8500);
