@@ -93,6 +93,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [A stricter judge](stricter-judge.md)
 - [Telling worse from unlucky in the lab's tests](worse-or-unlucky.md)
 - [Draws for the tests of `protocol` and `security`](test-draws.md)
+- [Real-time tests that failed by chance](tests-by-chance.md)
 - [Running the tests side by side](test-time.md)
 - [Making the simulator pay for work](simulated-machines.md)
 - [What a simulation costs](simulator-speed.md)
