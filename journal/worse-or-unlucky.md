@@ -55,6 +55,7 @@ A model that wrote none of the code planted the same slowdowns in 0020f331. It p
 
 So the trials alone had gone slack. `hunt-804126` and `slow-radio-2`, which caught the first two, now pass all ten draws with them. The code has gained more than the plant takes, and the baselines are still those of 4fefa38b.
 Nothing forces them down, since an open bug that does not show is green. And `hunt-3520` is a poor witness: without a plant it left over 16 sends unanswered in 12 of 234 draws, against none, and passed only because the gate stops at 162.
+That came with [the one admission limit](one-limit.md): 24 of 150 draws fail at bac6c6cb, and one just before it.
 
 `draws record` would tighten the baselines, but a trial that becomes clean is then red at its first unlucky draw. We added `ViewLatencyTest` instead. It has no loss or jitter, so five of its six times were the same in every one of 30 or 60 draws, and the heal took 280 to 480 ms.
 
