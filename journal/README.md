@@ -15,6 +15,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [One store for values and wills](store.md)
 - [Kept messages](kept-messages.md)
 - [Six wrong answers, and the bars of kept messages](kept-truths.md)
+- [The four bars of kept messages and relays](kept-bars.md)
 - [The bridge on the node's store](bridge-on-the-store.md)
 - [Kept messages when a client stops](kept-at-a-stop.md)
 - [How MQTT maps onto groups](mqtt-bridge.md)
