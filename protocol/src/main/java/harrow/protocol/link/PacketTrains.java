@@ -6,6 +6,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.congestion.UplinkController;
 import harrow.protocol.congestion.UplinkRate;
+import harrow.protocol.path.PathEstimator;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * train of padded packets, and times their answers beyond the least round trip. Each train takes a
  * fifth of a second at the rate that the last one showed, so a thin uplink carries only the first,
  * which is four packets. One node does this for its site.
+ *
+ * <p>The first train counts only if it is also the last. A shaper's token bucket passes it at once,
+ * however thin the uplink is.
  */
 public final class PacketTrains {
   private static final int PACKET_BYTES = Promised.LEAST_DATAGRAM_BYTES;
@@ -43,6 +47,11 @@ public final class PacketTrains {
   private final Station station;
   private final UplinkController controller;
   private @Nullable Train train;
+
+  /** How many of its packets are known to have arrived, and how long the last of those took. */
+  private int arrived;
+
+  private long tookUs;
   private @Nullable Link peer;
   private int packets;
   private int trials;
@@ -89,6 +98,10 @@ public final class PacketTrains {
     if (!station.agenda.due(nextUs)) {
       return;
     }
+    if (train != null && arrived >= FIRST_PACKETS) {
+      // The rest overflowed a queue. A bucket without any queue would seem infinitely fast.
+      conclude(shownOver(Math.max(tookUs, PathEstimator.JITTER_US)));
+    }
     if (train != null || peer == null) {
       train = null;
       peer = trials < TRIALS && links.budget().hasSpare() ? choosePeer() : null;
@@ -98,6 +111,7 @@ public final class PacketTrains {
     nextUs = nowUs + (SECOND << trials);
     if (peer != null && peer.sessions.current() instanceof Session session) {
       begun = true;
+      arrived = 0;
       train = new Train(peer, nowUs, packets, peer.path.paddedEchoed());
       for (int i = 0; i < packets; i++) {
         peer.sender.sendPadded(session, peer.stream(), PACKET_BYTES);
@@ -137,35 +151,48 @@ public final class PacketTrains {
     if (train == null || train.link != link) {
       return;
     }
-    int arrived = Math.min(train.packets, (link.path.paddedEchoed() - train.countBefore) & 0xff);
+    int count = Math.min(train.packets, (link.path.paddedEchoed() - train.countBefore) & 0xff);
+    if (count > arrived) {
+      arrived = count;
+      tookUs = station.nowUs() - station.agenda.waitUs() - train.sentUs - link.minRttUs();
+    }
     if (arrived < train.packets - train.packets / 8) {
       return;
     }
-    long tookUs = station.nowUs() - station.agenda.waitUs() - train.sentUs - link.minRttUs();
-    double shown =
-        (arrived - UNTIMED_PACKETS)
-            * PACKET_BYTES
-            * (double) SECOND
-            / Math.max(tookUs, RESOLUTION_US);
+    double shown = shownOver(Math.max(tookUs, RESOLUTION_US));
+    packets = (int) Math.min(MOST_PACKETS, shown * TRAIN_US / SECOND / PACKET_BYTES);
+    if (packets > train.packets + train.packets / 5) {
+      if (train.packets > FIRST_PACKETS) {
+        expect(shown);
+      }
+      nextUs = station.nowUs() + RESOLUTION_US + tookUs / 4;
+      station.agenda.wakeAt(nextUs);
+    } else {
+      conclude(shown);
+    }
+    train = null;
+  }
+
+  private double shownOver(long timeUs) {
+    return (arrived - UNTIMED_PACKETS) * PACKET_BYTES * (double) SECOND / timeUs;
+  }
+
+  /** The trial's last and longest train has shown that rate. */
+  private void conclude(double shown) {
+    expect(shown);
+    // Two trials that agree have met a real bottleneck.
+    boolean agrees =
+        Math.abs(shown - lastResult) < lastResult / 8 && shown > 4 * Promised.LEAST_UPLINK_RATE;
+    trials = agrees || tookUs > SECOND ? TRIALS : trials;
+    lastResult = shown;
+    peer = null;
+  }
+
+  private void expect(double shown) {
     UplinkRate before = controller.expected();
     if (shown > before.bytesPerSecond() || before.source() == UplinkRate.Source.REMEMBERED) {
       controller.expect(
           new UplinkRate(Math.max(shown, Promised.LEAST_UPLINK_RATE), UplinkRate.Source.MEASURED));
     }
-    packets = (int) Math.min(MOST_PACKETS, shown * TRAIN_US / SECOND / PACKET_BYTES);
-    if (packets > train.packets + train.packets / 5) {
-      nextUs = station.nowUs() + RESOLUTION_US + tookUs / 4;
-      station.agenda.wakeAt(nextUs);
-    } else {
-      // Two trials that agree have met a real bottleneck.
-      trials =
-          Math.abs(shown - lastResult) < lastResult / 8 && shown > 4 * Promised.LEAST_UPLINK_RATE
-              ? TRIALS
-              : trials;
-      trials = tookUs > SECOND ? TRIALS : trials;
-      lastResult = shown;
-      peer = null;
-    }
-    train = null;
   }
 }

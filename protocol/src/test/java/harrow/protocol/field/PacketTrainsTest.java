@@ -35,6 +35,23 @@ class PacketTrainsTest {
     assertThat(thin.longestQueueUs).isLessThan(500 * MS);
   }
 
+  /** The first train passes at once. The second overflows the shorter queues. */
+  @ParameterizedTest
+  @ValueSource(ints = {50, 250, 2000})
+  void aTokenBucketDoesNotPassForAWideUplink(int queueMs) {
+    Machine hq = field.add("hq", "town").start().join(Field.GROUP);
+    Machine thin = field.add("thin", "valley");
+    thin.uplinkRate = 16_000;
+    thin.uplinkBurstBytes = 3100;
+    thin.uplinkQueueUs = queueMs * MS;
+    thin.start(hq).join(Field.GROUP);
+
+    for (int tenths = 0; tenths < 300; tenths++) {
+      field.run(100 * MS);
+      assertThat(rateAt(thin).bytesPerSecond()).isLessThan(4 * thin.uplinkRate);
+    }
+  }
+
   @Test
   void theNextRunRemembersIt() {
     List<Machine> members = field.group(2, 1);

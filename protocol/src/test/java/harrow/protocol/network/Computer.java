@@ -53,6 +53,9 @@ public class Computer {
   /** What would wait longer than this is dropped. */
   public long uplinkQueueUs = NEVER;
 
+  /** So much passes at once after a pause, as through a token bucket. */
+  public int uplinkBurstBytes;
+
   public long longestQueueUs;
 
   protected final Network network;
@@ -128,9 +131,10 @@ public class Computer {
       network.carry(this, to, bytes);
     } else if (uplinkFreeUs - nowUs < uplinkQueueUs) {
       long takesUs = (length + Network.IP_AND_UDP_BYTES) * SECOND / uplinkRate;
-      uplinkFreeUs = Math.max(uplinkFreeUs, nowUs) + takesUs;
+      uplinkFreeUs =
+          Math.max(uplinkFreeUs, nowUs - uplinkBurstBytes * SECOND / uplinkRate) + takesUs;
       longestQueueUs = Math.max(longestQueueUs, uplinkFreeUs - nowUs);
-      network.at(uplinkFreeUs, () -> network.carry(this, to, bytes));
+      network.at(Math.max(nowUs, uplinkFreeUs), () -> network.carry(this, to, bytes));
     }
   }
 
