@@ -344,7 +344,7 @@ final class Seat implements Surroundings {
     rekey.advance();
     latecomers.poll();
     overlay.scout.poll();
-    overlay.handover.poll();
+    overlay.handover.poll(view != null && view.log().end() > 0);
     if (views.open() instanceof View open) {
       overlay.greeter.poll(open.roster());
       overlay.rivals.poll(open.roster());

@@ -33,6 +33,7 @@ public final class RootHandover {
   private long pressedUs = LONG_AGO;
   private long askedUs = LONG_AGO;
   private @Nullable Link nominee;
+  private boolean inUse;
   private boolean nominated;
   private boolean accepted;
 
@@ -42,10 +43,15 @@ public final class RootHandover {
     this.tree = tree;
   }
 
-  public void poll() {
+  /**
+   * A cold start congests a thin uplink by itself. So a group keeps its root until it is in use,
+   * and the view that completes it is its last.
+   */
+  public void poll(boolean viewHasMessages) {
+    inUse |= viewHasMessages;
     long nowUs = station.nowUs();
     pressedUs = station.agenda.pressure() > 0 ? nowUs : pressedUs;
-    if (nominated || !tree.isRoot() || !isThin() || nowUs - askedUs < Promised.SPLIT_US) {
+    if (!inUse || nominated || !tree.isRoot() || !isThin() || nowUs - askedUs < Promised.SPLIT_US) {
       return;
     }
     // The same child is asked until it has taken over, since it may have been moving the last time.

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Real engines in labelled sites, whose tree is read from the frames that they receive. */
 final class Camp {
   static final String GROUP = "medics";
+  static final String OTHER_GROUP = "drivers";
   private static final long CHAT_GAP_US = 100 * MS;
 
   final Network network = new Network(1, new Network.Weather(10 * MS, 2 * MS, 0, 0));
@@ -120,7 +121,7 @@ final class Camp {
       this.contact = contact;
       Engine.Settings settings =
           new Engine.Settings(
-              authority.issue(contact.name(), List.of(GROUP), entropy),
+              authority.issue(contact.name(), List.of(GROUP, OTHER_GROUP), entropy),
               contact.address(),
               contact.site(),
               peers,
@@ -174,6 +175,9 @@ final class Camp {
 
     @Override
     public void onFrame(View view, Link from, Frame.ForGroup frame) {
+      if (!frame.group().equals(GROUP)) {
+        return;
+      }
       Node child = named(from.name());
       helped |= frame instanceof TreeFrame.Seek;
       if (frame instanceof TreeFrame.Attach) {

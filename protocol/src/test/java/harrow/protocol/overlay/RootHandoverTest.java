@@ -22,15 +22,31 @@ class RootHandoverTest {
     assertThat(rootsAfterAJoin(-1)).containsExactly(camp.nodes.getFirst());
   }
 
+  @Test
+  void inAGroupThatHasCarriedNothingAJoinCostsOneViewAndTheRootStays() {
+    assertThat(rootsAfterAJoin(3, Camp.OTHER_GROUP)).containsExactly(camp.nodes.getFirst());
+    assertThat(camp.nodes.getLast().views).isOne();
+  }
+
   private List<Camp.Node> rootsAfterAJoin(int ample) {
+    return rootsAfterAJoin(ample, Camp.GROUP);
+  }
+
+  /** The root's uplink proves thin by what it sends to the busy group. */
+  private List<Camp.Node> rootsAfterAJoin(int ample, String busy) {
     for (Camp.Node node : camp.nodes) {
       node.uplinkRate = camp.nodes.indexOf(node) == ample ? 5_000_000 : 16_000;
     }
-    camp.nodes.subList(0, 4).forEach(Camp.Node::join);
+    for (Camp.Node node : camp.nodes.subList(0, 4)) {
+      node.join();
+      if (!busy.equals(Camp.GROUP)) {
+        node.engine().join(camp.network.nowUs(), busy);
+      }
+    }
     camp.network.run(20 * SECOND);
     for (int i = 0; i < 100; i++) {
       Send send = new Send(i, 1, new Payload(new byte[1000], false), 30_000, 0);
-      camp.nodes.getFirst().engine().send(camp.network.nowUs(), Camp.GROUP, send);
+      camp.nodes.getFirst().engine().send(camp.network.nowUs(), busy, send);
     }
     camp.network.run(20 * SECOND);
 
