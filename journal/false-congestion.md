@@ -39,3 +39,6 @@ These are in `dev/alternatives/burst-switches.patch`. Each ran once or twice, an
 **Left.** A view costs a member about 1.7 ms, with a flat profile: a quarter is cryptography, a quarter compiling, and no scan of the roster is over 4%.
 The first second of traffic is a burst too, with a median wait of about 530 ms. A fifth of it is compiling, and a sixth is signatures.
 Terms could be sent, and keys made, during the silence, when the machine has room. That is a change of the roll call which we did not model.
+
+**The whole scenario.** Before these changes, seeds 91301 to 91303 had a wait p99 of 854, 1,026 and 649 ms, against 1,252, 1,276 and 1,009 at 4fefa38b. [Today's figures](../docs/performance.md#a-relief-network) are of other seeds, and their ratio to 4fefa38b is 0.66 for 0.71, which three runs cannot tell apart.
+Under seed 52701 only 8,807 of 28,580 views were prepared, against three quarters or more in the other two, so slack can still be lost for long. Why was not traced.

@@ -1,7 +1,7 @@
 # Ten failures of the survey
 
 Of 300 random networks from seed 640100, six failed at 4fefa38b and ten at 0020f331. Five had one needless view, and five missed a deadline.
-All ten were replayed with `--diary`, and three (640320, 640325 and 640344) with a trace of their frames. None is mended.
+All ten were replayed with `--diary`, and three (640320, 640325 and 640344) with a trace of their frames. Four are mended.
 
 ## Six are the handover of the root
 
@@ -14,9 +14,9 @@ The lab's clock starts when everybody has that view, and the handover follows at
 **After a run of restarts: 640172 and 640325.** The handover came 6.5 and 6.6 s after the last merge, so it ended 15 and 10.1 s after the last restart.
 In 640325 the merge took 4.6 s to settle. The root had 14 kB of installs to send on its thin uplink, and queued 23 kB of messages meanwhile. The second roll call took 2 s.
 
-## A trial: nominate only in a group that has carried a message
+## Nominate only in a group that has carried a message
 
-This is `dev/alternatives/handover-only-in-use.patch`. All four cold starts then hold, and the root moves at a later merge instead. Each figure is one run.
+All four cold starts then hold, and the root moves at a later merge instead. Each figure is one run.
 
 | network | wait p99 at 0020f331 | with the patch |
 | --- | --- | --- |
@@ -28,7 +28,7 @@ This is `dev/alternatives/handover-only-in-use.patch`. All four cold starts then
 Seven fresh networks were picked for having no labels, an uplink under 200 kbit/s and another over 3 Mbit/s. Six had the same waits with and without the patch, and one went from 4,278 to 4,346 ms.
 Two of the seven, 650036 and 650150, missed a heal's deadline either way.
 
-The patch is not applied, because the lab's trials have not been run on it. It also has a price: the root stays thin through the first split, and a silent group is the cheapest to hand over.
+It is applied, and the lab's trials pass with it. It has a price: the root stays thin through the first split, and a silent group is the cheapest to hand over.
 
 A better design, not built, would have the nominee call the merge itself. That makes one view in place of two, and so should mend all six. It needs a site's rank to change between views.
 
