@@ -1,9 +1,43 @@
 # Past runs of the outside checks
 
-These are the runs at the freeze of wire 7 and those up to `4fefa38b`, as they were written down at the time. [Checking promise 8](checking-promise-8.md) has some of those between,
+These are the runs since the freeze of wire 7 and those up to `4fefa38b`, as they were written down at the time. [Checking promise 8](checking-promise-8.md) has some of those between,
 and [docs/promises.md](../docs/promises.md) says what is checked today.
 
 ## Runs
+
+### Kills, relays and deputies
+
+**At `4c95f763` the frozen checker found nothing in 267,716 sends. An extended copy found one short list of the missing that was called complete, which is not mended.**
+A model that had written none of the code ran them, on three to five cores each, which were often full. The extended copies are not in this repository.
+
+| code | checker, seed | sends | slowest split, heal | broken |
+| --- | --- | --- | --- | --- |
+| `0020f331` | extended, 47625, replayed | 77,368, and 5,044 in the kept group | 4.4 s, 4.3 s | P33. None of 34,517 kept deliveries was lost |
+| `a17c3da0` | frozen, four stages cut short, 64015 | 93,008 | 3.0 s, 5.1 s | none |
+| `4e0b51a3` | frozen, `radio`, 8562 | 712 | 2.3 s, 1.4 s | none |
+| `4c95f763` | frozen, `radio`, 8562 | 712 | 2.6 s, 2.0 s | none |
+| `4c95f763` | frozen, 3510 | 133,192 | 3.2 s, 4.5 s | none |
+| `4c95f763` | frozen, 75464 | 133,812 | 3.3 s, 5.1 s | none |
+| `4c95f763` | promise 8 and the store, 3075 | 26,808 | 1.5 s, 5.2 s | none |
+| `4c95f763` | lists of the missing, kept messages, the bridge and relays, 28611 | 21,721, and 10,784 in kept groups | 1.5 s, 1.9 s | **promise 8**; P25, P33. None of 64,642 kept deliveries was lost |
+
+The last four seeds were first begun on `4e0b51a3`, and stopped because later mends were ready. The two frozen ones had broken nothing so far; the other two were not judged. `radio` also held before its mend, so one run of it does not show that mend.
+P33 forbids TCP, and is older than relays. P25 objected to the splits that followed the killing of both relays, since it counts only faults of members. With busy cores, the sites merged 9 s after the relays were started again.
+
+**Mended, and seen to hold in a later run:**
+
+- A site that could use only TCP never got back to a relay that had restarted. Two sites stayed apart for 250 s, until UDP returned.
+- A bridge with `--state` lost kept messages for good: up to 7 at a SIGTERM, and up to 161 at a SIGKILL just after a heal.
+- `sub` without `--resume` lost 49 of 740 kept messages in three SIGTERMs.
+
+**Not mended:**
+
+- A device that went away seven seconds after its group formed was never named by later newcomers, whose lists stayed incomplete: in one to three of twelve small groups, in all three runs at 80 ms, and not on a local network. By the code, its registration had not crossed yet, and a sighting is not passed on (G6).
+  This was first taken for safe. But in seed 28611 the last member that had seen such a device began to leave, and another then called its list complete without it, in that view and the next. All others who had known it, and the device itself, had lost their disks.
+- A keyed message outlives a replacement that expires before it has reached every holder.
+
+**Also held:** deputies that enrol, grant, revoke and are revoked; kills in the middle of a file; a full disk; flipped bits in a store; five minutes on TCP; and, at `11739ab4`, state directories of `4fefa38b` and `564a5c32`.
+Those two runs tripped the search for clear text, which in this copy also looks for grants. The old builds' handshakes are the likely cause, but the packets were not inspected. Clients without a cursor had up to 130 repeats after a kill, as is allowed.
 
 ### The freeze of wire 7
 
