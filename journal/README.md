@@ -70,7 +70,6 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [An engine driven by events, and what a node costs](event-engine.md)
 - [Leaves rest, parents do not](leaves-rest.md)
 - [Congestion that was not there](false-congestion.md)
-- [Deep trees, and limits that took their delay for a queue](deep-trees.md)
 - [What gave way under load](sender-window.md)
 - [Far more than the machine can carry](overload.md)
 - [A jam that passed for a long way](collapse.md)
