@@ -9,3 +9,5 @@ So: **with those three mended, what holds the busy group back on 250 one-core ma
 
 `storm-4000` also has what no real run has had: sites of 200, a large site's restart, half a minute of crashes and cuts, and so many machines that a first packet is delayed.
 So before 1,000 machines are spent on it: **does a quarter of it hold on 260?** That is just enough machines for the delay.
+
+No smaller cluster can answer the last question, which is the target itself: **does `storm-4000` hold on 1,000 one-core machines?**
