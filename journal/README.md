@@ -49,6 +49,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Busy parents: move the edges, and not the copies](busy-parents.md)
 - [Starved nodes: a site that restarts on slow cores](starved-nodes.md)
 - [`storm-1000` on 250 machines](storm-1000.md)
+- [Deep trees, and `storm-4000` on 1,000 machines](deep-trees.md)
 - [Calling the roll before the verdict](head-start.md)
 - [Early calls](early-calls.md)
 - [Dated ways, and who is left out](dated-ways.md)
