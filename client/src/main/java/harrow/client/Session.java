@@ -28,6 +28,7 @@ final class Session {
   static final String GONE = "the node is not running";
   private static final String UNSAVED = "the node's disk is not answering; it may yet save this";
   private static final String STOPPING = "the node is stopping";
+  private static final String NO_STATUS = "the node has no room for the status";
   private static final String NOT_JOINED = "this client has not joined ";
   private static final int VIEWS_REMEMBERED = 8;
 
@@ -322,6 +323,10 @@ final class Session {
       calls.fail(Wire.text(json, "ref"), reason);
       Open send = takeSend(json);
       complete(send == null ? null : send.outcome(), new Outcome.Refused(reason));
+      return;
+    }
+    if (reason.startsWith(NO_STATUS) && takeStatus() instanceof CompletableFuture<Status> status) {
+      status.completeExceptionally(new HarrowException(reason));
       return;
     }
     String group = Wire.text(json, "group");

@@ -58,6 +58,11 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
   }
 
   @Override
+  long weigh(PostReader.Page<Cursor> page) {
+    return Weights.of(page);
+  }
+
+  @Override
   boolean onPage(PostReader.Page<Cursor> page) {
     told = Objects.equals(readIn, desk.openView(group)) ? clients() : List.of();
     if (told.isEmpty()) {

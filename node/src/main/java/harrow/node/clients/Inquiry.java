@@ -65,6 +65,11 @@ abstract class Inquiry<T> extends PageFeed<T> {
     }
 
     @Override
+    long weigh(PostReader.Page<PostReader.Moment> page) {
+      return Weights.of(page);
+    }
+
+    @Override
     boolean onPage(PostReader.Page<PostReader.Moment> page) {
       page.entries().forEach(entry -> tell(new KeptNotice.Told(entry)));
       next = page.next();
@@ -91,6 +96,11 @@ abstract class Inquiry<T> extends PageFeed<T> {
     Function<Replica, PostReader.Page<Cursor>> nextPage(long maxBytes) {
       Cursor after = cursor;
       return replica -> replica.kept().reader().after(after, maxBytes);
+    }
+
+    @Override
+    long weigh(PostReader.Page<Cursor> page) {
+      return Weights.of(page);
     }
 
     @Override
@@ -139,6 +149,11 @@ abstract class Inquiry<T> extends PageFeed<T> {
     }
 
     @Override
+    long weigh(Receipts.Tally page) {
+      return new KeptNotice(ref, new KeptNotice.Tallied(request.id(), page)).weight();
+    }
+
+    @Override
     boolean onPage(Receipts.Tally tally) {
       if (!tally.equals(last)) {
         tell(new KeptNotice.Tallied(request.id(), tally));
@@ -178,6 +193,11 @@ abstract class Inquiry<T> extends PageFeed<T> {
     @Override
     Function<Replica, PostReader.Slice> nextPage(long maxBytes) {
       return replica -> replica.kept().reader().file(request.id(), request.part());
+    }
+
+    @Override
+    long weigh(PostReader.Slice page) {
+      return page.bytes().length;
     }
 
     @Override

@@ -13,6 +13,11 @@ public interface Outlet {
     return Pace.LIMIT_BYTES;
   }
 
+  /** Whether an answer of that weight may be queued, which may be far more than a message's. */
+  default boolean canHold(long bytes) {
+    return true;
+  }
+
   /** Whether a message or a view may be queued. If not, the client must be put out. */
   default boolean hasRoom() {
     return backlogBytes() < allowanceBytes();

@@ -6,6 +6,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.store.Replica;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -24,6 +25,10 @@ abstract class PageFeed<T> {
 
   final StoreDesk desk;
   final String group;
+
+  /** The feed that was served longest ago is served first. */
+  long lastTurn;
+
   private long retryUs;
   private boolean behind = true;
   private boolean reading;
@@ -38,6 +43,9 @@ abstract class PageFeed<T> {
 
   /** What the store's thread is to do for the next page. */
   abstract Function<Replica, T> nextPage(long maxBytes);
+
+  /** About how much memory a page takes. It is called on the store's thread. */
+  abstract long weigh(T page);
 
   /** Returns whether more can be read at once. */
   abstract boolean onPage(T page);
@@ -57,31 +65,41 @@ abstract class PageFeed<T> {
     if (!behind || reading || clients().isEmpty()) {
       return NEVER;
     }
-    long pageBytes = MAX_PAGE_BYTES;
-    for (Session client : clients()) {
-      // A page and the backlog together stay below what counts as falling behind.
-      long roomBytes = client.allowanceBytes() / Pace.BEHIND_AT / 4;
-      if (nowUs < retryUs || client.backlogBytes() > roomBytes) {
-        return Math.max(retryUs, nowUs + LOOK_US);
-      }
-      pageBytes = Math.clamp(roomBytes, 1, pageBytes);
+    if (nowUs < retryUs
+        || clients().stream().anyMatch(each -> each.backlogBytes() > roomOf(each))) {
+      return Math.max(retryUs, nowUs + LOOK_US);
     }
+    desk.pages.ask(this);
+    return NEVER;
+  }
+
+  /** A page and a backlog of this size together stay below what counts as falling behind. */
+  static long roomOf(Session client) {
+    return client.allowanceBytes() / Pace.BEHIND_AT / 4;
+  }
+
+  Function<Replica, T> begin() {
     behind = false;
     reading = true;
-    Function<Replica, T> read = nextPage(pageBytes);
-    desk.store.read(
-        replicas -> read.apply(replicas.of(group)),
-        answer -> {
-          reading = false;
-          desk.wake();
-          answer.match(
-              page -> behind |= onPage(page),
-              reason -> {
-                behind = true;
-                retryUs = desk.nowUs() + RETRY_US;
-                onFailure(reason);
-              });
-        });
-    return NEVER;
+    long pageBytes = MAX_PAGE_BYTES;
+    for (Session client : clients()) {
+      pageBytes = Math.clamp(roomOf(client), 1, pageBytes);
+    }
+    return nextPage(pageBytes);
+  }
+
+  /** There is no page if other feeds had taken the room. */
+  void onRead(Optional<T> page) {
+    reading = false;
+    if (page.isEmpty() || onPage(page.get())) {
+      behind = true;
+    }
+  }
+
+  void onUnreadable(String reason) {
+    reading = false;
+    behind = true;
+    retryUs = desk.nowUs() + RETRY_US;
+    onFailure(reason);
   }
 }

@@ -8,6 +8,7 @@ public final class Session {
   final long id;
   final Pace pace = new Pace();
   final Positions positions = new Positions();
+  final PageMeter pages = new PageMeter();
   private final Outlet outlet;
   private final Set<String> wantsKept = new HashSet<>();
   private final Set<String> hearsKept = new HashSet<>();
@@ -93,6 +94,10 @@ public final class Session {
 
   boolean hasRoom() {
     return !connected || outlet.hasRoom();
+  }
+
+  boolean canHold(Notice answer) {
+    return outlet.canHold(answer.weight());
   }
 
   void disconnect() {

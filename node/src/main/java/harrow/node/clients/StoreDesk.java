@@ -37,6 +37,7 @@ final class StoreDesk implements Bulk.Listener {
   final StoreJobs jobs;
   final StoreOutputs outputs;
   final ClaimBudget claims = new ClaimBudget();
+  final Pages pages = new Pages(this);
 
   private final StoreRequests requests = new StoreRequests(this);
   private final Bulk bulk;
@@ -204,6 +205,7 @@ final class StoreDesk implements Bulk.Listener {
         long nextUs = at.advance(nowUs);
         dueUs = Math.min(dueUs, nextUs);
       }
+      pages.serve();
       groups.values().removeIf(GroupStore::endIfIdle);
     }
   }

@@ -36,14 +36,10 @@ final class StoreRequests {
           admit(session, keep.send(), (at, send) -> at.keep(session, send, keep));
       case KeptRequest.Upload upload ->
           admit(session, upload.send(), (at, send) -> at.upload(session, send, upload));
-      case KeptRequest.Log log ->
-          desk.engage(group).kept.inquire(new Inquiry.Log(desk, session, log));
-      case KeptRequest.Follow follow ->
-          desk.engage(group).kept.inquire(new Inquiry.Follow(desk, session, follow));
-      case KeptRequest.Receipts receipts ->
-          desk.engage(group).kept.inquire(new Inquiry.Tallies(desk, session, receipts));
-      case KeptRequest.Download download ->
-          desk.engage(group).kept.inquire(new Inquiry.Download(desk, session, download));
+      case KeptRequest.Log log -> inquire(new Inquiry.Log(desk, session, log));
+      case KeptRequest.Follow follow -> inquire(new Inquiry.Follow(desk, session, follow));
+      case KeptRequest.Receipts receipts -> inquire(new Inquiry.Tallies(desk, session, receipts));
+      case KeptRequest.Download download -> inquire(new Inquiry.Download(desk, session, download));
       case KeptRequest.Cancel cancel -> desk.engage(group).kept.cancel(session, cancel.ref());
       case StoreRequest.Watch _ -> {
         if (desk.switchboard.holds(session, group)) {
@@ -54,6 +50,14 @@ final class StoreRequests {
                   group, new StoreNotice.WatchFailed("join " + group + " before watching it")));
         }
       }
+    }
+  }
+
+  private void inquire(Inquiry<?> inquiry) {
+    if (desk.pages.admit(inquiry) instanceof String reason) {
+      inquiry.session.tell(new Notice.Rejected(reason, inquiry.group, inquiry.ref));
+    } else {
+      desk.engage(inquiry.group).kept.inquire(inquiry);
     }
   }
 

@@ -144,11 +144,7 @@ public final class Switchboard {
       case Request.ForStore _ ->
           session.tell(new Notice.Rejected("this node has no store", null, null));
       case Request.Resign resign -> resign(nowUs, session, resign);
-      case Request.Status(boolean withGroups) ->
-          session.tell(
-              new Notice.Report(
-                  withGroups ? protocol.status(nowUs) : protocol.statusWithoutGroups(nowUs),
-                  stores()));
+      case Request.Status(boolean withGroups) -> report(nowUs, session, withGroups);
       case Request.Revoke revoke -> revoke(nowUs, session, revoke.statement());
       case Request.Reload reload -> reload(session, reload.ref());
       case Request.Probe probe -> probe(nowUs, session, probe);
@@ -197,6 +193,14 @@ public final class Switchboard {
 
   public boolean hasStopped() {
     return leaving && seats.values().stream().allMatch(Seat::isIdle);
+  }
+
+  private void report(long nowUs, Session session, boolean withGroups) {
+    Notice report =
+        new Notice.Report(
+            withGroups ? protocol.status(nowUs) : protocol.statusWithoutGroups(nowUs), stores());
+    String noRoom = "the node has no room for the status, since its clients have left much unread";
+    session.tell(session.canHold(report) ? report : new Notice.Rejected(noRoom, null, null));
   }
 
   private void join(long nowUs, Session session, Request.Join request) {

@@ -39,6 +39,11 @@ final class Watch extends PageFeed<Replica.Page> {
   }
 
   @Override
+  long weigh(Replica.Page page) {
+    return Weights.of(page);
+  }
+
+  @Override
   boolean onPage(Replica.Page page) {
     page.values().forEach(value -> tell(new StoreNotice.Value(value)));
     cursor = page.cursor();

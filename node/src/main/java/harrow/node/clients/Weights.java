@@ -3,6 +3,8 @@ package harrow.node.clients;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Status;
+import harrow.protocol.store.PostReader;
+import harrow.protocol.store.Replica;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates the memory that a queued {@link Notice} keeps in use. */
@@ -15,7 +17,18 @@ final class Weights {
   /** For a name that something else has paid for. */
   private static final int REFERENCE_BYTES = 4;
 
+  /** An entry of a sorted map. */
+  private static final int ENTRY_BYTES = 40;
+
   private Weights() {}
+
+  static long of(PostReader.Page<?> page) {
+    return page.entries().stream().mapToLong(entry -> RECORD_BYTES + entry.weight()).sum();
+  }
+
+  static long of(Replica.Page page) {
+    return page.values().stream().mapToLong(value -> RECORD_BYTES + value.record().weight()).sum();
+  }
 
   static long of(Notice notice) {
     return RECORD_BYTES
@@ -52,13 +65,16 @@ final class Weights {
   }
 
   private static long of(Status status) {
-    long entries = (long) status.groups().size() + status.peers().size() + status.counters().size();
+    // A group has its view's id, its key's and several lists besides.
+    long records = 3L * status.groups().size() + status.peers().size() + status.counters().size();
     long names = status.revoked().size() + status.reissued().size() + status.informed().size();
+    long entries = (long) status.revokedUpTo().size() + status.reissued().size();
     for (Status.Group group : status.groups()) {
+      entries += group.addresses().size();
       names += group.members().size() + group.missing().size() + group.waitingFor().size();
-      names += group.unlisted().size();
+      names += group.unlisted().size() + group.absence().passing().size();
     }
-    return RECORD_BYTES * entries + REFERENCE_BYTES * names;
+    return RECORD_BYTES * records + ENTRY_BYTES * entries + REFERENCE_BYTES * names;
   }
 
   private static long of(@Nullable String text) {

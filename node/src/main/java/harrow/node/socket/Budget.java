@@ -63,6 +63,13 @@ final class Budget {
     return Math.max(MIN_ALLOWANCE_BYTES, (SHARED_BYTES - (usedBytes - ownBytes)) >> 1);
   }
 
+  /**
+   * One large answer may exceed its client's allowance, but leaves half of what requests borrow.
+   */
+  boolean canHold(long bytes) {
+    return bytes <= MIN_ALLOWANCE_BYTES || usedBytes + bytes <= (SHARED_BYTES + CEILING_BYTES) / 2;
+  }
+
   /** Returns whether there was that much to lend. */
   boolean borrow(int bytes) {
     boolean granted = usedBytes + bytes <= CEILING_BYTES;

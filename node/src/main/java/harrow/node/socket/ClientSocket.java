@@ -30,7 +30,7 @@ public final class ClientSocket implements Closeable {
   private final SelectionKey accepting;
   private final Consumer<String> warn;
   private final Switchboard switchboard;
-  private final Budget budget = new Budget();
+  final Budget budget = new Budget();
   private final Page page;
   private final List<Connection> connections = new ArrayList<>();
   private long resumeAtUs = Long.MAX_VALUE;

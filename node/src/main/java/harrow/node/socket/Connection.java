@@ -107,6 +107,11 @@ final class Connection implements Outlet, Lines.Sink {
     return outbox.allowance();
   }
 
+  @Override
+  public boolean canHold(long bytes) {
+    return outbox.canHold(bytes);
+  }
+
   /** A small allowance must not run out merely because much has come in one cycle. */
   @Override
   public boolean hasRoom() {

@@ -46,6 +46,10 @@ final class Outbox {
     return budget.allowance(bytes);
   }
 
+  boolean canHold(long moreBytes) {
+    return budget.canHold(moreBytes);
+  }
+
   /** Writes as much as the channel takes, and returns whether that was anything. */
   boolean drainTo(WritableByteChannel channel) throws IOException {
     boolean wrote = false;
