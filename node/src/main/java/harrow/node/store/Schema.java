@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 /** The tables of the database. Groups and authors are named by {@link Sealer#idOf}. */
 final class Schema {
   /** SQLite's {@code user_version}. A file with a higher one is left alone. */
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   /** A kind's positions fall into 4,096 blocks, so a million records leave some 250 in each. */
   static final int BLOCK_BITS = RecordKind.POSITION_BITS - 12;
@@ -66,6 +66,8 @@ final class Schema {
 
   /** What brings a file from that version, which is 0 for a new one, to the present. */
   static List<String> upgradeFrom(int version) {
+    // Version 3 has the tables of 2. Its notes say more, and each is rewritten when it next
+    // changes.
     return Stream.of(RECORDS, POSTS, List.of("PRAGMA user_version = " + VERSION))
         .skip(version)
         .flatMap(List::stream)

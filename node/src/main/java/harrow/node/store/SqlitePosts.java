@@ -3,6 +3,7 @@ package harrow.node.store;
 import static harrow.protocol.station.Agenda.NEVER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import harrow.protocol.kept.Spans;
 import harrow.protocol.store.PostStorage;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -106,6 +107,21 @@ final class SqlitePosts implements PostStorage {
         take,
         group,
         after);
+  }
+
+  @Override
+  public Spans numbersIn(long feed) {
+    Spans numbers = new Spans();
+    database.query(
+        "SELECT seq FROM posts INDEXED BY posts_by_feed WHERE feed = ? AND seq BETWEEN 1 AND ? AND grp = ?",
+        row -> {
+          numbers.add(row.getLong(1));
+          return true;
+        },
+        feed,
+        Spans.MAX_SEQ,
+        group);
+    return numbers;
   }
 
   @Override

@@ -11,7 +11,9 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.kept.Body;
 import harrow.protocol.kept.Cursor;
 import harrow.protocol.kept.LivePost;
+import harrow.protocol.kept.MessageId;
 import harrow.protocol.store.PostReader;
+import harrow.protocol.store.Receipts;
 import harrow.protocol.store.RecentlyLive;
 import harrow.protocol.store.Replica;
 import java.nio.file.Path;
@@ -88,7 +90,7 @@ abstract class KeptCamp {
     return send(node, text, HOUR_S, "");
   }
 
-  private static LivePost send(Node node, Replica replica, String text, int keepS, String key) {
+  static LivePost send(Node node, Replica replica, String text, int keepS, String key) {
     LivePost live =
         replica
             .kept()
@@ -110,10 +112,15 @@ abstract class KeptCamp {
   }
 
   static void deliver(Node from, LivePost live, Node to) {
-    to.tell(replica ->
-        replica
-            .kept()
-            .onLive(from.identity.credential(), live, new RecentlyLive.Place(0, 0), true));
+    to.tell(replica -> deliver(from, live, replica));
+  }
+
+  static void deliver(Node from, LivePost live, Replica to) {
+    to.kept().onLive(from.identity.credential(), live, new RecentlyLive.Place(0, 0), true);
+  }
+
+  static Receipts.Tally tally(Node node, MessageId id) {
+    return node.with(replica -> replica.kept().receipts().of(id));
   }
 
   static PostReader.Page<Cursor> after(Node node, Cursor cursor) {

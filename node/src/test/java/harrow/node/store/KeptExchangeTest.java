@@ -338,10 +338,6 @@ class KeptExchangeTest extends KeptCamp {
     assertThat(cy.bytesIn).isLessThan(3_300_000);
   }
 
-  private static Receipts.Tally tally(Node node, MessageId id) {
-    return node.with(replica -> replica.kept().receipts().of(id));
-  }
-
   private static StringBuilder tap(Node node) {
     StringBuilder seen = new StringBuilder();
     node.tap = piece -> seen.append(latin(piece));

@@ -19,11 +19,14 @@ final class Feed {
    */
   static final long OFFERED_US = 7 * 24 * 3600 * SECOND;
 
+  /** It takes this many numbers to make one range more than the store's format 2 could hold. */
+  private static final int LEAST_INVENTED = 2 * Spans.MAX_SPANS + 1;
+
   final FeedHeader header;
   final Credential author;
   final Digest id;
 
-  /** Every message that has been on this disk. None is taken twice. */
+  /** The messages that are on this disk, or came and have expired or been replaced since. */
   final Spans had = new Spans();
 
   /** This node's own messages that no other device is known to have. */
@@ -65,10 +68,20 @@ final class Feed {
   /** Whether it is a file that a client is still handing over. */
   boolean draft;
 
+  /** Whether it was read from a note of the store's format 2. */
+  boolean isOfFormat2;
+
   Feed(String group, FeedHeader header, Credential author) {
     this.header = header;
     this.author = author;
     id = header.id(group, author);
+  }
+
+  /**
+   * Format 2 closed the lowest hole of a set with too many ranges, and so claimed what it lacked.
+   */
+  static boolean mayBeInvented(Spans ofFormat2) {
+    return ofFormat2.last() >= LEAST_INVENTED;
   }
 
   /** Its name on the disk. */
@@ -137,14 +150,15 @@ final class Feed {
         .number(lostUnreadArrival)
         .id(activeUs + epochUs)
         .flag(draft)
+        .flag(true)
         .toBytes();
   }
 
   static Feed read(Reader in, String group, Authors authors, long epochUs) {
     Credential author = authors.check(in.blob());
     Feed feed = new Feed(group, FeedHeader.read(in), author);
-    feed.had.addAll(Spans.read(in));
-    feed.unshared.addAll(Spans.read(in));
+    feed.had.addAll(Spans.readAll(in));
+    feed.unshared.addAll(Spans.readAll(in));
     feed.latestUs = in.id();
     feed.releasedUs = in.id();
     feed.count = in.id();
@@ -156,6 +170,7 @@ final class Feed {
     feed.lostUnreadArrival = in.number();
     feed.activeUs = in.id() - epochUs;
     feed.draft = in.flag();
+    feed.isOfFormat2 = in.remaining() == 0;
     return feed;
   }
 }

@@ -134,7 +134,7 @@ final class FeedIntake {
     require(post.isSignedBy(feed.author, feed.id), "not its author's");
     boolean wasAsked =
         query.held().stream()
-            .noneMatch(held -> held.feed().equals(feed.id) && held.had().contains(post.seq()));
+            .noneMatch(held -> held.feed().equals(feed.id) && held.unwanted().contains(post.seq()));
     Effect effect = wasAsked ? Effect.PROGRESS : Effect.NONE;
     long longestUs = 0;
     for (Unproved each : run) {

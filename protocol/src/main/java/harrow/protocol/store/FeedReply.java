@@ -66,9 +66,8 @@ final class FeedReply {
 
   private boolean answer(Feed feed, @Nullable Holding theirs) {
     boolean entitled = posts.feeds.entitlement.admits(feed.header.recipients(), asker);
-    Spans had = theirs == null ? new Spans() : theirs.had();
-    Spans lacking = entitled && feed.count > 0 ? feed.had.highest(Spans.MAX_SPANS) : new Spans();
-    lacking.removeAll(had);
+    Spans lacking = entitled && feed.count > 0 ? feed.had.copy() : new Spans();
+    lacking.removeAll(theirs == null ? new Spans() : theirs.unwanted());
     lacking.removeAll(comingLive.getOrDefault(feed.id, new Spans()));
     feed.inFlight.forEach(lacking::remove);
     long expiredSeq = entitled ? feed.expiredSeq : 0;

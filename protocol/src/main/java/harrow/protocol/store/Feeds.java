@@ -3,6 +3,7 @@ package harrow.protocol.store;
 import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Recipients;
+import harrow.protocol.kept.Spans;
 import harrow.protocol.wire.Reader;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -67,11 +68,25 @@ final class Feeds {
       if (feed != null
           && !feed.draft
           && listed.computeIfAbsent(feed.header.recipients(), id -> entitlement.find(id) != null)) {
+        recount(feed);
         index(feed);
       } else {
         erase(key);
       }
     }
+  }
+
+  /** Only the rows show what such a feed has had, and only new receipts who else has it. */
+  private void recount(Feed feed) {
+    if (feed.isOfFormat2 && Feed.mayBeInvented(feed.had)) {
+      forgetUpTo(feed, Spans.MAX_SEQ);
+    }
+  }
+
+  /** What is forgotten may be taken a second time, from a holder at which it has yet to expire. */
+  private void forgetUpTo(Feed feed, long seq) {
+    feed.had.remove(1, seq);
+    feed.had.addAll(rows.numbersIn(feed.key()));
   }
 
   static boolean covers(Range range) {
@@ -139,6 +154,7 @@ final class Feeds {
     rows.removeFeed(key);
     records.shelf.removeNote(NoteKinds.FEED, key);
     records.shelf.removeNote(NoteKinds.RECEIPTS, key);
+    records.shelf.removeNote(NoteKinds.FORMAT_2_RECEIPTS, key);
   }
 
   /** See {@link Feed#count(long, int, int)}. */
@@ -146,6 +162,10 @@ final class Feeds {
     feed.count(seq, size, sign);
     feed.activeUs = records.nowUs();
     total(feed, sign, (long) sign * size);
+    if (feed.had.ranges() > 2 * (feed.count + Spans.MAX_SPANS)) {
+      // So the room on the disk bounds the ranges in memory.
+      forgetUpTo(feed, feed.had.highest(Spans.MAX_SPANS).nextPresent(0) - 1);
+    }
     touch(feed);
   }
 
@@ -219,8 +239,18 @@ final class Feeds {
     return sum;
   }
 
+  /** The range, or its first part if a feed in it must be asked for by itself, in windows. */
+  Range firstToAsk(Range range) {
+    return in(range).stream()
+        .filter(Holding::needsWindows)
+        .findFirst()
+        .map(feed -> new Range(range.from(), Math.max(feed.position(), range.from() + 1)))
+        .orElse(range);
+  }
+
   /** Lists the feeds of a range, or returns null if they are too many to list. */
-  Query.@Nullable Follow queryFor(Range range, boolean withLists, RecentlyLive.Place reached) {
+  Query.@Nullable Follow queryFor(
+      Range range, long fromSeq, boolean withLists, RecentlyLive.Place reached) {
     long nowUs = records.nowUs();
     List<Feed> held = in(range).stream().limit(Query.Follow.MAX_FEEDS + 1).toList();
     if (held.size() > Query.Follow.MAX_FEEDS) {
@@ -237,7 +267,10 @@ final class Feeds {
                 .toList();
     Query.Follow query =
         new Query.Follow(
-            range, held.stream().map(feed -> Holding.of(feed, nowUs)).toList(), lists, reached);
+            range,
+            held.stream().map(feed -> Holding.of(feed, fromSeq, nowUs)).toList(),
+            lists,
+            reached);
     return held.size() > 1 && query.encode().length > Query.MAX_ASK_BYTES / 4 ? null : query;
   }
 

@@ -5,16 +5,40 @@ import harrow.protocol.kept.Spans;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 
-/** What an asker has had of one feed (H4). */
-record Holding(Digest feed, Spans had, long expiredSeq, boolean dormant) {
-  static Holding of(Feed feed, long nowUs) {
-    return new Holding(
-        feed.id, feed.had.highest(Spans.MAX_SPANS), feed.expiredSeq, feed.isDormant(nowUs));
+/**
+ * What an asker says of one feed (H4).
+ *
+ * @param unwanted the numbers that it has had, and any that it leaves to its other asks
+ */
+record Holding(Digest feed, Spans unwanted, long expiredSeq, boolean dormant) {
+  /** Two more ranges leave out what lies before and after a window. */
+  private static final int WINDOW_RANGES = Spans.MAX_SPANS - 2;
+
+  /** Whether it takes more than one ask to say what this node has had of the feed. */
+  static boolean needsWindows(Feed feed) {
+    return feed.had.ranges() > WINDOW_RANGES;
+  }
+
+  /** Asks for as many of the numbers from that one on as one ask can describe. */
+  static Holding of(Feed feed, long fromSeq, long nowUs) {
+    Spans unwanted = feed.had.upFrom(fromSeq, WINDOW_RANGES);
+    if (!unwanted.isEmpty() && unwanted.last() < feed.had.last()) {
+      unwanted.add(unwanted.last(), Spans.MAX_SEQ);
+    }
+    unwanted.add(1, fromSeq - 1);
+    return new Holding(feed.id, unwanted, feed.expiredSeq, feed.isDormant(nowUs));
+  }
+
+  /** Where the next window begins, or 0 if this is the last. */
+  long nextSeq() {
+    return unwanted.ranges() >= WINDOW_RANGES && unwanted.last() == Spans.MAX_SEQ
+        ? unwanted.highest(1).nextPresent(0)
+        : 0;
   }
 
   void write(Writer out) {
     feed.write(out);
-    had.write(out);
+    unwanted.write(out);
     out.number(expiredSeq).flag(dormant);
   }
 

@@ -6,7 +6,8 @@ public final class NoteKinds {
   static final int FEED = 1;
   static final int RECIPIENTS = 2;
   static final int ARRIVALS = 3;
-  static final int RECEIPTS = 4;
+  static final int FORMAT_2_RECEIPTS = 4;
+  static final int RECEIPTS = 6;
   static final int FLOOR = 5;
 
   private NoteKinds() {}

@@ -1,5 +1,6 @@
 package harrow.protocol.store;
 
+import harrow.protocol.kept.Spans;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,9 @@ public interface PostStorage {
   void mark(long feed, long seq, boolean unread);
 
   long lastArrival();
+
+  /** The numbers of a feed's rows. */
+  Spans numbersIn(long feed);
 
   /** By number, from the first up to but not including the second. */
   void inFeed(long feed, long fromSeq, long toSeq, Predicate<Row> take);

@@ -50,6 +50,7 @@ public final class PostWriter {
     final Recipients recipients;
     final long beganUs;
     Digest link = Digest.NONE;
+    long lastSeq;
     long payloadBytes;
     int keepS = Body.MAX_KEEP_S;
 
@@ -110,7 +111,7 @@ public final class PostWriter {
               manifest.bytes(),
               manifest.sha256(),
               file.feed.id,
-              (int) file.feed.had.last());
+              (int) file.lastSeq);
     }
     Post post = append(to, new Body(body.payload(), body.keepS(), body.key(), attachment));
     boolean introduces = list.id().equals(introducedList) && introduced.add(priority);
@@ -139,7 +140,7 @@ public final class PostWriter {
   /** Those who belong have changed since the file began to be handed over. */
   private Open readdress(Open file, Recipients list) {
     Open copy = begin(FeedHeader.Kind.FILE, list);
-    for (long seq = 1; seq <= file.feed.had.last(); seq++) {
+    for (long seq = 1; seq <= file.lastSeq; seq++) {
       if (posts.find(file.feed, seq) instanceof HeldPost part) {
         append(copy, part.post().body());
       }
@@ -212,7 +213,7 @@ public final class PostWriter {
     if (open.get(kind) instanceof Open last
         && last.recipients.id().equals(list.id())
         && isKnown(last)
-        && last.feed.had.last() < Spans.MAX_SEQ) {
+        && last.lastSeq < Spans.MAX_SEQ) {
       return last;
     }
     Open next = begin(kind, list);
@@ -263,7 +264,7 @@ public final class PostWriter {
       previousUs = isCatchingUp.getAsBoolean() ? timeUs : previousUs;
     }
     Post post =
-        new Post(feed.had.last() + 1, timeUs, previousUs, sentUs, body, to.link, new byte[0])
+        new Post(++to.lastSeq, timeUs, previousUs, sentUs, body, to.link, new byte[0])
             .signedBy(me.get(), feed.id);
     to.link = post.linkForNext(feed.id);
     to.payloadBytes += body.payload().bytes().length;

@@ -10,7 +10,9 @@ import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -43,6 +45,9 @@ final class Pull {
 
   /** The open ask's queries that have not been answered in full. */
   private final NavigableMap<Long, Query> asked = new TreeMap<>();
+
+  /** By its position, where the next window begins of a feed that takes several asks. */
+  private final Map<Long, Long> windows = new HashMap<>();
 
   private final List<Credential> authors = new ArrayList<>();
   private Reassembly reply = new Reassembly();
@@ -131,6 +136,9 @@ final class Pull {
         }
         pending.remove(range.from());
         asked.put(range.from(), query);
+        if (query.range().to() < range.to()) {
+          add(new Range(query.range().to(), range.to()));
+        }
         Reassembly.writePart(encoded, message);
       }
     }
@@ -146,9 +154,12 @@ final class Pull {
   private Query queryFor(Range range) {
     if (Feeds.covers(range)) {
       boolean isFirst = asked.values().stream().noneMatch(Query.Follow.class::isInstance);
-      return kept.posts().feeds.queryFor(range, isFirst, kept.live.last()) instanceof Query listing
+      Feeds feeds = kept.posts().feeds;
+      Range first = feeds.firstToAsk(range);
+      long fromSeq = windows.getOrDefault(range.from(), 1L);
+      return feeds.queryFor(first, fromSeq, isFirst, kept.live.last()) instanceof Query listing
           ? listing
-          : comparison(range);
+          : comparison(first);
     }
     List<Item> held = records.shelf.items(range, Query.MAX_ITEMS + 1);
     return held.size() <= Query.MAX_ITEMS || range.to() - range.from() == 1
@@ -233,6 +244,12 @@ final class Pull {
     asked.pollFirstEntry();
     progressed = true;
     resumeAt = 0;
+    if (query instanceof Query.Follow follow
+        && follow.held().size() == 1
+        && follow.held().getFirst().nextSeq() > 0) {
+      windows.put(query.range().from(), follow.held().getFirst().nextSeq());
+      add(query.range());
+    }
     List<Range> parts = query instanceof Query.Compare ? query.range().split() : List.of();
     for (int i = 0; i < parts.size(); i++) {
       if (((differing >> i) & 1) != 0) {
@@ -249,6 +266,7 @@ final class Pull {
       }
     }
     asked.clear();
+    windows.keySet().retainAll(pending.keySet());
     authors.clear();
     intake = new FeedIntake(kept);
     reply = new Reassembly();
@@ -259,6 +277,7 @@ final class Pull {
   void abandon() {
     endAsk();
     pending.clear();
+    windows.clear();
     dueUs = 0;
   }
 

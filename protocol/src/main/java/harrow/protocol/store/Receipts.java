@@ -12,17 +12,13 @@ import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Receipt;
 import harrow.protocol.kept.Recipients;
 import harrow.protocol.kept.Spans;
-import harrow.protocol.wire.Reader;
-import harrow.protocol.wire.Writer;
+import harrow.protocol.store.StoredReceipts.Signed;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -42,9 +38,6 @@ public final class Receipts {
 
   /** By then a live message has nearly always had its outcome, which makes a poll needless. */
   private static final long HANDOVER_US = 3 * SECOND;
-
-  /** Overflow forgets the one that was read first, which is on the disk. */
-  private static final int MAX_CACHED = 8;
 
   /**
    * Who has a message on disk, with all of its file, and who is still owed it.
@@ -71,8 +64,7 @@ public final class Receipts {
   private final Posts posts;
   private final Exchange exchange;
   private final ReceiptPolls polls;
-  private final SequencedMap<Feed, Map<String, Spans>> cached = new LinkedHashMap<>();
-  private final Set<Feed> changed = new HashSet<>();
+  private final StoredReceipts signed;
   private final Map<Feed, Schedule> schedules = new LinkedHashMap<>();
   private final Set<Feed> unpolled = new LinkedHashSet<>();
   private long unaskedUs = NEVER;
@@ -82,6 +74,8 @@ public final class Receipts {
     this.posts = posts;
     this.exchange = exchange;
     this.polls = polls;
+    signed = new StoredReceipts(posts.records.shelf, posts.feeds.entitlement);
+    reviewHolders();
   }
 
   /**
@@ -129,25 +123,26 @@ public final class Receipts {
   }
 
   private Spans storedBy(Feed feed, String device) {
-    return device.equals(self) ? feed.had : receiptsOf(feed).getOrDefault(device, new Spans());
+    if (device.equals(self)) {
+      return feed.had;
+    }
+    return signed.of(feed).get(device) instanceof Signed(int generation, Spans stored)
+            && !posts.records.authors.isRevoked(device, generation)
+        ? stored
+        : new Spans();
   }
 
-  private Map<String, Spans> receiptsOf(Feed feed) {
-    if (cached.get(feed) instanceof Map<String, Spans> known) {
-      return known;
-    }
-    if (cached.size() >= MAX_CACHED) {
-      var _ = save();
-      cached.pollFirstEntry();
-    }
-    Map<String, Spans> byDevice = new HashMap<>();
-    if (posts.records.shelf.note(NoteKinds.RECEIPTS, feed.key()) instanceof byte[] note) {
-      for (Reader in = new Reader(note); in.remaining() > 0; ) {
-        byDevice.put(in.text(), Spans.read(in));
+  /** Works out afresh which of this node's messages no device that still stands has signed for. */
+  void reviewHolders() {
+    for (Feed feed : posts.feeds.of(self)) {
+      if (feed.isOfFormat2
+          && Feed.mayBeInvented(feed.had)
+          && posts.feeds.entitlement.find(feed.header.recipients()) instanceof Recipients list
+          && list.names().size() > 1) {
+        feed.unshared.addAll(posts.rows.numbersIn(feed.key()));
+        signed.of(feed).keySet().forEach(device -> feed.unshared.removeAll(storedBy(feed, device)));
       }
     }
-    cached.put(feed, byDevice);
-    return byDevice;
   }
 
   void onReceipt(Digest id, Receipt receipt) {
@@ -157,12 +152,8 @@ public final class Receipts {
         && entitlement.admits(feed.header.recipients(), receipt.device())
         && entitlement.belonging().credentialOf(receipt.device()) instanceof Credential device
         && receipt.isSignedBy(device, id)) {
-      Spans stored = receiptsOf(feed).computeIfAbsent(receipt.device(), _ -> new Spans());
-      long before = stored.size();
-      stored.addAll(receipt.stored());
-      if (stored.size() > before) {
-        changed.add(feed);
-        feed.unshared.removeAll(stored);
+      if (signed.add(feed, device.name(), device.generation(), receipt.stored())) {
+        feed.unshared.removeAll(receipt.stored());
         posts.feeds.touch(feed);
         if (feed.isFile() && schedules.get(feed) instanceof Schedule schedule) {
           schedule.gapUs = FIRST_GAP_US;
@@ -238,7 +229,7 @@ public final class Receipts {
               || !posts.feeds.entitlement.admits(feed.header.recipients(), member)) {
             return false;
           }
-          Spans lacking = wanted.highest(Spans.MAX_SPANS);
+          Spans lacking = wanted.copy();
           lacking.removeAll(storedBy(feed, member));
           return !lacking.isEmpty();
         });
@@ -246,15 +237,6 @@ public final class Receipts {
 
   /** Returns whether anything had changed. */
   boolean save() {
-    boolean any = !changed.isEmpty();
-    for (Feed feed : changed) {
-      Writer out = new Writer(256);
-      cached
-          .getOrDefault(feed, Map.of())
-          .forEach((device, stored) -> stored.write(out.text(device)));
-      posts.records.shelf.putNote(NoteKinds.RECEIPTS, feed.key(), out.toBytes());
-    }
-    changed.clear();
-    return any;
+    return signed.save();
   }
 }

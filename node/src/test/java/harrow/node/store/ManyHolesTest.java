@@ -1,0 +1,72 @@
+package harrow.node.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.node.store.Camp.Node;
+import harrow.protocol.kept.LivePost;
+import harrow.protocol.kept.MessageId;
+import harrow.protocol.store.PostReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+
+/** A node claims no message that it lacks, however many holes a feed has (H4, H7). */
+class ManyHolesTest extends KeptCamp {
+  @Test
+  void everyOtherMessageOfALongBurstIsFetched() {
+    List<LivePost> burst = everyOtherReachesBo(9000, _ -> HOUR_S);
+    camp.link(ana, bo);
+    camp.runFor(30 * SECOND);
+    assertThat(told(bo)).hasSameSizeAs(burst).isEqualTo(held(ana));
+    camp.takeTraffic();
+    camp.runFor(60 * SECOND);
+    assertThat(camp.takeTraffic()).isLessThan(1000);
+  }
+
+  /**
+   * The files are from {@link #everyOtherReachesBo} at 7f75c2a6. Bo has signed for the first ten,
+   * and lacks four of them. The rest have expired.
+   */
+  @Test
+  void aStoreOfFormat2FetchesWhatItFalselyClaimedAndItsReceiptsAreVoid() throws IOException {
+    for (Node node : List.of(ana, bo)) {
+      node.put("makes", "the file");
+      node.kill();
+      String name = "format-2-" + node.identity.name() + ".db.gz";
+      try (InputStream in = new GZIPInputStream(getClass().getResourceAsStream(name))) {
+        Files.write(node.file(), in.readAllBytes());
+      }
+      node.reboot();
+    }
+    meet(List.of(ana, bo, cy), List.of());
+    MessageId lost = ((PostReader.Message) after(ana, null).entries().get(2)).id();
+    assertThat(held(bo)).containsExactly("0", "1", "3", "5", "7", "9");
+    assertThat(bo.values()).containsEntry("road", "open");
+    assertThat(tally(ana, lost).stored()).containsExactly("ana");
+
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(held(bo)).hasSize(10).isEqualTo(held(ana));
+    assertThat(tally(ana, lost).stored()).containsExactly("ana", "bo");
+  }
+
+  private List<LivePost> everyOtherReachesBo(int count, IntUnaryOperator keepS) {
+    List<LivePost> burst =
+        ana.with(replica ->
+            IntStream.range(0, count)
+                .mapToObj(i -> send(ana, replica, "" + i, keepS.applyAsInt(i), ""))
+                .toList());
+    bo.tell(replica -> {
+      for (int i = 1; i < count; i += 2) {
+        deliver(ana, burst.get(i), replica);
+      }
+    });
+    return burst;
+  }
+}
