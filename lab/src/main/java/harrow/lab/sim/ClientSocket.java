@@ -169,7 +169,7 @@ final class ClientSocket implements Connection, Outlet {
       case Result.Stable(String view, long seq) -> Outcome.stable(view, seq);
       case Result.Partial(String view, long seq, List<String> missing) ->
           Outcome.partial(view, seq, missing);
-      case Result.Unknown(String view, boolean _) -> Outcome.unknown(view);
+      case Result.Unknown unknown -> Outcome.unknown(unknown.view());
       case Result.Refused(String reason) -> Outcome.refused(reason);
     };
   }

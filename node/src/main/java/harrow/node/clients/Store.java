@@ -14,8 +14,13 @@ public interface Store {
    * @param value what it returned, if it got so far, even if that could not be committed
    * @param reason why it was not committed, or null if it was
    * @param refused whether the reason is a {@link Refusal}'s, and not a failure of the disk
+   * @param inDoubt whether it may have been committed in spite of the reason
    */
-  record Answer<T>(@Nullable T value, @Nullable String reason, boolean refused) {
+  record Answer<T>(@Nullable T value, @Nullable String reason, boolean refused, boolean inDoubt) {
+    public Answer(@Nullable T value, @Nullable String reason, boolean refused) {
+      this(value, reason, refused, false);
+    }
+
     /** Takes the value if it was committed, and otherwise the reason. */
     void match(Consumer<T> committed, Consumer<String> failed) {
       if (reason != null) {

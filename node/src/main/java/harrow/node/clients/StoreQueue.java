@@ -165,7 +165,7 @@ final class StoreQueue {
     }
     answer.match(
         value -> write.onStored(value, entry.rest()),
-        reason -> desk.sends.refuse(group, entry.send, reason));
+        reason -> fail(entry, reason, answer.inDoubt()));
     leaveLane(entry);
   }
 
@@ -215,14 +215,16 @@ final class StoreQueue {
         if (started) {
           desk.countOverdue(1);
         }
-        Result result =
-            entry.write == null || entry.write.abandon(started)
-                ? new Result.Refused(reason.apply(entry))
-                : new Result.Unknown("", false);
-        desk.sends.close(new Event.Outcome(group, entry.send.token(), result));
+        fail(entry, reason.apply(entry), entry.write != null && !entry.write.abandon(started));
         leaveLane(entry);
       }
     }
+  }
+
+  /** Only what is sure to take no effect is called refused. */
+  private void fail(Entry entry, String reason, boolean inDoubt) {
+    Result result = inDoubt ? Result.Unknown.onDisk(reason) : new Result.Refused(reason);
+    desk.sends.close(new Event.Outcome(group, entry.send.token(), result));
   }
 
   private void leaveLane(Entry entry) {

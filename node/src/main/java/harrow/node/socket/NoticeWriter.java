@@ -111,6 +111,9 @@ public final class NoticeWriter {
           json.writeStringField("view", unknown.view());
         }
         json.writeBooleanField("proved", unknown.proved());
+        if (!unknown.reason().isEmpty()) {
+          json.writeStringField("reason", unknown.reason());
+        }
       }
       case Result.Refused refused -> {
         json.writeStringField("result", "refused");

@@ -1,26 +1,21 @@
 package harrow.node.store;
 
-import harrow.crypto.DirectorySync;
 import harrow.protocol.store.StorageFailure;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Properties;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.sqlite.JDBC;
 import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
 
 /**
  * One SQLite file. Until something is written there is no file, every query finds nothing, and
@@ -36,24 +31,21 @@ final class Database {
     @Nullable T of(ResultSet row) throws SQLException;
   }
 
-  private static final List<String> SETTINGS =
-      List.of(
-          // With the lock held, the log needs no shared memory, so a full disk can still be read.
-          "locking_mode = EXCLUSIVE",
-          "journal_mode = WAL",
-          "synchronous = FULL",
-          "secure_delete = ON",
-          "temp_store = MEMORY",
-          "cache_size = -4096",
-          "journal_size_limit = 4194304",
-          "cell_size_check = ON");
+  /** A commit that ends in one of these has not written its last frame whole. */
+  private static final Set<SQLiteErrorCode> UNWRITTEN =
+      Set.of(SQLiteErrorCode.SQLITE_FULL, SQLiteErrorCode.SQLITE_IOERR_WRITE);
 
   private final Path file;
   private final MachineTime time;
-  private final Map<String, PreparedStatement> statements = new HashMap<>();
-  private @Nullable Connection connection;
+  private final LongSupplier random;
+  private final Consumer<String> warn;
+  private @Nullable OpenDatabase open;
+
+  /** The last connection, unless its file is already known to have been replaced. */
+  private @Nullable OpenDatabase closed;
+
   private boolean exists;
-  private boolean writing;
+  private long replacements;
   private long commitUs;
 
   /**
@@ -61,9 +53,11 @@ final class Database {
    */
   private long epochUs;
 
-  Database(Path file, MachineTime time) {
+  Database(Path file, MachineTime time, LongSupplier random, Consumer<String> warn) {
     this.file = file;
     this.time = time;
+    this.random = random;
+    this.warn = warn;
     exists = !Files.notExists(file);
   }
 
@@ -71,14 +65,37 @@ final class Database {
     return file;
   }
 
+  /** How often this run has found another file, or none, in the place of the one that it knew. */
+  long replacements() {
+    return replacements;
+  }
+
+  /** Opens the file if it is closed, to see whether it is still the same. */
+  void look() {
+    if (!exists && Files.exists(file)) {
+      exists = true;
+      onReplaced();
+    }
+    try {
+      var _ = epochUs();
+    } catch (StorageFailure _) {
+      // Whatever needs the file meets the same failure.
+    }
+  }
+
+  private void onReplaced() {
+    replacements++;
+    closed = null;
+  }
+
   /** How far the times in the file are ahead of this run's. */
   long epochUs() {
     try {
       if (exists) {
-        connection();
+        open();
       }
       return epochUs;
-    } catch (SQLException e) {
+    } catch (IOException | SQLException e) {
       throw failure(e);
     }
   }
@@ -87,12 +104,12 @@ final class Database {
     if (!exists) {
       return;
     }
-    try (ResultSet row = prepare(sql, arguments).executeQuery()) {
+    try (ResultSet row = open().prepare(sql, arguments).executeQuery()) {
       boolean more = true;
       while (more && row.next()) {
         more = rows.take(row);
       }
-    } catch (SQLException e) {
+    } catch (IOException | SQLException e) {
       throw failure(e);
     }
   }
@@ -111,28 +128,51 @@ final class Database {
 
   void update(String sql, @Nullable Object... arguments) {
     try {
-      if (!writing) {
-        prepare("BEGIN").execute();
-        writing = true;
-      }
-      prepare(sql, arguments).execute();
-    } catch (SQLException e) {
+      open().begin();
+      open().prepare(sql, arguments).execute();
+    } catch (IOException | SQLException e) {
       throw failure(e);
     }
   }
 
+  /**
+   * Even a transaction that has only read fails if its file is gone, since a receipt may rest on
+   * it.
+   */
   void commit() {
-    if (!writing) {
+    if (!(open instanceof OpenDatabase database)) {
       return;
     }
-    if (!Files.exists(file)) {
-      throw new StorageFailure("the store " + file + " was removed, and begins again empty", null);
+    try {
+      if (!database.files.areOurs()) {
+        throw new StorageFailure(replaced(), null);
+      }
+      if (database.isWriting()) {
+        saveTime();
+        database.checkRoom();
+        sync(database);
+      }
+    } catch (IOException | SQLException e) {
+      throw failure(e);
     }
-    saveTime();
+  }
+
+  /**
+   * SQLite writes a commit before it syncs it, and the next opening takes what it finds written.
+   */
+  private void sync(OpenDatabase database) {
     long beganUs = time.elapsedUs().getAsLong();
-    update("COMMIT");
-    commitUs = time.elapsedUs().getAsLong() - beganUs;
-    writing = false;
+    try {
+      database.commit();
+      commitUs = time.elapsedUs().getAsLong() - beganUs;
+      if (!database.files.areOurs()) {
+        throw StorageFailure.inDoubt(replaced(), null);
+      }
+    } catch (IOException | SQLException e) {
+      throw e instanceof SQLiteException sqlite && UNWRITTEN.contains(sqlite.getResultCode())
+          ? failure(e)
+          : StorageFailure.inDoubt(explain(e), e);
+    }
   }
 
   long commitUs() {
@@ -150,110 +190,78 @@ final class Database {
 
   /** Undoes the open transaction, if any. The next use opens the file afresh. */
   void close() {
-    try {
-      if (connection != null) {
-        connection.close();
+    if (open instanceof OpenDatabase database) {
+      open = null;
+      closed = database;
+      try (database) {
+        if (!database.files.areOurs()) {
+          onReplaced();
+        }
+      } catch (IOException | SQLException _) {
+        // All that was committed is in the log, which the next opening reads.
       }
-    } catch (SQLException _) {
-      // All that was committed is in the log, which the next opening reads.
     }
-    connection = null;
-    statements.clear();
-    writing = false;
     exists = !Files.notExists(file);
+    if (!exists && closed != null) {
+      onReplaced();
+    }
   }
 
-  private PreparedStatement prepare(String sql, @Nullable Object... arguments) throws SQLException {
-    PreparedStatement statement = statements.get(sql);
-    if (statement == null) {
-      statement = connection().prepareStatement(sql);
-      statements.put(sql, statement);
+  private OpenDatabase open() throws IOException, SQLException {
+    if (open != null) {
+      return open;
     }
-    for (int i = 0; i < arguments.length; i++) {
-      statement.setObject(i + 1, arguments[i]);
+    OpenDatabase opened = OpenDatabase.open(file, random, warn);
+    exists = true;
+    if (closed != null && !opened.follows(closed)) {
+      onReplaced();
     }
-    return statement;
-  }
-
-  private Connection connection() throws SQLException {
-    if (connection == null) {
-      makeFile();
-      Properties options = new Properties();
-      options.setProperty("jdbc.get_generated_keys", "false");
-      Connection opened =
-          JDBC.createConnection(JDBC.PREFIX + file.toUri().toASCIIString(), options);
-      try (Statement sql = opened.createStatement()) {
-        setUp(sql);
-      } catch (SQLException | StorageFailure e) {
-        opened.close();
-        throw e;
-      }
-      connection = opened;
-    }
-    return connection;
-  }
-
-  /** SQLite gives its log the permissions of this file. */
-  private void makeFile() {
     try {
-      if (Files.notExists(file)) {
-        Path directory = file.resolveSibling("");
-        Files.createDirectories(
-            directory,
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        Files.createFile(
-            file,
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        DirectorySync.force(directory);
-        DirectorySync.force(directory.resolve(".."));
+      if (closed == null) {
+        readEpoch(opened);
       }
-      exists = true;
-    } catch (IOException e) {
-      String why = e instanceof AccessDeniedException ? "permission denied" : e.getMessage();
-      throw new StorageFailure("cannot make the store " + file + ": " + why, e);
+    } catch (SQLException e) {
+      opened.close();
+      throw e;
     }
+    open = opened;
+    return opened;
   }
 
-  private void setUp(Statement sql) throws SQLException {
-    for (String setting : SETTINGS) {
-      sql.execute("PRAGMA " + setting);
-    }
-    int version;
-    try (ResultSet row = sql.executeQuery("PRAGMA user_version")) {
-      version = row.next() ? row.getInt(1) : 0;
-    }
-    if (version > Schema.VERSION) {
-      throw new StorageFailure(
-          "the store " + file + " was written by a newer Harrow; upgrade this node", null);
-    }
-    if (version < Schema.VERSION) {
-      sql.execute("BEGIN");
-      for (String statement : Schema.upgradeFrom(Math.max(0, version))) {
-        sql.execute(statement);
-      }
-      sql.execute("COMMIT");
-    }
-    try (ResultSet row = sql.executeQuery("SELECT now_us, boot, uptime_us FROM time")) {
+  private void readEpoch(OpenDatabase opened) throws SQLException {
+    try (ResultSet row =
+        opened.prepare("SELECT now_us, boot, uptime_us FROM time").executeQuery()) {
       if (row.next()) {
         // Only the uptime proves how long the node was down, and only within one boot.
         boolean sameBoot = !time.boot().isEmpty() && time.boot().equals(row.getString(2));
-        long savedAtUs = sameBoot ? row.getLong(3) - time.startedUs() : 0;
+        long latestUs = replacements == 0 ? 0 : time.elapsedUs().getAsLong();
+        long savedAtUs = sameBoot ? row.getLong(3) - time.startedUs() : latestUs;
         epochUs = row.getLong(1) - savedAtUs - (savedAtUs < 0 ? MachineTime.UPTIME_STEP_US : 0);
       }
     }
   }
 
-  private StorageFailure failure(SQLException e) {
+  private String replaced() {
+    return "the store " + file + " was removed or replaced, and refills from the other members";
+  }
+
+  private StorageFailure failure(Exception e) {
+    return new StorageFailure(explain(e), e);
+  }
+
+  private String explain(Exception e) {
     String store = "the store " + file;
-    return new StorageFailure(
-        switch (SQLiteErrorCode.getErrorCode(e.getErrorCode() & 0xff)) {
-          case SQLITE_FULL -> "the disk that holds " + store + " is full";
-          case SQLITE_CORRUPT, SQLITE_NOTADB ->
-              store + " is damaged; move it away, and this node refills from the other members";
-          case SQLITE_READONLY, SQLITE_CANTOPEN, SQLITE_PERM ->
-              store + " cannot be written; check its owner, and that its disk is not read-only";
-          default -> store + " has failed: " + e.getMessage();
-        },
-        e);
+    if (!(e instanceof SQLException sql)) {
+      String why = e instanceof AccessDeniedException ? "permission denied" : e.getMessage();
+      return store + " cannot be written; check its owner and its disk: " + why;
+    }
+    return switch (SQLiteErrorCode.getErrorCode(sql.getErrorCode() & 0xff)) {
+      case SQLITE_FULL -> "the disk that holds " + store + " is full";
+      case SQLITE_CORRUPT, SQLITE_NOTADB ->
+          store + " is damaged; move it away, and this node refills from the other members";
+      case SQLITE_READONLY, SQLITE_CANTOPEN, SQLITE_PERM ->
+          store + " cannot be written; check its owner, and that its disk is not read-only";
+      default -> store + " has failed: " + e.getMessage();
+    };
   }
 }

@@ -60,7 +60,7 @@ public final class Job<T> implements Store.Ticket {
               begun.getLast().run(replicas);
             }
           });
-      begun.forEach(job -> answers.accept(job.answer(failure)));
+      begun.forEach(job -> answers.accept(job.answer(failure, replicas.isInDoubt())));
     }
   }
 
@@ -76,10 +76,11 @@ public final class Job<T> implements Store.Ticket {
     }
   }
 
-  private Consumer<Replicas.Outputs> answer(Optional<String> failure) {
+  private Consumer<Replicas.Outputs> answer(Optional<String> failure, boolean inDoubt) {
     Store.Answer<T> answer =
-        new Store.Answer<>(
-            value, refusal != null ? refusal : failure.orElse(null), refusal != null);
+        refusal != null
+            ? new Store.Answer<>(value, refusal, true)
+            : new Store.Answer<>(value, failure.orElse(null), false, inDoubt);
     return _ -> done.accept(answer);
   }
 }

@@ -40,6 +40,8 @@ final class SqliteGroup implements GroupStorage {
   /** More damaged rows than this are removed when they are next read. */
   private static final int MAX_DAMAGED = 4096;
 
+  private static final int ARRIVAL_BITS = 44;
+
   private final Database database;
   private final Sealer sealer;
   private final StoredAuthors authors;
@@ -204,14 +206,17 @@ final class SqliteGroup implements GroupStorage {
 
   @Override
   public void arrivals(RecordKind kind, long after, Predicate<Arrival> take) {
+    // Each file numbers its rows afresh, and all of them come after a cursor in an earlier one.
+    long base = database.replacements() << ARRIVAL_BITS;
     database.query(
         HELD + "WHERE grp = ? AND kind = ? AND arrival > ? ORDER BY arrival",
         row ->
             !(held(row) instanceof Held held)
-                || take.test(new Arrival(row.getLong(1), held, row.getLong(2) == Schema.DROPPED)),
+                || take.test(
+                    new Arrival(base + row.getLong(1), held, row.getLong(2) == Schema.DROPPED)),
         group,
         kind.code(),
-        after);
+        after - base);
   }
 
   @Override

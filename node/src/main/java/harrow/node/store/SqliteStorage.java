@@ -31,7 +31,7 @@ public final class SqliteStorage implements Storage, AutoCloseable {
     this.warn = warn;
     sealer = new Sealer(identity, entropy);
     String name = HexFormat.of().toHexDigits(sealer.idOf("file", new byte[0])) + ".db";
-    database = new Database(directory.toAbsolutePath().resolve(name), time);
+    database = new Database(directory.toAbsolutePath().resolve(name), time, sealer::random, warn);
     authors = new StoredAuthors(database, sealer, identity.authority());
   }
 
@@ -70,6 +70,12 @@ public final class SqliteStorage implements Storage, AutoCloseable {
           "DELETE FROM records WHERE grp IN (SELECT id FROM groups) AND position = ?",
           Schema.DROPPED);
     }
+  }
+
+  @Override
+  public long replacements() {
+    database.look();
+    return database.replacements();
   }
 
   @Override

@@ -16,7 +16,16 @@ public sealed interface Result {
    * @param proved whether it is proved that no one who moved with the sender delivers it; if not,
    *     nothing is known
    */
-  record Unknown(String view, boolean proved) implements Result {}
+  record Unknown(String view, boolean proved, String reason) implements Result {
+    public Unknown(String view, boolean proved) {
+      this(view, proved, "");
+    }
+
+    /** The node's own disk has left it in doubt whether the request was saved. */
+    public static Unknown onDisk(String reason) {
+      return new Unknown("", false, reason);
+    }
+  }
 
   /** It never left this node. */
   record Refused(String reason) implements Result {}

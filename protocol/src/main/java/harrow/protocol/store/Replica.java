@@ -307,6 +307,15 @@ public final class Replica {
     }
   }
 
+  /** The disk holds another file than before, which is worth trying at once. */
+  void onReplaced() {
+    onRollback("the store was replaced, and refills from the other members");
+    bytes = -1;
+    restUs = 0;
+    restUntilUs = 0;
+    exchange.announce();
+  }
+
   /** All that was done since the last commit is lost. */
   void onRollback(String reason) {
     kept.onRollback();

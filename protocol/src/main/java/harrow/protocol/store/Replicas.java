@@ -101,6 +101,8 @@ public final class Replicas {
   private final Set<Replica> touched = new LinkedHashSet<>();
   private final List<Runnable> unsaid = new ArrayList<>();
   private long lastSerial;
+  private long replacements;
+  private boolean inDoubt;
 
   /** Lines for the operator go to {@code warn}, and are repeated for as long as they are true. */
   public Replicas(
@@ -166,8 +168,13 @@ public final class Replicas {
     byGroup.keySet().forEach(group -> of(group).onRevocation());
   }
 
-  /** Does the work and commits it. If the disk fails, none of it is kept, and this says why. */
+  /**
+   * Does the work and commits it. If the disk fails this says why, and none of the work is kept
+   * unless it {@linkplain #isInDoubt is in doubt}.
+   */
   public Optional<String> transact(Runnable work) {
+    followFile();
+    inDoubt = false;
     try {
       work.run();
       touched.forEach(Replica::beforeCommit);
@@ -179,11 +186,30 @@ public final class Replicas {
       context.storage.rollBack();
       String reason = String.valueOf(failure.getMessage());
       touched.forEach(replica -> replica.onRollback(reason));
+      inDoubt = failure.isInDoubt();
+      if (inDoubt) {
+        touched.forEach(Replica::announce);
+      }
       context.warn.accept(reason);
       return Optional.of(reason);
     } finally {
       unsaid.clear();
       touched.clear();
+    }
+  }
+
+  /** Whether the last transaction failed in such a way that all of it may have been kept. */
+  public boolean isInDoubt() {
+    return inDoubt;
+  }
+
+  /** No group may go by what it remembers of a file that is gone. */
+  private void followFile() {
+    long latest = context.storage.replacements();
+    if (latest != replacements) {
+      replacements = latest;
+      byGroup.values().forEach(Replica::onReplaced);
+      dueUs.replaceAll((_, _) -> Long.MIN_VALUE);
     }
   }
 

@@ -18,9 +18,17 @@ public interface Storage {
 
   GroupStorage of(String group);
 
+  /**
+   * Grows when what is stored has been removed or replaced from outside, as by a restore. It never
+   * throws.
+   */
+  default long replacements() {
+    return 0;
+  }
+
   /** Makes all changes since the last commit durable, or throws. */
   void commit();
 
-  /** Undoes all changes since the last commit. It never throws. */
+  /** Undoes all changes since the last commit, unless they are in doubt. It never throws. */
   void rollBack();
 }
