@@ -74,6 +74,7 @@ final class StoreOutputs implements Replicas.Outputs {
     failures.compute(group, (_, _) -> reason);
     if (desk.find(group) instanceof GroupStore at) {
       at.kept.onChanged();
+      at.wills.restore();
       desk.wake();
     }
   }

@@ -11,6 +11,7 @@ import harrow.protocol.store.Replica;
 import harrow.protocol.store.Stamp;
 import harrow.protocol.store.Will;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -49,17 +50,25 @@ final class Wills implements Outlet {
   /** The memory that a claim takes besides its will. */
   private static final int CLAIM_BYTES = 256;
 
-  private record Claim(long id, Session owner, int bytes, boolean hasWill) {}
-
   /** A claim that has ended, and is still on the disk. */
   private static final class Ending {
     final long id;
     final int bytes;
+    final Consumer<Claims> restore;
     boolean fire;
     boolean keyed;
     long retryUs = NEVER;
 
-    Ending(long id, int bytes, boolean fire) {
+    /** The time in its will's stamp, which a failed transaction does not keep. */
+    long firedUs;
+
+    /** It ends once its will is both confirmed and, if that has a key, on this disk. */
+    boolean confirmed;
+
+    boolean stored;
+
+    Ending(long id, int bytes, boolean fire, Consumer<Claims> restore) {
+      this.restore = restore;
       this.id = id;
       this.bytes = bytes;
       this.fire = fire;
@@ -68,7 +77,10 @@ final class Wills implements Outlet {
 
   private final StoreDesk desk;
   private final String group;
-  private final Map<String, Claim> byName = new LinkedHashMap<>();
+
+  /** A name has several, oldest first, while the disk has yet to take or refuse the later ones. */
+  private final Map<String, List<Claim>> byName = new LinkedHashMap<>();
+
   private final Set<Session> owners = new LinkedHashSet<>();
   private final Map<Long, Ending> endings = new HashMap<>();
   private final Queue<Ending> retries = new ArrayDeque<>();
@@ -91,7 +103,14 @@ final class Wills implements Outlet {
 
   /** The id of the claim of that name, if it is that client's, or else 0. */
   long idOf(Session owner, String name) {
-    return byName.get(name) instanceof Claim claim && claim.owner.equals(owner) ? claim.id : 0;
+    return find(owner, name) instanceof Claim claim ? claim.id : 0;
+  }
+
+  private @Nullable Claim find(Session owner, String name) {
+    return byName.getOrDefault(name, List.of()).reversed().stream()
+        .filter(claim -> claim.owner.equals(owner))
+        .findFirst()
+        .orElse(null);
   }
 
   void claim(Session owner, StoreRequest.Claim request, Consumer<Store.Answer<Stamp>> done) {
@@ -106,53 +125,69 @@ final class Wills implements Outlet {
       done.accept(new Store.Answer<>(null, "this node holds too many claims and wills", true));
       return;
     }
-    if (remove(request.name()) instanceof Claim earlier) {
-      end(earlier, false);
-    }
-    Claim claim = new Claim(desk.drawId(), owner, bytes, will != null);
-    byName.put(request.name(), claim);
+    List<Claim> ofName = byName.computeIfAbsent(request.name(), _ -> new ArrayList<>(1));
+    Claim claim = new Claim(desk.drawId(), owner, request, bytes);
+    ofName.add(claim);
     owners.add(owner);
-    wills += claim.hasWill ? 1 : 0;
+    wills += will != null ? 1 : 0;
     renewUs = Math.min(renewUs, desk.nowUs() + Claims.RENEWAL_US);
     write(
         claims -> claims.claim(claim.id, request.name(), will),
         answer -> {
-          if (answer.reason() != null && claim.equals(byName.get(request.name()))) {
-            remove(request.name());
+          if (answer.reason() != null) {
             end(claim, false);
+          } else {
+            // Answers come in order, so those with stamps are the earlier ones.
+            List.copyOf(ofName).stream()
+                .filter(each -> each.stamp != null)
+                .forEach(earlier -> end(earlier, false));
+            claim.stamp = answer.value();
           }
           done.accept(answer);
         });
   }
 
+  /** A release holds whatever the disk says, or a will that its client has withdrawn would fire. */
   void release(Session owner, StoreRequest.Release request, Consumer<Store.Answer<Stamp>> done) {
-    if (idOf(owner, request.name()) == 0 || !(remove(request.name()) instanceof Claim claim)) {
+    if (!(find(owner, request.name()) instanceof Claim claim)) {
       done.accept(new Store.Answer<>(null, "this client holds no claim of that name", true));
       return;
     }
     boolean fire = request.fire();
+    Consumer<Claims> restore = claim.restoring();
     write(
         claims -> {
+          restore.accept(claims);
           Stamp stamp = claims.stampOf(claim.id);
           if (!fire) {
             claims.discard(claim.id);
           }
           return stamp;
         },
-        done);
+        answer ->
+            done.accept(
+                answer.reason() == null || answer.refused()
+                    ? answer
+                    : new Store.Answer<>(answer.value(), answer.reason(), false, true)));
     end(claim, fire);
   }
 
   /** Fires the wills of the clients that are gone. */
   void endClaimsOf(Predicate<Session> gone) {
     if (owners.removeIf(gone)) {
-      List<String> names =
-          byName.entrySet().stream()
-              .filter(each -> !owners.contains(each.getValue().owner))
-              .map(Map.Entry::getKey)
-              .toList();
-      names.forEach(name -> end(Objects.requireNonNull(remove(name)), true));
+      held().stream().filter(each -> !owners.contains(each.owner)).forEach(each -> end(each, true));
     }
+  }
+
+  /** The store has failed or recovered, and may now be another file, which lacks the claims. */
+  void restore() {
+    held().stream()
+        .map(Claim::restoring)
+        .forEach(restore -> desk.jobs.tell(group, replica -> restore.accept(replica.claims())));
+  }
+
+  private List<Claim> held() {
+    return byName.values().stream().flatMap(List::stream).toList();
   }
 
   /** Takes over the claims that an earlier run left on the disk. */
@@ -162,20 +197,25 @@ final class Wills implements Outlet {
     lookUs = desk.nowUs();
   }
 
-  private @Nullable Claim remove(String name) {
-    Claim claim = byName.remove(name);
-    wills -= claim != null && claim.hasWill ? 1 : 0;
-    return claim;
-  }
-
+  /** Does nothing if it has ended already. */
   private void end(Claim claim, boolean fire) {
-    attempt(new Ending(claim.id, claim.bytes, fire && claim.hasWill));
+    if (byName.get(claim.name) instanceof List<Claim> ofName && ofName.remove(claim)) {
+      byName.remove(claim.name, List.of());
+      wills -= claim.will != null ? 1 : 0;
+      attempt(new Ending(claim.id, claim.bytes, fire && claim.will != null, claim.restoring()));
+    }
   }
 
   private void attempt(Ending ending) {
     endings.put(ending.id, ending);
     if (ending.fire && !barred) {
-      write(claims -> claims.fire(ending.id), answer -> onFired(ending, answer));
+      long firedUs = ending.firedUs;
+      write(
+          claims -> {
+            ending.restore.accept(claims);
+            return claims.fire(ending.id, firedUs);
+          },
+          answer -> onFired(ending, answer));
       return;
     }
     write(
@@ -198,8 +238,17 @@ final class Wills implements Outlet {
    */
   private void onFired(Ending ending, Store.Answer<Optional<Claims.Firing>> answer) {
     if (answer.value() != null && answer.value().isPresent()) {
-      send(ending, answer.value().get());
-    } else if (answer.value() != null || answer.refused()) {
+      Claims.Firing firing = answer.value().get();
+      ending.firedUs = firing.timeUs();
+      ending.keyed = firing.payload().stored();
+      ending.stored = !ending.keyed || answer.reason() == null;
+      if (ending.confirmed) {
+        desk.jobs.tell(group, Replica::announce);
+        onConfirmed(ending);
+      } else {
+        send(ending, firing);
+      }
+    } else if (answer.reason() == null || answer.refused()) {
       ending.fire = false;
       attempt(ending);
     } else {
@@ -208,7 +257,6 @@ final class Wills implements Outlet {
   }
 
   private void send(Ending ending, Claims.Firing firing) {
-    ending.keyed = firing.payload().stored();
     // A value has its stamp, so at a stop it may overtake a backlog without changing any result.
     Priority priority = desk.isStopping() && ending.keyed ? Priority.URGENT : firing.priority();
     OptionalLong dateMs =
@@ -237,9 +285,7 @@ final class Wills implements Outlet {
     }
     if (nowUs >= renewUs) {
       renewUs = byName.isEmpty() ? NEVER : nowUs + Claims.RENEWAL_US;
-      byName
-          .values()
-          .forEach(claim -> desk.jobs.tell(group, replica -> replica.claims().renew(claim.id)));
+      held().forEach(claim -> desk.jobs.tell(group, replica -> replica.claims().renew(claim.id)));
     }
     if (lingerUntilUs == NEVER && hasCompany) {
       lingerUntilUs = nowUs + LINGER_US;
@@ -260,11 +306,21 @@ final class Wills implements Outlet {
 
   private void onOutcome(Ending ending, Result result) {
     if (result instanceof Result.Stable || result instanceof Result.Partial) {
-      lingerUntilUs = ending.keyed && !hasCompany ? NEVER : lingerUntilUs;
+      onConfirmed(ending);
+    } else {
+      desk.jobs.tell(group, Replica::announce);
+      retry(ending);
+    }
+  }
+
+  private void onConfirmed(Ending ending) {
+    // One that is stored late goes out by the exchange alone, as does one that nobody heard.
+    lingerUntilUs = ending.keyed && (!hasCompany || ending.confirmed) ? NEVER : lingerUntilUs;
+    ending.confirmed = true;
+    if (ending.stored) {
       ending.fire = false;
       attempt(ending);
     } else {
-      desk.jobs.tell(group, Replica::announce);
       retry(ending);
     }
   }
@@ -275,7 +331,7 @@ final class Wills implements Outlet {
         replicas -> replicas.of(group).isInStep(needsCompany),
         answer -> {
           if (Objects.equals(answer.value(), true) || barred) {
-            inherited.forEach(id -> attempt(new Ending(id, 0, true)));
+            inherited.forEach(id -> attempt(new Ending(id, 0, true, _ -> {})));
             inherited = List.of();
           } else {
             lookUs = desk.nowUs() + LOOK_US;

@@ -135,6 +135,10 @@ final class Database {
     }
   }
 
+  boolean isWriting() {
+    return open != null && open.isWriting();
+  }
+
   /**
    * Even a transaction that has only read fails if its file is gone, since a receipt may rest on
    * it.
@@ -147,7 +151,7 @@ final class Database {
       if (!database.files.areOurs()) {
         throw new StorageFailure(replaced(), null);
       }
-      if (database.isWriting()) {
+      if (isWriting()) {
         saveTime();
         database.checkRoom();
         sync(database);
@@ -246,6 +250,14 @@ final class Database {
   }
 
   private StorageFailure failure(Exception e) {
+    try {
+      // A file that was overwritten seems damaged, and must not be moved away for that.
+      if (open != null && !open.files.areOurs()) {
+        return new StorageFailure(replaced(), e);
+      }
+    } catch (IOException also) {
+      e.addSuppressed(also);
+    }
     return new StorageFailure(explain(e), e);
   }
 

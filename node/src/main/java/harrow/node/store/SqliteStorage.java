@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 
 /** A node's records in one encrypted SQLite file. One thread uses it. */
 public final class SqliteStorage implements Storage, AutoCloseable {
-  private final Database database;
+  final Database database;
   private final Sealer sealer;
   private final StoredAuthors authors;
   private final MachineTime time;

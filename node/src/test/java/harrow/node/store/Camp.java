@@ -248,6 +248,11 @@ final class Camp implements AutoCloseable {
     }
 
     @Override
+    public long replacements() {
+      return disk.replacements();
+    }
+
+    @Override
     public void rollBack() {
       disk.rollBack();
     }

@@ -124,7 +124,7 @@ class ClaimsTest {
   }
 
   private static Optional<Stamp> fire(Node node) {
-    return node.with(replica -> replica.claims().fire(ID))
+    return node.with(replica -> replica.claims().fire(ID, 0))
         .map(firing -> LiveRecord.of(firing.payload()).record().stamp());
   }
 }

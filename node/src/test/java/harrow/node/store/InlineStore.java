@@ -3,8 +3,11 @@ package harrow.node.store;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.node.clients.Store;
+import harrow.protocol.store.GroupStorage;
 import harrow.protocol.store.Limits;
 import harrow.protocol.store.Replicas;
+import harrow.protocol.store.Storage;
+import harrow.protocol.store.StorageFailure;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,15 +19,68 @@ import java.util.function.LongSupplier;
 
 /** A real store whose work is done whenever the node polls it, on a clock that the test turns. */
 public final class InlineStore implements Store, AutoCloseable {
+  /** What becomes of a commit that has anything to write. */
+  public enum Fault {
+    NONE,
+    FULL,
+    SYNC_FAILS
+  }
+
+  public Fault fault = Fault.NONE;
+  public final Replicas replicas;
   private final List<Job<?>> jobs = new ArrayList<>();
   private final Queue<Consumer<Replicas.Outputs>> answers = new ArrayDeque<>();
   private final SqliteStorage storage;
-  private final Replicas replicas;
 
   public InlineStore(Path directory, Identity identity, LongSupplier nowUs) {
     MachineTime time = new MachineTime(nowUs, nowUs, "boot", 0);
     storage = new SqliteStorage(directory, identity, Entropy.seeded(1), time, _ -> {});
-    replicas = new Replicas(identity, storage, Limits.DEFAULT, new Deferred(answers::add), _ -> {});
+    replicas =
+        new Replicas(identity, new Faulty(), Limits.DEFAULT, new Deferred(answers::add), _ -> {});
+  }
+
+  private final class Faulty implements Storage {
+    @Override
+    public void commit() {
+      boolean writes = storage.database.isWriting();
+      if (writes && fault == Fault.FULL) {
+        throw new StorageFailure(fault.name(), null);
+      }
+      storage.commit();
+      if (writes && fault == Fault.SYNC_FAILS) {
+        throw StorageFailure.inDoubt(fault.name(), null);
+      }
+    }
+
+    @Override
+    public long replacements() {
+      return storage.replacements();
+    }
+
+    @Override
+    public long nowUs() {
+      return storage.nowUs();
+    }
+
+    @Override
+    public long wallUs() {
+      return storage.wallUs();
+    }
+
+    @Override
+    public List<String> groups() {
+      return storage.groups();
+    }
+
+    @Override
+    public GroupStorage of(String group) {
+      return storage.of(group);
+    }
+
+    @Override
+    public void rollBack() {
+      storage.rollBack();
+    }
   }
 
   @Override

@@ -92,7 +92,7 @@ class RevokedAuthorTest {
     radio.putMany("k", 20, "online");
     camp.settle();
     camp.cut(convoy, hq);
-    convoy.tell(replica -> replica.claims().ids().forEach(replica.claims()::fire));
+    convoy.tell(replica -> replica.claims().ids().forEach(id -> replica.claims().fire(id, 0)));
     revoke(radio, hq, convoy);
     camp.settle();
     camp.link(convoy, hq);

@@ -23,7 +23,7 @@ public sealed interface Result {
 
     /** The node's own disk has left it in doubt whether the request was saved. */
     public static Unknown onDisk(String reason) {
-      return new Unknown("", false, reason);
+      return new Unknown("", false, reason + "; the request may yet take effect");
     }
   }
 

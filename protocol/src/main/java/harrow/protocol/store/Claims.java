@@ -24,8 +24,9 @@ public final class Claims {
    * A will's message.
    *
    * @param dated whether its receivers must know its age, because it expires
+   * @param timeUs the time in its stamp, or 0 if it has no key
    */
-  public record Firing(Payload payload, Priority priority, boolean dated) {}
+  public record Firing(Payload payload, Priority priority, boolean dated, long timeUs) {}
 
   /**
    * What this node keeps of a claim.
@@ -80,6 +81,14 @@ public final class Claims {
     return stamp;
   }
 
+  /** Writes a claim again if its note is gone, as from a damaged or replaced file. */
+  public void restore(long id, String name, Stamp stamp, @Nullable Will will) {
+    if (note(id) == null) {
+      records.shelf.putNote(NOTE_KIND, id, new Note(name, stamp, will, 0).encode());
+      renew(id);
+    }
+  }
+
   /** Gives a claim a new lifetime, without making it any later than another. */
   public void renew(long id) {
     if (note(id) instanceof Note note && !isSuperseded(note)) {
@@ -111,8 +120,10 @@ public final class Claims {
   /**
    * Stores a claim's will if it has a key, and returns its message unless there is none to send. It
    * may be called again until the claim is discarded, and the will keeps its stamp.
+   *
+   * @param unsavedUs the time of an earlier firing whose transaction may have failed, or 0
    */
-  public Optional<Firing> fire(long id) {
+  public Optional<Firing> fire(long id, long unsavedUs) {
     if (!(note(id) instanceof Note note)
         || !(note.will instanceof Will will)
         || isSuperseded(note)) {
@@ -120,25 +131,27 @@ public final class Claims {
     }
     Draft draft = will.draft();
     if (draft.key().isEmpty()) {
-      return Optional.of(new Firing(draft.payload(), will.priority(), draft.expires()));
+      return Optional.of(new Firing(draft.payload(), will.priority(), draft.expires(), 0));
     }
     Held held = records.get(RecordKind.VALUE, draft.key());
     if (showsLaterClaim(held, note)) {
       return Optional.empty();
     }
-    long timeUs = note.firedUs != 0 ? note.firedUs : justAfter(note, held);
+    long earlierUs = note.firedUs != 0 ? note.firedUs : unsavedUs;
+    long timeUs = earlierUs != 0 ? earlierUs : justAfter(note, held);
     Held fired = records.sign(note.content(RecordKind.VALUE, timeUs, draft));
+    if (earlierUs != 0 && held != null && held.record().beats(fired.record())) {
+      return Optional.empty();
+    }
     if (note.firedUs == 0) {
       records.merge(fired);
       records.shelf.putNote(NOTE_KIND, id, new Note(note.name, note.stamp, will, timeUs).encode());
     } else if (held != null) {
-      if (held.record().beats(fired.record())) {
-        return Optional.empty();
-      }
       fired = held.record().stamp().equals(fired.record().stamp()) ? held : fired;
     }
     return Optional.of(
-        new Firing(fired.toLive(records.nowUs()).toPayload(), will.priority(), draft.expires()));
+        new Firing(
+            fired.toLive(records.nowUs()).toPayload(), will.priority(), draft.expires(), timeUs));
   }
 
   /**

@@ -215,6 +215,7 @@ public final class Replicas {
 
   /** Does what is due, and returns when to be called next, on the storage's clock. */
   public long advance() {
+    followFile();
     long nowUs = context.storage.nowUs();
     List<String> due =
         dueUs.entrySet().stream()

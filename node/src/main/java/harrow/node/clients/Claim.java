@@ -1,0 +1,36 @@
+package harrow.node.clients;
+
+import harrow.protocol.store.Claims;
+import harrow.protocol.store.Stamp;
+import harrow.protocol.store.Will;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A claim that a client holds. It is whole in memory, so that its will outlasts the disk's copy.
+ */
+final class Claim {
+  final long id;
+  final Session owner;
+  final String name;
+  final @Nullable Will will;
+  final int bytes;
+
+  /** It is null until the disk has taken the claim. */
+  @Nullable Stamp stamp;
+
+  Claim(long id, Session owner, StoreRequest.Claim request, int bytes) {
+    this.id = id;
+    this.owner = owner;
+    this.bytes = bytes;
+    name = request.name();
+    will = request.will();
+  }
+
+  /** Work for the store's thread, which writes the claim again if the disk has lost it. */
+  Consumer<Claims> restoring() {
+    return stamp instanceof Stamp stored
+        ? claims -> claims.restore(id, name, stored, will)
+        : _ -> {};
+  }
+}
